@@ -1,0 +1,101 @@
+//! Argument types that several commands share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
+
+/// The `--deployment` option. Include it with `#[command(flatten)]`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct DeploymentArgument {
+    /// Deployment directory
+    #[arg(
+        long = "deployment",
+        id = "deployment",
+        value_name = "DIR",
+        env = "PASTNET_DEPLOYMENT",
+        default_value = "deployment"
+    )]
+    pub directory: PathBuf,
+}
+
+/// The `--from` and `--to` options. Include them with `#[command(flatten)]`.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct TimeRangeArguments {
+    /// Start of the range, included: RFC 3339 with an offset, or `now`
+    #[arg(long = "from", value_name = "TIME", value_parser = parse_time_ms)]
+    pub from_ms: Option<u64>,
+    /// End of the range, excluded: RFC 3339 with an offset, or `now`
+    #[arg(long = "to", value_name = "TIME", value_parser = parse_time_ms)]
+    pub to_ms: Option<u64>,
+}
+
+impl TimeRangeArguments {
+    /// Returns the range in Unix milliseconds, with 0 and `u64::MAX` for absent bounds.
+    pub fn get_range_ms(&self) -> Result<std::ops::Range<u64>> {
+        let range = self.from_ms.unwrap_or(0)..self.to_ms.unwrap_or(u64::MAX);
+        ensure!(range.start <= range.end, "--from is later than --to");
+        Ok(range)
+    }
+}
+
+/// Parses `now` or an RFC 3339 time with an offset into Unix milliseconds.
+pub fn parse_time_ms(text: &str) -> Result<u64, String> {
+    let timestamp = if text.eq_ignore_ascii_case("now") {
+        Timestamp::now()
+    } else {
+        text.parse().map_err(|error| {
+            format!(
+                "expected `now` or an RFC 3339 time with an offset, such as 2027-01-07T12:00:00Z: {error}"
+            )
+        })?
+    };
+    u64::try_from(timestamp.as_millisecond())
+        .map_err(|_| "the time is before 1970-01-01T00:00:00Z".to_owned())
+}
+
+/// Parses a non-negative duration such as `100ms`, `10s`, `1h` or `180d`. A day is 24 hours.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let span: Span = text
+        .parse()
+        .map_err(|_| "expected a duration with a unit, such as 100ms, 10s, 5m, 1h or 180d")?;
+    let duration: SignedDuration = span
+        .to_duration(SpanRelativeTo::days_are_24_hours())
+        .map_err(|_| "months and years have no fixed length; use days, such as 180d")?;
+    Duration::try_from(duration).map_err(|_| "the duration is negative".to_owned())
+}
+
+/// Parses a duration like [`parse_duration`] into a positive whole number of milliseconds.
+pub fn parse_duration_ms(text: &str) -> Result<u64, String> {
+    let duration = parse_duration(text)?;
+    if duration.is_zero() || !duration.subsec_nanos().is_multiple_of(1_000_000) {
+        return Err("the duration must be a positive whole number of milliseconds".to_owned());
+    }
+    u64::try_from(duration.as_millis()).map_err(|_| "the duration is too long".to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_requires_an_offset() {
+        assert_eq!(parse_time_ms("1970-01-01T01:00:01.250+01:00"), Ok(1250));
+        assert!(parse_time_ms("now").unwrap() > 0);
+        for invalid in ["2027-01-07T12:00:00", "2027-01-07", "1969-01-01T00:00:00Z"] {
+            assert!(parse_time_ms(invalid).is_err(), "{invalid}");
+        }
+    }
+
+    #[test]
+    fn duration_requires_a_unit() {
+        assert_eq!(parse_duration_ms("100ms"), Ok(100));
+        assert_eq!(parse_duration_ms("5m"), Ok(300_000));
+        assert_eq!(parse_duration_ms("180d"), Ok(180 * 86_400_000));
+        assert_eq!(parse_duration("0s"), Ok(Duration::ZERO));
+        for invalid in ["10", "-1s", "0s", "1us", "1y", ""] {
+            assert!(parse_duration_ms(invalid).is_err(), "{invalid}");
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The subcommands. Each module has a clap `Arguments` struct, whose doc comment is the command's
+//! help text, and a `run` function.
+
+use std::process::ExitCode;
+
+mod completions;
+
+macro_rules! define_commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        #[allow(clippy::large_enum_variant, reason = "one value exists per process")]
+        pub enum Command {
+            $($variant($module::Arguments),)*
+        }
+
+        impl Command {
+            /// Runs the command and returns the process exit code.
+            pub fn run(self) -> anyhow::Result<ExitCode> {
+                match self {
+                    $(Self::$variant(arguments) => $module::run(arguments),)*
+                }
+            }
+        }
+    };
+}
+
+define_commands! {
+    Completions => completions,
+}

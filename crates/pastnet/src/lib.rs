@@ -1,0 +1,67 @@
+//! Argument parsing, logging and dispatch for the `pastnet` binary.
+
+pub mod arguments;
+mod commands;
+pub mod confirmation;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+const EXAMPLES: &str = "\
+Examples:
+  pastnet demo
+  pastnet init --stations 7 --sensors 100
+  pastnet up
+  pastnet fleet --duration 30s
+  pastnet query --sensor sensor-0
+  pastnet down
+
+Set PASTNET_LOG to error, warn, info, debug or trace to choose the log level.";
+
+/// Sensor readings whose timestamps stay provable after sensors and stations are captured.
+#[derive(Parser)]
+#[command(name = "pastnet", version, after_help = EXAMPLES)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+/// Parses the process arguments, runs the selected command and returns its exit code.
+pub fn run() -> ExitCode {
+    let command_line = CommandLine::parse();
+    initialize_logging();
+    match command_line.command.run() {
+        Ok(exit_code) => exit_code,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn initialize_logging() {
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .with_env_var("PASTNET_LOG")
+        .from_env_lossy();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .init();
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn command_definitions_are_consistent() {
+        super::CommandLine::command().debug_assert();
+    }
+}
