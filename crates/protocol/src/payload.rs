@@ -1,0 +1,228 @@
+//! The canonical encoding of a reading's clock error and values.
+//!
+//! The first byte holds the clock error class in its high nibble and the form in its low nibble.
+//! Each payload has exactly one encoding, so byte equality is value equality.
+
+use crate::bytes::{ByteReader, ByteWriter, decode_zigzag, encode_zigzag};
+use crate::{Decimal, Error, MAX_SCALE, Result};
+
+/// The largest number of channels in a reading.
+pub const MAX_CHANNELS: usize = 16;
+/// The largest encoded payload: form, skipped count, channel count and the channels.
+pub const MAX_PAYLOAD_BYTES: usize = 1 + 5 + 1 + MAX_CHANNELS * 11;
+
+/// Forms up to this one are a single value with that scale.
+const MAX_SHORT_SCALE: u8 = 11;
+const FORM_MISSING: u8 = 12;
+const FORM_CLOSING: u8 = 13;
+const FORM_GENERAL: u8 = 14;
+const SCALE_MISSING: u8 = 0xff;
+
+/// An upper bound on the size of the sensor's clock interval, as a power of two.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct ClockError(u8);
+
+impl ClockError {
+    /// The sensor has no bound on its clock.
+    pub const UNKNOWN: Self = Self(15);
+    const MIN_BITS: u32 = 7;
+
+    /// Rounds `error_ms` up to a power of two from 128 ms to 2^21 ms; above that it is unknown.
+    pub fn from_ms(error_ms: u64) -> Self {
+        let bits = u64::BITS - error_ms.saturating_sub(1).leading_zeros();
+        Self(bits.saturating_sub(Self::MIN_BITS).min(15) as u8)
+    }
+
+    /// The bound in milliseconds, or `None` if the clock is unknown.
+    #[inline]
+    pub fn to_ms(self) -> Option<u64> {
+        (self != Self::UNKNOWN).then(|| 1 << (u32::from(self.0) + Self::MIN_BITS))
+    }
+}
+
+/// The clock error of an encoded payload, or `None` if the clock was unknown.
+#[inline]
+pub fn get_clock_error_ms(payload: &[u8]) -> Option<u64> {
+    ClockError(payload.first()? >> 4).to_ms()
+}
+
+/// An encoded payload on the stack. Dereferences to its bytes.
+#[derive(Clone)]
+pub struct PayloadBuffer {
+    bytes: [u8; MAX_PAYLOAD_BYTES],
+    length: usize,
+}
+
+impl core::ops::Deref for PayloadBuffer {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
+
+/// A validated view of an encoded payload.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Payload<'a> {
+    first_byte: u8,
+    channel_count: u8,
+    skipped_count: u32,
+    channels: &'a [u8],
+}
+
+impl<'a> Payload<'a> {
+    /// Encodes a reading. `None` is a missing value. Empty `values` make a closing block, which
+    /// carries no `skipped_count`.
+    pub fn encode(
+        clock_error: ClockError,
+        skipped_count: u32,
+        values: &[Option<Decimal>],
+    ) -> Result<PayloadBuffer> {
+        if values.len() > MAX_CHANNELS {
+            return Err(Error::TooManyChannels);
+        }
+        if values.iter().flatten().any(|value| value.scale > MAX_SCALE) {
+            return Err(Error::DecimalOutOfRange);
+        }
+        let mut bytes = [0; MAX_PAYLOAD_BYTES];
+        let mut writer = ByteWriter::new(&mut bytes);
+        let class = clock_error.0 << 4;
+        match (values, skipped_count) {
+            ([], _) => writer.write_u8(class | FORM_CLOSING),
+            ([None], 0) => writer.write_u8(class | FORM_MISSING),
+            ([Some(value)], 0) if value.scale <= MAX_SHORT_SCALE => {
+                let zigzag = encode_zigzag(value.mantissa);
+                writer.write_u8(class | value.scale);
+                writer
+                    .write_bytes(&zigzag.to_le_bytes()[..8 - zigzag.leading_zeros() as usize / 8]);
+            }
+            _ => {
+                writer.write_u8(class | FORM_GENERAL);
+                writer.write_varint(skipped_count.into());
+                writer.write_u8(values.len() as u8);
+                for value in values {
+                    writer.write_u8(value.map_or(SCALE_MISSING, |value| value.scale));
+                    if let Some(value) = value {
+                        writer.write_varint(encode_zigzag(value.mantissa));
+                    }
+                }
+            }
+        }
+        let length = writer.position();
+        Ok(PayloadBuffer { bytes, length })
+    }
+
+    /// Validates `bytes`, rejecting every encoding that [`Self::encode`] does not produce.
+    #[inline]
+    pub fn decode(bytes: &'a [u8]) -> Result<Self> {
+        let (&first_byte, channels) = bytes.split_first().ok_or(Error::Truncated)?;
+        let channel_count = match first_byte & 0x0f {
+            0..=MAX_SHORT_SCALE if channels.len() <= 8 && channels.last() != Some(&0) => 1,
+            FORM_MISSING if channels.is_empty() => 1,
+            FORM_CLOSING if channels.is_empty() => 0,
+            FORM_GENERAL => return Self::decode_general(first_byte, channels),
+            _ => return Err(Error::Malformed),
+        };
+        Ok(Self {
+            first_byte,
+            channel_count,
+            skipped_count: 0,
+            channels,
+        })
+    }
+
+    fn decode_general(first_byte: u8, bytes: &'a [u8]) -> Result<Self> {
+        let mut reader = ByteReader::new(bytes);
+        let skipped_count = reader.read_varint()?;
+        let channel_count = reader.read_u8()?;
+        let channels = reader.remaining();
+        if !(1..=MAX_CHANNELS).contains(&channel_count.into()) {
+            return Err(Error::Malformed);
+        }
+        let mut last_value = None;
+        for _ in 0..channel_count {
+            last_value = read_channel(&mut reader)?;
+        }
+        let has_short_form = channel_count == 1
+            && skipped_count == 0
+            && last_value.is_none_or(|value| value.scale <= MAX_SHORT_SCALE);
+        if has_short_form || !reader.is_empty() {
+            return Err(Error::Malformed);
+        }
+        Ok(Self {
+            first_byte,
+            channel_count,
+            skipped_count,
+            channels,
+        })
+    }
+
+    pub fn clock_error(&self) -> ClockError {
+        ClockError(self.first_byte >> 4)
+    }
+
+    /// The number of samples skipped since the previous reading because the buffer was full.
+    pub fn skipped_count(&self) -> u32 {
+        self.skipped_count
+    }
+
+    /// Whether the block only closes witness windows and has no values.
+    pub fn is_closing(&self) -> bool {
+        self.channel_count == 0
+    }
+
+    /// The channels in order. `None` is a missing value.
+    #[inline]
+    pub fn values(&self) -> Values<'a> {
+        Values {
+            form: self.first_byte & 0x0f,
+            remaining_count: self.channel_count,
+            reader: ByteReader::new(self.channels),
+        }
+    }
+}
+
+fn read_channel(reader: &mut ByteReader<'_>) -> Result<Option<Decimal>> {
+    match reader.read_u8()? {
+        SCALE_MISSING => Ok(None),
+        scale @ 0..=MAX_SCALE => Ok(Some(Decimal::new(
+            decode_zigzag(reader.read_varint()?),
+            scale,
+        ))),
+        _ => Err(Error::Malformed),
+    }
+}
+
+/// The iterator of [`Payload::values`].
+#[derive(Clone)]
+pub struct Values<'a> {
+    form: u8,
+    remaining_count: u8,
+    reader: ByteReader<'a>,
+}
+
+impl Iterator for Values<'_> {
+    type Item = Option<Decimal>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Option<Decimal>> {
+        self.remaining_count = self.remaining_count.checked_sub(1)?;
+        match self.form {
+            FORM_GENERAL => read_channel(&mut self.reader).ok(),
+            FORM_MISSING => Some(None),
+            scale => {
+                let bytes = self.reader.remaining().iter().rev();
+                let zigzag = bytes.fold(0, |value, &byte| value << 8 | u64::from(byte));
+                Some(Some(Decimal::new(decode_zigzag(zigzag), scale)))
+            }
+        }
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        let count = self.remaining_count.into();
+        (count, Some(count))
+    }
+}
+
+impl ExactSizeIterator for Values<'_> {}

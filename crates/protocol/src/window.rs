@@ -1,0 +1,90 @@
+//! Which readings a witness covers, and which block carries it.
+
+use crate::{Error, MAX_SLOTS, Result};
+
+/// The largest number of readings under one witness.
+pub const MAX_WINDOW_LENGTH: usize = 7;
+/// The shortest witness in bytes.
+pub const MIN_WITNESS_LENGTH: usize = 4;
+/// The longest witness in bytes.
+pub const MAX_WITNESS_LENGTH: usize = 16;
+
+/// The largest `window_length` whose witnesses follow a reading within 40 s.
+pub fn get_default_window_length(sample_period_ms: u64) -> u8 {
+    (40_000 / sample_period_ms.max(1) + 1).min(MAX_WINDOW_LENGTH as u64) as u8
+}
+
+/// The schedule of one sensor's witnesses.
+///
+/// A window of slot `j` ends at each index congruent to `j * window_length / slot_count` modulo
+/// `window_length`, so a slot's first window can be shorter than the others. The methods other
+/// than [`Self::validate`] require a valid layout.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct WindowLayout {
+    pub slot_count: u8,
+    pub window_length: u8,
+    pub witness_length: u8,
+}
+
+impl WindowLayout {
+    /// Checks each field against its limits.
+    pub fn validate(&self) -> Result<()> {
+        let is_valid = (1..=MAX_SLOTS).contains(&self.slot_count.into())
+            && (1..=MAX_WINDOW_LENGTH).contains(&self.window_length.into())
+            && (MIN_WITNESS_LENGTH..=MAX_WITNESS_LENGTH).contains(&self.witness_length.into());
+        is_valid.then_some(()).ok_or(Error::InvalidLayout)
+    }
+
+    /// The first and last index of the window of `slot` that holds `index`, or `None` if the
+    /// window would end after `u32::MAX`.
+    #[inline]
+    pub fn get_window(&self, slot: u8, index: u32) -> Option<(u32, u32)> {
+        let length = u32::from(self.window_length);
+        let offset = u32::from(slot) * length / u32::from(self.slot_count);
+        let last = index.checked_add((offset + length - index % length) % length)?;
+        Some((last.saturating_sub(length - 1), last))
+    }
+
+    /// The slots whose windows end at `index`.
+    #[inline]
+    pub fn get_due_slots(&self, index: u32) -> core::ops::Range<u8> {
+        let length = u32::from(self.window_length);
+        let get_first_slot =
+            |offset: u32| (offset * u32::from(self.slot_count)).div_ceil(length) as u8;
+        let offset = index % length;
+        get_first_slot(offset)..get_first_slot(offset + 1)
+    }
+
+    /// The size of [`crate::BlockRef::witnesses`] at `index`.
+    #[inline]
+    pub fn get_witness_bytes(&self, index: u32) -> usize {
+        self.get_due_slots(index).len() * usize::from(self.witness_length)
+    }
+
+    /// The witness of `slot` among the `witnesses` of the block at `index`, or `None` unless due.
+    #[inline]
+    pub fn get_witness<'a>(&self, slot: u8, index: u32, witnesses: &'a [u8]) -> Option<&'a [u8]> {
+        let due_slots = self.get_due_slots(index);
+        if !due_slots.contains(&slot) {
+            return None;
+        }
+        let length = usize::from(self.witness_length);
+        let start = usize::from(slot - due_slots.start) * length;
+        witnesses.get(start..start + length)
+    }
+
+    /// Keeps the low `witness_length` bytes of a tag or of an XOR of tags.
+    #[inline]
+    pub fn truncate_tag(&self, tag: u128) -> u128 {
+        tag & (u128::MAX >> (128 - 8 * u32::from(self.witness_length)))
+    }
+
+    /// A witness as the integer that compares equal to the truncated XOR of its window's tags.
+    #[inline]
+    pub fn read_witness(&self, witness: &[u8]) -> u128 {
+        let mut bytes = [0; MAX_WITNESS_LENGTH];
+        let length = witness.len().min(self.witness_length.into());
+        bytes[..length].copy_from_slice(&witness[..length]);
+        u128::from_le_bytes(bytes)
+    }
+}
