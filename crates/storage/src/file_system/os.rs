@@ -1,0 +1,141 @@
+//! [`FileSystem`] on a directory of the operating system.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use super::{File, FileSystem};
+
+/// A directory on disk. Errors name the affected path.
+#[derive(Debug, Clone)]
+pub struct OsFileSystem {
+    root: PathBuf,
+}
+
+struct OsFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+fn add_context<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Result<T> {
+    result.map_err(|error| {
+        let message = format!("cannot {operation} {}: {error}", path.display());
+        io::Error::new(error.kind(), message)
+    })
+}
+
+fn sync_directory_path(path: &Path) -> io::Result<()> {
+    let result = fs::File::open(path).and_then(|directory| directory.sync_all());
+    add_context(result, "sync directory", path)
+}
+
+/// Durably creates the absolute `path` and its missing ancestors with mode 0700.
+fn create_directories(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
+        return Ok(());
+    };
+    create_directories(parent)?;
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    add_context(result, "create directory", path)?;
+    sync_directory_path(parent)
+}
+
+impl OsFileSystem {
+    /// Opens the directory `path`, creating it with mode 0700 if it is missing.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let root = std::path::absolute(path)?;
+        create_directories(&root)?;
+        Ok(Self { root })
+    }
+
+    /// Returns the absolute path of the root directory.
+    pub fn path(&self) -> &Path {
+        &self.root
+    }
+}
+
+impl FileSystem for OsFileSystem {
+    fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
+        let path = self.root.join(name);
+        let result = match OpenOptions::new().read(true).write(true).open(&path) {
+            Err(error) => match error.kind() {
+                ErrorKind::NotFound => return Ok(None),
+                // A read-only disk or archive can still be read and exported.
+                ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
+                    fs::File::open(&path)
+                }
+                _ => Err(error),
+            },
+            result => result,
+        };
+        let file = add_context(result, "open", &path)?;
+        Ok(Some(Box::new(OsFile { file, path })))
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let path = self.root.join(name);
+        create_directories(path.parent().unwrap_or(&self.root))?;
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).truncate(true);
+        let file = add_context(options.mode(0o600).open(&path), "create", &path)?;
+        Ok(Box::new(OsFile { file, path }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let path = self.root.join(from);
+        add_context(fs::rename(&path, self.root.join(to)), "rename", &path)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.root.join(name);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => add_context(result, "remove", &path),
+        }
+    }
+
+    fn list(&self, directory: &str) -> io::Result<Vec<String>> {
+        let path = self.root.join(directory);
+        let entries = match fs::read_dir(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            result => add_context(result, "list", &path)?,
+        };
+        let mut names = Vec::new();
+        for entry in entries {
+            names.extend(add_context(entry, "list", &path)?.file_name().into_string());
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        sync_directory_path(&self.root.join(directory))
+    }
+
+    fn generate_salt(&self) -> io::Result<u32> {
+        getrandom::u32().map_err(|error| io::Error::other(error.to_string()))
+    }
+}
+
+impl File for OsFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        add_context(self.file.read_exact_at(buffer, offset), "read", &self.path)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        add_context(self.file.write_all_at(bytes, offset), "write", &self.path)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(add_context(self.file.metadata(), "stat", &self.path)?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        add_context(self.file.set_len(length), "truncate", &self.path)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        add_context(self.file.sync_data(), "sync", &self.path)
+    }
+}
