@@ -1,1 +1,22 @@
-//! The pastnet transport crate.
+//! Mutually authenticated, encrypted backhaul connections.
+//!
+//! Every connection is TLS 1.3 over TCP with raw Ed25519 public keys (RFC 7250), which both sides
+//! pin. Stations drive a [`Backhaul`] from their event loop; readers use a [`RequestClient`].
+//! `docs/transport.md` specifies the wire format and the limits.
+
+mod backhaul;
+mod client;
+mod connection;
+mod directory;
+mod error;
+mod framing;
+mod socket;
+mod tls;
+
+pub use backhaul::{Backhaul, BackhaulCounters, FIRST_BACKHAUL_TOKEN, ReaderRequest};
+pub use client::RequestClient;
+pub use directory::{Directory, Endpoint, Identity, PeerId, PublicKey};
+pub use error::TransportError;
+pub use framing::MAX_MESSAGE_BYTES;
+pub use socket::bind_listener;
+pub use tls::TransportKey;

@@ -1,0 +1,400 @@
+//! A station's connections to its peers and readers, driven by a `mio` event loop.
+
+mod lifecycle;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::time::{Duration, Instant};
+
+use mio::net::TcpListener;
+use mio::{Interest, Token};
+use rustc_hash::FxHashMap;
+
+use crate::connection::Connection;
+use crate::framing::FrameBuffer;
+use crate::{Directory, MAX_MESSAGE_BYTES, PeerId, PublicKey, TransportKey, bind_listener};
+
+/// The backhaul uses this `mio` token and all higher ones.
+pub const FIRST_BACKHAUL_TOKEN: Token = Token(1024);
+
+/// One connection's share of a round of [`Backhaul::receive_messages`].
+const READ_QUANTUM_BYTES: usize = 64 << 10;
+/// Messages for a peer are dropped, and a reader is not served, while its queue is longer.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+/// IPv4 and TCP headers with the timestamp option.
+const SEGMENT_HEADER_BYTES: u64 = 52;
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A connection's `mio` token. Numbers are reused only after 2^32 connections.
+type ConnectionId = u32;
+
+/// A reader's request. Answer it with [`Backhaul::send_response`].
+#[derive(Debug)]
+pub struct ReaderRequest {
+    pub request_id: u64,
+    pub message: Vec<u8>,
+}
+
+/// Totals since the start, and the present connection counts.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct BackhaulCounters {
+    /// Bytes of the messages for peers, before framing and encryption.
+    pub peer_message_bytes: u64,
+    /// Bytes sent to peers, with TLS, TCP and IPv4 headers and pure acknowledgements.
+    pub peer_wire_bytes: u64,
+    /// TCP segments sent to peers.
+    pub peer_segments: u64,
+    /// Bytes sent to readers, with the same headers.
+    pub reader_wire_bytes: u64,
+    /// Messages refused because the peer is unknown or its queue is full.
+    pub dropped_messages: u64,
+    pub failed_dials: u64,
+    pub peer_connections: u64,
+    pub reader_connections: u64,
+    /// Bytes in all input and output queues.
+    pub queued_bytes: u64,
+}
+
+impl BackhaulCounters {
+    fn add_traffic(&mut self, link: &Link) {
+        let (payload_bytes, segment_count) = link.connection.get_sent_totals();
+        let wire_bytes = payload_bytes + segment_count * SEGMENT_HEADER_BYTES;
+        if link.state == LinkState::Reader {
+            self.reader_wire_bytes += wire_bytes;
+        } else {
+            self.peer_wire_bytes += wire_bytes;
+            self.peer_segments += segment_count;
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum LinkState {
+    /// Inbound, in the TLS handshake.
+    Accepting,
+    /// Outbound, until the peer confirms the connection with an empty frame.
+    Dialing(PeerId),
+    Peer(PeerId),
+    Reader,
+}
+
+/// A connection with its role and scheduling state.
+struct Link {
+    connection: Connection,
+    state: LinkState,
+    /// When the link entered `state`.
+    state_since: Instant,
+    remote_key: Option<PublicKey>,
+    /// Maintenance rounds since the last message in either direction.
+    idle_round_count: u32,
+    is_in_read_queue: bool,
+    is_in_write_queue: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The established connection or the dial in progress.
+    link: Option<ConnectionId>,
+    /// Frames that wait for a connection.
+    backlog: FrameBuffer,
+    failure_count: u32,
+    next_dial_at: Option<Instant>,
+}
+
+/// The listener and the connections of one station, with one connection per pair of stations.
+///
+/// Each iteration of the event loop passes readiness to [`Self::handle_event`], takes input with
+/// [`Self::receive_messages`] and [`Self::poll_request`], queues output, and ends with
+/// [`Self::flush_output`]. Messages to a peer arrive in order, at most once, or are dropped.
+pub struct Backhaul {
+    local_id: PeerId,
+    key: TransportKey,
+    server_config: Arc<rustls::ServerConfig>,
+    directory: Arc<RwLock<Directory>>,
+    poll_registry: mio::Registry,
+    listener: TcpListener,
+    is_listener_ready: bool,
+    links: FxHashMap<ConnectionId, Link>,
+    last_connection_id: ConnectionId,
+    peers: FxHashMap<PeerId, Peer>,
+    /// Peers with a backlog and no link.
+    waiting_peers: Vec<PeerId>,
+    read_queue: VecDeque<ConnectionId>,
+    /// Readers that may have a request, in round-robin order.
+    reader_queue: VecDeque<ConnectionId>,
+    write_queue: Vec<ConnectionId>,
+    scratch: Box<[u8]>,
+    next_maintenance_at: Instant,
+    counters: BackhaulCounters,
+}
+
+impl Backhaul {
+    /// Listens on `address`. Every key is refused until [`Self::set_directory`] is called.
+    pub fn bind(
+        address: SocketAddr,
+        local_id: PeerId,
+        key: TransportKey,
+        poll_registry: &mio::Registry,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::from_std(bind_listener(address)?);
+        poll_registry.register(&mut listener, FIRST_BACKHAUL_TOKEN, Interest::READABLE)?;
+        let directory = Arc::new(RwLock::new(Directory::default()));
+        let shared_directory = directory.clone();
+        let server_config = key.build_server_config(move |public_key| {
+            lock_directory(&shared_directory)
+                .find_identity(public_key)
+                .is_some()
+        });
+        Ok(Self {
+            local_id,
+            key,
+            server_config,
+            directory,
+            poll_registry: poll_registry.try_clone()?,
+            listener,
+            is_listener_ready: false,
+            links: FxHashMap::default(),
+            last_connection_id: 0,
+            peers: FxHashMap::default(),
+            waiting_peers: Vec::new(),
+            read_queue: VecDeque::new(),
+            reader_queue: VecDeque::new(),
+            write_queue: Vec::new(),
+            scratch: vec![0; READ_QUANTUM_BYTES].into(),
+            next_maintenance_at: Instant::now() + MAINTENANCE_INTERVAL,
+            counters: BackhaulCounters::default(),
+        })
+    }
+
+    /// Returns the listener's address.
+    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Records the readiness of a token from [`FIRST_BACKHAUL_TOKEN`] upwards.
+    pub fn handle_event(&mut self, event: &mio::event::Event) {
+        if event.token() == FIRST_BACKHAUL_TOKEN {
+            self.is_listener_ready = true;
+            return;
+        }
+        let id = event.token().0 as ConnectionId;
+        if let Some(link) = self.links.get_mut(&id) {
+            link.connection.record_readiness(event);
+            self.schedule_link(id);
+        }
+    }
+
+    /// Reads one quantum from every readable peer and passes on the complete messages, so a
+    /// flooding peer cannot starve the others. Also accepts connections and advances handshakes.
+    pub fn receive_messages(&mut self, mut handle_message: impl FnMut(PeerId, &[u8])) {
+        self.accept_connections();
+        for _ in 0..self.read_queue.len() {
+            let Some(id) = self.read_queue.pop_front() else {
+                break;
+            };
+            match self.read_link(id, &mut handle_message) {
+                Ok(()) => self.schedule_link(id),
+                Err(error) => self.close_link(id, &error),
+            }
+        }
+    }
+
+    /// Returns the next request, taking readers in turn. A reader that does not take its
+    /// responses is not served.
+    pub fn poll_request(&mut self) -> Option<ReaderRequest> {
+        for _ in 0..self.reader_queue.len() {
+            let id = self.reader_queue.pop_front()?;
+            let Some(link) = self.links.get_mut(&id) else {
+                continue;
+            };
+            link.is_in_read_queue = false;
+            if link.connection.output.len() > MAX_QUEUED_BYTES {
+                continue;
+            }
+            match read_request(&mut link.connection, &mut self.scratch) {
+                Ok(Some((number, message))) => {
+                    link.idle_round_count = 0;
+                    link.is_in_read_queue = true;
+                    self.reader_queue.push_back(id);
+                    let request_id = u64::from(id) << 32 | u64::from(number);
+                    return Some(ReaderRequest {
+                        request_id,
+                        message,
+                    });
+                }
+                Ok(None) => self.schedule_link(id),
+                Err(error) => self.close_link(id, &error),
+            }
+        }
+        None
+    }
+
+    /// Queues a message for `peer_id`, and dials the peer if there is no connection.
+    pub fn send_message(&mut self, peer_id: PeerId, message: &[u8]) {
+        let peer = self.peers.entry(peer_id).or_default();
+        let queue = match peer
+            .link
+            .and_then(|id| Some((id, self.links.get_mut(&id)?)))
+        {
+            Some((id, link)) if link.state == LinkState::Peer(peer_id) => {
+                link.idle_round_count = 0;
+                if !std::mem::replace(&mut link.is_in_write_queue, true) {
+                    self.write_queue.push(id);
+                }
+                &mut link.connection.output
+            }
+            Some(_) => &mut peer.backlog,
+            None => {
+                if peer.backlog.is_empty() {
+                    self.waiting_peers.push(peer_id);
+                }
+                &mut peer.backlog
+            }
+        };
+        if queue.len() > MAX_QUEUED_BYTES || message.len() > MAX_MESSAGE_BYTES {
+            self.counters.dropped_messages += 1;
+            return;
+        }
+        self.counters.peer_message_bytes += message.len() as u64;
+        queue.push_frame(&[message]);
+    }
+
+    /// Queues the response to a request. It is dropped if the reader has disconnected.
+    pub fn send_response(&mut self, request_id: u64, message: &[u8]) {
+        let id = (request_id >> 32) as ConnectionId;
+        if let Some(link) = self
+            .links
+            .get_mut(&id)
+            .filter(|link| link.state == LinkState::Reader)
+        {
+            link.connection
+                .output
+                .push_frame(&[&(request_id as u32).to_le_bytes(), message]);
+            self.schedule_link(id);
+        }
+    }
+
+    /// Writes the queued output with one call per connection, starts dials and enforces timeouts.
+    pub fn flush_output(&mut self, now: Instant) {
+        while let Some(id) = self.write_queue.pop() {
+            let Some(link) = self.links.get_mut(&id) else {
+                continue;
+            };
+            link.is_in_write_queue = false;
+            let was_full = link.connection.output.len() > MAX_QUEUED_BYTES;
+            if let Err(error) = link.connection.write_output() {
+                self.close_link(id, &error);
+            } else if was_full && link.state == LinkState::Reader && !link.is_in_read_queue {
+                link.is_in_read_queue = true;
+                self.reader_queue.push_back(id);
+            }
+        }
+        if now >= self.next_maintenance_at {
+            self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+            self.run_maintenance(now);
+        }
+        self.dial_waiting_peers(now);
+    }
+
+    /// Returns how long the event loop may sleep after [`Self::flush_output`]; at most 1 s.
+    pub fn get_poll_timeout(&self, now: Instant) -> Duration {
+        if self.is_listener_ready || !self.read_queue.is_empty() || !self.reader_queue.is_empty() {
+            return Duration::ZERO;
+        }
+        self.waiting_peers
+            .iter()
+            .filter_map(|peer_id| self.peers.get(peer_id)?.next_dial_at)
+            .fold(self.next_maintenance_at, Instant::min)
+            .saturating_duration_since(now)
+    }
+
+    /// Collects the counters, with one system call per connection.
+    pub fn collect_counters(&self) -> BackhaulCounters {
+        let mut counters = self.counters;
+        for link in self.links.values() {
+            counters.add_traffic(link);
+            counters.peer_connections += u64::from(matches!(link.state, LinkState::Peer(_)));
+            counters.reader_connections += u64::from(link.state == LinkState::Reader);
+        }
+        counters.queued_bytes = self.count_queued_bytes() as u64;
+        counters
+    }
+
+    fn count_queued_bytes(&self) -> usize {
+        let backlog_bytes: usize = self.peers.values().map(|peer| peer.backlog.len()).sum();
+        backlog_bytes
+            + self
+                .links
+                .values()
+                .map(Link::count_queued_bytes)
+                .sum::<usize>()
+    }
+
+    /// Puts a link in the read and write queues that its state calls for.
+    fn schedule_link(&mut self, id: ConnectionId) {
+        let Some(link) = self.links.get_mut(&id) else {
+            return;
+        };
+        if link.connection.is_readable && !std::mem::replace(&mut link.is_in_read_queue, true) {
+            match link.state {
+                LinkState::Reader => self.reader_queue.push_back(id),
+                _ => self.read_queue.push_back(id),
+            }
+        }
+        if link.connection.has_pending_output()
+            && !std::mem::replace(&mut link.is_in_write_queue, true)
+        {
+            self.write_queue.push(id);
+        }
+    }
+
+    fn read_link(
+        &mut self,
+        id: ConnectionId,
+        handle_message: &mut impl FnMut(PeerId, &[u8]),
+    ) -> io::Result<()> {
+        let Some(link) = self.links.get_mut(&id) else {
+            return Ok(());
+        };
+        link.is_in_read_queue = false;
+        link.connection.read_input(&mut self.scratch)?;
+        if !matches!(link.state, LinkState::Peer(_)) {
+            self.advance_handshake(id)?;
+        }
+        if let Some(link) = self.links.get_mut(&id)
+            && let LinkState::Peer(peer_id) = link.state
+        {
+            while let Some(message) = link.connection.input.pop_frame()? {
+                link.idle_round_count = 0;
+                handle_message(peer_id, message);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Link {
+    fn count_queued_bytes(&self) -> usize {
+        self.connection.input.len() + self.connection.output.len()
+    }
+}
+
+/// Takes a buffered request, or else reads one quantum and tries again.
+fn read_request(
+    connection: &mut Connection,
+    scratch: &mut [u8],
+) -> io::Result<Option<(u32, Vec<u8>)>> {
+    if let Some(request) = connection.input.pop_numbered_frame()? {
+        return Ok(Some(request));
+    }
+    connection.read_input(scratch)?;
+    connection.input.pop_numbered_frame()
+}
+
+fn lock_directory(directory: &RwLock<Directory>) -> RwLockReadGuard<'_, Directory> {
+    directory
+        .read()
+        .expect("the directory lock is never held across a panic")
+}

@@ -1,0 +1,57 @@
+//! The keys that a station accepts and the addresses that it dials.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+/// An Ed25519 public key.
+pub type PublicKey = [u8; 32];
+
+/// The number of a station in the registry.
+pub type PeerId = u16;
+
+/// A station's backhaul address and the key that it must present.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Endpoint {
+    pub address: SocketAddr,
+    pub public_key: PublicKey,
+}
+
+/// The role that a key authenticates.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Identity {
+    /// Exchanges one-way messages.
+    Station(PeerId),
+    /// Sends requests and receives responses.
+    Reader,
+}
+
+/// The stations and readers in good standing. Every other key is refused.
+#[derive(Debug, Clone, Default)]
+pub struct Directory {
+    identities: HashMap<PublicKey, Identity>,
+    endpoints: HashMap<PeerId, Endpoint>,
+}
+
+impl Directory {
+    /// Accepts the station's key and makes the station dialable.
+    pub fn insert_station(&mut self, peer: PeerId, endpoint: Endpoint) {
+        self.identities
+            .insert(endpoint.public_key, Identity::Station(peer));
+        self.endpoints.insert(peer, endpoint);
+    }
+
+    /// Accepts a reader key. A key that belongs to a station keeps that role.
+    pub fn insert_reader(&mut self, public_key: PublicKey) {
+        self.identities
+            .entry(public_key)
+            .or_insert(Identity::Reader);
+    }
+
+    pub(crate) fn find_identity(&self, public_key: &PublicKey) -> Option<Identity> {
+        self.identities.get(public_key).copied()
+    }
+
+    pub(crate) fn get_endpoint(&self, peer: PeerId) -> Option<Endpoint> {
+        self.endpoints.get(&peer).copied()
+    }
+}
