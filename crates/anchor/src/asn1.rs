@@ -1,0 +1,63 @@
+//! The ASN.1 structures of RFC 3161 section 2.4.
+//!
+//! They are declared here because `x509-tsp` rejects the fractional seconds that the RFC permits in `genTime`.
+
+use cms::cert::x509::ext::Extensions;
+use cms::cert::x509::spki::AlgorithmIdentifierOwned;
+use der::asn1::{BitString, Int, ObjectIdentifier, OctetString};
+use der::{Any, Sequence};
+
+pub const ID_TST_INFO: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.2.840.113549.1.9.16.1.4");
+
+#[derive(Clone, Debug, Sequence)]
+pub struct MessageImprint {
+    pub hash_algorithm: AlgorithmIdentifierOwned,
+    pub hashed_message: OctetString,
+}
+
+#[derive(Sequence)]
+pub struct TimeStampReq {
+    pub version: u8,
+    pub message_imprint: MessageImprint,
+    pub nonce: u64,
+    pub cert_req: bool,
+}
+
+#[derive(Sequence)]
+pub struct PkiStatusInfo {
+    pub status: u8,
+    pub status_string: Option<Vec<String>>,
+    pub fail_info: Option<BitString>,
+}
+
+#[derive(Sequence)]
+pub struct TimeStampResp {
+    pub status: PkiStatusInfo,
+    pub time_stamp_token: Option<Any>,
+}
+
+#[derive(Clone, Debug, Default, Sequence)]
+pub struct Accuracy {
+    pub seconds: Option<u32>,
+    #[asn1(context_specific = "0", tag_mode = "IMPLICIT", optional = "true")]
+    pub millis: Option<u16>,
+    #[asn1(context_specific = "1", tag_mode = "IMPLICIT", optional = "true")]
+    pub micros: Option<u16>,
+}
+
+#[derive(Clone, Debug, Sequence)]
+pub struct TstInfo {
+    pub version: u8,
+    pub policy: ObjectIdentifier,
+    pub message_imprint: MessageImprint,
+    pub serial_number: Int,
+    pub gen_time: Any,
+    pub accuracy: Option<Accuracy>,
+    #[asn1(default = "Default::default")]
+    pub ordering: bool,
+    pub nonce: Option<Int>,
+    #[asn1(context_specific = "0", tag_mode = "EXPLICIT", optional = "true")]
+    pub tsa: Option<Any>,
+    #[asn1(context_specific = "1", tag_mode = "IMPLICIT", optional = "true")]
+    pub extensions: Option<Extensions>,
+}
