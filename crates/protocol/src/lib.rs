@@ -4,23 +4,42 @@
 #![no_std]
 
 pub mod bytes;
+pub mod chain;
 mod decimal;
 mod error;
+mod frame;
+mod frame_writer;
+mod hash;
 mod id;
+mod keys;
 mod payload;
 mod quorum;
 mod reading;
+mod rekey;
+mod reply;
 mod window;
+mod wire;
+mod witness;
 
+pub use chain::{KEY_PERIOD_MS, MAX_TIMESTAMP_MS, get_time_period};
 pub use decimal::{Decimal, MAX_SCALE};
 pub use error::{Error, Result};
+pub use frame::{Frame, FrameDigest, FrameHeader, LinkTag, MAX_FRAME_BYTES};
+pub use frame_writer::{EncodedFrame, FrameWriter};
 pub use id::{CellId, SensorId, StationId};
+pub use keys::{Key, LinkKey, SlotKeys, SlotSecret};
 pub use payload::{
     ClockError, MAX_CHANNELS, MAX_PAYLOAD_BYTES, Payload, PayloadBuffer, Values, get_clock_error_ms,
 };
 pub use quorum::{MAX_SLOTS, Quorum};
 pub use reading::{BlockRef, ReadingRef};
+pub use rekey::{REKEY_MESSAGE_BYTES, RekeyChain, RekeySecret, seal_rekey};
+pub use reply::{
+    Ack, MAX_REPLY_BYTES, Reply, ReplyBody, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, compute_share,
+    encode_ack, encode_custody_receipt,
+};
 pub use window::{
     MAX_WINDOW_LENGTH, MAX_WITNESS_LENGTH, MIN_WITNESS_LENGTH, WindowLayout,
     get_default_window_length,
 };
+pub use witness::{WitnessCursor, compute_slot_tags};

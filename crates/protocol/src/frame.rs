@@ -1,0 +1,246 @@
+//! Decoding of frames, the datagrams that sensors send. It needs no receiver state, because a
+//! relay can spool a frame for hours.
+
+use subtle::ConstantTimeEq;
+
+use crate::bytes::ByteReader;
+use crate::hash::{Purpose, copy_prefix, hash_fields};
+use crate::wire::{self, Kind, compact};
+use crate::{
+    BlockRef, Error, LinkKey, MAX_TIMESTAMP_MS, Payload, ReadingRef, Result, SensorId, WindowLayout,
+};
+
+/// The largest frame.
+pub const MAX_FRAME_BYTES: usize = 1200;
+
+/// Authenticates a frame to its origin. Replies quote it to name the attempt that they answer.
+pub type LinkTag = [u8; 4];
+
+/// The hash of a frame without its link tag. 128 bits suffice because an ack relies on second
+/// preimage resistance only; do not use it where a collision matters.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct FrameDigest(pub [u8; 16]);
+
+impl FrameDigest {
+    pub(crate) fn compute(authenticated_bytes: &[u8]) -> Self {
+        Self(copy_prefix(blake3::hash(authenticated_bytes).as_bytes()))
+    }
+
+    pub(crate) fn compute_link_tag(&self, link_key: &LinkKey) -> LinkTag {
+        copy_prefix(&hash_fields(&link_key.0, Purpose::LinkTag, &[&self.0]))
+    }
+}
+
+/// The fields of a frame other than its blocks.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct FrameHeader {
+    pub sensor: SensorId,
+    /// The slot that checks the link tag and collects the shares.
+    pub origin: u8,
+    /// Makes the frame unique: 0 if it holds a block that was never sent before, otherwise a
+    /// value that the sensor never uses again.
+    pub attempt: u64,
+    /// Bitmap of the slots whose shares the origin must leave out.
+    pub excluded_slots: u16,
+    pub wants_individual_shares: bool,
+    /// The number of rekey messages that the sensor has applied.
+    pub key_epoch: u16,
+}
+
+/// A frame whose header has been parsed. Nothing in it is authenticated yet.
+#[derive(Clone, Copy)]
+pub struct Frame<'a> {
+    header: FrameHeader,
+    bytes: &'a [u8],
+    link_tag: LinkTag,
+    /// The index and timestamp of the only block of a compact frame.
+    compact_block: Option<(u32, u64)>,
+    body: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// Parses the header, which needs no [`WindowLayout`].
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Result<Self> {
+        if bytes.len() > MAX_FRAME_BYTES {
+            return Err(Error::Malformed);
+        }
+        let (authenticated_bytes, &link_tag) = bytes.split_last_chunk().ok_or(Error::Truncated)?;
+        let mut reader = ByteReader::new(authenticated_bytes);
+        let (kind, origin) = wire::decode_first_byte(reader.read_u8()?)?;
+        let mut header = FrameHeader {
+            origin,
+            ..FrameHeader::default()
+        };
+        let mut compact_block = None;
+        match kind {
+            Kind::CompactFrame | Kind::CompactRetransmission => {
+                let fields = compact::unpack(reader.read_array()?);
+                (header.sensor, header.key_epoch) = (fields.sensor, fields.key_epoch);
+                compact_block = Some((fields.index, fields.timestamp_ms));
+                if kind == Kind::CompactRetransmission {
+                    header.attempt = reader.read_varint()?;
+                }
+            }
+            Kind::GeneralFrame => read_general_header(&mut reader, &mut header)?,
+            Kind::Reply => return Err(Error::Malformed),
+        }
+        Ok(Self {
+            header,
+            bytes,
+            link_tag,
+            compact_block,
+            body: reader.remaining(),
+        })
+    }
+
+    /// The whole datagram.
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    pub fn header(&self) -> &FrameHeader {
+        &self.header
+    }
+
+    pub fn sensor(&self) -> SensorId {
+        self.header.sensor
+    }
+
+    /// The addressed slot. It is below 16, but not necessarily below the cell's slot count.
+    pub fn origin(&self) -> u8 {
+        self.header.origin
+    }
+
+    pub fn excluded_slots(&self) -> u16 {
+        self.header.excluded_slots
+    }
+
+    pub fn wants_individual_shares(&self) -> bool {
+        self.header.wants_individual_shares
+    }
+
+    pub fn key_epoch(&self) -> u16 {
+        self.header.key_epoch
+    }
+
+    pub fn link_tag(&self) -> LinkTag {
+        self.link_tag
+    }
+
+    /// Whether the frame has no block and only synchronizes the sensor's clock.
+    pub fn is_empty(&self) -> bool {
+        self.compact_block.is_none() && self.body.is_empty()
+    }
+
+    /// Hashes the frame on every call.
+    pub fn digest(&self) -> FrameDigest {
+        FrameDigest::compute(&self.bytes[..self.bytes.len() - size_of::<LinkTag>()])
+    }
+
+    /// Checks the link tag in constant time.
+    pub fn verify_link_tag(&self, link_key: &LinkKey) -> bool {
+        self.verify_link_tag_with_digest(link_key, &self.digest())
+    }
+
+    /// Like [`Self::verify_link_tag`], reusing the result of [`Self::digest`].
+    pub fn verify_link_tag_with_digest(&self, link_key: &LinkKey, digest: &FrameDigest) -> bool {
+        let expected = u32::from_le_bytes(digest.compute_link_tag(link_key));
+        expected.ct_eq(&u32::from_le_bytes(self.link_tag)).into()
+    }
+
+    /// Calls `use_block` for each block. Indices are consecutive, timestamps do not decrease and
+    /// are at most [`MAX_TIMESTAMP_MS`], and payloads are valid. On `Err` the caller discards the
+    /// blocks that it has already received.
+    #[inline]
+    pub fn decode_blocks(
+        &self,
+        layout: &WindowLayout,
+        mut use_block: impl FnMut(BlockRef<'a>),
+    ) -> Result<()> {
+        layout.validate()?;
+        if self.header.origin >= layout.slot_count {
+            return Err(Error::Malformed);
+        }
+        let mut reader = ByteReader::new(self.body);
+        if let Some((index, timestamp_ms)) = self.compact_block {
+            let payload_length = (self.body.len().checked_sub(layout.get_witness_bytes(index)))
+                .ok_or(Error::Truncated)?;
+            use_block(read_block(
+                &mut reader,
+                layout,
+                index,
+                timestamp_ms,
+                payload_length,
+            )?);
+            return Ok(());
+        }
+        if reader.is_empty() {
+            return Ok(());
+        }
+        let mut index: u32 = reader.read_varint()?;
+        let mut timestamp_ms: u64 = reader.read_varint()?;
+        let mut interval_ms = 0;
+        loop {
+            let descriptor: usize = reader.read_varint()?;
+            if descriptor & 1 != 0 {
+                interval_ms = reader.read_varint()?;
+            }
+            timestamp_ms = timestamp_ms.saturating_add(interval_ms);
+            if timestamp_ms > MAX_TIMESTAMP_MS {
+                return Err(Error::Malformed);
+            }
+            use_block(read_block(
+                &mut reader,
+                layout,
+                index,
+                timestamp_ms,
+                descriptor >> 1,
+            )?);
+            if reader.is_empty() {
+                return Ok(());
+            }
+            index = index.checked_add(1).ok_or(Error::Malformed)?;
+        }
+    }
+}
+
+fn read_general_header(reader: &mut ByteReader<'_>, header: &mut FrameHeader) -> Result<()> {
+    header.sensor = SensorId(reader.read_u32()?);
+    let flags = reader.read_u8()?;
+    if flags >= wire::FLAG_ATTEMPT << 1 {
+        return Err(Error::Malformed);
+    }
+    header.wants_individual_shares = flags & wire::FLAG_INDIVIDUAL_SHARES != 0;
+    if flags & wire::FLAG_EXCLUDED_SLOTS != 0 {
+        header.excluded_slots = reader.read_varint()?;
+    }
+    if flags & wire::FLAG_KEY_EPOCH != 0 {
+        header.key_epoch = reader.read_varint()?;
+    }
+    if flags & wire::FLAG_ATTEMPT != 0 {
+        header.attempt = reader.read_varint()?;
+    }
+    Ok(())
+}
+
+#[inline(always)]
+fn read_block<'a>(
+    reader: &mut ByteReader<'a>,
+    layout: &WindowLayout,
+    index: u32,
+    timestamp_ms: u64,
+    payload_length: usize,
+) -> Result<BlockRef<'a>> {
+    let payload = reader.read_bytes(payload_length)?;
+    Payload::decode(payload)?;
+    Ok(BlockRef {
+        reading: ReadingRef {
+            index,
+            timestamp_ms,
+            payload,
+        },
+        witnesses: reader.read_bytes(layout.get_witness_bytes(index))?,
+    })
+}

@@ -1,0 +1,150 @@
+//! Encoding of frames.
+
+use crate::bytes::{ByteWriter, get_varint_length};
+use crate::wire::{self, Kind, compact};
+use crate::{BlockRef, FrameDigest, FrameHeader, LinkKey, LinkTag, MAX_FRAME_BYTES};
+
+/// The result of [`FrameWriter::finish`].
+#[derive(Clone, Copy, Debug)]
+pub struct EncodedFrame {
+    /// The frame is this many bytes at the start of the output buffer.
+    pub length: usize,
+    pub digest: FrameDigest,
+    pub link_tag: LinkTag,
+}
+
+/// Writes one frame, in the shortest layout that fits its contents.
+pub struct FrameWriter<'a> {
+    output: &'a mut [u8; MAX_FRAME_BYTES],
+    header: FrameHeader,
+    length: usize,
+    max_length: usize,
+    block_count: usize,
+    /// The index, timestamp, timestamp interval and payload offset of the last block.
+    index: u32,
+    timestamp_ms: u64,
+    interval_ms: u64,
+    payload_offset: usize,
+}
+
+impl<'a> FrameWriter<'a> {
+    pub fn new(output: &'a mut [u8; MAX_FRAME_BYTES], header: FrameHeader) -> Self {
+        let optional_fields = [
+            (wire::FLAG_EXCLUDED_SLOTS, header.excluded_slots.into()),
+            (wire::FLAG_KEY_EPOCH, header.key_epoch.into()),
+            (wire::FLAG_ATTEMPT, header.attempt),
+        ];
+        let present_fields = || optional_fields.iter().filter(|(_, value)| *value != 0);
+        let mode = wire::FLAG_INDIVIDUAL_SHARES * u8::from(header.wants_individual_shares);
+        let mut writer = ByteWriter::new(output);
+        writer.write_u8(wire::encode_first_byte(Kind::GeneralFrame, header.origin));
+        writer.write_bytes(&header.sensor.0.to_le_bytes());
+        writer.write_u8(present_fields().fold(mode, |flags, (flag, _)| flags | flag));
+        present_fields().for_each(|(_, value)| writer.write_varint(*value));
+        Self {
+            length: writer.position(),
+            output,
+            header,
+            max_length: MAX_FRAME_BYTES,
+            block_count: 0,
+            index: 0,
+            timestamp_ms: 0,
+            interval_ms: 0,
+            payload_offset: 0,
+        }
+    }
+
+    /// Limits the frame to `max_length` bytes. The first block is exempt, so no block is unsendable.
+    pub fn set_max_length(&mut self, max_length: usize) {
+        self.max_length = max_length.min(MAX_FRAME_BYTES);
+    }
+
+    /// Appends `block`. Returns `false` and changes nothing if it does not fit, its index does not
+    /// follow the previous block's, or its timestamp is earlier.
+    pub fn push(&mut self, block: BlockRef<'_>) -> bool {
+        let reading = block.reading;
+        let is_first = self.block_count == 0;
+        let (interval_ms, prefix_length, max_length) = if is_first {
+            let prefix_length =
+                get_varint_length(reading.index.into()) + get_varint_length(reading.timestamp_ms);
+            (0, prefix_length, MAX_FRAME_BYTES)
+        } else if self.index.checked_add(1) == Some(reading.index)
+            && reading.timestamp_ms >= self.timestamp_ms
+        {
+            (reading.timestamp_ms - self.timestamp_ms, 0, self.max_length)
+        } else {
+            return false;
+        };
+        let has_interval = interval_ms != self.interval_ms;
+        let descriptor = (reading.payload.len() as u64) << 1 | u64::from(has_interval);
+        let block_length = prefix_length
+            + get_varint_length(descriptor)
+            + usize::from(has_interval) * get_varint_length(interval_ms)
+            + reading.payload.len()
+            + block.witnesses.len();
+        if self.length + block_length + size_of::<LinkTag>() > max_length {
+            return false;
+        }
+        let mut writer = ByteWriter::new(&mut self.output[self.length..]);
+        if is_first {
+            writer.write_varint(reading.index.into());
+            writer.write_varint(reading.timestamp_ms);
+        }
+        writer.write_varint(descriptor);
+        if has_interval {
+            writer.write_varint(interval_ms);
+        }
+        self.payload_offset = self.length + writer.position();
+        writer.write_bytes(reading.payload);
+        writer.write_bytes(block.witnesses);
+        self.length += block_length;
+        self.block_count += 1;
+        (self.index, self.timestamp_ms) = (reading.index, reading.timestamp_ms);
+        self.interval_ms = interval_ms;
+        true
+    }
+
+    /// Appends the link tag under the origin's `link_key`.
+    pub fn finish(mut self, link_key: &LinkKey) -> EncodedFrame {
+        self.convert_to_compact();
+        let digest = FrameDigest::compute(&self.output[..self.length]);
+        let link_tag = digest.compute_link_tag(link_key);
+        ByteWriter::new(&mut self.output[self.length..]).write_bytes(&link_tag);
+        EncodedFrame {
+            length: self.length + link_tag.len(),
+            digest,
+            link_tag,
+        }
+    }
+
+    /// Rewrites the frame in the compact layout if that can express it. The compact header is
+    /// always the shorter one: the general header has at least 14 bytes for such a timestamp.
+    fn convert_to_compact(&mut self) {
+        let header = &self.header;
+        if self.block_count != 1 || header.excluded_slots != 0 || header.wants_individual_shares {
+            return;
+        }
+        let Some(packed) = compact::pack(&compact::Fields {
+            sensor: header.sensor,
+            key_epoch: header.key_epoch,
+            index: self.index,
+            timestamp_ms: self.timestamp_ms,
+        }) else {
+            return;
+        };
+        let kind = match header.attempt {
+            0 => Kind::CompactFrame,
+            _ => Kind::CompactRetransmission,
+        };
+        let mut writer = ByteWriter::new(self.output);
+        writer.write_u8(wire::encode_first_byte(kind, header.origin));
+        writer.write_bytes(&packed);
+        if header.attempt != 0 {
+            writer.write_varint(header.attempt);
+        }
+        let header_length = writer.position();
+        self.output
+            .copy_within(self.payload_offset..self.length, header_length);
+        self.length -= self.payload_offset - header_length;
+    }
+}

@@ -1,0 +1,134 @@
+//! Delivery of a replaced slot's keys by radio.
+//!
+//! A sensor and the authority share a one-way chain with one key per key epoch. Each message is
+//! encrypted under the current key and moves the sensor to the next, so a later thief cannot open
+//! a recorded message. Stations only forward the bytes.
+
+use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+
+use crate::bytes::{ByteReader, ByteWriter};
+use crate::chain::CHAIN_STATE_BYTES;
+use crate::hash::{Purpose, copy_prefix, hash_fields};
+use crate::reply::{TYPE_REKEY, write_reply_header};
+use crate::{Error, Key, Result, SensorId, SlotKeys, SlotSecret, get_time_period};
+
+const NONCE_BYTES: usize = 8;
+const NONCE_OFFSET: usize = 7;
+/// First byte, sensor, key epoch and nonce; authenticated but not encrypted.
+const HEADER_BYTES: usize = NONCE_OFFSET + NONCE_BYTES;
+/// Slot, link key, index chain seed, time period and time chain.
+const PLAINTEXT_BYTES: usize = 1 + 16 + 16 + 4 + CHAIN_STATE_BYTES;
+/// The size of a rekey message, which is a complete radio datagram.
+pub const REKEY_MESSAGE_BYTES: usize = HEADER_BYTES + PLAINTEXT_BYTES + 16;
+
+/// The authority's secret for one cell. It derives every sensor's [`RekeyChain`], and no station
+/// holds it.
+#[derive(Clone, Zeroize, ZeroizeOnDrop)]
+pub struct RekeySecret(pub [u8; 32]);
+
+/// One sensor's position in its rekey chain.
+#[derive(Clone, Zeroize, ZeroizeOnDrop)]
+pub struct RekeyChain {
+    pub key: Key,
+    /// The number of messages applied.
+    pub key_epoch: u16,
+}
+
+impl RekeySecret {
+    /// The chain of `sensor` after `key_epoch` messages.
+    pub fn derive_chain(&self, sensor: SensorId, key_epoch: u16) -> RekeyChain {
+        let seed = hash_fields(&self.0, Purpose::RekeySeed, &[&sensor.0.to_le_bytes()]);
+        let mut chain = RekeyChain {
+            key: copy_prefix(&seed),
+            key_epoch: 0,
+        };
+        (0..key_epoch).for_each(|_| chain.advance());
+        chain
+    }
+}
+
+/// Builds the datagram that moves `sensor` from `key_epoch` to `key_epoch + 1` and gives it the
+/// keys of `new_secret` for `slot`, usable for timestamps from the key period of `since_ms`.
+/// Deterministic.
+pub fn seal_rekey(
+    rekey_secret: &RekeySecret,
+    sensor: SensorId,
+    key_epoch: u16,
+    slot: u8,
+    new_secret: &SlotSecret,
+    since_ms: u64,
+) -> [u8; REKEY_MESSAGE_BYTES] {
+    let time_period = get_time_period(since_ms).unwrap_or(u32::MAX);
+    let keys = new_secret.derive_slot_keys(sensor, time_period);
+    // The nonce depends on all inputs of the plaintext, so repeating an aborted replacement with
+    // other inputs in the same epoch does not reuse it.
+    let nonce = hash_fields(
+        &new_secret.0,
+        Purpose::RekeyNonce,
+        &[&sensor.0.to_le_bytes(), &[slot], &time_period.to_le_bytes()],
+    );
+    let mut message = [0; REKEY_MESSAGE_BYTES];
+    let mut writer = ByteWriter::new(&mut message);
+    write_reply_header(&mut writer, TYPE_REKEY, sensor);
+    writer.write_bytes(&key_epoch.to_le_bytes());
+    writer.write_bytes(&nonce[..NONCE_BYTES]);
+    writer.write_u8(slot);
+    writer.write_bytes(&keys.link_key);
+    writer.write_bytes(&new_secret.derive_index_seed(sensor));
+    writer.write_bytes(&time_period.to_le_bytes());
+    writer.write_bytes(&keys.time_chain);
+    let (header, rest) = message.split_at_mut(HEADER_BYTES);
+    let (plaintext, tag) = rest.split_at_mut(PLAINTEXT_BYTES);
+    let cipher = rekey_secret.derive_chain(sensor, key_epoch).derive_cipher();
+    let computed_tag = cipher
+        .encrypt_in_place_detached(&get_nonce(header).into(), header, plaintext)
+        .expect("the plaintext is far below the cipher's length limit");
+    tag.copy_from_slice(&computed_tag);
+    message
+}
+
+impl RekeyChain {
+    /// Authenticates and decrypts the message for this chain's epoch, erases that epoch's key, and
+    /// returns the slot and its keys. On `Err` the chain is unchanged.
+    pub fn open(&mut self, message: &[u8; REKEY_MESSAGE_BYTES]) -> Result<(u8, SlotKeys)> {
+        let (header, rest) = message.split_at(HEADER_BYTES);
+        let (ciphertext, tag) = rest.split_at(PLAINTEXT_BYTES);
+        let is_for_this_epoch = header[..NONCE_OFFSET].ends_with(&self.key_epoch.to_le_bytes());
+        if !is_for_this_epoch || self.key_epoch == u16::MAX {
+            return Err(Error::AuthenticationFailed);
+        }
+        let mut plaintext = Zeroizing::new(copy_prefix::<PLAINTEXT_BYTES>(ciphertext));
+        let nonce = get_nonce(header).into();
+        self.derive_cipher()
+            .decrypt_in_place_detached(&nonce, header, &mut *plaintext, tag.into())
+            .map_err(|_| Error::AuthenticationFailed)?;
+        let mut reader = ByteReader::new(&*plaintext);
+        let slot = reader.read_u8()?;
+        let keys = SlotKeys {
+            link_key: reader.read_array()?,
+            index_chain: crate::chain::start_chain(reader.read_bytes(size_of::<Key>())?, 0),
+            index: 0,
+            time_period: reader.read_u32()?,
+            time_chain: reader.read_array()?,
+        };
+        self.advance();
+        Ok((slot, keys))
+    }
+
+    fn advance(&mut self) {
+        self.key = copy_prefix(&hash_fields(&self.key, Purpose::RekeyStep, &[]));
+        self.key_epoch += 1;
+    }
+
+    fn derive_cipher(&self) -> ChaCha20Poly1305 {
+        let key = Zeroizing::new(hash_fields(&self.key, Purpose::RekeyCipher, &[]));
+        ChaCha20Poly1305::new(key.as_ref().into())
+    }
+}
+
+fn get_nonce(header: &[u8]) -> [u8; 12] {
+    let mut nonce = [0; 12];
+    nonce[..NONCE_BYTES].copy_from_slice(&header[NONCE_OFFSET..]);
+    nonce
+}

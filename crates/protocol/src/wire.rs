@@ -1,0 +1,101 @@
+//! The first byte of every radio datagram: version (2 bits), kind (2 bits) and a 4-bit argument.
+
+use crate::{Error, Result};
+
+const VERSION: u8 = 1;
+
+/// The layout of the rest of a datagram.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Kind {
+    CompactFrame = 0,
+    CompactRetransmission = 1,
+    GeneralFrame = 2,
+    Reply = 3,
+}
+
+pub(crate) const fn encode_first_byte(kind: Kind, argument: u8) -> u8 {
+    VERSION << 6 | (kind as u8) << 4 | argument & 0x0f
+}
+
+#[inline]
+pub(crate) fn decode_first_byte(byte: u8) -> Result<(Kind, u8)> {
+    if byte >> 6 != VERSION {
+        return Err(Error::UnsupportedVersion(byte >> 6));
+    }
+    let kind = match byte >> 4 & 3 {
+        0 => Kind::CompactFrame,
+        1 => Kind::CompactRetransmission,
+        2 => Kind::GeneralFrame,
+        _ => Kind::Reply,
+    };
+    Ok((kind, byte & 0x0f))
+}
+
+/// Flags of a general frame's header.
+pub(crate) const FLAG_INDIVIDUAL_SHARES: u8 = 1;
+pub(crate) const FLAG_EXCLUDED_SLOTS: u8 = 2;
+pub(crate) const FLAG_KEY_EPOCH: u8 = 4;
+pub(crate) const FLAG_ATTEMPT: u8 = 8;
+
+/// The bit-packed header of a frame with one block on the sampling grid.
+pub(crate) mod compact {
+    use crate::{CellId, SensorId};
+
+    pub(crate) const HEADER_BYTES: usize = 10;
+    /// Widths of cell, sensor number, key epoch, index and tick, from the low bits upwards.
+    const FIELD_BITS: [u32; 5] = [9, 13, 5, 25, 28];
+    const TICK_MS: u64 = 5_000;
+    /// 2025-01-01T00:00:00Z. Ticks reach the year 2067.
+    const EPOCH_MS: u64 = 1_735_689_600_000;
+
+    pub(crate) struct Fields {
+        pub sensor: SensorId,
+        pub key_epoch: u16,
+        pub index: u32,
+        pub timestamp_ms: u64,
+    }
+
+    fn get_first_tick_ms(sensor: SensorId) -> u64 {
+        EPOCH_MS + sensor.get_phase_ms() % TICK_MS
+    }
+
+    /// Returns `None` if a field does not fit or the timestamp is not on a tick.
+    pub(crate) fn pack(fields: &Fields) -> Option<[u8; HEADER_BYTES]> {
+        let elapsed_ms = fields
+            .timestamp_ms
+            .checked_sub(get_first_tick_ms(fields.sensor))?;
+        let values = [
+            fields.sensor.cell().0.into(),
+            fields.sensor.number().into(),
+            fields.key_epoch.into(),
+            fields.index.into(),
+            elapsed_ms
+                .is_multiple_of(TICK_MS)
+                .then_some(elapsed_ms / TICK_MS)?,
+        ];
+        let mut packed = 0u128;
+        for (value, bits) in values.into_iter().zip(FIELD_BITS).rev() {
+            packed = packed << bits | u128::from((value >> bits == 0).then_some(value)?);
+        }
+        packed.to_le_bytes().first_chunk().copied()
+    }
+
+    #[inline]
+    pub(crate) fn unpack(bytes: [u8; HEADER_BYTES]) -> Fields {
+        let mut padded = [0; 16];
+        padded[..HEADER_BYTES].copy_from_slice(&bytes);
+        let mut packed = u128::from_le_bytes(padded);
+        let [cell, number, key_epoch, index, tick] = FIELD_BITS.map(|bits| {
+            let value = packed as u32 & ((1 << bits) - 1);
+            packed >>= bits;
+            value
+        });
+        let sensor = SensorId::new(CellId(cell as u16), number);
+        Fields {
+            sensor,
+            key_epoch: key_epoch as u16,
+            index,
+            timestamp_ms: get_first_tick_ms(sensor) + u64::from(tick) * TICK_MS,
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Reading tags. The XOR of a window's tags is its witness.
+
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+use crate::chain::{ChainState, advance_lanes, get_current_key, get_time_period};
+use crate::hash::{
+    Block, DATA_OFFSET, LANE_COUNT, Purpose, build_block, copy_prefix, erase_scratch, hash_blocks,
+    hash_message,
+};
+use crate::{MAX_PAYLOAD_BYTES, ReadingRef, SensorId, SlotKeys};
+
+const PAYLOAD_OFFSET: usize = DATA_OFFSET + 18;
+/// The longest payload whose tag takes a single block.
+const INLINE_PAYLOAD_BYTES: usize = size_of::<Block>() - PAYLOAD_OFFSET;
+
+/// A position in both chains of one sensor and slot. It only moves forward; to reach an earlier
+/// position, keep a clone or derive a new cursor.
+#[derive(Clone, Zeroize, ZeroizeOnDrop)]
+pub struct WitnessCursor {
+    index_chain: [ChainState; 1],
+    time_chain: [ChainState; 1],
+    index: u32,
+    time_period: u32,
+}
+
+impl WitnessCursor {
+    /// A cursor at the positions of `keys`.
+    pub fn new(keys: SlotKeys) -> Self {
+        Self {
+            index_chain: [keys.index_chain],
+            time_chain: [keys.time_chain],
+            index: keys.index,
+            time_period: keys.time_period,
+        }
+    }
+
+    /// The position in the index chain.
+    pub fn index(&self) -> u32 {
+        self.index
+    }
+
+    /// The position in the time chain.
+    pub fn time_period(&self) -> u32 {
+        self.time_period
+    }
+
+    /// Whether [`Self::compute_tag`] succeeds: neither position of `reading` is behind the cursor,
+    /// and its timestamp and payload are within their limits.
+    #[inline]
+    pub fn can_reach(&self, reading: &ReadingRef<'_>) -> bool {
+        reading.index >= self.index
+            && get_time_period(reading.timestamp_ms)
+                .is_some_and(|period| period >= self.time_period)
+            && reading.payload.len() <= MAX_PAYLOAD_BYTES
+    }
+
+    /// Moves to the positions of `reading` and returns its full tag. Returns `None` without moving
+    /// unless [`Self::can_reach`]. The same position can be used repeatedly.
+    pub fn compute_tag(
+        &mut self,
+        slot: u8,
+        sensor: SensorId,
+        reading: &ReadingRef<'_>,
+    ) -> Option<u128> {
+        if !self.can_reach(reading) {
+            return None;
+        }
+        let time_period = get_time_period(reading.timestamp_ms)?;
+        advance_lanes::<1>(&mut self.index_chain, self.index, reading.index);
+        advance_lanes::<1>(&mut self.time_chain, self.time_period, time_period);
+        (self.index, self.time_period) = (reading.index, time_period);
+        let [tag] = compute_lane_tags(&self.index_chain, &self.time_chain, slot, sensor, reading);
+        Some(tag)
+    }
+}
+
+/// Calls `use_tag(slot, tag)` for every slot. The chains must be at the positions of `reading`,
+/// whose payload has at most [`MAX_PAYLOAD_BYTES`].
+pub fn compute_slot_tags(
+    index_chains: &[ChainState],
+    time_chains: &[ChainState],
+    sensor: SensorId,
+    reading: &ReadingRef<'_>,
+    mut use_tag: impl FnMut(usize, u128),
+) {
+    let groups = index_chains
+        .chunks(LANE_COUNT)
+        .zip(time_chains.chunks(LANE_COUNT));
+    for (group, (index_lanes, time_lanes)) in groups.enumerate() {
+        let first_slot = group * LANE_COUNT;
+        let tags: [u128; LANE_COUNT] =
+            compute_lane_tags(index_lanes, time_lanes, first_slot as u8, sensor, reading);
+        for (lane, &tag) in tags[..index_lanes.len()].iter().enumerate() {
+            use_tag(first_slot + lane, tag);
+        }
+    }
+}
+
+#[inline]
+fn compute_lane_tags<const N: usize>(
+    index_lanes: &[ChainState],
+    time_lanes: &[ChainState],
+    first_slot: u8,
+    sensor: SensorId,
+    reading: &ReadingRef<'_>,
+) -> [u128; N] {
+    let (inline_payload, excess_payload) = reading
+        .payload
+        .split_at(reading.payload.len().min(INLINE_PAYLOAD_BYTES));
+    let template = build_block(
+        &[],
+        Purpose::ReadingTag,
+        &[
+            &[first_slot],
+            &sensor.0.to_le_bytes(),
+            &reading.index.to_le_bytes(),
+            &reading.timestamp_ms.to_le_bytes(),
+            &[reading.payload.len() as u8],
+            inline_payload,
+        ],
+    );
+    let mut blocks = [template; N];
+    for (lane, (index_chain, time_chain)) in index_lanes.iter().zip(time_lanes).enumerate() {
+        blocks[lane][..16].copy_from_slice(&get_current_key(index_chain));
+        blocks[lane][16..32].copy_from_slice(&get_current_key(time_chain));
+        blocks[lane][DATA_OFFSET] = first_slot + lane as u8;
+    }
+    let mut outputs = [[0; 32]; N];
+    if excess_payload.is_empty() {
+        hash_blocks(&blocks, index_lanes.len(), &mut outputs);
+    } else {
+        let mut message = [0; PAYLOAD_OFFSET + MAX_PAYLOAD_BYTES];
+        let message = &mut message[..PAYLOAD_OFFSET + reading.payload.len()];
+        message[size_of::<Block>()..].copy_from_slice(excess_payload);
+        for (output, block) in outputs.iter_mut().zip(&blocks[..index_lanes.len()]) {
+            message[..size_of::<Block>()].copy_from_slice(block);
+            *output = hash_message(message);
+        }
+        erase_scratch(message);
+    }
+    erase_scratch(blocks.as_flattened_mut());
+    outputs.map(|output| u128::from_le_bytes(copy_prefix(&output)))
+}
