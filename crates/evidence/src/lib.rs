@@ -1,1 +1,28 @@
-//! The pastnet evidence crate.
+//! What a reader needs to judge a reading, without IO: the registry, Merkle leaves, forward-secure
+//! signatures, testimony and seals, the read protocol and the verdict function.
+//!
+//! `docs/evidence-format.md` specifies the bytes.
+
+mod error;
+mod excerpt;
+mod hash;
+mod leaf;
+mod merkle;
+pub mod read;
+mod record;
+mod registry;
+mod signature;
+mod signer;
+
+pub use error::{Error, Result};
+pub use excerpt::{Excerpt, Statement, StatementKind};
+pub use hash::{Hash, RootFingerprint};
+pub use leaf::{LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, is_certified};
+pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
+pub use record::*;
+pub use registry::{Member, Registry, Tenure, TestimonyScope, TransportPeer};
+pub use signature::{
+    KEY_PERIOD_MS, KEY_PROOF_BYTES, Signature, SignatureVerifier, get_key_period,
+    get_period_start_ms,
+};
+pub use signer::Signer;

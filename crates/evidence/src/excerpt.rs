@@ -1,0 +1,138 @@
+//! Signed statements (testimony and seals) and one sensor's part of them.
+
+use pastnet_protocol::{CellId, SensorId};
+use serde::{Deserialize, Serialize};
+
+use crate::hash::hash_parts;
+use crate::{
+    Error, Hash, LeafRef, MerkleTree, Registry, Result, RootFingerprint, Signature,
+    SignatureVerifier, compute_proof_root, hash_leaf,
+};
+
+/// The most signatures that an excerpt may carry: two holders of each slot.
+const MAX_SIGNATURE_COUNT: usize = 2 * pastnet_protocol::MAX_SLOTS;
+
+/// What a signer of a [`Statement`] asserts about its readings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum StatementKind {
+    /// Its own witnesses matched. `received_s` is the signer's own receive time.
+    Testimony = 0,
+    /// It held a certificate for each. `received_s` is that certificate's.
+    Seal = 1,
+}
+
+/// A Merkle root over one leaf per sensor, in ascending order of sensor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Statement {
+    pub kind: StatementKind,
+    pub cell: CellId,
+    pub leaf_count: u32,
+    pub root: Hash,
+}
+
+impl Statement {
+    /// Returns the statement over the leaves of `tree`.
+    pub fn from_tree(kind: StatementKind, cell: CellId, tree: &MerkleTree) -> Self {
+        Self {
+            kind,
+            cell,
+            leaf_count: tree.get_leaf_hashes().len() as u32,
+            root: tree.root(),
+        }
+    }
+
+    /// Returns the digest that notaries sign.
+    pub fn digest(&self, fingerprint: &RootFingerprint) -> Hash {
+        hash_parts(&[
+            b"pastnet/statement/v1",
+            &fingerprint.0,
+            &[self.kind as u8],
+            &self.cell.0.to_be_bytes(),
+            &self.leaf_count.to_be_bytes(),
+            &self.root,
+        ])
+    }
+}
+
+/// One sensor's leaf of a statement, with its inclusion proof and the statement's signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub statement: Statement,
+    /// One for testimony; at least `q` for a seal.
+    pub signatures: Vec<Signature>,
+    pub leaf_index: u32,
+    #[serde(with = "serde_bytes")]
+    pub leaf: Vec<u8>,
+    pub proof: Vec<Hash>,
+}
+
+impl Excerpt {
+    /// Returns the sensor that the leaf names, without validating the leaf.
+    pub fn get_sensor(&self) -> Option<SensorId> {
+        self.leaf
+            .first_chunk()
+            .map(|bytes| SensorId(u32::from_be_bytes(*bytes)))
+    }
+
+    /// Checks the leaf, its inclusion proof and every signature, and that the signatures of
+    /// enough slots count: one for testimony and `q` for a seal. Whether they count for a given
+    /// reading also depends on its timestamp, which the verdict function checks.
+    pub fn verify(&self, registry: &Registry, verifier: &mut SignatureVerifier) -> Result<()> {
+        self.check_inclusion()?;
+        self.check_signers(registry)?;
+        let digest = self.statement.digest(&registry.fingerprint());
+        self.signatures
+            .iter()
+            .try_for_each(|signature| verifier.verify(registry, &digest, signature))
+    }
+
+    /// Checks everything that needs no registry, and returns the leaf hash.
+    pub(crate) fn check_inclusion(&self) -> Result<Hash> {
+        let reject = |cause| Err(Error::malformed("excerpt", cause));
+        let Statement {
+            kind,
+            cell,
+            leaf_count,
+            root,
+        } = self.statement;
+        let max_signature_count = match kind {
+            StatementKind::Testimony => 1,
+            StatementKind::Seal => MAX_SIGNATURE_COUNT,
+        };
+        if !(1..=max_signature_count).contains(&self.signatures.len()) {
+            return reject(format!(
+                "a {kind:?} cannot have {} signatures",
+                self.signatures.len()
+            ));
+        }
+        let leaf = LeafRef::parse(&self.leaf)?;
+        if leaf.sensor().cell() != cell {
+            return reject(format!(
+                "sensor {} is not in cell {}",
+                leaf.sensor().0,
+                cell.0
+            ));
+        }
+        if !leaf.is_certifiable() {
+            return reject("the leaf repeats an index or lacks a receive time".to_owned());
+        }
+        let leaf_hash = hash_leaf(&self.leaf);
+        if compute_proof_root(leaf_hash, self.leaf_index, leaf_count, &self.proof) != Some(root) {
+            return Err(Error::InvalidProof);
+        }
+        Ok(leaf_hash)
+    }
+
+    /// Checks that the signers hold enough distinct slots under `registry`.
+    pub(crate) fn check_signers(&self, registry: &Registry) -> Result<()> {
+        let required = match self.statement.kind {
+            StatementKind::Testimony => 1,
+            StatementKind::Seal => registry.parameters().quorum.size(),
+        };
+        let actual = registry.count_signer_slots(&self.statement, &self.signatures);
+        if actual < required {
+            return Err(Error::TooFewSignatures { actual, required });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,258 @@
+//! The messages between a reader and a station: one [`Response`] for each [`Request`], matched
+//! by the transport. A message is a version byte followed by its postcard encoding.
+
+mod excerpt_list;
+mod summary;
+
+use pastnet_protocol::{CellId, SensorId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use excerpt_list::ExcerptList;
+pub use summary::{Listing, Summary, SummaryBody, SummaryExcerpt};
+
+use crate::error::strip_version;
+use crate::{Error, Excerpt, Hash, Record, Result, Scope};
+
+/// The longest message that is decoded.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// The size at which a station ends a response and returns a [`Cursor`].
+pub const TARGET_RESPONSE_BYTES: usize = 4 << 20;
+/// The most sensors that a [`Selection`] may name.
+pub const MAX_SELECTION_SENSORS: usize = 1024;
+
+const VERSION: u8 = 1;
+
+/// The readings of `sensor` with `from_ms <= timestamp_ms < to_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SensorRange {
+    pub sensor: SensorId,
+    pub from_ms: u64,
+    pub to_ms: u64,
+}
+
+impl SensorRange {
+    /// Returns whether the range includes `timestamp_ms`.
+    pub fn contains(&self, timestamp_ms: u64) -> bool {
+        (self.from_ms..self.to_ms).contains(&timestamp_ms)
+    }
+
+    /// Returns whether the range includes all of `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.sensor == other.sensor && self.from_ms <= other.from_ms && other.to_ms <= self.to_ms
+    }
+}
+
+/// Time ranges of sensors of one cell, in strictly ascending order of sensor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    pub cell: CellId,
+    pub sensors: Vec<SensorRange>,
+}
+
+impl Selection {
+    /// Checks the number, order and cell of the sensors and the direction of their ranges.
+    pub fn validate(&self) -> Result<()> {
+        let cause = if self.sensors.len() > MAX_SELECTION_SENSORS {
+            format!(
+                "it names {} sensors; the limit is {MAX_SELECTION_SENSORS}",
+                self.sensors.len()
+            )
+        } else if !self
+            .sensors
+            .is_sorted_by(|first, second| first.sensor < second.sensor)
+        {
+            "the sensors are not in strictly ascending order".to_owned()
+        } else if self
+            .sensors
+            .iter()
+            .any(|range| range.sensor.cell() != self.cell)
+        {
+            format!("a sensor is not in cell {}", self.cell.0)
+        } else if self.sensors.iter().any(|range| range.from_ms > range.to_ms) {
+            "from_ms is greater than to_ms".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(Error::malformed("selection", cause))
+    }
+
+    /// Returns the cursor of a response that covers the whole selection.
+    pub fn get_end_cursor(&self) -> Cursor {
+        Cursor {
+            sensor_position: self.sensors.len() as u32,
+            until_ms: 0,
+        }
+    }
+
+    /// Iterates over the ranges that a response with the cursor `complete` covers: the complete
+    /// sensors, and the next one if `until_ms` is past its `from_ms`.
+    pub fn list_covered_ranges(&self, complete: Cursor) -> impl Iterator<Item = SensorRange> {
+        let position = (complete.sensor_position as usize).min(self.sensors.len());
+        let partial = self
+            .sensors
+            .get(position)
+            .filter(|range| range.from_ms < complete.until_ms);
+        let partial = partial.map(|range| SensorRange {
+            to_ms: range.to_ms.min(complete.until_ms),
+            ..*range
+        });
+        self.sensors[..position].iter().copied().chain(partial)
+    }
+}
+
+/// How much of a [`Selection`] a response covers: `sensors[..sensor_position]` entirely, and the
+/// next sensor's timestamps before `until_ms`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    pub sensor_position: u32,
+    pub until_ms: u64,
+}
+
+/// A reader's request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Asks for a signed list of what the station holds.
+    Summary {
+        nonce: [u8; 16],
+        selection: Selection,
+    },
+    /// Asks for the excerpts of the seals, of the testimony, or of both.
+    Evidence {
+        selection: Selection,
+        sealed: bool,
+        unsealed: bool,
+    },
+    /// Hands over certificates that too few stations list.
+    WriteBack {
+        cell: CellId,
+        excerpts: Vec<Excerpt>,
+    },
+    /// The response holds those that the station has, up to [`TARGET_RESPONSE_BYTES`].
+    GetRecords {
+        ids: Vec<Hash>,
+    },
+    ListRecords {
+        scope: Scope,
+    },
+    /// The response is [`Response::Stored`] once the records are durable.
+    PutRecords {
+        records: Vec<Record>,
+    },
+    ListSegments {
+        cell: CellId,
+        from_ms: u64,
+        to_ms: u64,
+    },
+    GetSegment {
+        cell: CellId,
+        id: SegmentId,
+        offset: u64,
+    },
+    Status,
+}
+
+/// Names a stored segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SegmentId {
+    /// The earliest timestamp.
+    pub first_ms: u64,
+    /// The latest timestamp.
+    pub last_ms: u64,
+    /// The root of the segment's statement.
+    pub root: Hash,
+    pub is_signed: bool,
+}
+
+/// A station's answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    Summary(Summary),
+    Evidence {
+        excerpts: ExcerptList,
+        complete: Cursor,
+    },
+    Stored,
+    Records(Vec<Record>),
+    RecordIds(Vec<Hash>),
+    /// The segments that overlap the requested range, ascending; `has_more` if the list was cut.
+    Segments {
+        segments: Vec<SegmentId>,
+        has_more: bool,
+    },
+    /// The bytes from the requested offset on, of a segment that is `size_bytes` long.
+    SegmentChunk {
+        #[serde(with = "serde_bytes")]
+        bytes: Vec<u8>,
+        size_bytes: u64,
+    },
+    /// The station's status as JSON.
+    Status(String),
+    Refused(Refusal),
+}
+
+/// Why a station does not serve a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the station is catching up")]
+    CatchingUp,
+    #[error("no quorum has confirmed the station's clock")]
+    ClockUnconfirmed,
+    #[error("the station is not a member of the cell")]
+    NotMember,
+    #[error("the station is overloaded")]
+    Overloaded,
+    #[error("the request is invalid: {0}")]
+    Invalid(String),
+}
+
+impl Request {
+    /// Returns the wire form.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_message(self)
+    }
+
+    /// Parses the wire form and validates the selection, if there is one.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let request = decode_message("request", bytes)?;
+        if let Self::Summary { selection, .. } | Self::Evidence { selection, .. } = &request {
+            selection.validate()?;
+        }
+        Ok(request)
+    }
+}
+
+impl Response {
+    /// Returns the wire form.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_message(self)
+    }
+
+    /// Parses the wire form.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        decode_message("response", bytes)
+    }
+}
+
+fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(message, vec![VERSION])
+        .expect("messages have no type that postcard rejects")
+}
+
+fn decode_message<T: DeserializeOwned>(format: &'static str, bytes: &[u8]) -> Result<T> {
+    if bytes.len() > MAX_MESSAGE_BYTES {
+        let cause = format!(
+            "it has {} bytes; the limit is {MAX_MESSAGE_BYTES}",
+            bytes.len()
+        );
+        return Err(Error::malformed(format, cause));
+    }
+    match postcard::take_from_bytes(strip_version(format, VERSION, bytes)?) {
+        Ok((message, [])) => Ok(message),
+        Ok((_, trailing)) => Err(Error::malformed(
+            format,
+            format!("{} trailing bytes", trailing.len()),
+        )),
+        Err(error) => Err(Error::malformed(format, error)),
+    }
+}

@@ -1,0 +1,213 @@
+//! A station's signed list of what it holds. The signature covers a Merkle root over the
+//! sensors, so that an exhibit can carry one sensor's part without the others' values.
+
+use pastnet_protocol::{Payload, StationId};
+use serde::{Deserialize, Serialize};
+
+use super::{Cursor, Selection, SensorRange};
+use crate::hash::hash_parts;
+use crate::{
+    Error, Hash, LeafRef, MerkleTree, Registry, Result, RootFingerprint, Signature,
+    SignatureVerifier, compute_proof_root,
+};
+
+/// What a station holds of one sensor in one time range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// A leaf of the readings held outside seals. Each `received_s` is that of the reading's
+    /// certificate, [`crate::UNCERTIFIED`] or [`crate::WITNESS_MISMATCH`].
+    #[serde(with = "serde_bytes")]
+    pub unsealed: Vec<u8>,
+    /// The hashes of the sensor's sealed leaves that overlap the range.
+    pub sealed: Vec<Hash>,
+}
+
+impl Listing {
+    fn hash_entry(&self, range: &SensorRange) -> Hash {
+        hash_parts(&[
+            &[0],
+            &range.from_ms.to_be_bytes(),
+            &range.to_ms.to_be_bytes(),
+            &(self.sealed.len() as u32).to_be_bytes(),
+            self.sealed.as_flattened(),
+            &self.unsealed,
+        ])
+    }
+
+    /// Checks that `unsealed` is a leaf of the range's sensor with valid payloads.
+    fn validate(&self, range: &SensorRange) -> Result<()> {
+        let leaf = LeafRef::parse(&self.unsealed)?;
+        if leaf.sensor() != range.sensor {
+            let cause = format!(
+                "expected sensor {}, found {}",
+                range.sensor.0,
+                leaf.sensor().0
+            );
+            return Err(Error::malformed("listing", cause));
+        }
+        match leaf
+            .iter()
+            .find(|(reading, _)| Payload::decode(reading.payload).is_err())
+        {
+            Some((reading, _)) => Err(Error::malformed(
+                "listing",
+                format!("the payload at index {} is invalid", reading.index),
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The content of a [`Summary`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryBody {
+    pub nonce: [u8; 16],
+    pub selection: Selection,
+    /// The station's clock when it took the listings.
+    pub as_of_ms: u64,
+    pub complete: Cursor,
+    /// The result of [`Registry::list_relevant_record_ids`] for at least the covered sensors.
+    pub record_ids: Vec<Hash>,
+    /// One for each of `selection.list_covered_ranges(complete)`.
+    pub listings: Vec<Listing>,
+}
+
+fn hash_summary(
+    fingerprint: &RootFingerprint,
+    (nonce, as_of_ms, record_ids): (&[u8; 16], u64, &[Hash]),
+    leaf_count: u32,
+    root: &Hash,
+) -> Hash {
+    hash_parts(&[
+        b"pastnet/summary/v1",
+        &fingerprint.0,
+        nonce,
+        &as_of_ms.to_be_bytes(),
+        &leaf_count.to_be_bytes(),
+        root,
+        record_ids.as_flattened(),
+    ])
+}
+
+impl SummaryBody {
+    /// Iterates over the covered ranges, each with its listing.
+    pub fn list_entries(&self) -> impl Iterator<Item = (SensorRange, &Listing)> {
+        self.selection
+            .list_covered_ranges(self.complete)
+            .zip(&self.listings)
+    }
+
+    fn build_tree(&self) -> MerkleTree {
+        let leaf_hashes = self
+            .list_entries()
+            .map(|(range, listing)| listing.hash_entry(&range));
+        MerkleTree::from_leaf_hashes(leaf_hashes.collect())
+    }
+
+    /// Returns the digest that the station signs.
+    pub fn digest(&self, fingerprint: &RootFingerprint) -> Hash {
+        let tree = self.build_tree();
+        let header = (&self.nonce, self.as_of_ms, self.record_ids.as_slice());
+        hash_summary(
+            fingerprint,
+            header,
+            tree.get_leaf_hashes().len() as u32,
+            &tree.root(),
+        )
+    }
+}
+
+/// A station's signed answer to [`super::Request::Summary`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub body: SummaryBody,
+    pub signature: Signature,
+}
+
+impl Summary {
+    /// Checks the structure and the signature, and returns the slot that the signer holds at
+    /// present. The caller must compare `nonce` and `selection` with its request.
+    pub fn verify(&self, registry: &Registry, verifier: &mut SignatureVerifier) -> Result<u8> {
+        let body = &self.body;
+        body.selection.validate()?;
+        if body.selection.list_covered_ranges(body.complete).count() != body.listings.len() {
+            return Err(Error::malformed(
+                "summary",
+                "the number of listings does not match the cursor",
+            ));
+        }
+        body.list_entries()
+            .try_for_each(|(range, listing)| listing.validate(&range))?;
+        let (cell, station) = (body.selection.cell, self.get_station());
+        let slot = registry
+            .get_slot(cell, station)
+            .ok_or(Error::NotMember { station, cell })?;
+        verifier.verify(
+            registry,
+            &body.digest(&registry.fingerprint()),
+            &self.signature,
+        )?;
+        Ok(slot)
+    }
+
+    /// Returns the station that signed.
+    pub fn get_station(&self) -> StationId {
+        self.signature.station
+    }
+
+    /// Returns the parts for the covered ranges that `is_selected` accepts.
+    pub fn extract_excerpts(
+        &self,
+        mut is_selected: impl FnMut(&SensorRange) -> bool,
+    ) -> Vec<SummaryExcerpt> {
+        let tree = self.body.build_tree();
+        let entries = self
+            .body
+            .list_entries()
+            .enumerate()
+            .filter(|(_, (range, _))| is_selected(range));
+        let build_excerpt =
+            |(leaf_index, (range, listing)): (usize, (SensorRange, &Listing))| SummaryExcerpt {
+                nonce: self.body.nonce,
+                as_of_ms: self.body.as_of_ms,
+                record_ids: self.body.record_ids.clone(),
+                range,
+                listing: listing.clone(),
+                leaf_count: tree.get_leaf_hashes().len() as u32,
+                leaf_index: leaf_index as u32,
+                proof: tree.prove(leaf_index),
+                signature: self.signature.clone(),
+            };
+        entries.map(build_excerpt).collect()
+    }
+}
+
+/// One sensor's part of a [`Summary`], with its inclusion proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryExcerpt {
+    pub nonce: [u8; 16],
+    pub as_of_ms: u64,
+    pub record_ids: Vec<Hash>,
+    pub range: SensorRange,
+    pub listing: Listing,
+    pub leaf_count: u32,
+    pub leaf_index: u32,
+    pub proof: Vec<Hash>,
+    pub signature: Signature,
+}
+
+impl SummaryExcerpt {
+    /// Checks the structure and returns the digest that `signature` must be valid for.
+    pub fn compute_digest(&self, fingerprint: &RootFingerprint) -> Result<Hash> {
+        self.listing.validate(&self.range)?;
+        let leaf_hash = self.listing.hash_entry(&self.range);
+        let root = compute_proof_root(leaf_hash, self.leaf_index, self.leaf_count, &self.proof);
+        let header = (&self.nonce, self.as_of_ms, self.record_ids.as_slice());
+        Ok(hash_summary(
+            fingerprint,
+            header,
+            self.leaf_count,
+            &root.ok_or(Error::InvalidProof)?,
+        ))
+    }
+}

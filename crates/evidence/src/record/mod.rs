@@ -1,0 +1,238 @@
+//! Signed registry records. The signed content is JSON, so that any language can read it.
+
+mod body;
+mod file;
+mod hex_list;
+mod sensors;
+
+use std::fmt;
+use std::sync::Arc;
+
+use ed25519_dalek::{Signer as _, SigningKey};
+use pastnet_protocol::CellId;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use zeroize::Zeroizing;
+
+pub use body::*;
+pub use file::{decode_records, encode_records};
+pub use sensors::{MAX_BATCH_SENSORS, Sensor, SensorBatch, Variable};
+
+use crate::hash::hash_parts;
+use crate::signature::is_ed25519_valid;
+use crate::{Error, Hash, Result, RootFingerprint};
+
+/// The longest content that a record may have.
+pub const MAX_RECORD_BYTES: usize = 3 << 20;
+
+const FORMAT: &str = "record";
+const VERSION: u8 = 1;
+
+/// The stations that hold a record: all of them, or the members of one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    Global,
+    Cell(CellId),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Content {
+    version: u8,
+    issued_at_ms: u64,
+    body: RecordBody,
+}
+
+/// The binary form of a record, before its content is parsed.
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    signer: [u8; 32],
+    #[serde(with = "serde_bytes")]
+    signature: [u8; 64],
+    content: String,
+}
+
+struct ParsedRecord {
+    id: Hash,
+    envelope: Envelope,
+    content: Content,
+}
+
+/// A well-formed record. [`crate::Registry`] checks its signature and its signer's authority.
+/// Clones share one allocation.
+#[derive(Clone)]
+pub struct Record(Arc<ParsedRecord>);
+
+impl Record {
+    /// Parses and validates `content`, without checking `signature`.
+    pub fn from_parts(signer: [u8; 32], signature: [u8; 64], content: String) -> Result<Self> {
+        Self::parse(Envelope {
+            signer,
+            signature,
+            content,
+        })
+    }
+
+    fn parse(envelope: Envelope) -> Result<Self> {
+        let length = envelope.content.len();
+        if length > MAX_RECORD_BYTES {
+            let cause = format!("the content has {length} bytes; the limit is {MAX_RECORD_BYTES}");
+            return Err(Error::malformed(FORMAT, cause));
+        }
+        let content: Content = serde_json::from_str(&envelope.content)
+            .map_err(|error| Error::malformed(FORMAT, error))?;
+        if content.version != VERSION {
+            return Err(Error::UnsupportedVersion {
+                format: FORMAT,
+                version: content.version,
+            });
+        }
+        content
+            .body
+            .validate()
+            .map_err(|cause| Error::malformed(FORMAT, cause))?;
+        let id = hash_record(&envelope.signer, &envelope.content);
+        Ok(Self(Arc::new(ParsedRecord {
+            id,
+            envelope,
+            content,
+        })))
+    }
+
+    /// Returns the digest of the signer's key and the content.
+    pub fn id(&self) -> Hash {
+        self.0.id
+    }
+
+    /// Returns which stations hold this record.
+    pub fn scope(&self) -> Scope {
+        self.get_body().get_scope()
+    }
+
+    /// Returns what the record states.
+    pub fn get_body(&self) -> &RecordBody {
+        &self.0.content.body
+    }
+
+    /// Returns the time of signing, as the signer states it.
+    pub fn get_issued_at_ms(&self) -> u64 {
+        self.0.content.issued_at_ms
+    }
+
+    /// Returns the signer's Ed25519 public key.
+    pub fn get_signer(&self) -> &[u8; 32] {
+        &self.0.envelope.signer
+    }
+
+    /// Returns the Ed25519 signature.
+    pub fn get_signature(&self) -> &[u8; 64] {
+        &self.0.envelope.signature
+    }
+
+    /// Returns the signed JSON text.
+    pub fn get_content(&self) -> &str {
+        &self.0.envelope.content
+    }
+
+    /// Returns the key by which the later of two definitions of one thing is chosen.
+    pub(crate) fn get_precedence(&self) -> (u64, Hash) {
+        (self.get_issued_at_ms(), self.id())
+    }
+
+    pub(crate) fn is_signature_valid(&self, fingerprint: &RootFingerprint) -> bool {
+        let message = hash_signed_message(fingerprint, &self.id());
+        is_ed25519_valid(self.get_signer(), &message, self.get_signature())
+    }
+}
+
+fn hash_record(signer: &[u8; 32], content: &str) -> Hash {
+    hash_parts(&[b"pastnet/record-id/v1", signer, content.as_bytes()])
+}
+
+fn hash_signed_message(fingerprint: &RootFingerprint, id: &Hash) -> Hash {
+    hash_parts(&[b"pastnet/record/v1", &fingerprint.0, id])
+}
+
+impl PartialEq for Record {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl Eq for Record {}
+
+impl fmt::Debug for Record {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "Record({} {})",
+            self.get_body().get_kind(),
+            hex::encode(self.id())
+        )
+    }
+}
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.envelope.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::parse(Envelope::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}
+
+/// The root key or an operator key. The secret is zeroized on drop.
+#[derive(Clone)]
+pub struct RecordKey(SigningKey);
+
+impl RecordKey {
+    /// Returns the Ed25519 key with secret `seed`.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(seed))
+    }
+
+    /// Returns the secret.
+    pub fn to_seed(&self) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(self.0.to_bytes())
+    }
+
+    /// Returns the Ed25519 public key.
+    pub fn get_public_key(&self) -> [u8; 32] {
+        self.0.verifying_key().to_bytes()
+    }
+
+    /// Returns the fingerprint of the deployment that has this key as its root key.
+    pub fn get_fingerprint(&self) -> RootFingerprint {
+        RootFingerprint::from_public_key(&self.get_public_key())
+    }
+
+    /// Signs `body` for the deployment `fingerprint`. Fails if `body` is not well-formed.
+    pub fn sign_record(
+        &self,
+        fingerprint: &RootFingerprint,
+        issued_at_ms: u64,
+        body: RecordBody,
+    ) -> Result<Record> {
+        let content = serde_json::to_string(&Content {
+            version: VERSION,
+            issued_at_ms,
+            body,
+        })
+        .map_err(|error| Error::malformed(FORMAT, error))?;
+        let signer = self.get_public_key();
+        let message = hash_signed_message(fingerprint, &hash_record(&signer, &content));
+        Record::from_parts(signer, self.0.sign(&message).to_bytes(), content)
+    }
+}
+
+impl fmt::Debug for RecordKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "RecordKey({})",
+            hex::encode(self.get_public_key())
+        )
+    }
+}

@@ -1,0 +1,122 @@
+//! Which keys may sign records and open connections.
+
+use pastnet_protocol::StationId;
+
+use super::Registry;
+use crate::{Error, Record, RecordBody, Result, RootFingerprint};
+
+/// Who holds a transport key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransportPeer {
+    Station(StationId),
+    Reader,
+}
+
+impl Registry {
+    /// Checks `record`'s signature and its signer's authority. Every condition is monotonic in
+    /// the set of records, so a revoked operator's record passes and is merely not effective.
+    pub(super) fn authorize_record(&self, record: &Record) -> Result<()> {
+        let id = || hex::encode(record.id());
+        let reject = |cause| Err(Error::UnauthorizedRecord { id: id(), cause });
+        let defer = |dependency| {
+            Err(Error::MissingDependency {
+                id: id(),
+                dependency,
+            })
+        };
+        if !record.is_signature_valid(&self.fingerprint) {
+            return reject("its signature is invalid for this root fingerprint");
+        }
+        let is_root = self.is_root_key(record.get_signer());
+        if !is_root && record.get_body().needs_root_key() {
+            return reject("only the root key may sign this kind of record");
+        }
+        if !is_root && !self.operators.contains_key(record.get_signer()) {
+            return defer(format!(
+                "the certificate of operator key {}",
+                hex::encode(record.get_signer())
+            ));
+        }
+        match record.get_body() {
+            RecordBody::Withdrawal(withdrawal) => {
+                let Some(parent) = self.get_record(&withdrawal.declaration) else {
+                    return defer(format!(
+                        "declaration {}",
+                        hex::encode(withdrawal.declaration)
+                    ));
+                };
+                if !matches!(parent.get_body(), RecordBody::Declaration(_))
+                    || parent.scope() != record.scope()
+                {
+                    return reject("it does not name a declaration of its own scope");
+                }
+                if !is_root && self.is_root_key(parent.get_signer()) {
+                    return reject("only the root key may withdraw a declaration of the root key");
+                }
+                Ok(())
+            }
+            RecordBody::Revocation(revocation) if self.is_root_key(&revocation.key) => {
+                reject("the root key cannot be revoked")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether `key` is the deployment's root public key.
+    pub fn is_root_key(&self, key: &[u8; 32]) -> bool {
+        RootFingerprint::from_public_key(key) == self.fingerprint
+    }
+
+    /// Returns whether the root key has revoked `key`.
+    pub fn is_key_revoked(&self, key: &[u8; 32]) -> bool {
+        self.revocations.contains_key(key)
+    }
+
+    /// Returns false if `record`'s signer is revoked and its latest revocation does not retain
+    /// the record. A station should refuse such a record from a client.
+    pub fn is_record_effective(&self, record: &Record) -> bool {
+        match self
+            .revocations
+            .get(record.get_signer())
+            .map(Record::get_body)
+        {
+            Some(RecordBody::Revocation(revocation)) => {
+                revocation.retained_records.contains(&record.id())
+            }
+            _ => true,
+        }
+    }
+
+    /// Returns `root` for the root key and the certified name for an operator key.
+    pub fn get_signer_name(&self, key: &[u8; 32]) -> Option<&str> {
+        if self.is_root_key(key) {
+            return Some("root");
+        }
+        match self.operators.get(key)?.get_body() {
+            RecordBody::Operator(operator) => Some(&operator.name),
+            _ => None,
+        }
+    }
+
+    /// Returns who may connect with `key`, or `None` if it is unknown or revoked. A station that
+    /// has lost its slots can still relay, so only a revocation of its key excludes it.
+    pub fn find_transport_peer(&self, key: &[u8; 32]) -> Option<TransportPeer> {
+        if self.is_key_revoked(key) {
+            return None;
+        }
+        let mut stations = self.transport_keys.get(key).into_iter().flatten();
+        let has_key = |id: &&StationId| {
+            self.get_station(**id)
+                .is_some_and(|station| station.transport_key == *key)
+        };
+        if let Some(station) = stations.find(has_key) {
+            return Some(TransportPeer::Station(*station));
+        }
+        let is_reader = self
+            .readers
+            .get(key)?
+            .iter()
+            .any(|record| self.is_record_effective(record));
+        is_reader.then_some(TransportPeer::Reader)
+    }
+}

@@ -1,0 +1,261 @@
+//! Who holds each slot of a cell, and which of their signatures count.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use pastnet_protocol::{CellId, StationId};
+
+use super::Registry;
+use crate::{
+    Hash, Record, RecordBody, Recovery, Signature, SlotChange, Statement, get_key_period,
+    get_period_start_ms,
+};
+
+/// The current holder of a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub station: StationId,
+    pub generation: u16,
+    /// The first timestamp that it vouches for; 0 in generation 0.
+    pub since_ms: u64,
+}
+
+/// One station's past or present holding of a slot. A station has at most one in a cell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tenure {
+    pub slot: u8,
+    pub generation: u16,
+    pub station: StationId,
+    pub since_ms: u64,
+    /// The successor's `since_ms`, or `None` for the current holder.
+    pub until_ms: Option<u64>,
+    /// Signatures from this key period on count only for `listed_roots`.
+    retirement_period: Option<u32>,
+    listed_roots: BTreeSet<Hash>,
+}
+
+/// The slot and the reading timestamps for which one testimony counts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TestimonyScope {
+    pub slot: u8,
+    pub timestamps: Range<u64>,
+}
+
+/// A cell's cell, replacement and recovery records, and the state derived from them.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Membership {
+    /// In ascending order of precedence.
+    pub(super) records: Vec<Record>,
+    members: Vec<Member>,
+    tenures: Vec<Tenure>,
+}
+
+impl Membership {
+    fn derive(cell: CellId, mut records: Vec<Record>) -> Self {
+        records.sort_by_key(Record::get_precedence);
+        let mut membership = Self::default();
+        let definition = records
+            .iter()
+            .rev()
+            .find_map(|record| match record.get_body() {
+                RecordBody::Cells(cells) => cells.iter().find(|definition| definition.id == cell),
+                _ => None,
+            });
+        for (slot, &station) in definition
+            .iter()
+            .flat_map(|cell| &cell.stations)
+            .enumerate()
+        {
+            let member = Member {
+                station,
+                generation: 0,
+                since_ms: 0,
+            };
+            membership.members.push(member);
+            membership.start_tenure(slot as u8, member);
+        }
+        // Of two changes to one slot and generation the later record applies, so that the root
+        // key can reissue a replacement with more listed roots.
+        let mut changes: Vec<&SlotChange> = records
+            .iter()
+            .rev()
+            .flat_map(|record| record.get_body().get_slot_changes())
+            .collect();
+        changes.sort_by_key(|change| (change.generation, change.slot));
+        changes
+            .into_iter()
+            .for_each(|change| membership.apply_change(change));
+        Self {
+            records,
+            ..membership
+        }
+    }
+
+    fn start_tenure(
+        &mut self,
+        slot: u8,
+        Member {
+            station,
+            generation,
+            since_ms,
+        }: Member,
+    ) {
+        self.tenures.push(Tenure {
+            slot,
+            generation,
+            station,
+            since_ms,
+            until_ms: None,
+            retirement_period: None,
+            listed_roots: BTreeSet::new(),
+        });
+    }
+
+    fn apply_change(&mut self, change: &SlotChange) {
+        if self
+            .tenures
+            .iter()
+            .any(|tenure| tenure.station == change.station)
+        {
+            return;
+        }
+        let previous = self
+            .tenures
+            .iter_mut()
+            .rfind(|tenure| tenure.slot == change.slot);
+        let Some(previous) =
+            previous.filter(|tenure| tenure.generation.checked_add(1) == Some(change.generation))
+        else {
+            return;
+        };
+        previous.until_ms = Some(change.since_ms);
+        previous.retirement_period = Some(
+            change
+                .last_proven_period
+                .min(get_key_period(change.since_ms)),
+        );
+        previous.listed_roots = change.listed_roots.iter().copied().collect();
+        let member = Member {
+            station: change.station,
+            generation: change.generation,
+            since_ms: change.since_ms,
+        };
+        self.members[usize::from(change.slot)] = member;
+        self.start_tenure(change.slot, member);
+    }
+}
+
+impl Registry {
+    pub(super) fn apply_membership(&mut self, cell: CellId, record: &Record) {
+        let membership = self.memberships.entry(cell).or_default();
+        let records = membership.records.iter().chain([record]).cloned().collect();
+        *membership = Arc::new(Membership::derive(cell, records));
+    }
+
+    fn get_membership(&self, cell: CellId) -> Option<&Membership> {
+        self.parameters_record.as_ref()?;
+        let membership = self.memberships.get(&cell)?;
+        (membership.members.len() == self.parameters.quorum.slot_count()).then_some(&**membership)
+    }
+
+    /// Returns the ids of the cells that have members, ascending.
+    pub fn list_cells(&self) -> Vec<CellId> {
+        self.memberships
+            .keys()
+            .copied()
+            .filter(|cell| self.get_membership(*cell).is_some())
+            .collect()
+    }
+
+    /// Returns the current holders of the `n` slots of `cell`, by slot.
+    pub fn get_members(&self, cell: CellId) -> Option<&[Member]> {
+        self.get_membership(cell)
+            .map(|membership| membership.members.as_slice())
+    }
+
+    /// Returns the slot of `cell` that `station` holds at present.
+    pub fn get_slot(&self, cell: CellId, station: StationId) -> Option<u8> {
+        self.get_tenure(cell, station)
+            .filter(|tenure| tenure.until_ms.is_none())
+            .map(|tenure| tenure.slot)
+    }
+
+    /// Returns the past and present holders of the slots of `cell`, by generation and slot.
+    pub fn list_tenures(&self, cell: CellId) -> &[Tenure] {
+        self.get_membership(cell)
+            .map_or(&[], |membership| &membership.tenures)
+    }
+
+    /// Returns the past or present tenure of `station` in `cell`.
+    pub fn get_tenure(&self, cell: CellId, station: StationId) -> Option<&Tenure> {
+        self.list_tenures(cell)
+            .iter()
+            .find(|tenure| tenure.station == station)
+    }
+
+    /// Iterates over the recovery records of `cell`, earliest issued first.
+    pub fn list_recoveries(&self, cell: CellId) -> impl Iterator<Item = &Recovery> {
+        let records = self
+            .memberships
+            .get(&cell)
+            .into_iter()
+            .flat_map(|membership| &membership.records);
+        records.filter_map(|record| match record.get_body() {
+            RecordBody::Recovery(recovery) => Some(recovery),
+            _ => None,
+        })
+    }
+
+    /// Returns the signer's tenure if `signature` counts for the statement with `root`: the
+    /// signer is a member of `cell`, or it is retired and either the key was erased before the
+    /// retirement or the replacement lists `root`. This does not verify the signature.
+    pub fn get_signer_tenure(
+        &self,
+        cell: CellId,
+        signature: &Signature,
+        root: &Hash,
+    ) -> Option<&Tenure> {
+        self.get_tenure(cell, signature.station).filter(|tenure| {
+            tenure
+                .retirement_period
+                .is_none_or(|period| signature.period < period)
+                || tenure.listed_roots.contains(root)
+        })
+    }
+
+    /// Returns the number of distinct slots whose signatures count for `statement`. This does
+    /// not verify the signatures.
+    pub fn count_signer_slots(&self, statement: &Statement, signatures: &[Signature]) -> usize {
+        let tenures = signatures.iter().filter_map(|signature| {
+            self.get_signer_tenure(statement.cell, signature, &statement.root)
+        });
+        tenures
+            .fold(0_u32, |slots, tenure| slots | 1 << tenure.slot)
+            .count_ones() as usize
+    }
+
+    /// Returns the earliest reading timestamp for which a signature of key period `period`
+    /// counts, in testimony and seals alike.
+    pub fn get_earliest_timestamp_ms(&self, period: u32) -> u64 {
+        get_period_start_ms(period).saturating_sub(self.parameters.witness_retention_ms)
+    }
+
+    /// Applies the tenure, retirement and retention rules to the testimony with `root`. This
+    /// does not verify the signature.
+    pub fn get_testimony_scope(
+        &self,
+        cell: CellId,
+        signature: &Signature,
+        root: &Hash,
+    ) -> Option<TestimonyScope> {
+        let tenure = self.get_signer_tenure(cell, signature, root)?;
+        let from_ms = tenure
+            .since_ms
+            .max(self.get_earliest_timestamp_ms(signature.period));
+        Some(TestimonyScope {
+            slot: tenure.slot,
+            timestamps: from_ms..tenure.until_ms.unwrap_or(u64::MAX),
+        })
+    }
+}

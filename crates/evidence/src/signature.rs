@@ -1,0 +1,212 @@
+//! Verification of the stations' forward-secure signatures.
+//!
+//! A station's signing root is a Merkle root over 512 epoch keys. Each epoch key signs one Merkle
+//! root over the Ed25519 keys of its 512 one-hour periods. The epoch signature is cached, so a
+//! signature costs one Ed25519 verification however many periods a query spans.
+
+use std::collections::HashSet;
+
+use ed25519_dalek::VerifyingKey;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::hash::{Hash, hash_parts};
+use crate::merkle::{compute_proof_root, hash_leaf};
+use crate::{Error, Registry, Result};
+use pastnet_protocol::StationId;
+
+/// The length of a key period.
+pub const KEY_PERIOD_MS: u64 = 3_600_000;
+/// The length of [`Signature::key_proof`].
+pub const KEY_PROOF_BYTES: usize = 2 * (1 + TREE_HEIGHT) * 32 + 64;
+
+const TREE_HEIGHT: usize = 9;
+/// The number of periods in an epoch, and of epochs under one signing root.
+pub(crate) const TREE_WIDTH: u32 = 1 << TREE_HEIGHT;
+/// The verifier empties its cache at this many entries, about 1 MiB.
+const MAX_CACHE_ENTRIES: usize = 28_000;
+/// Fewer uncached signatures than this are verified on the calling thread.
+const MIN_PARALLEL_SIGNATURES: usize = 256;
+
+/// Returns the key period that contains Unix time `wall_ms`.
+pub fn get_key_period(wall_ms: u64) -> u32 {
+    u32::try_from(wall_ms / KEY_PERIOD_MS).unwrap_or(u32::MAX)
+}
+
+/// Returns the Unix time at which key period `period` starts.
+pub fn get_period_start_ms(period: u32) -> u64 {
+    u64::from(period) * KEY_PERIOD_MS
+}
+
+/// Returns the leaf hash that binds an epoch or period key to its absolute `number`.
+pub(crate) fn hash_key_leaf(number: u32, public_key: &[u8; 32]) -> Hash {
+    hash_leaf(&[number.to_be_bytes().as_slice(), public_key].concat())
+}
+
+/// Returns what an epoch key signs for the root of its period keys.
+pub(crate) fn hash_epoch_message(period_root: &Hash) -> Hash {
+    hash_parts(&[b"pastnet/epoch/v1", period_root])
+}
+
+/// Verifies an Ed25519 signature, rejecting small-order points and non-canonical scalars.
+pub(crate) fn is_ed25519_valid(public_key: &[u8; 32], message: &Hash, bytes: &[u8; 64]) -> bool {
+    let signature = ed25519_dalek::Signature::from_bytes(bytes);
+    VerifyingKey::from_bytes(public_key)
+        .is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+}
+
+/// A station's signature of a digest, with the proof that its key belongs to `period`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature {
+    pub station: StationId,
+    /// The Unix hour of the signing key.
+    pub period: u32,
+    /// The period key and its audit path, the epoch key and its audit path, and the epoch key's
+    /// signature. It is the same for all signatures of one station and period.
+    #[serde(with = "serde_bytes")]
+    pub key_proof: Vec<u8>,
+    #[serde(with = "serde_bytes")]
+    pub bytes: [u8; 64],
+}
+
+/// One Ed25519 verification.
+struct Check {
+    public_key: [u8; 32],
+    message: Hash,
+    signature: [u8; 64],
+}
+
+impl Check {
+    fn get_cache_key(&self) -> Hash {
+        hash_parts(&[&self.public_key, &self.message, &self.signature])
+    }
+
+    fn is_valid(&self) -> bool {
+        is_ed25519_valid(&self.public_key, &self.message, &self.signature)
+    }
+}
+
+/// Returns the root that a public key followed by its audit path implies for `number`.
+fn compute_key_root(number: u32, key_and_path: &[Hash]) -> Option<Hash> {
+    let (public_key, path) = key_and_path.split_first()?;
+    compute_proof_root(
+        hash_key_leaf(number, public_key),
+        number % TREE_WIDTH,
+        TREE_WIDTH,
+        path,
+    )
+}
+
+/// Checks the audit paths of `signature` and returns the Ed25519 verifications that remain: the
+/// epoch key's, then the period key's.
+fn list_checks(signing_root: &Hash, digest: &Hash, signature: &Signature) -> Option<[Check; 2]> {
+    if signature.key_proof.len() != KEY_PROOF_BYTES {
+        return None;
+    }
+    let (paths, epoch_signature) = signature.key_proof.split_last_chunk::<64>()?;
+    let (period_part, epoch_part) = paths.as_chunks::<32>().0.split_at(1 + TREE_HEIGHT);
+    let epoch_message = hash_epoch_message(&compute_key_root(signature.period, period_part)?);
+    (compute_key_root(signature.period / TREE_WIDTH, epoch_part)? == *signing_root).then_some([
+        Check {
+            public_key: epoch_part[0],
+            message: epoch_message,
+            signature: *epoch_signature,
+        },
+        Check {
+            public_key: period_part[0],
+            message: *digest,
+            signature: signature.bytes,
+        },
+    ])
+}
+
+/// Verifies [`Signature`]s. It remembers a bounded number of valid Ed25519 signatures, so a seal
+/// that many sensors share is verified once. The cache is independent of any registry.
+#[derive(Clone, Debug, Default)]
+pub struct SignatureVerifier {
+    valid_checks: HashSet<Hash>,
+}
+
+impl SignatureVerifier {
+    /// Checks that `signature.station` signed `digest` with its key of `signature.period`.
+    /// Whether that station may sign for a cell is [`Registry::get_signer_tenure`]'s question.
+    pub fn verify(
+        &mut self,
+        registry: &Registry,
+        digest: &Hash,
+        signature: &Signature,
+    ) -> Result<()> {
+        let station = signature.station;
+        let definition = registry
+            .get_station(station)
+            .ok_or(Error::UnknownStation(station))?;
+        let checks = list_checks(&definition.signing_root, digest, signature);
+        for check in checks.ok_or(Error::InvalidSignature(station))? {
+            let cache_key = check.get_cache_key();
+            if !self.valid_checks.contains(&cache_key) {
+                if !check.is_valid() {
+                    return Err(Error::InvalidSignature(station));
+                }
+                self.remember_check(cache_key);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the result of [`Self::verify`] for each item. Large batches use all cores.
+    pub fn verify_all(
+        &mut self,
+        registry: &Registry,
+        items: &[(Hash, &Signature)],
+    ) -> Vec<Result<()>> {
+        if items.len() < MIN_PARALLEL_SIGNATURES {
+            let verify_item =
+                |(digest, signature): &(Hash, &Signature)| self.verify(registry, digest, signature);
+            return items.iter().map(verify_item).collect();
+        }
+        let list_item_checks = |(digest, signature): &(Hash, &Signature)| {
+            let station = signature.station;
+            let definition = registry
+                .get_station(station)
+                .ok_or(Error::UnknownStation(station))?;
+            let checks = list_checks(&definition.signing_root, digest, signature);
+            Ok(checks
+                .ok_or(Error::InvalidSignature(station))?
+                .map(|check| (check.get_cache_key(), check)))
+        };
+        let item_checks: Vec<Result<_>> = items.par_iter().map(list_item_checks).collect();
+        let mut seen_keys = HashSet::new();
+        let uncached: Vec<&(Hash, Check)> = (item_checks.iter().flatten().flatten())
+            .filter(|(key, _)| !self.valid_checks.contains(key) && seen_keys.insert(key))
+            .collect();
+        let invalid_keys: HashSet<&Hash> = uncached
+            .par_iter()
+            .filter(|(_, check)| !check.is_valid())
+            .map(|(key, _)| key)
+            .collect();
+        for (key, _) in uncached
+            .iter()
+            .filter(|(key, _)| !invalid_keys.contains(key))
+        {
+            self.remember_check(*key);
+        }
+        let results = item_checks
+            .iter()
+            .zip(items)
+            .map(|(checks, (_, signature))| {
+                let checks = checks.as_ref().map_err(Error::clone)?;
+                if checks.iter().any(|(key, _)| invalid_keys.contains(key)) {
+                    return Err(Error::InvalidSignature(signature.station));
+                }
+                Ok(())
+            });
+        results.collect()
+    }
+
+    fn remember_check(&mut self, cache_key: Hash) {
+        if self.valid_checks.len() >= MAX_CACHE_ENTRIES {
+            self.valid_checks.clear();
+        }
+        self.valid_checks.insert(cache_key);
+    }
+}
