@@ -1,0 +1,172 @@
+//! Parquet, through the column API of the `parquet` crate.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parquet::basic::{Compression, Encoding};
+use parquet::data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type};
+use parquet::errors::{ParquetError, Result as ParquetResult};
+use parquet::file::metadata::KeyValue;
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::schema::parser::parse_message_type;
+use pastnet_evidence::Verdict;
+use pastnet_protocol::Decimal;
+
+use super::timestamp::MAX_TIMESTAMP_MS;
+use super::{ChannelLabels, Row, RowEncoder};
+
+const SCHEMA: &str = "message reading {
+    required binary site (STRING);
+    required binary sensor (STRING);
+    required int64 index;
+    required int64 timestamp (TIMESTAMP(MILLIS,true));
+    required binary variable (STRING);
+    optional fixed_len_byte_array(16) value (DECIMAL(38,18));
+    required binary unit (STRING);
+    required binary verdict (STRING);
+    optional binary reason (STRING);
+    optional int64 received_at (TIMESTAMP(MILLIS,true));
+    optional int64 clock_error_ms;
+}";
+/// The scale of the `value` column. Any 64-bit mantissa fits its precision of 38 digits.
+const VALUE_SCALE: u8 = 18;
+const ROW_GROUP_ROWS: usize = 128 * 1024;
+/// Columns are converted in batches that fit the CPU cache.
+const BATCH_ROWS: usize = 4096;
+
+/// Site, sensor, variable and unit.
+type Labels = Arc<[ByteArray; 4]>;
+
+struct BufferedRow {
+    labels: Labels,
+    index: u32,
+    timestamp_ms: u64,
+    value: Option<i128>,
+    verdict: Verdict,
+    received_at_s: Option<u32>,
+    clock_error_ms: Option<u64>,
+}
+
+pub(super) struct ParquetEncoder<W: Write + Send> {
+    writer: SerializedFileWriter<W>,
+    rows: Vec<BufferedRow>,
+}
+
+impl<W: Write + Send> ParquetEncoder<W> {
+    pub(super) fn new(output: W) -> io::Result<Self> {
+        let mut properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
+        for name in ["index", "timestamp", "received_at"] {
+            properties = properties
+                .set_column_dictionary_enabled(name.into(), false)
+                .set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
+        }
+        let schema = parse_message_type(SCHEMA).map_err(convert_error)?;
+        let writer = SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties.build()));
+        Ok(Self { writer: writer.map_err(convert_error)?, rows: Vec::new() })
+    }
+
+    pub(super) fn add_metadata(&mut self, key: String, value: String) {
+        self.writer.append_key_value_metadata(KeyValue::new(key, value));
+    }
+
+    pub(super) fn finish(mut self) -> io::Result<W> {
+        if !self.rows.is_empty() {
+            self.write_row_group().map_err(convert_error)?;
+        }
+        let mut output = self.writer.into_inner().map_err(convert_error)?;
+        output.flush()?;
+        Ok(output)
+    }
+
+    fn write_row_group(&mut self) -> ParquetResult<()> {
+        let mut group = RowGroup { writer: self.writer.next_row_group()?, rows: &self.rows };
+        let convert_text = |text: &'static str| ByteArray::from(Bytes::from_static(text.as_bytes()));
+        let convert_value = |value: i128| FixedLenByteArray::from(value.to_be_bytes().to_vec());
+        group.write_column::<ByteArrayType>(|row| Some(row.labels[0].clone()))?;
+        group.write_column::<ByteArrayType>(|row| Some(row.labels[1].clone()))?;
+        group.write_column::<Int64Type>(|row| Some(row.index.into()))?;
+        group.write_column::<Int64Type>(|row| Some(row.timestamp_ms.min(MAX_TIMESTAMP_MS) as i64))?;
+        group.write_column::<ByteArrayType>(|row| Some(row.labels[2].clone()))?;
+        group.write_column::<FixedLenByteArrayType>(|row| row.value.map(convert_value))?;
+        group.write_column::<ByteArrayType>(|row| Some(row.labels[3].clone()))?;
+        group.write_column::<ByteArrayType>(|row| Some(convert_text(row.verdict.name())))?;
+        group.write_column::<ByteArrayType>(|row| row.verdict.reason().map(convert_text))?;
+        group.write_column::<Int64Type>(|row| row.received_at_s.map(|seconds| i64::from(seconds) * 1000))?;
+        group.write_column::<Int64Type>(|row| row.clock_error_ms.map(|error_ms| error_ms as i64))?;
+        group.writer.close()?;
+        self.rows.clear();
+        Ok(())
+    }
+}
+
+impl<W: Write + Send> RowEncoder for ParquetEncoder<W> {
+    type Labels = Labels;
+
+    fn encode_labels(&self, labels: &ChannelLabels) -> Labels {
+        Arc::new([&labels.site, &labels.sensor, &labels.variable, &labels.unit].map(|text| text.as_str().into()))
+    }
+
+    fn write_row(&mut self, labels: &Labels, row: Row<'_>) -> io::Result<()> {
+        self.rows.push(BufferedRow {
+            labels: Arc::clone(labels),
+            index: row.reading.index,
+            timestamp_ms: row.reading.timestamp_ms,
+            value: row.value.map(rescale_value).transpose()?,
+            verdict: row.reading.verdict,
+            received_at_s: row.reading.received_at_s,
+            clock_error_ms: row.clock_error_ms,
+        });
+        if self.rows.len() == ROW_GROUP_ROWS {
+            self.write_row_group().map_err(convert_error)?;
+        }
+        Ok(())
+    }
+}
+
+struct RowGroup<'a, W: Write + Send> {
+    writer: SerializedRowGroupWriter<'a, W>,
+    rows: &'a [BufferedRow],
+}
+
+impl<W: Write + Send> RowGroup<'_, W> {
+    /// Writes the next column of the schema. `None` is null.
+    fn write_column<T: DataType>(&mut self, get_value: impl Fn(&BufferedRow) -> Option<T::T>) -> ParquetResult<()> {
+        let mut column = self.writer.next_column()?.expect("SCHEMA has one column per call");
+        let (mut values, mut definition_levels) = (Vec::new(), Vec::new());
+        for batch in self.rows.chunks(BATCH_ROWS) {
+            values.clear();
+            definition_levels.clear();
+            for value in batch.iter().map(&get_value) {
+                definition_levels.push(i16::from(value.is_some()));
+                values.extend(value);
+            }
+            column.typed::<T>().write_batch(&values, Some(&definition_levels), None)?;
+        }
+        column.close()
+    }
+}
+
+/// Returns the mantissa at [`VALUE_SCALE`], or an error if that would round the value.
+fn rescale_value(value: Decimal) -> io::Result<i128> {
+    let mantissa = i128::from(value.mantissa);
+    let factor = 10i128.pow(value.scale.abs_diff(VALUE_SCALE).into());
+    if value.scale <= VALUE_SCALE {
+        Ok(mantissa * factor)
+    } else if mantissa % factor == 0 {
+        Ok(mantissa / factor)
+    } else {
+        Err(io::Error::other(format!(
+            "value {value} has more than the {VALUE_SCALE} decimal places of the Parquet column; use the csv or jsonl format"
+        )))
+    }
+}
+
+/// Preserves the kind of an output error, so that callers can recognize a closed pipe.
+fn convert_error(error: ParquetError) -> io::Error {
+    match error {
+        ParquetError::External(cause) => cause.downcast().map_or_else(io::Error::other, |cause| *cause),
+        error => io::Error::other(error),
+    }
+}

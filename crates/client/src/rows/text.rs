@@ -1,0 +1,143 @@
+//! CSV and JSON Lines. Names are escaped by `csv` and `serde_json` once per channel; the remaining
+//! columns need no escaping and are appended directly.
+
+use std::borrow::Cow;
+use std::io::{self, Write};
+
+use pastnet_protocol::Decimal;
+
+use super::timestamp::TimestampFormatter;
+use super::{COLUMN_NAMES, ChannelLabels, Row, RowEncoder};
+
+const FLUSH_THRESHOLD_BYTES: usize = 256 * 1024;
+
+/// The constant text of a channel's rows.
+pub(super) struct Fragments {
+    before_index: Vec<u8>,
+    before_value: Vec<u8>,
+    before_verdict: Vec<u8>,
+}
+
+pub(super) struct TextEncoder<W> {
+    output: W,
+    buffer: Vec<u8>,
+    is_json: bool,
+    timestamps: TimestampFormatter,
+    receive_times: TimestampFormatter,
+}
+
+impl<W: Write> TextEncoder<W> {
+    pub(super) fn new_csv(output: W) -> Self {
+        Self::new(output, false, format!("{}\n", COLUMN_NAMES.join(",")).into_bytes())
+    }
+
+    pub(super) fn new_json_lines(output: W) -> Self {
+        Self::new(output, true, Vec::new())
+    }
+
+    fn new(output: W, is_json: bool, buffer: Vec<u8>) -> Self {
+        Self { output, buffer, is_json, timestamps: Default::default(), receive_times: Default::default() }
+    }
+
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        self.output.write_all(&self.buffer)?;
+        self.buffer.clear();
+        self.output.flush()
+    }
+
+    pub(super) fn finish(mut self) -> io::Result<W> {
+        self.flush()?;
+        Ok(self.output)
+    }
+
+    /// `JSON` is a constant so that each format compiles to its own branch-free sequence of copies.
+    fn append_row<const JSON: bool>(&mut self, fragments: &Fragments, row: Row<'_>) {
+        let select = |json: &'static [u8], csv: &'static [u8]| if JSON { json } else { csv };
+        let (null, quote) = (select(b"null", b""), select(b"\"", b""));
+        let append_string = |buffer: &mut Vec<u8>, text: Option<&[u8]>| match text {
+            Some(text) => {
+                buffer.extend_from_slice(quote);
+                buffer.extend_from_slice(text);
+                buffer.extend_from_slice(quote);
+            }
+            None => buffer.extend_from_slice(null),
+        };
+        let (buffer, reading) = (&mut self.buffer, row.reading);
+        let mut integers = itoa::Buffer::new();
+        buffer.extend_from_slice(&fragments.before_index);
+        buffer.extend_from_slice(integers.format(reading.index).as_bytes());
+        buffer.extend_from_slice(select(b",\"timestamp\":", b","));
+        append_string(buffer, Some(self.timestamps.format(reading.timestamp_ms)));
+        buffer.extend_from_slice(&fragments.before_value);
+        match row.value {
+            Some(value) => append_decimal(buffer, value),
+            None => buffer.extend_from_slice(null),
+        }
+        buffer.extend_from_slice(&fragments.before_verdict);
+        append_string(buffer, Some(reading.verdict.name().as_bytes()));
+        buffer.extend_from_slice(select(b",\"reason\":", b","));
+        append_string(buffer, reading.verdict.reason().map(str::as_bytes));
+        buffer.extend_from_slice(select(b",\"received_at\":", b","));
+        let received_at = reading.received_at_s.map(|seconds| &self.receive_times.format(u64::from(seconds) * 1000)[..]);
+        append_string(buffer, received_at);
+        buffer.extend_from_slice(select(b",\"clock_error_ms\":", b","));
+        buffer.extend_from_slice(row.clock_error_ms.map_or(null, |error_ms| integers.format(error_ms).as_bytes()));
+        buffer.extend_from_slice(select(b"}\n", b"\n"));
+    }
+}
+
+impl<W: Write> RowEncoder for TextEncoder<W> {
+    type Labels = Fragments;
+
+    fn encode_labels(&self, labels: &ChannelLabels) -> Fragments {
+        let escape = if self.is_json { escape_json } else { escape_csv };
+        let [site, sensor, variable, unit] =
+            [&labels.site, &labels.sensor, &labels.variable, &labels.unit].map(|text| escape(text));
+        let [before_index, before_value, before_verdict] = if self.is_json {
+            [
+                format!("{{\"site\":{site},\"sensor\":{sensor},\"index\":"),
+                format!(",\"variable\":{variable},\"value\":"),
+                format!(",\"unit\":{unit},\"verdict\":"),
+            ]
+        } else {
+            [format!("{site},{sensor},"), format!(",{variable},"), format!(",{unit},")]
+        }
+        .map(String::into_bytes);
+        Fragments { before_index, before_value, before_verdict }
+    }
+
+    fn write_row(&mut self, fragments: &Fragments, row: Row<'_>) -> io::Result<()> {
+        if self.is_json {
+            self.append_row::<true>(fragments, row);
+        } else {
+            self.append_row::<false>(fragments, row);
+        }
+        if self.buffer.len() >= FLUSH_THRESHOLD_BYTES {
+            self.flush()?;
+        }
+        Ok(())
+    }
+}
+
+fn append_decimal(buffer: &mut Vec<u8>, value: Decimal) {
+    write!(buffer, "{value}").expect("writing to a Vec cannot fail");
+}
+
+fn escape_json(text: &str) -> String {
+    serde_json::Value::from(text).to_string()
+}
+
+/// Quotes `text` as one CSV field. Text that a spreadsheet would evaluate as a formula gets a
+/// leading apostrophe.
+pub fn escape_csv(text: &str) -> String {
+    if text.is_empty() {
+        return String::new();
+    }
+    let is_formula = text.len() > 1 && text.starts_with(['=', '+', '-', '@', '\t', '\r']);
+    let text = if is_formula { Cow::Owned(format!("'{text}")) } else { Cow::Borrowed(text) };
+    let mut writer = csv::WriterBuilder::new().buffer_capacity(256).from_writer(Vec::new());
+    writer.write_record([text.as_bytes()]).expect("writing to a Vec cannot fail");
+    let mut field = writer.into_inner().expect("writing to a Vec cannot fail");
+    field.pop();
+    String::from_utf8_lossy(&field).into_owned()
+}

@@ -1,0 +1,69 @@
+//! Converts one cell to an exact decimal or a missing value.
+
+use pastnet_protocol::{Decimal, Error};
+
+/// Numbers that loggers write in place of a missing value.
+const MISSING_SENTINELS: [i64; 2] = [-9999, -999_999];
+/// Generic spellings, Campbell's overflow codes and the USGS status codes, in lowercase.
+const MISSING_CODES: [&str; 23] = [
+    "", "nan", "null", "na", "n/a", "#n/a", "inf", "-inf", "-", "--", "***", "ice", "eqp", "ssn",
+    "bkw", "dis", "dry", "fld", "mnt", "pr", "rat", "tst", "zfl",
+];
+
+/// The character between the integer and fraction digits. It is never guessed: `1,234` is valid
+/// in both conventions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DecimalSeparator {
+    #[default]
+    Point,
+    Comma,
+}
+
+/// Why a cell that contains digits is not a value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ValueError {
+    #[error("is not a number")]
+    NotNumber,
+    #[error(
+        "contains a comma; pass --decimal-comma if it is the decimal separator, or remove the thousands separators"
+    )]
+    UnexpectedComma,
+    #[error("contains a point, but the decimal separator is a comma")]
+    UnexpectedPoint,
+    #[error("cannot be stored exactly: the limit is 18 significant digits")]
+    NotRepresentable,
+}
+
+/// Returns whether `cell` is a documented way to write a missing value.
+pub(crate) fn is_known_missing_code(cell: &str) -> bool {
+    MISSING_CODES.contains(&cell.to_lowercase().as_str()) || cell.contains(char::is_numeric)
+}
+
+/// Returns `None` for a sentinel number, a spreadsheet error and any cell without a digit.
+pub(crate) fn parse_value(
+    cell: &str,
+    separator: DecimalSeparator,
+) -> Result<Option<Decimal>, ValueError> {
+    if !cell.contains(char::is_numeric) || cell == "#DIV/0!" {
+        return Ok(None);
+    }
+    let text = match separator {
+        DecimalSeparator::Point if cell.contains(',') => return Err(ValueError::UnexpectedComma),
+        DecimalSeparator::Comma if cell.contains('.') => return Err(ValueError::UnexpectedPoint),
+        _ => cell.replace(',', ".").replace('\u{2212}', "-"),
+    };
+    let value: Decimal = text.parse().map_err(|error| match error {
+        Error::DecimalOutOfRange => ValueError::NotRepresentable,
+        _ => ValueError::NotNumber,
+    })?;
+    Ok((!is_sentinel(value)).then_some(value))
+}
+
+fn is_sentinel(value: Decimal) -> bool {
+    let Some(multiplier) = 10i64.checked_pow(value.scale.into()) else {
+        return false;
+    };
+    MISSING_SENTINELS
+        .iter()
+        .any(|sentinel| sentinel.checked_mul(multiplier) == Some(value.mantissa))
+}
