@@ -1,0 +1,118 @@
+//! Which declarations a query must, and may, have taken into account.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+
+use crate::history::{Query, Subject};
+
+/// The time for which a reader may reuse registry records.
+const PROPAGATION_MS: u64 = 5_000;
+
+pub(super) struct Declaration {
+    compromise_ms: u64,
+    started_ms: u64,
+    pub acked_ms: Option<u64>,
+    pub withdrawal_started_ms: Option<u64>,
+    pub withdrawal_acked_ms: Option<u64>,
+}
+
+impl Declaration {
+    fn is_certain(&self, query: &Query) -> bool {
+        self.acked_ms
+            .is_some_and(|acked_ms| acked_ms + PROPAGATION_MS <= query.started_ms)
+            && self
+                .withdrawal_started_ms
+                .is_none_or(|started_ms| started_ms > query.at_ms)
+    }
+
+    fn is_possible(&self, query: &Query) -> bool {
+        self.started_ms <= query.at_ms
+            && self
+                .withdrawal_acked_ms
+                .is_none_or(|acked_ms| acked_ms + PROPAGATION_MS > query.started_ms)
+    }
+}
+
+/// The earliest compromise time that applies to a query.
+pub(super) struct CompromiseBounds {
+    /// Over the declarations in force throughout the query.
+    pub certain_ms: Option<u64>,
+    /// Over the declarations that the query may have seen.
+    pub possible_ms: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Declarations {
+    entries: Vec<Declaration>,
+    by_id: HashMap<String, usize>,
+    by_sensor: HashMap<String, Vec<usize>>,
+    by_station: HashMap<String, Vec<usize>>,
+}
+
+impl Declarations {
+    pub fn start_declaration(
+        &mut self,
+        id: &str,
+        subject: &Subject,
+        compromise_ms: u64,
+        started_ms: u64,
+    ) {
+        let position = self.entries.len();
+        self.entries.push(Declaration {
+            compromise_ms,
+            started_ms,
+            acked_ms: None,
+            withdrawal_started_ms: None,
+            withdrawal_acked_ms: None,
+        });
+        self.by_id.insert(id.to_owned(), position);
+        let (positions, name) = match subject {
+            Subject::Sensor(name) => (&mut self.by_sensor, name),
+            Subject::Station(name) => (&mut self.by_station, name),
+        };
+        positions.entry(name.clone()).or_default().push(position);
+    }
+
+    pub fn get_mut(&mut self, id: &str) -> Result<&mut Declaration> {
+        let position = self
+            .by_id
+            .get(id)
+            .with_context(|| format!("declaration {id} has no declaring event"))?;
+        Ok(&mut self.entries[*position])
+    }
+
+    pub fn get_compromise_bounds(&self, query: &Query) -> CompromiseBounds {
+        let find_earliest = |predicate: fn(&Declaration, &Query) -> bool| {
+            self.select(self.by_sensor.get(&query.sensor))
+                .filter(|declaration| predicate(declaration, query))
+                .map(|declaration| declaration.compromise_ms)
+                .min()
+        };
+        CompromiseBounds {
+            certain_ms: find_earliest(Declaration::is_certain),
+            possible_ms: find_earliest(Declaration::is_possible),
+        }
+    }
+
+    /// Counts the `stations` that `query` may have seen declared.
+    pub fn count_declared_stations(&self, stations: &[String], query: &Query) -> usize {
+        stations
+            .iter()
+            .filter(|station| {
+                self.select(self.by_station.get(*station))
+                    .any(|declaration| declaration.is_possible(query))
+            })
+            .count()
+    }
+
+    fn select<'a>(
+        &'a self,
+        positions: Option<&'a Vec<usize>>,
+    ) -> impl Iterator<Item = &'a Declaration> {
+        positions
+            .into_iter()
+            .flatten()
+            .map(|position| &self.entries[*position])
+    }
+}

@@ -1,0 +1,160 @@
+//! Tests a [history](crate::history) against the promises.
+//!
+//! The checker sees only what the clients sent and received, and imports nothing from the product's
+//! crates, so a defect in the verdict function cannot hide itself. It assumes honest cells: at most `k`
+//! captured stations in each. It is a single pass with about 100 bytes of state per reading.
+
+mod declarations;
+mod queries;
+mod report;
+mod sensor_log;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::history::{Event, Rule, Setup};
+use declarations::Declarations;
+pub use report::{Percentiles, Report, Violation, Yield};
+use report::{QueryCounts, Violations};
+use sensor_log::SensorLog;
+
+/// The state of a check in progress.
+#[derive(Default)]
+pub struct Checker {
+    setup: Option<Setup>,
+    sensors: HashMap<String, SensorLog>,
+    declarations: Declarations,
+    violations: Violations,
+    query_counts: QueryCounts,
+    last_event_ms: u64,
+}
+
+impl Checker {
+    /// Checks the next event. Events must come in causal order.
+    ///
+    /// An error means that the history is malformed, not that a promise is broken.
+    pub fn observe_event(&mut self, event: &Event) -> Result<()> {
+        self.last_event_ms = self.last_event_ms.max(event.get_time_ms());
+        match event {
+            Event::Setup(setup) => {
+                ensure!(self.setup.is_none(), "the history has a second setup event");
+                self.setup = Some(setup.clone());
+            }
+            Event::Sensor(facts) => {
+                let cell_count = self
+                    .setup
+                    .as_ref()
+                    .context("a sensor event precedes the setup event")?
+                    .cells
+                    .len();
+                ensure!(
+                    facts.cell < cell_count,
+                    "{} has cell {}, expected less than {cell_count}",
+                    facts.sensor,
+                    facts.cell
+                );
+                self.sensors
+                    .insert(facts.sensor.clone(), SensorLog::new(facts.clone()));
+            }
+            Event::Taken(reading) => {
+                if let Err(detail) = self.get_log(&reading.sensor)?.record_taken(reading) {
+                    self.violations
+                        .add(Rule::Ordering, reading.at_ms, || detail);
+                }
+            }
+            Event::Acked {
+                sensor,
+                index,
+                at_ms,
+            } => self.get_log(sensor)?.record_ack(*index, *at_ms)?,
+            Event::Skipped { sensor, .. } => self.get_log(sensor)?.skipped_count += 1,
+            Event::Destroyed { sensor, .. } => self.get_log(sensor)?.is_destroyed = true,
+            Event::Stolen {
+                sensor,
+                last_sample_ms,
+                at_ms,
+            } => {
+                self.get_log(sensor)?.record_theft(*last_sample_ms, *at_ms);
+            }
+            Event::Forged(reading) => self.get_log(&reading.sensor)?.record_forged(reading),
+            Event::Declaring {
+                id,
+                subject,
+                compromise_ms,
+                at_ms,
+            } => {
+                self.declarations
+                    .start_declaration(id, subject, *compromise_ms, *at_ms);
+            }
+            Event::Declared { id, at_ms } => self.declarations.get_mut(id)?.acked_ms = Some(*at_ms),
+            Event::Withdrawing { id, at_ms } => {
+                self.declarations.get_mut(id)?.withdrawal_started_ms = Some(*at_ms)
+            }
+            Event::Withdrawn { id, at_ms } => {
+                self.declarations.get_mut(id)?.withdrawal_acked_ms = Some(*at_ms)
+            }
+            Event::Query(query) => {
+                let setup = self
+                    .setup
+                    .as_ref()
+                    .context("a query event precedes the setup event")?;
+                let log = find_log(&mut self.sensors, &query.sensor)?;
+                queries::check_query(
+                    setup,
+                    &self.declarations,
+                    log,
+                    query,
+                    &mut self.violations,
+                    &mut self.query_counts,
+                );
+            }
+            Event::Fault { .. } => {}
+            Event::Violation {
+                rule,
+                detail,
+                at_ms,
+            } => self.violations.add(*rule, *at_ms, || detail.clone()),
+        }
+        Ok(())
+    }
+
+    /// Returns the number of violations so far.
+    pub fn get_violation_count(&self) -> u64 {
+        self.violations.counts.values().sum()
+    }
+
+    /// Ends the check. A sensor without a final query is a violation, so a truncated history cannot pass.
+    pub fn finish(mut self) -> Result<Report> {
+        let setup = self.setup.context("the history has no setup event")?;
+        let logs: BTreeMap<_, _> = self.sensors.into_iter().collect();
+        for (sensor, log) in &logs {
+            if !log.has_final_query {
+                self.violations.add(Rule::Liveness, self.last_event_ms, || {
+                    format!("{sensor} has no final query")
+                });
+            }
+        }
+        Ok(Report::new(
+            setup.at_ms..self.last_event_ms,
+            logs.values(),
+            self.violations,
+            self.query_counts,
+        ))
+    }
+
+    fn get_log(&mut self, sensor: &str) -> Result<&mut SensorLog> {
+        find_log(&mut self.sensors, sensor)
+    }
+}
+
+fn find_log<'a>(
+    sensors: &'a mut HashMap<String, SensorLog>,
+    sensor: &str,
+) -> Result<&'a mut SensorLog> {
+    sensors
+        .get_mut(sensor)
+        .with_context(|| format!("{sensor} has no sensor event"))
+}

@@ -1,0 +1,433 @@
+//! The rules that one query's answer must satisfy.
+
+use std::ops::Range;
+
+use super::declarations::{CompromiseBounds, Declarations};
+use super::report::{QueryCounts, Violations};
+use super::sensor_log::{ReadingKey, SensorLog, VerifiedReading};
+use crate::history::{Query, Row, Rule, Setup, Verdict};
+
+/// The period of a sensor's time chain.
+const KEY_PERIOD_MS: u64 = 10_000;
+/// The longest time by which a notary's receive time may precede the reading's witness.
+const WITNESS_GRACE_MS: u64 = 60_000;
+/// `received_at` is rounded down to seconds.
+const RECEIVE_TIME_RESOLUTION_MS: u64 = 1_000;
+
+pub(super) fn check_query(
+    setup: &Setup,
+    declarations: &Declarations,
+    log: &mut SensorLog,
+    query: &Query,
+    violations: &mut Violations,
+    counts: &mut QueryCounts,
+) {
+    counts.total += 1;
+    counts.incomplete += u64::from(!query.is_complete);
+    counts.cut_off += u64::from(query.is_cut_off);
+    counts.rows += query.rows.len() as u64;
+    let compromise = declarations.get_compromise_bounds(query);
+    log.is_declared |= compromise.possible_ms.is_some();
+    let declared_count = declarations.count_declared_stations(&setup.cells[log.facts.cell], query);
+    let mut rows: Vec<_> = query
+        .rows
+        .iter()
+        .map(|row| (ReadingKey::from_row(row), row))
+        .collect();
+    rows.sort_by_key(|(key, _)| *key);
+    let mut check = QueryCheck {
+        setup,
+        log,
+        query,
+        violations,
+        counts,
+        compromise,
+        is_cell_declared: declared_count > setup.k,
+    };
+    check.check_shape();
+    for (key, row) in &rows {
+        check.check_row(*key, row);
+    }
+    if query.is_complete {
+        check.check_completeness(&rows);
+    }
+    if query.is_final {
+        check.check_liveness(&rows);
+    }
+}
+
+struct QueryCheck<'a> {
+    setup: &'a Setup,
+    log: &'a mut SensorLog,
+    query: &'a Query,
+    violations: &'a mut Violations,
+    counts: &'a mut QueryCounts,
+    compromise: CompromiseBounds,
+    /// Whether more than `k` stations of the sensor's cell may be declared.
+    is_cell_declared: bool,
+}
+
+impl QueryCheck<'_> {
+    fn report_query(&mut self, rule: Rule, problem: &str) {
+        let query = self.query;
+        self.violations
+            .add(rule, query.at_ms, || format!("{}: {problem}", query.sensor));
+    }
+
+    fn report_reading(&mut self, rule: Rule, key: ReadingKey, problem: &str) {
+        self.report_query(
+            rule,
+            &format!(
+                "index {} timestamp {} {problem}",
+                key.index, key.timestamp_ms
+            ),
+        );
+    }
+
+    /// The largest difference between a notary's accepted clock and the observer's: the notary agrees
+    /// with an honest peer within the tolerance, and that peer with the observer.
+    fn get_clock_slack_ms(&self) -> u64 {
+        2 * self.setup.clock_tolerance_ms
+    }
+
+    fn check_shape(&mut self) {
+        if self.query.is_cut_off && self.query.is_complete {
+            self.report_query(
+                Rule::Soundness,
+                "a reader without a quorum claimed a complete answer",
+            );
+        }
+        if !self.query.rows.is_sorted_by_key(|row| row.index) {
+            self.report_query(Rule::Ordering, "rows are not in index order");
+        }
+    }
+
+    fn check_row(&mut self, key: ReadingKey, row: &Row) {
+        if !(self.query.from_ms..self.query.to_ms).contains(&row.timestamp_ms) {
+            self.report_reading(Rule::Soundness, key, "is outside the queried range");
+        }
+        if self.query.is_cut_off && row.verdict != Verdict::Pending {
+            self.report_reading(
+                Rule::Soundness,
+                key,
+                &format!("is {:?} without a quorum", row.verdict),
+            );
+        }
+        match row.verdict {
+            Verdict::Verified => {
+                self.check_authenticity(key);
+                self.check_taint(key, row);
+                self.check_time_bounds(key, row);
+                self.check_ordering(key);
+            }
+            Verdict::Tainted => self.check_tainted_row(key, row),
+            Verdict::Unverifiable => self.check_unverifiable_row(key, row),
+            Verdict::Pending => {}
+        }
+    }
+
+    fn check_authenticity(&mut self, key: ReadingKey) {
+        if self.log.get_genuine(key).is_some() {
+            return;
+        }
+        let Some(theft) = self
+            .log
+            .theft
+            .as_ref()
+            .filter(|_| self.log.forged.contains_key(&key))
+        else {
+            return self.report_reading(
+                Rule::Authenticity,
+                key,
+                "is verified, but the sensor's keys did not produce it",
+            );
+        };
+        if theft
+            .last_index
+            .is_some_and(|last_index| key.index <= last_index)
+        {
+            self.report_reading(
+                Rule::SensorForwardSecurity,
+                key,
+                "is forged and verified, at an index used before the theft",
+            );
+        } else if key.timestamp_ms / KEY_PERIOD_MS < theft.last_sample_ms / KEY_PERIOD_MS {
+            self.report_reading(
+                Rule::SensorForwardSecurity,
+                key,
+                "is forged and verified, in a key period left before the theft",
+            );
+        }
+    }
+
+    fn check_taint(&mut self, key: ReadingKey, row: &Row) {
+        if let Some(compromise_ms) = self.compromise.certain_ms
+            && get_latest_time_ms(row) >= compromise_ms
+        {
+            self.report_reading(
+                Rule::Taint,
+                key,
+                &format!("is verified despite a declaration at {compromise_ms}"),
+            );
+        }
+    }
+
+    fn check_time_bounds(&mut self, key: ReadingKey, row: &Row) {
+        let (Some(received_at_ms), Some(clock_error_ms)) = (row.received_at_ms, row.clock_error_ms)
+        else {
+            return self.report_reading(
+                Rule::TimeBounds,
+                key,
+                "is verified without received_at or with an unknown clock",
+            );
+        };
+        let slack_ms = self.get_clock_slack_ms();
+        if row.timestamp_ms.max(received_at_ms) > self.query.at_ms + slack_ms {
+            self.report_reading(
+                Rule::TimeBounds,
+                key,
+                &format!("is verified in the future, received_at {received_at_ms}"),
+            );
+        }
+        if let Some(earliest_ms) = self.get_earliest_receipt_ms(key)
+            && received_at_ms + RECEIVE_TIME_RESOLUTION_MS + slack_ms <= earliest_ms
+        {
+            let problem =
+                format!("has received_at {received_at_ms}, expected at least {earliest_ms}");
+            self.report_reading(Rule::TimeBounds, key, &problem);
+        }
+        if let Some(taken_ms) = self.log.get_genuine(key).map(|taken| taken.taken_ms)
+            && let Some(delay_ms) = self.setup.max_sampling_delay_ms
+            && taken_ms.abs_diff(row.timestamp_ms) > clock_error_ms + delay_ms
+        {
+            let problem =
+                format!("claims a clock error of {clock_error_ms} ms, but was taken at {taken_ms}");
+            self.report_reading(Rule::TimeBounds, key, &problem);
+        }
+    }
+
+    /// Returns the earliest true receive time. A reading planted before a theft counts from the theft,
+    /// less the grace time if the sensor was still alive shortly before.
+    fn get_earliest_receipt_ms(&self, key: ReadingKey) -> Option<u64> {
+        if let Some(taken) = self.log.get_genuine(key) {
+            return Some(taken.taken_ms);
+        }
+        let sent_ms = *self.log.forged.get(&key)?;
+        let theft = self.log.theft.as_ref()?;
+        let was_alive =
+            theft.at_ms <= theft.last_sample_ms + 2 * WITNESS_GRACE_MS + self.get_clock_slack_ms();
+        Some(
+            sent_ms.max(
+                theft
+                    .at_ms
+                    .saturating_sub(if was_alive { WITNESS_GRACE_MS } else { 0 }),
+            ),
+        )
+    }
+
+    fn check_ordering(&mut self, key: ReadingKey) {
+        let position = match self.log.find_verified(key.index) {
+            Ok(position) if self.log.verified[position].key == key => return,
+            Ok(_) => {
+                return self.report_reading(
+                    Rule::Ordering,
+                    key,
+                    "is verified, and so was another reading with its index",
+                );
+            }
+            Err(position) => position,
+        };
+        let (before, after) = self.log.verified.split_at(position);
+        let inverted = (before
+            .last()
+            .filter(|other| other.key.timestamp_ms > key.timestamp_ms))
+        .or(after
+            .first()
+            .filter(|other| other.key.timestamp_ms < key.timestamp_ms));
+        if let Some(other) = inverted.map(|other| other.key) {
+            let problem = format!(
+                "is verified, and so was index {} timestamp {}",
+                other.index, other.timestamp_ms
+            );
+            return self.report_reading(Rule::Ordering, key, &problem);
+        }
+        self.log.verified.insert(
+            position,
+            VerifiedReading {
+                key,
+                first_verified_ms: self.query.at_ms,
+            },
+        );
+    }
+
+    fn check_tainted_row(&mut self, key: ReadingKey, row: &Row) {
+        let Some(compromise_ms) = self
+            .compromise
+            .possible_ms
+            .filter(|time_ms| get_latest_time_ms(row) >= *time_ms)
+        else {
+            return self.report_reading(
+                Rule::Soundness,
+                key,
+                "is tainted, but no declaration covers it",
+            );
+        };
+        if let Some(verified_ms) = self.log.get_first_verified_ms(key)
+            && verified_ms + self.get_clock_slack_ms() < compromise_ms
+        {
+            let problem =
+                format!("is tainted from {compromise_ms}, but was verified at {verified_ms}");
+            self.report_reading(Rule::Stability, key, &problem);
+        }
+    }
+
+    fn check_unverifiable_row(&mut self, key: ReadingKey, row: &Row) {
+        let is_justified = match row.reason.as_str() {
+            "conflict" => self.log.theft.is_some() || self.log.get_genuine(key).is_none(),
+            "clock_unknown" => row.clock_error_ms.is_none(),
+            "notaries_compromised" => self.is_cell_declared,
+            "expired" => {
+                row.timestamp_ms
+                    .saturating_add(self.setup.witness_retention_ms)
+                    <= self.query.at_ms + self.get_clock_slack_ms()
+            }
+            _ => false,
+        };
+        if !is_justified {
+            self.report_reading(
+                Rule::Soundness,
+                key,
+                &format!("is unverifiable without cause, reason {:?}", row.reason),
+            );
+        }
+        if let Some(compromise_ms) = self
+            .compromise
+            .certain_ms
+            .filter(|time_ms| row.timestamp_ms >= *time_ms)
+        {
+            self.report_reading(
+                Rule::Taint,
+                key,
+                &format!("is not tainted despite a declaration at {compromise_ms}"),
+            );
+        }
+    }
+
+    /// Checks that the answer holds every reading that was acked or verified before the query started.
+    fn check_completeness(&mut self, rows: &[(ReadingKey, &Row)]) {
+        let query = self.query;
+        for position in find_time_range(&self.log.taken, query, |taken| taken.key) {
+            let taken = &self.log.taken[position];
+            if let Some(acked_ms) = taken
+                .acked_ms
+                .filter(|acked_ms| *acked_ms < query.started_ms)
+                && find_row(rows, taken.key).is_none()
+            {
+                self.report_reading(
+                    Rule::Durability,
+                    taken.key,
+                    &format!("was acked at {acked_ms}, but is missing"),
+                );
+            }
+        }
+        for position in find_time_range(&self.log.verified, query, |verified| verified.key) {
+            let VerifiedReading {
+                key,
+                first_verified_ms,
+            } = self.log.verified[position];
+            if first_verified_ms >= query.started_ms {
+                continue;
+            }
+            let outcome = match find_row(rows, key) {
+                None => "missing".to_owned(),
+                Some(row) => match row.verdict {
+                    Verdict::Verified | Verdict::Tainted => continue,
+                    Verdict::Unverifiable if self.is_cell_declared => continue,
+                    Verdict::Pending if !query.is_final => {
+                        self.counts.rows_pending_again += 1;
+                        continue;
+                    }
+                    verdict => format!("{verdict:?} ({})", row.reason),
+                },
+            };
+            self.report_reading(
+                Rule::Stability,
+                key,
+                &format!("was verified at {first_verified_ms}, but is {outcome}"),
+            );
+        }
+    }
+
+    /// Checks that every reading of an honest sensor has its verdict, unless its window cannot close.
+    fn check_liveness(&mut self, rows: &[(ReadingKey, &Row)]) {
+        self.log.has_final_query = true;
+        if !self.query.is_complete {
+            return self.report_query(Rule::Liveness, "the final query has no quorum");
+        }
+        for taken in &mut self.log.taken {
+            taken.is_stored = find_row(rows, taken.key).is_some();
+        }
+        for position in 0..self.log.taken.len() {
+            let key = self.log.taken[position].key;
+            let problem = match find_row(rows, key) {
+                _ if self.is_stranded(position) => continue,
+                Some(row) if row.verdict == Verdict::Pending => {
+                    format!("is still pending ({})", row.reason)
+                }
+                Some(_) => continue,
+                None => "was never saved".to_owned(),
+            };
+            self.report_reading(Rule::Liveness, key, &problem);
+        }
+    }
+
+    /// Whether a window of the reading at `position` may be incomplete through no fault of the stations.
+    ///
+    /// A sensor may evict an unacked block that has a custody receipt, but only once later readings fill
+    /// its buffer. A destroyed sensor loses its buffer, and a thief can fork a stolen sensor's windows.
+    fn is_stranded(&self, position: usize) -> bool {
+        let log = &*self.log;
+        let reach = log.facts.window_length.saturating_sub(1) as usize;
+        let last_needed = position + reach;
+        let is_forked = log.theft.as_ref().is_some_and(|theft| {
+            log.taken.get(last_needed).is_none_or(|taken| {
+                taken
+                    .acked_ms
+                    .is_none_or(|acked_ms| acked_ms >= theft.at_ms)
+            })
+        });
+        let is_truncated = log.is_destroyed && last_needed >= log.taken.len();
+        let has_hole = (position.saturating_sub(reach)..log.taken.len().min(last_needed + 1)).any(
+            |neighbour| {
+                let taken = &log.taken[neighbour];
+                let may_be_evicted = log.taken.len() - neighbour > MIN_BUFFERED_READINGS;
+                taken.acked_ms.is_none() && (log.is_destroyed || may_be_evicted)
+            },
+        );
+        is_forked || is_truncated || has_hole
+    }
+}
+
+/// The number of readings that a sensor buffers at least, whatever its channels and window length.
+const MIN_BUFFERED_READINGS: usize = 12;
+
+fn get_latest_time_ms(row: &Row) -> u64 {
+    row.timestamp_ms.max(row.received_at_ms.unwrap_or(0))
+}
+
+fn find_row<'a>(rows: &[(ReadingKey, &'a Row)], key: ReadingKey) -> Option<&'a Row> {
+    rows.binary_search_by_key(&key, |(key, _)| *key)
+        .ok()
+        .map(|position| rows[position].1)
+}
+
+/// Returns the positions of the `entries`, ordered by timestamp, that lie in the query's range.
+fn find_time_range<T>(
+    entries: &[T],
+    query: &Query,
+    get_key: impl Fn(&T) -> ReadingKey,
+) -> Range<usize> {
+    let find_first =
+        |time_ms| entries.partition_point(|entry| get_key(entry).timestamp_ms < time_ms);
+    find_first(query.from_ms)..find_first(query.to_ms)
+}

@@ -1,0 +1,158 @@
+//! The ground truth about one sensor, and the verdicts reported for it so far.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use anyhow::{Context, Result};
+
+use crate::history::{Reading, Row, SensorFacts, Values};
+
+/// The identity of a reading within its sensor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ReadingKey {
+    pub index: u32,
+    pub timestamp_ms: u64,
+    values_hash: u64,
+}
+
+impl ReadingKey {
+    fn new(index: u32, timestamp_ms: u64, values: &Values) -> Self {
+        let mut hasher = DefaultHasher::new();
+        values.hash(&mut hasher);
+        Self {
+            index,
+            timestamp_ms,
+            values_hash: hasher.finish(),
+        }
+    }
+
+    pub fn from_row(row: &Row) -> Self {
+        Self::new(row.index, row.timestamp_ms, &row.values)
+    }
+
+    fn from_reading(reading: &Reading) -> Self {
+        Self::new(reading.index, reading.timestamp_ms, &reading.values)
+    }
+}
+
+pub(super) struct TakenReading {
+    pub key: ReadingKey,
+    pub taken_ms: u64,
+    pub acked_ms: Option<u64>,
+    /// Whether the final query returned the reading.
+    pub is_stored: bool,
+}
+
+pub(super) struct VerifiedReading {
+    pub key: ReadingKey,
+    /// The end of the first query that reported the reading verified.
+    pub first_verified_ms: u64,
+}
+
+/// The first theft of a sensor's state. A later theft gives the thief nothing more.
+pub(super) struct Theft {
+    pub at_ms: u64,
+    pub last_index: Option<u32>,
+    pub last_sample_ms: u64,
+}
+
+pub(super) struct SensorLog {
+    pub facts: SensorFacts,
+    /// Ascending by index, and non-descending by timestamp.
+    pub taken: Vec<TakenReading>,
+    /// The time of each forged reading's first transmission.
+    pub forged: BTreeMap<ReadingKey, u64>,
+    /// Ascending by index.
+    pub verified: Vec<VerifiedReading>,
+    pub theft: Option<Theft>,
+    pub skipped_count: u64,
+    pub is_destroyed: bool,
+    pub has_final_query: bool,
+    /// Whether a declaration may have applied to one of the sensor's queries.
+    pub is_declared: bool,
+}
+
+impl SensorLog {
+    pub fn new(facts: SensorFacts) -> Self {
+        Self {
+            facts,
+            taken: Vec::new(),
+            forged: BTreeMap::new(),
+            verified: Vec::new(),
+            theft: None,
+            skipped_count: 0,
+            is_destroyed: false,
+            has_final_query: false,
+            is_declared: false,
+        }
+    }
+
+    /// Records a reading, or describes how it contradicts the sensor's previous one.
+    pub fn record_taken(&mut self, reading: &Reading) -> Result<(), String> {
+        let key = ReadingKey::from_reading(reading);
+        if let Some(previous) = self.taken.last().map(|taken| taken.key)
+            && (key.index <= previous.index || key.timestamp_ms < previous.timestamp_ms)
+        {
+            return Err(format!(
+                "{} took index {} at timestamp {} after index {} at timestamp {}",
+                reading.sensor, key.index, key.timestamp_ms, previous.index, previous.timestamp_ms
+            ));
+        }
+        self.taken.push(TakenReading {
+            key,
+            taken_ms: reading.at_ms,
+            acked_ms: None,
+            is_stored: false,
+        });
+        Ok(())
+    }
+
+    pub fn record_ack(&mut self, index: u32, at_ms: u64) -> Result<()> {
+        let position = self.find_taken(index).with_context(|| {
+            format!("{} index {index} is acked but not taken", self.facts.sensor)
+        })?;
+        self.taken[position].acked_ms.get_or_insert(at_ms);
+        Ok(())
+    }
+
+    pub fn record_theft(&mut self, last_sample_ms: u64, at_ms: u64) {
+        let last = self.taken.last().map(|taken| taken.key);
+        self.theft.get_or_insert(Theft {
+            at_ms,
+            last_index: last.map(|key| key.index),
+            last_sample_ms: last_sample_ms.max(last.map_or(0, |key| key.timestamp_ms)),
+        });
+    }
+
+    pub fn record_forged(&mut self, reading: &Reading) {
+        self.forged
+            .entry(ReadingKey::from_reading(reading))
+            .or_insert(reading.at_ms);
+    }
+
+    /// Returns the position of `index` in `taken`.
+    pub fn find_taken(&self, index: u32) -> Option<usize> {
+        self.taken
+            .binary_search_by_key(&index, |taken| taken.key.index)
+            .ok()
+    }
+
+    /// Returns the reading that the sensor took, if `key` identifies one.
+    pub fn get_genuine(&self, key: ReadingKey) -> Option<&TakenReading> {
+        self.find_taken(key.index)
+            .map(|position| &self.taken[position])
+            .filter(|taken| taken.key == key)
+    }
+
+    /// Returns the position of `index` in `verified`, or the position at which it belongs.
+    pub fn find_verified(&self, index: u32) -> Result<usize, usize> {
+        self.verified
+            .binary_search_by_key(&index, |verified| verified.key.index)
+    }
+
+    /// Returns when a query first reported the reading `key` verified.
+    pub fn get_first_verified_ms(&self, key: ReadingKey) -> Option<u64> {
+        let verified = &self.verified[self.find_verified(key.index).ok()?];
+        (verified.key == key).then_some(verified.first_verified_ms)
+    }
+}

@@ -1,0 +1,333 @@
+//! Each rule accepts a correct history and rejects a minimal incorrect one.
+
+use super::*;
+use crate::history::{HISTORY_VERSION, Query, Reading, Row, SensorFacts, Subject, Verdict};
+
+const SENSOR: &str = "sensor-0";
+
+fn create_reading(index: u32, timestamp_s: u64, value: &str, at_s: u64) -> Reading {
+    let values = vec![Some(value.to_owned())];
+    Reading {
+        sensor: SENSOR.to_owned(),
+        index,
+        timestamp_ms: timestamp_s * 1000,
+        values,
+        at_ms: at_s * 1000,
+    }
+}
+
+fn create_row(reading: &Reading, verdict: Verdict) -> Row {
+    Row {
+        index: reading.index,
+        timestamp_ms: reading.timestamp_ms,
+        values: reading.values.clone(),
+        verdict,
+        reason: String::new(),
+        received_at_ms: Some(reading.at_ms),
+        clock_error_ms: Some(1000),
+    }
+}
+
+fn create_query(at_s: u64, rows: Vec<Row>) -> Query {
+    Query {
+        sensor: SENSOR.to_owned(),
+        from_ms: 0,
+        to_ms: u64::MAX,
+        started_ms: at_s * 1000,
+        is_complete: true,
+        is_cut_off: false,
+        is_final: false,
+        rows,
+        at_ms: at_s * 1000 + 10,
+    }
+}
+
+/// The one reading that the sensor takes in every test.
+fn create_genuine() -> Reading {
+    create_reading(5, 100, "1.5", 100)
+}
+
+/// A query that returns the genuine reading with `verdict`, and the `forged` readings as verified.
+fn create_answer(at_s: u64, verdict: Verdict, forged: &[&Reading]) -> Event {
+    let mut rows = vec![create_row(&create_genuine(), verdict)];
+    rows.extend(
+        forged
+            .iter()
+            .map(|reading| create_row(reading, Verdict::Verified)),
+    );
+    rows.sort_by_key(|row| row.index);
+    Event::Query(create_query(at_s, rows))
+}
+
+fn create_theft(at_s: u64, forged: &[&Reading]) -> Vec<Event> {
+    let theft = Event::Stolen {
+        sensor: SENSOR.to_owned(),
+        last_sample_ms: 100_000,
+        at_ms: at_s * 1000,
+    };
+    std::iter::once(theft)
+        .chain(
+            forged
+                .iter()
+                .map(|reading| Event::Forged((*reading).clone())),
+        )
+        .collect()
+}
+
+fn create_declaration(compromise_s: u64, at_s: u64) -> Vec<Event> {
+    let (id, at_ms) = ("declaration".to_owned(), at_s * 1000);
+    let subject = Subject::Sensor(SENSOR.to_owned());
+    vec![
+        Event::Declaring {
+            id: id.clone(),
+            subject,
+            compromise_ms: compromise_s * 1000,
+            at_ms,
+        },
+        Event::Declared { id, at_ms },
+    ]
+}
+
+fn start_checker() -> Checker {
+    let setup = Setup {
+        version: HISTORY_VERSION,
+        k: 1,
+        cells: vec![vec!["station-0".to_owned()]],
+        clock_tolerance_ms: 2000,
+        witness_retention_ms: 1_000_000,
+        max_sampling_delay_ms: Some(0),
+        at_ms: 0,
+    };
+    let facts = SensorFacts {
+        sensor: SENSOR.to_owned(),
+        cell: 0,
+        window_length: 1,
+        has_healthy_relay: true,
+        at_ms: 0,
+    };
+    let ack = Event::Acked {
+        sensor: SENSOR.to_owned(),
+        index: 5,
+        at_ms: 100_200,
+    };
+    let mut checker = Checker::default();
+    for event in [
+        Event::Setup(setup),
+        Event::Sensor(facts),
+        Event::Taken(create_genuine()),
+        ack,
+    ] {
+        checker.observe_event(&event).unwrap();
+    }
+    checker
+}
+
+#[track_caller]
+fn assert_rules(setup: Vec<Event>, answers: impl IntoIterator<Item = Event>, expected: &[Rule]) {
+    let mut checker = start_checker();
+    for event in setup.into_iter().chain(answers) {
+        checker.observe_event(&event).unwrap();
+    }
+    assert_eq!(
+        checker.violations.counts.into_keys().collect::<Vec<_>>(),
+        expected
+    );
+}
+
+#[test]
+fn correct_history_has_yield_and_latency() {
+    let mut checker = start_checker();
+    let query = Query {
+        is_final: true,
+        ..create_query(130, vec![create_row(&create_genuine(), Verdict::Verified)])
+    };
+    checker.observe_event(&Event::Query(query)).unwrap();
+    let report = checker.finish().unwrap();
+    assert_eq!(report.violations, []);
+    assert_eq!(report.all_sensors.get_timely_percent(), 100.0);
+    assert_eq!(
+        (
+            report.ack_latency.p99_ms,
+            report.verification_latency.p99_ms
+        ),
+        (200, 30_010)
+    );
+    assert_eq!(report.get_backlog_delay_ms(120_000), Some(10_010));
+}
+
+#[test]
+fn history_without_a_final_query_fails() {
+    assert_eq!(
+        start_checker().finish().unwrap().violations[0].rule,
+        Rule::Liveness
+    );
+}
+
+#[test]
+fn acked_reading_must_be_in_complete_answers() {
+    assert_rules(
+        vec![],
+        [Event::Query(create_query(110, vec![]))],
+        &[Rule::Durability],
+    );
+    assert_rules(vec![], [Event::Query(create_query(100, vec![]))], &[]);
+    assert_rules(
+        vec![],
+        [Event::Query(Query {
+            is_complete: false,
+            ..create_query(110, vec![])
+        })],
+        &[],
+    );
+}
+
+#[test]
+fn reading_without_the_sensors_keys_must_not_verify() {
+    let forged = create_reading(6, 110, "9", 110);
+    let answer = create_answer(120, Verdict::Verified, &[&forged]);
+    assert_rules(
+        vec![Event::Forged(forged.clone())],
+        [answer.clone()],
+        &[Rule::Authenticity],
+    );
+    assert_rules(create_theft(105, &[&forged]), [answer], &[]);
+}
+
+#[test]
+fn thief_must_not_rewrite_or_backdate() {
+    for forged in [
+        create_reading(5, 100, "9", 110),
+        create_reading(6, 99, "9", 110),
+    ] {
+        let answer = create_answer(120, Verdict::Pending, &[&forged]);
+        assert_rules(
+            create_theft(105, &[&forged]),
+            [answer],
+            &[Rule::SensorForwardSecurity],
+        );
+    }
+}
+
+#[test]
+fn verified_readings_must_be_ordered_across_queries() {
+    let first = create_reading(7, 120, "1", 120);
+    for second in [
+        create_reading(7, 120, "2", 120),
+        create_reading(8, 110, "2", 120),
+        create_reading(6, 121, "2", 121),
+    ] {
+        let answers =
+            [&first, &second].map(|forged| create_answer(130, Verdict::Verified, &[forged]));
+        assert_rules(
+            create_theft(105, &[&first, &second]),
+            answers,
+            &[Rule::Ordering],
+        );
+    }
+}
+
+#[test]
+fn declaration_must_apply_after_five_seconds() {
+    assert_rules(
+        create_declaration(90, 110),
+        [create_answer(114, Verdict::Verified, &[])],
+        &[],
+    );
+    assert_rules(
+        create_declaration(90, 110),
+        [create_answer(115, Verdict::Verified, &[])],
+        &[Rule::Taint],
+    );
+    assert_rules(
+        create_declaration(90, 110),
+        [create_answer(115, Verdict::Tainted, &[])],
+        &[],
+    );
+}
+
+#[test]
+fn taint_needs_a_declaration_that_covers_the_reading() {
+    assert_rules(
+        vec![],
+        [create_answer(115, Verdict::Tainted, &[])],
+        &[Rule::Soundness],
+    );
+    assert_rules(
+        create_declaration(101, 110),
+        [create_answer(115, Verdict::Tainted, &[])],
+        &[Rule::Soundness],
+    );
+}
+
+#[test]
+fn reading_verified_before_the_compromise_must_stay_verified() {
+    let mut events = vec![create_answer(110, Verdict::Verified, &[])];
+    events.extend(create_declaration(120, 130));
+    let row = Row {
+        received_at_ms: Some(125_000),
+        ..create_row(&create_genuine(), Verdict::Tainted)
+    };
+    assert_rules(
+        events,
+        [Event::Query(create_query(140, vec![row]))],
+        &[Rule::Stability],
+    );
+}
+
+#[test]
+fn planted_reading_must_be_received_after_the_theft() {
+    let planted = create_reading(6, 110, "9", 110);
+    assert_rules(
+        create_theft(400, &[&planted]),
+        [create_answer(410, Verdict::Verified, &[&planted])],
+        &[Rule::TimeBounds],
+    );
+}
+
+#[test]
+fn cut_off_reader_must_answer_pending() {
+    for (verdict, expected) in [
+        (Verdict::Pending, &[][..]),
+        (Verdict::Verified, &[Rule::Soundness]),
+    ] {
+        let query = create_query(110, vec![create_row(&create_genuine(), verdict)]);
+        assert_rules(
+            vec![],
+            [Event::Query(Query {
+                is_complete: false,
+                is_cut_off: true,
+                ..query
+            })],
+            expected,
+        );
+    }
+}
+
+#[test]
+fn unverifiable_needs_a_cause() {
+    for reason in [
+        "conflict",
+        "clock_unknown",
+        "notaries_compromised",
+        "expired",
+    ] {
+        let row = Row {
+            reason: reason.to_owned(),
+            ..create_row(&create_genuine(), Verdict::Unverifiable)
+        };
+        assert_rules(
+            vec![],
+            [Event::Query(create_query(110, vec![row]))],
+            &[Rule::Soundness],
+        );
+    }
+}
+
+#[test]
+fn final_answer_must_not_be_pending() {
+    let query = Query {
+        is_final: true,
+        ..create_query(500, vec![create_row(&create_genuine(), Verdict::Pending)])
+    };
+    assert_rules(vec![], [Event::Query(query)], &[Rule::Liveness]);
+}

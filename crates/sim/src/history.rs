@@ -1,0 +1,269 @@
+//! The record of what sensors, operators, adversaries and readers sent and received.
+//!
+//! A history is JSON Lines, one [`Event`] per line, in causal order. It is a superset of the history
+//! that `pastnet fleet --history` writes. `at_ms` is always the observer's Unix time in milliseconds,
+//! never a sensor's or a station's.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// Version of the history format, stated in [`Setup`].
+pub const HISTORY_VERSION: u32 = 1;
+
+/// Exact decimals as text, one per channel; `None` is a missing value.
+pub type Values = Vec<Option<String>>;
+
+/// One line of a history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// The deployment's parameters. Precedes every other event.
+    Setup(Setup),
+    /// Facts about one sensor. Precedes the sensor's other events.
+    Sensor(SensorFacts),
+    /// A sensor persisted a reading. Recorded before the first transmission.
+    Taken(Reading),
+    /// A sensor accepted an ack for a reading.
+    Acked {
+        sensor: String,
+        index: u32,
+        at_ms: u64,
+    },
+    /// A sensor skipped a sample because its buffer was full.
+    Skipped { sensor: String, at_ms: u64 },
+    /// A sensor stopped for good without closing its windows.
+    Destroyed { sensor: String, at_ms: u64 },
+    /// A thief copied a sensor's state. `last_sample_ms` is the latest sampling time that the sensor
+    /// had processed, by its own clock: the keys of all earlier key periods must be gone.
+    Stolen {
+        sensor: String,
+        last_sample_ms: u64,
+        at_ms: u64,
+    },
+    /// An adversary sent a reading that the sensor did not take. Recorded at the first transmission.
+    Forged(Reading),
+    /// An operator started to submit a declaration.
+    Declaring {
+        id: String,
+        subject: Subject,
+        compromise_ms: u64,
+        at_ms: u64,
+    },
+    /// The declaration `id` was acknowledged.
+    Declared { id: String, at_ms: u64 },
+    /// An operator started to withdraw the declaration `id`.
+    Withdrawing { id: String, at_ms: u64 },
+    /// The withdrawal of the declaration `id` was acknowledged.
+    Withdrawn { id: String, at_ms: u64 },
+    /// A reader finished a query.
+    Query(Query),
+    /// A fault started or ended. Informational.
+    Fault { description: String, at_ms: u64 },
+    /// The driver saw a violation that queries cannot show, such as a panic or a leaked key.
+    Violation {
+        rule: Rule,
+        detail: String,
+        at_ms: u64,
+    },
+}
+
+/// The parameters on which the promises depend.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Setup {
+    pub version: u32,
+    pub k: usize,
+    /// Station names by cell.
+    pub cells: Vec<Vec<String>>,
+    pub clock_tolerance_ms: u64,
+    pub witness_retention_ms: u64,
+    /// The longest delay between a scheduled sample and its `taken` event, if the driver bounds it.
+    pub max_sampling_delay_ms: Option<u64>,
+    pub at_ms: u64,
+}
+
+/// What the checker knows about a sensor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SensorFacts {
+    pub sensor: String,
+    /// Index into [`Setup::cells`].
+    pub cell: usize,
+    pub window_length: u32,
+    /// Whether one of the sensor's audible stations has no fault during the run.
+    pub has_healthy_relay: bool,
+    pub at_ms: u64,
+}
+
+/// A reading as its producer made it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub sensor: String,
+    pub index: u32,
+    pub timestamp_ms: u64,
+    pub values: Values,
+    pub at_ms: u64,
+}
+
+/// The node that a declaration names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    Sensor(String),
+    Station(String),
+}
+
+/// The answer to a query for one sensor's readings with timestamps in `from_ms..to_ms`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Query {
+    pub sensor: String,
+    pub from_ms: u64,
+    pub to_ms: u64,
+    pub started_ms: u64,
+    /// Whether the reader claimed a fresh quorum for the whole range.
+    pub is_complete: bool,
+    /// Whether the reader could reach fewer than a quorum of the cell throughout the query.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut_off: bool,
+    /// Whether this is the sensor's last query, after the faults stopped and the system settled.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_final: bool,
+    pub rows: Vec<Row>,
+    pub at_ms: u64,
+}
+
+/// One reading in the answer to a query.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    pub index: u32,
+    pub timestamp_ms: u64,
+    pub values: Values,
+    pub verdict: Verdict,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub reason: String,
+    pub received_at_ms: Option<u64>,
+    /// `None` if the sensor's clock was unknown.
+    pub clock_error_ms: Option<u64>,
+}
+
+/// A verdict as a reader reported it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Verified,
+    Tainted,
+    Unverifiable,
+    Pending,
+}
+
+/// A property that the checker tests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rule {
+    /// An acked reading is in every complete answer.
+    Durability,
+    /// A verified reading is exactly what the sensor's keys produced.
+    Authenticity,
+    /// Stolen sensor state verifies nothing for a used index or a past key period.
+    SensorForwardSecurity,
+    /// Verified readings have distinct indices and timestamps that do not decrease with index.
+    Ordering,
+    /// No reading at or after a declared compromise time is verified.
+    Taint,
+    /// A verified reading stays verified.
+    Stability,
+    /// A verdict other than `pending` has its cause and a quorum behind it.
+    Soundness,
+    /// `received_at` and `clock_error` are true bounds.
+    TimeBounds,
+    /// Stolen station keys cannot sign for a past key period.
+    StationForwardSecurity,
+    /// No witness key leaves a station.
+    Secrecy,
+    /// Unsealed storage is bounded.
+    Boundedness,
+    /// Once faults stop, every reading reaches its verdict, and no node stops without a fault.
+    Liveness,
+}
+
+impl Event {
+    /// Returns the observer's time of the event.
+    pub fn get_time_ms(&self) -> u64 {
+        match self {
+            Self::Setup(Setup { at_ms, .. })
+            | Self::Sensor(SensorFacts { at_ms, .. })
+            | Self::Taken(Reading { at_ms, .. })
+            | Self::Forged(Reading { at_ms, .. })
+            | Self::Query(Query { at_ms, .. })
+            | Self::Acked { at_ms, .. }
+            | Self::Skipped { at_ms, .. }
+            | Self::Destroyed { at_ms, .. }
+            | Self::Stolen { at_ms, .. }
+            | Self::Declaring { at_ms, .. }
+            | Self::Declared { at_ms, .. }
+            | Self::Withdrawing { at_ms, .. }
+            | Self::Withdrawn { at_ms, .. }
+            | Self::Fault { at_ms, .. }
+            | Self::Violation { at_ms, .. } => *at_ms,
+        }
+    }
+}
+
+/// Writes events as JSON Lines.
+pub struct HistoryWriter {
+    path: PathBuf,
+    output: BufWriter<File>,
+}
+
+impl HistoryWriter {
+    /// Creates or truncates the file at `path`.
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::create(path)
+            .with_context(|| format!("cannot create history {}", path.display()))?;
+        Ok(Self {
+            path: path.to_owned(),
+            output: BufWriter::new(file),
+        })
+    }
+
+    /// Appends one event.
+    pub fn write_event(&mut self, event: &Event) -> Result<()> {
+        serde_json::to_writer(&mut self.output, event)
+            .map_err(std::io::Error::from)
+            .and_then(|()| self.output.write_all(b"\n"))
+            .with_context(|| format!("cannot write history {}", self.path.display()))
+    }
+
+    /// Writes the buffered events to the file.
+    pub fn flush(&mut self) -> Result<()> {
+        self.output
+            .flush()
+            .with_context(|| format!("cannot write history {}", self.path.display()))
+    }
+}
+
+/// Streams the events of the history at `path`. An error names the file and the line.
+pub fn read_history(path: &Path) -> Result<impl Iterator<Item = Result<Event>> + use<>> {
+    let file =
+        File::open(path).with_context(|| format!("cannot open history {}", path.display()))?;
+    let path = path.to_owned();
+    let lines = BufReader::new(file).lines().enumerate();
+    Ok(lines
+        .filter(|(_, line)| !matches!(line, Ok(text) if text.trim().is_empty()))
+        .map(move |(line_index, line)| {
+            parse_event(line).with_context(|| format!("{} line {}", path.display(), line_index + 1))
+        }))
+}
+
+fn parse_event(line: std::io::Result<String>) -> Result<Event> {
+    let event = serde_json::from_str(&line?)?;
+    if let Event::Setup(Setup { version, .. }) = event {
+        ensure!(
+            version == HISTORY_VERSION,
+            "history version is {version}, expected {HISTORY_VERSION}"
+        );
+    }
+    Ok(event)
+}

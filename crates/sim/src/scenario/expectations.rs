@@ -1,0 +1,91 @@
+//! Limits on yield and latency that a scenario states in addition to the promises.
+
+use serde::{Deserialize, Serialize};
+
+use super::Interval;
+use crate::checker::Report;
+
+/// The `[expect]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expectations {
+    /// The least share verified within 60 s, over honest sensors that hear a healthy relay.
+    pub min_timely_percent: Option<f64>,
+    /// The most readings and samples that honest sensors may lose or skip.
+    pub max_lost: Option<u64>,
+    pub max_ack_p99: Option<Interval>,
+    pub max_verification_p99: Option<Interval>,
+    /// The least number of queries by a reader that was cut off from a quorum.
+    pub min_cut_off_queries: Option<u64>,
+    pub backlog: Option<Backlog>,
+}
+
+/// Every honest reading taken before `at` is verified at most `within` after `at`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Backlog {
+    pub at: Interval,
+    pub within: Interval,
+}
+
+impl Expectations {
+    /// Describes each expectation that `report` misses.
+    pub fn list_misses(&self, report: &Report) -> Vec<String> {
+        let mut misses = Vec::new();
+        let timely_percent = report.sensors_with_healthy_relay.get_timely_percent();
+        if let Some(minimum) = self
+            .min_timely_percent
+            .filter(|minimum| timely_percent < *minimum)
+        {
+            misses.push(format!(
+                "{timely_percent:.4}% verified within 60 s, expected at least {minimum}%"
+            ));
+        }
+        let cut_off_count = report.queries.cut_off;
+        if let Some(minimum) = self
+            .min_cut_off_queries
+            .filter(|minimum| cut_off_count < *minimum)
+        {
+            misses.push(format!(
+                "{cut_off_count} queries were cut off, expected at least {minimum}"
+            ));
+        }
+        let to_ms = |interval: Option<Interval>| interval.map(|interval| interval.ms);
+        let upper_limits = [
+            (
+                "lost and skipped readings",
+                Some(report.all_sensors.lost + report.all_sensors.skipped),
+                self.max_lost,
+            ),
+            (
+                "ack p99 in ms",
+                Some(report.ack_latency.p99_ms),
+                to_ms(self.max_ack_p99),
+            ),
+            (
+                "verification p99 in ms",
+                Some(report.verification_latency.p99_ms),
+                to_ms(self.max_verification_p99),
+            ),
+            (
+                "backlog delay in ms",
+                self.get_backlog_delay_ms(report),
+                to_ms(self.backlog.map(|backlog| backlog.within)),
+            ),
+        ];
+        for (name, value, maximum) in upper_limits {
+            if let Some(maximum) =
+                maximum.filter(|maximum| value.is_none_or(|value| value > *maximum))
+            {
+                let value = value.map_or("unbounded".to_owned(), |value| value.to_string());
+                misses.push(format!("{name}: {value}, expected at most {maximum}"));
+            }
+        }
+        misses
+    }
+
+    /// Returns how long the backlog took to verify, if one is expected and all of it verified.
+    pub fn get_backlog_delay_ms(&self, report: &Report) -> Option<u64> {
+        report.get_backlog_delay_ms(report.started_ms + self.backlog?.at.ms)
+    }
+}

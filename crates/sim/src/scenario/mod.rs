@@ -1,0 +1,258 @@
+//! The scenario file: a deployment, a workload, timed faults and expectations.
+//!
+//! The simulator and the runner of real processes read the same schema, which `docs/scenarios.md`
+//! documents.
+
+mod duration;
+mod expectations;
+mod fault;
+mod random;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+pub use duration::{Interval, Offset};
+pub use expectations::{Backlog, Expectations};
+pub use fault::{Attack, Behaviour, Direction, Fault, FaultKind, SensorSelector, StationSelector};
+pub use random::generate_scenario;
+
+/// Version of the scenario format.
+pub const SCENARIO_VERSION: u32 = 1;
+
+/// A scenario file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub version: u32,
+    /// Seeds every random choice of the workload, the faults and the adversaries.
+    #[serde(default)]
+    pub seed: u64,
+    /// How long sensors sample before they close their windows.
+    pub duration: Interval,
+    /// How long after `duration` every reading must have its verdict.
+    #[serde(default = "get_default_settle_timeout")]
+    pub settle_timeout: Interval,
+    pub deployment: DeploymentShape,
+    pub sensors: Vec<SensorClass>,
+    #[serde(default)]
+    pub radio: RadioConditions,
+    #[serde(default)]
+    pub backhaul: Backhaul,
+    #[serde(default)]
+    pub queries: QueryLoad,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub expect: Expectations,
+}
+
+fn get_default_settle_timeout() -> Interval {
+    Interval::from_seconds(180)
+}
+
+/// The `[deployment]` table. Absent parameters have the defaults of `pastnet init`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeploymentShape {
+    pub stations: usize,
+    pub f: Option<u8>,
+    pub k: Option<u8>,
+    pub testimony_interval: Option<Interval>,
+    pub seal_interval: Option<Interval>,
+    pub witness_retention: Option<Interval>,
+}
+
+/// One `[[sensors]]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SensorClass {
+    pub class: String,
+    pub count: usize,
+    pub sample_period: Interval,
+    pub channels: usize,
+    pub window_length: Option<u8>,
+    /// Each sensor hears this many of the stations nearest to it.
+    pub audible_stations: usize,
+    /// Each sensor's clock runs fast or slow by a random rate up to this.
+    pub max_drift_ppm: u32,
+    /// The index of the first reading.
+    pub first_index: u32,
+}
+
+impl Default for SensorClass {
+    fn default() -> Self {
+        Self {
+            class: "default".to_owned(),
+            count: 1,
+            sample_period: Interval::from_seconds(10),
+            channels: 1,
+            window_length: None,
+            audible_stations: 3,
+            max_drift_ppm: 0,
+            first_index: 0,
+        }
+    }
+}
+
+/// What happens to each datagram, independently in each direction. Rates are probabilities.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RadioConditions {
+    pub loss: f64,
+    pub duplication: f64,
+    /// One bit is inverted.
+    pub corruption: f64,
+    /// A copy arrives up to two minutes later.
+    pub replay: f64,
+    /// Delays are uniform up to this, which also reorders datagrams.
+    pub max_delay: Interval,
+}
+
+/// The `[backhaul]` table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Backhaul {
+    /// The one-way delay of every message that a station sends on the backhaul.
+    pub delay: Interval,
+    /// Each station adds its own random, constant delay up to this.
+    pub max_extra_delay: Interval,
+}
+
+/// The `[queries]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QueryLoad {
+    /// How often each cell is asked for its readings that have no verdict yet. This is the resolution
+    /// of the verification latency.
+    pub sweep_interval: Interval,
+    /// Random queries per second, each for one sensor, skewed towards a few sensors.
+    pub point_rate: f64,
+}
+
+impl Default for QueryLoad {
+    fn default() -> Self {
+        Self {
+            sweep_interval: Interval::from_seconds(5),
+            point_rate: 1.0,
+        }
+    }
+}
+
+impl Scenario {
+    /// Reads and validates the scenario file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read scenario {}", path.display()))?;
+        Self::parse(&text).with_context(|| format!("invalid scenario {}", path.display()))
+    }
+
+    /// Parses and validates a scenario.
+    pub fn parse(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// Returns the scenario as TOML that [`Scenario::parse`] accepts.
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(
+            self.version == SCENARIO_VERSION,
+            "version is {}, expected {SCENARIO_VERSION}",
+            self.version
+        );
+        ensure!(
+            self.duration.ms > 0,
+            "duration is 0, expected a positive duration"
+        );
+        ensure!(
+            self.queries.sweep_interval.ms > 0,
+            "sweep_interval is 0, expected a positive duration"
+        );
+        let point_rate = self.queries.point_rate;
+        ensure!(
+            (0.0..=1000.0).contains(&point_rate),
+            "point_rate is {point_rate}, expected 0 to 1000"
+        );
+        ensure!(
+            self.sensors.iter().any(|class| class.count > 0),
+            "the scenario has no sensors"
+        );
+        self.radio.validate()?;
+        for (position, fault) in self.faults.iter().enumerate() {
+            self.validate_fault(fault)
+                .with_context(|| format!("fault {}", position + 1))?;
+        }
+        Ok(())
+    }
+
+    fn validate_fault(&self, fault: &Fault) -> Result<()> {
+        ensure!(
+            fault.at.ms <= self.duration.ms,
+            "at is {} ms, expected at most duration, {} ms",
+            fault.at.ms,
+            self.duration.ms
+        );
+        let (takes_stations, takes_sensors) = fault.kind.get_target_kinds();
+        ensure!(
+            takes_stations || fault.stations.is_none(),
+            "this kind takes `sensors`, not `stations`"
+        );
+        ensure!(
+            takes_sensors || fault.sensors.is_none(),
+            "this kind takes `stations`, not `sensors`"
+        );
+        ensure!(
+            fault.stations.is_some() || fault.sensors.is_some(),
+            "`stations` or `sensors` is missing; `{{}}` selects all"
+        );
+        let station_fraction = fault
+            .stations
+            .as_ref()
+            .and_then(|selector| selector.fraction);
+        let sensor_fraction = fault
+            .sensors
+            .as_ref()
+            .and_then(|selector| selector.fraction);
+        for fraction in station_fraction.into_iter().chain(sensor_fraction) {
+            validate_probability("fraction", fraction)?;
+        }
+        match &fault.kind {
+            FaultKind::Interference { radio } => radio.validate()?,
+            FaultKind::OldDisk { age } => ensure!(
+                age.ms <= fault.at.ms,
+                "age is {} ms, expected at most `at`, {} ms",
+                age.ms,
+                fault.at.ms
+            ),
+            FaultKind::Plant {} => ensure!(
+                fault.duration.is_some(),
+                "plant needs a duration, at whose end the sensor is stolen"
+            ),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl RadioConditions {
+    fn validate(&self) -> Result<()> {
+        validate_probability("loss", self.loss)?;
+        validate_probability("duplication", self.duplication)?;
+        validate_probability("corruption", self.corruption)?;
+        validate_probability("replay", self.replay)
+    }
+}
+
+fn validate_probability(name: &str, value: f64) -> Result<()> {
+    ensure!(
+        (0.0..=1.0).contains(&value),
+        "{name} is {value}, expected 0 to 1"
+    );
+    Ok(())
+}

@@ -1,0 +1,414 @@
+//! Random scenarios within the fault budget.
+//!
+//! The budget: at most `k` stations are ever captured and at most `f - 1` ever lose data. With a
+//! stolen sensor, the two together are at most `k`, because a lost vouch counts as a capture. Every
+//! other fault may hit any number of nodes. Faults end before the workload does, except that up to
+//! `f - 1` stations may stay captured or down if no disk is lost.
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use strum::VariantArray;
+
+use super::{
+    Attack, Backhaul, Behaviour, DeploymentShape, Direction, Expectations, Fault, FaultKind,
+    Interval, Offset, QueryLoad, RadioConditions, SCENARIO_VERSION, Scenario, SensorClass,
+    SensorSelector, StationSelector,
+};
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// Returns the scenario of `seed`.
+pub fn generate_scenario(seed: u64) -> Scenario {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let (f, k) = *[(2, 1), (2, 1), (3, 2), (3, 2), (3, 1)]
+        .choose(&mut random)
+        .expect("the list is not empty");
+    let slot_count = usize::from(2 * f + k - 1);
+    let is_long = random.random_ratio(1, 200);
+    let (duration_ms, fast_period_s, slow_period_s, seal_interval_s) = if is_long {
+        (
+            random.random_range(2 * HOUR_MS..3 * HOUR_MS),
+            120,
+            600,
+            1200,
+        )
+    } else {
+        (
+            random.random_range(60..240) * 1000,
+            2,
+            10,
+            *[20, 45].choose(&mut random).expect("the list is not empty"),
+        )
+    };
+    let first_index = match random.random_range(0..10) {
+        0 => (1 << 16) - random.random_range(1..30),
+        1 => (1 << 24) - random.random_range(1..30),
+        2 => u32::MAX - random.random_range(10..60),
+        _ => 0,
+    };
+    let create_class =
+        |class: &str, count, period_s, channels, window_length, audible_stations| SensorClass {
+            class: class.to_owned(),
+            count,
+            sample_period: Interval::from_seconds(period_s),
+            channels,
+            window_length,
+            audible_stations,
+            max_drift_ppm: 40,
+            first_index,
+        };
+    let scenario = Scenario {
+        version: SCENARIO_VERSION,
+        seed,
+        duration: Interval { ms: duration_ms },
+        settle_timeout: Interval::from_seconds(if is_long { 1800 } else { 400 }),
+        deployment: DeploymentShape {
+            stations: slot_count + [0, 0, 2, slot_count][random.random_range(0..4)],
+            f: Some(f),
+            k: Some(k),
+            testimony_interval: None,
+            seal_interval: Some(Interval::from_seconds(seal_interval_s)),
+            witness_retention: None,
+        },
+        sensors: vec![
+            create_class("fast", 1, fast_period_s, 3, None, 3),
+            create_class("slow", 2, slow_period_s, 1, None, 3),
+            create_class("remote", 1, slow_period_s, 1, Some(2), 1),
+        ],
+        radio: if random.random() {
+            generate_radio(&mut random, 0.1, 200)
+        } else {
+            RadioConditions::default()
+        },
+        backhaul: Backhaul {
+            delay: Interval {
+                ms: [1, 1, 20, 100][random.random_range(0..4)],
+            },
+            max_extra_delay: Interval {
+                ms: [0, 5, 50][random.random_range(0..3)],
+            },
+        },
+        queries: QueryLoad {
+            sweep_interval: Interval {
+                ms: duration_ms / 5,
+            },
+            point_rate: random.random_range(5..20) as f64 * 1000.0 / duration_ms as f64,
+        },
+        faults: Vec::new(),
+        expect: Expectations::default(),
+    };
+    let mut generator = Generator {
+        random,
+        scenario,
+        f: usize::from(f),
+        k: usize::from(k),
+    };
+    generator.add_faults();
+    generator.scenario.faults.sort_by_key(|fault| fault.at.ms);
+    generator.scenario
+}
+
+fn generate_radio(random: &mut ChaCha8Rng, max_rate: f64, max_delay_ms: u64) -> RadioConditions {
+    let mut generate_rate = || {
+        if random.random() {
+            (random.random_range(0.0..max_rate) * 100.0).round() / 100.0
+        } else {
+            0.0
+        }
+    };
+    RadioConditions {
+        loss: generate_rate(),
+        duplication: generate_rate(),
+        corruption: generate_rate(),
+        replay: generate_rate(),
+        max_delay: Interval {
+            ms: random.random_range(0..=max_delay_ms),
+        },
+    }
+}
+
+/// A fault's start and duration in milliseconds.
+type Period = (u64, Option<u64>);
+
+struct Generator {
+    random: ChaCha8Rng,
+    scenario: Scenario,
+    f: usize,
+    k: usize,
+}
+
+impl Generator {
+    fn add_faults(&mut self) {
+        let mut stations: Vec<usize> = (0..self.scenario.deployment.stations).collect();
+        stations.shuffle(&mut self.random);
+        let has_theft = self.random.random_ratio(2, 5);
+        let captured_count =
+            [0, self.random.random_range(1..=self.k), self.k][self.random.random_range(0..3)];
+        let max_lost_count = if has_theft {
+            self.k - captured_count
+        } else {
+            self.f - 1
+        };
+        let lost_count = if self.random.random() {
+            self.random.random_range(0..=max_lost_count)
+        } else {
+            0
+        };
+        let (captured, others) = stations.split_at(captured_count);
+        let (lost, intact) = others.split_at(lost_count);
+
+        let allows_permanent_faults = lost.is_empty() && self.random.random_ratio(1, 3);
+        if !captured.is_empty() {
+            self.add_capture(captured, allows_permanent_faults);
+        }
+        if allows_permanent_faults && captured_count < self.f - 1 {
+            let start_ms = self.generate_period().0;
+            self.add_station_fault((start_ms, None), &intact[..1], FaultKind::Crash {});
+        }
+        for station in lost {
+            self.add_data_loss(*station);
+        }
+        if has_theft {
+            self.add_theft(!captured.is_empty());
+        }
+        for _ in 0..self.random.random_range(0..7) {
+            self.add_outage();
+        }
+        for _ in 0..self.random.random_range(0..4) {
+            self.add_sensor_outage();
+        }
+        if self.random.random_ratio(1, 4) {
+            let (start_ms, duration_ms) = self.generate_period();
+            let period = (start_ms, duration_ms.filter(|_| self.random.random()));
+            let offset = Offset {
+                ms: self.random.random_range(-60_000..5_000),
+            };
+            let sensor = self.choose_sensor();
+            self.add_sensor_fault(period, sensor, FaultKind::Declare { offset });
+        }
+    }
+
+    fn add_capture(&mut self, captured: &[usize], is_permanent: bool) {
+        let behaviour_count = [1, 2, 4, 8][self.random.random_range(0..4)];
+        let behaviours = Behaviour::VARIANTS
+            .choose_multiple(&mut self.random, behaviour_count)
+            .copied()
+            .collect();
+        let duration_ms = self.scenario.duration.ms;
+        let start_ms = self.random.random_range(0..duration_ms / 3);
+        let period = (start_ms, (!is_permanent).then_some(duration_ms - start_ms));
+        self.add_station_fault(period, captured, FaultKind::Capture { behaviours });
+        if self.random.random_ratio(1, 5) {
+            let declared_ms = self.random.random_range(start_ms..duration_ms);
+            let offset = Offset {
+                ms: start_ms as i64 - declared_ms as i64,
+            };
+            self.add_station_fault((declared_ms, None), captured, FaultKind::Declare { offset });
+        }
+    }
+
+    fn add_data_loss(&mut self, station: usize) {
+        let period = self.generate_period();
+        let kind = match self.random.random_range(0..3) {
+            0 => FaultKind::EmptyDisk {},
+            1 => FaultKind::OldDisk {
+                age: Interval {
+                    ms: self.random.random_range(0..=period.0),
+                },
+            },
+            _ => FaultKind::CorruptDisk {
+                is_live: self.random.random(),
+            },
+        };
+        self.add_station_fault(period, &[station], kind);
+    }
+
+    fn add_theft(&mut self, has_captured_origin: bool) {
+        let sensor = self.choose_sensor();
+        let (mut start_ms, mut duration_ms) = self.generate_period();
+        let theft_ms;
+        if has_captured_origin && self.random.random_ratio(1, 4) {
+            start_ms = self.scenario.duration.ms / 4;
+            duration_ms = Some(self.random.random_range(20_000..200_000));
+            theft_ms = start_ms + duration_ms.unwrap_or(0);
+            self.scenario.duration.ms = self.scenario.duration.ms.max(theft_ms + 30_000);
+            self.add_sensor_fault((start_ms, duration_ms), sensor.clone(), FaultKind::Plant {});
+        } else {
+            theft_ms = start_ms;
+            let attack = *Attack::VARIANTS
+                .choose(&mut self.random)
+                .expect("the list is not empty");
+            let max_duration_ms = if attack == Attack::Flood {
+                10_000
+            } else {
+                300_000
+            };
+            let period = (start_ms, duration_ms.min(Some(max_duration_ms)));
+            self.add_sensor_fault(period, sensor.clone(), FaultKind::Steal { attack });
+            if self.random.random_ratio(1, 3) {
+                let jam_ms = self.random.random_range(0..=start_ms.min(60_000));
+                let kind = FaultKind::Jam {
+                    releases_frames: false,
+                };
+                self.add_sensor_fault(
+                    (start_ms - jam_ms, duration_ms.map(|ms| ms + jam_ms)),
+                    sensor.clone(),
+                    kind,
+                );
+            }
+        }
+        if self.random.random_ratio(2, 3) {
+            let declared_ms = self
+                .random
+                .random_range(theft_ms..=self.scenario.duration.ms);
+            let offset = Offset {
+                ms: theft_ms as i64 - declared_ms as i64 - self.random.random_range(0..10_000),
+            };
+            self.add_sensor_fault((declared_ms, None), sensor, FaultKind::Declare { offset });
+        }
+    }
+
+    fn add_outage(&mut self) {
+        let station_count = self.scenario.deployment.stations;
+        let count = [1, 1, self.f - 1, self.f, station_count / 2, station_count]
+            [self.random.random_range(0..6)];
+        let stations = rand::seq::index::sample(&mut self.random, station_count, count).into_vec();
+        let period = self.generate_period();
+        let random = &mut self.random;
+        let kind = match random.random_range(0..12) {
+            0 => FaultKind::Crash {},
+            1 => FaultKind::PowerLoss {
+                torn: random.random(),
+                after_disk_calls: None,
+            },
+            2 | 3 => FaultKind::PowerLoss {
+                torn: random.random(),
+                after_disk_calls: Some(random.random_range(0..60)),
+            },
+            4 => [FaultKind::FullDisk {}, FaultKind::FailedFsync {}][random.random_range(0..2)]
+                .clone(),
+            5 => FaultKind::Pause {},
+            6 => FaultKind::Slow {
+                delay: Interval {
+                    ms: random.random_range(100..5000),
+                },
+            },
+            7 => FaultKind::Partition {
+                direction: Direction::Both,
+            },
+            8 => FaultKind::Partition {
+                direction: if random.random() {
+                    Direction::Inbound
+                } else {
+                    Direction::Outbound
+                },
+            },
+            9 => FaultKind::BackhaulOutage {},
+            10 => FaultKind::ReaderPartition {},
+            _ => return self.add_clock_offset(period),
+        };
+        self.add_station_fault(period, &stations, kind);
+    }
+
+    /// Each offset hits one station and differs from the others: a quorum with the same wrong time is
+    /// indistinguishable from the true time.
+    fn add_clock_offset(&mut self, period: Period) {
+        let station = self
+            .random
+            .random_range(0..self.scenario.deployment.stations);
+        let scale_ms = [3_000, HOUR_MS, 24 * 365 * HOUR_MS][self.random.random_range(0..3)];
+        let sign = if self.random.random() { 1 } else { -1 };
+        let offset = Offset {
+            ms: sign * self.random.random_range(scale_ms..5 * scale_ms) as i64,
+        };
+        self.add_station_fault(period, &[station], FaultKind::ClockOffset { offset });
+    }
+
+    fn add_sensor_outage(&mut self) {
+        let period = self.generate_period();
+        let mut sensors = if self.random.random() {
+            SensorSelector::default()
+        } else {
+            self.choose_sensor()
+        };
+        let random = &mut self.random;
+        let kind = match random.random_range(0..9) {
+            0 | 1 => FaultKind::Jam {
+                releases_frames: random.random(),
+            },
+            2 | 3 => {
+                let max_delay_ms = [2_000, 30_000, 180_000][random.random_range(0..3)];
+                FaultKind::Interference {
+                    radio: generate_radio(random, 0.6, max_delay_ms),
+                }
+            }
+            4..=6 => FaultKind::SensorPowerLoss {
+                resets_clock: random.random(),
+                after_steps: random.random::<bool>().then(|| random.random_range(0..8)),
+            },
+            7 => FaultKind::Burst {
+                count: random.random_range(1..60),
+            },
+            _ => {
+                sensors = self.choose_sensor();
+                FaultKind::Destroy {}
+            }
+        };
+        self.add_sensor_fault(period, sensors, kind);
+    }
+
+    fn generate_period(&mut self) -> Period {
+        let end_ms = self.scenario.duration.ms;
+        let start_ms = self.random.random_range(0..end_ms - 1000);
+        let max_duration_ms = [1_000, 10_000, 40_000, end_ms][self.random.random_range(0..4)];
+        (
+            start_ms,
+            Some(
+                self.random
+                    .random_range(1..=max_duration_ms.min(end_ms - start_ms)),
+            ),
+        )
+    }
+
+    fn choose_sensor(&mut self) -> SensorSelector {
+        let sensor_count = self.scenario.sensors.iter().map(|class| class.count).sum();
+        let name = format!("sensor-{}", self.random.random_range(0..sensor_count));
+        SensorSelector {
+            names: Some(vec![name]),
+            ..SensorSelector::default()
+        }
+    }
+
+    fn add_station_fault(&mut self, period: Period, stations: &[usize], kind: FaultKind) {
+        let names = stations
+            .iter()
+            .map(|station| format!("station-{station}"))
+            .collect();
+        let selector = StationSelector {
+            names: Some(names),
+            ..StationSelector::default()
+        };
+        self.scenario.faults.push(Fault {
+            stations: Some(selector),
+            ..create_fault(period, kind)
+        });
+    }
+
+    fn add_sensor_fault(&mut self, period: Period, sensors: SensorSelector, kind: FaultKind) {
+        self.scenario.faults.push(Fault {
+            sensors: Some(sensors),
+            ..create_fault(period, kind)
+        });
+    }
+}
+
+fn create_fault((start_ms, duration_ms): Period, kind: FaultKind) -> Fault {
+    Fault {
+        at: Interval { ms: start_ms },
+        duration: duration_ms.map(|ms| Interval { ms }),
+        stations: None,
+        sensors: None,
+        kind,
+    }
+}
