@@ -141,6 +141,14 @@ impl<'a> LeafRef<'a> {
         Ok(leaf)
     }
 
+    /// Iterates over `bytes`, which [`Self::parse`] has accepted before.
+    pub(crate) fn iterate_validated(bytes: &'a [u8]) -> LeafIterator<'a> {
+        LeafIterator {
+            remaining: &bytes[size_of::<SensorId>()..],
+            predecessor: Predecessor::default(),
+        }
+    }
+
     /// Returns the sensor that took the readings.
     pub fn sensor(&self) -> SensorId {
         self.sensor

@@ -4,6 +4,7 @@
 //! `docs/evidence-format.md` specifies the bytes.
 
 mod error;
+mod evaluate;
 mod excerpt;
 mod hash;
 mod leaf;
@@ -13,8 +14,11 @@ mod record;
 mod registry;
 mod signature;
 mod signer;
+mod verdict;
+mod verified_excerpt;
 
 pub use error::{Error, Result};
+pub use evaluate::{Evaluation, Reading, SlotListing, evaluate_sensor, reevaluate_sensor};
 pub use excerpt::{Excerpt, Statement, StatementKind};
 pub use hash::{Hash, RootFingerprint};
 pub use leaf::{LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, is_certified};
@@ -26,3 +30,5 @@ pub use signature::{
     get_period_start_ms,
 };
 pub use signer::Signer;
+pub use verdict::Verdict;
+pub use verified_excerpt::{VerifiedExcerpt, verify_excerpts};

@@ -224,6 +224,11 @@ impl Registry {
         self.records.get(id)
     }
 
+    /// Iterates over those of `ids` that are not in the registry.
+    pub fn list_missing_ids<'a>(&self, ids: &'a [Hash]) -> impl Iterator<Item = &'a Hash> {
+        ids.iter().filter(|id| !self.records.contains_key(*id))
+    }
+
     /// Iterates over all records, by scope and then by id.
     pub fn list_records(&self) -> impl Iterator<Item = &Record> {
         self.scope_ids

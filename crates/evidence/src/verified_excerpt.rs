@@ -1,0 +1,104 @@
+//! Excerpts whose cryptography has been checked, which is the only evidence that the verdict
+//! function accepts.
+
+use std::collections::HashMap;
+use std::ops::Deref;
+
+use rayon::prelude::*;
+
+use crate::{Excerpt, Hash, LeafRef, Registry, Result, SignatureVerifier};
+
+/// Leaves of fewer bytes in total are parsed and hashed on the calling thread.
+const MIN_PARALLEL_BYTES: usize = 1 << 20;
+
+/// An [`Excerpt`] with a valid leaf, inclusion proof and signatures. This stays true as the
+/// registry grows; which signatures count is decided anew in every evaluation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedExcerpt {
+    excerpt: Excerpt,
+    leaf_hash: Hash,
+}
+
+impl VerifiedExcerpt {
+    /// Returns the RFC 6962 hash of the leaf.
+    pub fn get_leaf_hash(&self) -> &Hash {
+        &self.leaf_hash
+    }
+
+    /// Returns the excerpt.
+    pub fn into_inner(self) -> Excerpt {
+        self.excerpt
+    }
+
+    /// Iterates over the leaf's readings, each with its `received_s`.
+    pub fn list_readings(&self) -> crate::LeafIterator<'_> {
+        LeafRef::iterate_validated(&self.excerpt.leaf)
+    }
+}
+
+impl Deref for VerifiedExcerpt {
+    type Target = Excerpt;
+
+    fn deref(&self) -> &Excerpt {
+        &self.excerpt
+    }
+}
+
+/// Checks the cryptography of each excerpt and returns the results in the same order. Each
+/// distinct signature is verified once, and large batches use all cores.
+pub fn verify_excerpts(
+    registry: &Registry,
+    verifier: &mut SignatureVerifier,
+    excerpts: Vec<Excerpt>,
+) -> Vec<Result<VerifiedExcerpt>> {
+    let leaf_bytes: usize = excerpts.iter().map(|excerpt| excerpt.leaf.len()).sum();
+    let mut leaf_hashes: Vec<Result<Hash>> = if leaf_bytes < MIN_PARALLEL_BYTES {
+        excerpts.iter().map(Excerpt::check_inclusion).collect()
+    } else {
+        excerpts.par_iter().map(Excerpt::check_inclusion).collect()
+    };
+    // Neighbouring sensors repeat a statement with the same signatures; comparing them is
+    // cheaper than checking their key proofs again.
+    let mut first_positions = HashMap::new();
+    let mut items = Vec::new();
+    let mut item_ranges = Vec::with_capacity(excerpts.len());
+    for (position, excerpt) in excerpts.iter().enumerate() {
+        let start = items.len();
+        let mut range = start..start;
+        if leaf_hashes[position].is_ok() {
+            let key = (excerpt.statement, excerpt.signatures[0].station);
+            let first: usize = *first_positions.entry(key).or_insert(position);
+            if first < position && excerpts[first].signatures == excerpt.signatures {
+                range.clone_from(&item_ranges[first]);
+            } else {
+                let digest = excerpt.statement.digest(&registry.fingerprint());
+                items.extend(
+                    excerpt
+                        .signatures
+                        .iter()
+                        .map(|signature| (digest, signature)),
+                );
+                range.end = items.len();
+            }
+        }
+        item_ranges.push(range);
+    }
+    let signature_results = verifier.verify_all(registry, &items);
+    for (leaf_hash, range) in leaf_hashes.iter_mut().zip(item_ranges) {
+        if let Some(error) = signature_results[range]
+            .iter()
+            .find_map(|result| result.as_ref().err())
+        {
+            *leaf_hash = Err(error.clone());
+        }
+    }
+    let results = excerpts.into_iter().zip(leaf_hashes);
+    results
+        .map(|(excerpt, leaf_hash)| {
+            Ok(VerifiedExcerpt {
+                excerpt,
+                leaf_hash: leaf_hash?,
+            })
+        })
+        .collect()
+}
