@@ -1,12 +1,19 @@
 //! Durable storage of a station: file systems, the write-ahead log and sealed segments.
 //!
 //! Everything is synchronous and goes through [`FileSystem`], so the same code runs on a disk and
-//! on the fault-injecting [`MemoryFileSystem`].
+//! on the fault-injecting [`MemoryFileSystem`]. `docs/storage.md` specifies the formats.
 
 mod file_system;
 mod log;
+mod segment;
+mod store;
 
 pub use file_system::{
     File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, PowerLoss,
 };
 pub use log::{Location, Log, Recovery};
+pub use segment::{
+    Leaf, MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_BYTES, MAX_SEGMENT_LEAF_BYTES,
+    MAX_SEGMENT_LEAVES, Segment, SegmentReader,
+};
+pub use store::{ExcerptPage, LeafPage, Partition, SegmentScan, SegmentStore};

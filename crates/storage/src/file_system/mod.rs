@@ -9,7 +9,7 @@ pub use memory::{MemoryFileSystem, MemorySnapshot, PowerLoss};
 pub use os::OsFileSystem;
 
 /// Suffix of the file that [`FileSystem::replace_file`] writes before it renames it.
-pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// An open file. It stays usable after its name is removed or replaced.
 pub trait File: Send + Sync {

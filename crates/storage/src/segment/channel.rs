@@ -1,0 +1,163 @@
+//! Lossless coding of one channel's decimal values.
+
+use pastnet_protocol::bytes::{decode_zigzag, encode_zigzag};
+use pastnet_protocol::{Decimal, Error, Result};
+
+use super::streams::{StreamReader, StreamWriter};
+
+/// Writes `values`; the decoder must know their count.
+///
+/// Loggers often drop trailing zeros, so `19.7` follows `19.74`. If the scales differ, mantissas
+/// are converted to the largest scale, and the shape column keeps the count of trailing zeros that
+/// were written. Otherwise it keeps the scale. Shape -1 is a missing value.
+pub(super) fn encode_channel(values: &[Option<Decimal>], writer: &mut StreamWriter) {
+    let get_scales = || values.iter().flatten().map(|value| value.scale);
+    let max_scale = get_scales().max().unwrap_or(0);
+    let rescale = |value: &Decimal| {
+        value
+            .mantissa
+            .checked_mul(10i64.checked_pow((max_scale - value.scale).into())?)
+    };
+    let rescaled: Option<Vec<i64>> = get_scales()
+        .any(|scale| scale != max_scale)
+        .then(|| values.iter().flatten().map(rescale).collect())
+        .flatten();
+    let get_shape = |value: Decimal| match rescaled {
+        Some(_) => value.scale - trim_zeros(value).scale,
+        None => value.scale,
+    };
+    let shapes: Vec<i64> = values
+        .iter()
+        .map(|value| value.map_or(-1, |value| get_shape(value).into()))
+        .collect();
+    writer.write_unsigned(if rescaled.is_some() {
+        max_scale.into()
+    } else {
+        0
+    });
+    writer.write_sparse_column(&shapes);
+    let mantissas = rescaled.unwrap_or_else(|| {
+        values
+            .iter()
+            .flatten()
+            .map(|value| value.mantissa)
+            .collect()
+    });
+    encode_series(mantissas, writer);
+}
+
+/// The inverse of [`encode_channel`].
+pub(super) fn decode_channel(
+    count: usize,
+    reader: &mut StreamReader<'_>,
+) -> Result<Vec<Option<Decimal>>> {
+    let common_scale: u8 = reader.read_unsigned()?;
+    let shapes = reader.read_sparse_column(count)?;
+    let present_count = shapes.iter().filter(|&&shape| shape >= 0).count();
+    let mut mantissas = decode_series(present_count, reader)?.into_iter();
+    let decode_value = |shape: i64| {
+        let mantissa = (shape >= 0).then(|| mantissas.next()).flatten()?;
+        if common_scale == 0 {
+            return Some(Decimal::new(mantissa, shape as u8));
+        }
+        let trimmed = trim_zeros(Decimal::new(mantissa, common_scale));
+        let mantissa = trimmed
+            .mantissa
+            .wrapping_mul(10i64.wrapping_pow(shape as u32));
+        Some(Decimal::new(
+            mantissa,
+            trimmed.scale.wrapping_add(shape as u8),
+        ))
+    };
+    Ok(shapes.into_iter().map(decode_value).collect())
+}
+
+fn trim_zeros(mut value: Decimal) -> Decimal {
+    while value.scale > 0 && value.mantissa % 10 == 0 {
+        value = Decimal::new(value.mantissa / 10, value.scale - 1);
+    }
+    value
+}
+
+fn compute_differences(values: &[i64]) -> Vec<i64> {
+    let pairs = values.iter().zip(values.iter().skip(1));
+    pairs
+        .map(|(previous, value)| value.wrapping_sub(*previous))
+        .collect()
+}
+
+fn estimate_bits(differences: &[i64]) -> u32 {
+    differences
+        .iter()
+        .map(|&value| u64::BITS - encode_zigzag(value).leading_zeros())
+        .sum()
+}
+
+/// Returns the greatest common divisor of `values`, or 1 if it is 0 or does not fit.
+fn compute_divisor(values: &[i64]) -> i64 {
+    let mut divisor = 0;
+    for value in values {
+        let mut remainder = value.unsigned_abs();
+        while remainder != 0 {
+            (divisor, remainder) = (remainder, divisor % remainder);
+        }
+        if divisor == 1 {
+            break;
+        }
+    }
+    (divisor as i64).max(1)
+}
+
+/// Writes the first value, then first or second differences in units of their common divisor.
+fn encode_series(values: Vec<i64>, writer: &mut StreamWriter) {
+    let Some(&first) = values.first() else { return };
+    writer.write_signed(first);
+    let mut differences = compute_differences(&values);
+    let Some(&first_difference) = differences.first() else {
+        return;
+    };
+    let divisor = compute_divisor(&differences);
+    if divisor > 1 {
+        differences
+            .iter_mut()
+            .for_each(|difference| *difference /= divisor);
+    }
+    let second_differences = compute_differences(&differences);
+    let is_second_order = estimate_bits(&second_differences) < estimate_bits(&differences[1..]);
+    writer.write_unsigned((divisor as u64) << 1 | u64::from(is_second_order));
+    writer.write_residual(encode_zigzag(first_difference / divisor));
+    for &residual in if is_second_order {
+        &second_differences
+    } else {
+        &differences[1..]
+    } {
+        writer.write_residual(encode_zigzag(residual));
+    }
+}
+
+fn decode_series(count: usize, reader: &mut StreamReader<'_>) -> Result<Vec<i64>> {
+    let mut values = Vec::with_capacity(count);
+    if count > 0 {
+        values.push(reader.read_signed()?);
+    }
+    if count > 1 {
+        let prefix: u64 = reader.read_unsigned()?;
+        let (divisor, is_second_order) = ((prefix >> 1) as i64, prefix & 1 == 1);
+        if divisor == 0 {
+            return Err(Error::Malformed);
+        }
+        let (mut value, mut difference) = (values[0], 0i64);
+        values.extend(
+            reader
+                .read_residuals(count - 1)?
+                .into_iter()
+                .map(|residual| {
+                    let prediction = if is_second_order { difference } else { 0 };
+                    difference = prediction.wrapping_add(decode_zigzag(residual));
+                    value = value.wrapping_add(difference.wrapping_mul(divisor));
+                    value
+                }),
+        );
+    }
+    Ok(values)
+}

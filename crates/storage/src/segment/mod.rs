@@ -1,0 +1,178 @@
+//! Segments: immutable, compressed sets of leaves under one Merkle root.
+//!
+//! The root covers the canonical leaves, so the compression is not part of the evidence.
+
+mod channel;
+mod group;
+mod header;
+mod reader;
+mod streams;
+
+use std::io;
+
+use pastnet_evidence::read::SegmentId;
+use pastnet_evidence::{Hash, LeafRef, MerkleTree, Signature, Statement, hash_leaf};
+use pastnet_protocol::{CellId, SensorId};
+
+use crate::file_system::create_data_error;
+use header::{GroupEntry, Header};
+pub use reader::SegmentReader;
+
+/// The largest number of readings in one leaf of a segment.
+pub const MAX_LEAF_READINGS: usize = 1 << 16;
+/// The largest canonical size of one leaf of a segment.
+pub const MAX_LEAF_BYTES: usize = 1 << 20;
+/// The largest number of leaves in a segment.
+pub const MAX_SEGMENT_LEAVES: usize = 1 << 16;
+/// The largest total canonical size of a segment's leaves.
+pub const MAX_SEGMENT_LEAF_BYTES: usize = 16 << 20;
+/// The largest size of a segment's compressed groups.
+const MAX_BODY_BYTES: usize = 8 << 20;
+/// The largest size of a segment file.
+pub const MAX_SEGMENT_BYTES: usize = MAX_BODY_BYTES + header::MAX_HEADER_BYTES;
+const MAX_GROUP_STREAM_BYTES: usize = 16 << 20;
+/// Leaves per group. A power of two, so that each group is a subtree of the Merkle tree.
+const GROUP_LEAF_COUNT: usize = 4;
+
+/// One sensor's readings in a segment.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Leaf {
+    pub sensor: SensorId,
+    /// The lowest timestamp.
+    pub first_ms: u64,
+    /// The highest timestamp.
+    pub last_ms: u64,
+    /// The canonical bytes, for [`LeafRef::parse`].
+    pub bytes: Vec<u8>,
+}
+
+/// A compressed segment in memory, whose root and index were computed from its leaves.
+#[derive(Debug, Clone)]
+pub struct Segment {
+    header: Header,
+    body: Vec<u8>,
+}
+
+impl Segment {
+    /// Compresses canonical `leaves`, which must be non-empty and have strictly ascending
+    /// sensors of `cell`. Fails with `FileTooLarge` if a size limit is exceeded.
+    pub fn build(cell: CellId, leaves: &[impl AsRef<[u8]>]) -> io::Result<Self> {
+        let total_bytes = leaves.iter().map(|leaf| leaf.as_ref().len()).sum();
+        check_limit("leaf count", leaves.len(), MAX_SEGMENT_LEAVES)?;
+        check_limit("total leaf size", total_bytes, MAX_SEGMENT_LEAF_BYTES)?;
+        if leaves.is_empty() {
+            return Err(create_data_error("segment has no leaves"));
+        }
+        let (mut body, mut groups, mut previous_sensor) = (Vec::new(), Vec::new(), None);
+        let (mut first_ms, mut last_ms, mut reading_count) = (u64::MAX, 0, 0);
+        for group in leaves.chunks(GROUP_LEAF_COUNT) {
+            let mut parsed_leaves = Vec::with_capacity(GROUP_LEAF_COUNT);
+            for bytes in group {
+                check_limit("leaf size", bytes.as_ref().len(), MAX_LEAF_BYTES)?;
+                let leaf = LeafRef::parse(bytes.as_ref()).map_err(|error| {
+                    create_data_error(format!("segment leaf is invalid: {error}"))
+                })?;
+                check_limit("leaf reading count", leaf.len(), MAX_LEAF_READINGS)?;
+                let sensor = leaf.sensor();
+                if sensor.cell() != cell || previous_sensor.replace(sensor) >= Some(sensor) {
+                    return Err(create_data_error(format!(
+                        "segment leaf of sensor {} is out of order or not in cell {}",
+                        sensor.0, cell.0
+                    )));
+                }
+                reading_count += leaf.len() as u32;
+                parsed_leaves.push(leaf);
+            }
+            let start = body.len();
+            let range = group::encode_group(&parsed_leaves, &mut body)?;
+            check_limit("compressed size", body.len(), MAX_BODY_BYTES)?;
+            (first_ms, last_ms) = (first_ms.min(range.0), last_ms.max(range.1));
+            groups.push(GroupEntry {
+                first_sensor: parsed_leaves[0].sensor(),
+                end_offset: body.len() as u32,
+                checksum: crc32fast::hash(&body[start..]),
+                root: create_tree(group).root(),
+            });
+        }
+        let header = Header {
+            cell,
+            leaf_count: leaves.len() as u32,
+            reading_count,
+            first_ms,
+            last_ms,
+            root: header::create_group_tree(&groups).root(),
+            signatures: Vec::new(),
+            groups,
+        };
+        Ok(Self { header, body })
+    }
+
+    /// Decodes untrusted bytes in bounded memory and returns the segment and its canonical leaves.
+    ///
+    /// The segment is rebuilt from the leaves, so a forged index or padding does not survive, and
+    /// its root must equal the stated one. The caller checks the signatures.
+    pub fn parse(bytes: &[u8]) -> io::Result<(Self, Vec<Vec<u8>>)> {
+        check_limit("file size", bytes.len(), MAX_SEGMENT_BYTES)?;
+        let reader = SegmentReader::from_bytes(bytes)?;
+        let leaves = reader.read_all_leaves()?;
+        let mut segment = Self::build(reader.statement().cell, &leaves)?;
+        segment.set_signatures(reader.signatures().to_vec());
+        if segment.id() != reader.id() {
+            return Err(create_data_error(
+                "segment root or time range does not match its leaves",
+            ));
+        }
+        Ok((segment, leaves))
+    }
+
+    /// Returns the identifier. `is_signed` says whether the segment has any signature.
+    pub fn id(&self) -> SegmentId {
+        self.header.get_id()
+    }
+
+    /// Returns the seal statement over the leaves.
+    pub fn statement(&self) -> Statement {
+        self.header.get_statement()
+    }
+
+    /// Returns the signatures, which this crate never checks.
+    pub fn signatures(&self) -> &[Signature] {
+        &self.header.signatures
+    }
+
+    /// Replaces the signatures.
+    pub fn set_signatures(&mut self, signatures: Vec<Signature>) {
+        self.header.signatures = signatures;
+    }
+
+    /// Returns the number of readings in all leaves.
+    pub fn reading_count(&self) -> u32 {
+        self.header.reading_count
+    }
+
+    /// Returns the segment file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = self.header.encode();
+        bytes.extend_from_slice(&self.body);
+        bytes
+    }
+}
+
+fn create_tree(leaves: &[impl AsRef<[u8]>]) -> MerkleTree {
+    let hashes: Vec<Hash> = leaves.iter().map(|leaf| hash_leaf(leaf.as_ref())).collect();
+    MerkleTree::from_leaf_hashes(hashes)
+}
+
+fn check_limit(quantity: &str, value: usize, limit: usize) -> io::Result<()> {
+    if value > limit {
+        let message = format!("segment {quantity} is {value}; the limit is {limit}");
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+    }
+    Ok(())
+}
+
+impl AsRef<[u8]> for Leaf {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

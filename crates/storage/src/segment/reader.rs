@@ -1,0 +1,195 @@
+//! Random access to one sensor's leaf in a segment file.
+
+use std::cell::OnceCell;
+use std::io;
+
+use pastnet_evidence::read::SegmentId;
+use pastnet_evidence::{Excerpt, MerkleTree, Signature, Statement};
+use pastnet_protocol::SensorId;
+
+use super::group::Group;
+use super::header::{Header, PREFIX_BYTES, create_group_tree};
+use super::{GROUP_LEAF_COUNT, Leaf, MAX_SEGMENT_LEAF_BYTES, check_limit, create_tree};
+use crate::file_system::{File, create_data_error};
+
+enum Source<'a> {
+    File(Box<dyn File>),
+    Bytes(&'a [u8]),
+}
+
+impl Source<'_> {
+    fn read_range(&self, offset: usize, length: usize) -> io::Result<Vec<u8>> {
+        let result = match self {
+            Self::File(file) => file.read_range(offset as u64, length),
+            Self::Bytes(bytes) => (bytes.get(offset..offset + length).map(<[u8]>::to_vec))
+                .ok_or(io::ErrorKind::UnexpectedEof.into()),
+        };
+        result.map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => create_data_error("segment is truncated"),
+            _ => error,
+        })
+    }
+
+    fn read_checked(&self, offset: usize, length: usize, checksum: u32) -> io::Result<Vec<u8>> {
+        let bytes = self.read_range(offset, length)?;
+        if crc32fast::hash(&bytes) != checksum {
+            return Err(create_data_error(format!(
+                "segment checksum mismatch at offset {offset}"
+            )));
+        }
+        Ok(bytes)
+    }
+}
+
+/// Decodes only the parts of a segment that are asked for.
+///
+/// Any bytes are safe to read, and corruption fails with `InvalidData`, but the header is taken
+/// as stated: use [`Segment::parse`](super::Segment::parse) on a file from another party, or
+/// verify each excerpt.
+pub struct SegmentReader<'a> {
+    source: Source<'a>,
+    header: Header,
+    body_offset: usize,
+    group_tree: OnceCell<MerkleTree>,
+    /// The index and leaves of the group that the last excerpt came from.
+    cached_group: Option<(usize, Vec<Leaf>)>,
+}
+
+impl<'a> SegmentReader<'a> {
+    /// Reads the header of a segment in memory.
+    pub fn from_bytes(bytes: &'a [u8]) -> io::Result<Self> {
+        Self::from_source(Source::Bytes(bytes))
+    }
+
+    /// Reads the header of a segment file.
+    pub fn from_file(file: Box<dyn File>) -> io::Result<Self> {
+        Self::from_source(Source::File(file))
+    }
+
+    fn from_source(source: Source<'a>) -> io::Result<Self> {
+        let mut prefix = [0; PREFIX_BYTES];
+        prefix.copy_from_slice(&source.read_range(0, PREFIX_BYTES)?);
+        let (length, checksum) = Header::decode_prefix(prefix)?;
+        let header = Header::decode(&source.read_checked(PREFIX_BYTES, length, checksum)?)
+            .map_err(|error| create_data_error(format!("segment header is invalid: {error}")))?;
+        let body_offset = PREFIX_BYTES + length;
+        Ok(Self {
+            source,
+            header,
+            body_offset,
+            group_tree: OnceCell::new(),
+            cached_group: None,
+        })
+    }
+
+    /// Returns the identifier.
+    pub fn id(&self) -> SegmentId {
+        self.header.get_id()
+    }
+
+    /// Returns the seal statement.
+    pub fn statement(&self) -> Statement {
+        self.header.get_statement()
+    }
+
+    /// Returns the signatures; an unsigned segment has none.
+    pub fn signatures(&self) -> &[Signature] {
+        &self.header.signatures
+    }
+
+    /// Returns the number of readings in all leaves.
+    pub fn reading_count(&self) -> u32 {
+        self.header.reading_count
+    }
+
+    /// Returns the leaf of `sensor`, if the segment has one.
+    pub fn read_leaf(&self, sensor: SensorId) -> io::Result<Option<Leaf>> {
+        match self.find_group(sensor) {
+            Some(index) => Ok(self.read_group(index)?.decode_leaves(Some(sensor))?.pop()),
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the leaf of `sensor` with its inclusion proof, if the segment has one.
+    pub fn read_excerpt(&mut self, sensor: SensorId) -> io::Result<Option<Excerpt>> {
+        Ok(self.read_proven_leaf(sensor)?.map(|(_, excerpt)| excerpt))
+    }
+
+    /// Like `read_excerpt`, and also returns the lowest and highest timestamp of the leaf.
+    pub(crate) fn read_proven_leaf(
+        &mut self,
+        sensor: SensorId,
+    ) -> io::Result<Option<((u64, u64), Excerpt)>> {
+        let Some(group_index) = self.find_group(sensor) else {
+            return Ok(None);
+        };
+        let leaves = match self.cached_group.take() {
+            Some((index, leaves)) if index == group_index => leaves,
+            _ => self.read_group(group_index)?.decode_leaves(None)?,
+        };
+        let result = leaves
+            .iter()
+            .position(|leaf| leaf.sensor == sensor)
+            .map(|index| {
+                let group_tree = self
+                    .group_tree
+                    .get_or_init(|| create_group_tree(&self.header.groups));
+                let excerpt = Excerpt {
+                    statement: self.statement(),
+                    signatures: self.header.signatures.clone(),
+                    leaf_index: (group_index * GROUP_LEAF_COUNT + index) as u32,
+                    leaf: leaves[index].bytes.clone(),
+                    proof: [
+                        create_tree(&leaves).prove(index),
+                        group_tree.prove(group_index),
+                    ]
+                    .concat(),
+                };
+                ((leaves[index].first_ms, leaves[index].last_ms), excerpt)
+            });
+        self.cached_group = Some((group_index, leaves));
+        Ok(result)
+    }
+
+    /// Returns all canonical leaves, in sensor order.
+    pub fn read_all_leaves(&self) -> io::Result<Vec<Vec<u8>>> {
+        let (mut leaves, mut total_bytes) = (Vec::new(), 0);
+        for index in 0..self.header.groups.len() {
+            for leaf in self.read_group(index)?.decode_leaves(None)? {
+                total_bytes += leaf.bytes.len();
+                check_limit("total leaf size", total_bytes, MAX_SEGMENT_LEAF_BYTES)?;
+                leaves.push(leaf.bytes);
+            }
+        }
+        Ok(leaves)
+    }
+
+    /// Reads the whole file and checks every checksum, without decompressing.
+    pub fn verify_checksums(&self) -> io::Result<()> {
+        (0..self.header.groups.len()).try_for_each(|index| self.read_group_bytes(index).map(drop))
+    }
+
+    fn find_group(&self, sensor: SensorId) -> Option<usize> {
+        self.header
+            .groups
+            .partition_point(|group| group.first_sensor <= sensor)
+            .checked_sub(1)
+    }
+
+    fn read_group_bytes(&self, index: usize) -> io::Result<Vec<u8>> {
+        let groups = &self.header.groups;
+        let start = index
+            .checked_sub(1)
+            .map_or(0, |previous| groups[previous].end_offset) as usize;
+        let length = groups[index].end_offset as usize - start;
+        self.source
+            .read_checked(self.body_offset + start, length, groups[index].checksum)
+    }
+
+    fn read_group(&self, index: usize) -> io::Result<Group> {
+        let leaf_count =
+            GROUP_LEAF_COUNT.min(self.header.leaf_count as usize - index * GROUP_LEAF_COUNT);
+        let first_sensor = self.header.groups[index].first_sensor;
+        Group::decompress(&self.read_group_bytes(index)?, first_sensor, leaf_count)
+    }
+}

@@ -1,0 +1,198 @@
+//! Paged lookup of sensors' leaves by time.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io;
+
+use pastnet_evidence::Excerpt;
+use pastnet_evidence::read::SegmentId;
+use pastnet_protocol::SensorId;
+
+use super::{Partition, SegmentStore};
+use crate::{Leaf, SegmentReader};
+
+/// Segments that stay open for the following sensors of a request.
+const MAX_OPEN_SEGMENTS: usize = 64;
+/// The budget charged for opening a segment: about the size of its signatures.
+const SEGMENT_COST_BYTES: usize = 4096;
+/// The budget charged for each lookup in a segment, besides the leaf: about the size of a proof.
+const LOOKUP_COST_BYTES: usize = 384;
+
+/// The leaves of one sensor that overlap `from_ms..until_ms`.
+#[derive(Debug, Default)]
+pub struct LeafPage {
+    /// Leaves of signed segments.
+    pub sealed: Vec<Leaf>,
+    /// Leaves of unsigned segments, which hold expired readings.
+    pub unsigned: Vec<Leaf>,
+    /// `to_ms` if the page is complete, else a time above `from_ms` from which to continue.
+    pub until_ms: u64,
+}
+
+/// The sealed leaves of one sensor that overlap `from_ms..until_ms`, with their proofs.
+#[derive(Debug)]
+pub struct ExcerptPage {
+    pub excerpts: Vec<Excerpt>,
+    /// As in [`LeafPage`].
+    pub until_ms: u64,
+}
+
+/// What a lookup found in one segment.
+struct Match<T> {
+    first_ms: u64,
+    last_ms: u64,
+    size_bytes: usize,
+    item: T,
+}
+
+/// The lookups of one request. They share a budget, directory listings and open segments; look up
+/// sensors in ascending order. A lookup always makes progress, even with no budget left, and a
+/// corrupt segment is an error, never an omission.
+pub struct SegmentScan<'a> {
+    store: &'a SegmentStore,
+    budget_bytes: usize,
+    partitions: Vec<Partition>,
+    listings: BTreeMap<Partition, Vec<SegmentId>>,
+    readers: BTreeMap<SegmentId, SegmentReader<'static>>,
+}
+
+impl<'a> SegmentScan<'a> {
+    pub(super) fn new(store: &'a SegmentStore, budget_bytes: usize) -> io::Result<Self> {
+        let partitions = store.list_partitions()?;
+        Ok(Self {
+            store,
+            budget_bytes,
+            partitions,
+            listings: BTreeMap::new(),
+            readers: BTreeMap::new(),
+        })
+    }
+
+    /// Returns whether the budget is spent, so that the response should end.
+    pub fn is_exhausted(&self) -> bool {
+        self.budget_bytes == 0
+    }
+
+    /// Spends `size_bytes` of the budget, for other contents of the same response.
+    pub fn charge(&mut self, size_bytes: usize) {
+        self.budget_bytes = self.budget_bytes.saturating_sub(size_bytes);
+    }
+
+    /// Returns the first page of the leaves of `sensor` that overlap `from_ms..to_ms`. A leaf
+    /// overlaps a range if the interval from its lowest to its highest timestamp does.
+    pub fn find_leaves(
+        &mut self,
+        sensor: SensorId,
+        from_ms: u64,
+        to_ms: u64,
+    ) -> io::Result<LeafPage> {
+        let (items, until_ms) = self.find(from_ms, to_ms, |reader| {
+            Ok(reader.read_leaf(sensor)?.map(|leaf| Match {
+                first_ms: leaf.first_ms,
+                last_ms: leaf.last_ms,
+                size_bytes: leaf.bytes.len(),
+                item: (reader.id().is_signed, leaf),
+            }))
+        })?;
+        let mut page = LeafPage {
+            until_ms,
+            ..LeafPage::default()
+        };
+        for (is_signed, leaf) in items {
+            if is_signed {
+                &mut page.sealed
+            } else {
+                &mut page.unsigned
+            }
+            .push(leaf);
+        }
+        Ok(page)
+    }
+
+    /// Like `find_leaves`, for signed segments only and with proofs.
+    pub fn find_excerpts(
+        &mut self,
+        sensor: SensorId,
+        from_ms: u64,
+        to_ms: u64,
+    ) -> io::Result<ExcerptPage> {
+        let (excerpts, until_ms) = self.find(from_ms, to_ms, |reader| {
+            if !reader.id().is_signed {
+                return Ok(None);
+            }
+            Ok(reader
+                .read_proven_leaf(sensor)?
+                .map(|((first_ms, last_ms), item)| Match {
+                    first_ms,
+                    last_ms,
+                    size_bytes: item.leaf.len(),
+                    item,
+                }))
+        })?;
+        Ok(ExcerptPage { excerpts, until_ms })
+    }
+
+    /// Visits segments by lowest timestamp, so that the results are complete up to that of the
+    /// first segment left out.
+    fn find<T>(
+        &mut self,
+        from_ms: u64,
+        to_ms: u64,
+        mut look_up: impl FnMut(&mut SegmentReader<'static>) -> io::Result<Option<Match<T>>>,
+    ) -> io::Result<(Vec<T>, u64)> {
+        let mut partitions = self.partitions.clone();
+        partitions.retain(|partition| partition.overlaps(from_ms, to_ms));
+        let (mut matches, mut until_ms) = (Vec::new(), to_ms);
+        'buckets: for bucket in partitions.chunk_by(|a, b| a.first_bucket == b.first_bucket) {
+            for id in self.list_overlapping(bucket, from_ms, to_ms)? {
+                if self.is_exhausted() && id.first_ms > from_ms {
+                    until_ms = id.first_ms;
+                    break 'buckets;
+                }
+                let result = match self.readers.get_mut(&id) {
+                    Some(reader) => self.store.record_damage(&id, look_up(reader))?,
+                    None => self.store.read_segment(&id, |mut reader| {
+                        self.charge(SEGMENT_COST_BYTES);
+                        let result = look_up(&mut reader)?;
+                        if self.readers.len() < MAX_OPEN_SEGMENTS {
+                            self.readers.insert(id, reader);
+                        }
+                        Ok(result)
+                    })?,
+                };
+                self.charge(
+                    LOOKUP_COST_BYTES + result.as_ref().map_or(0, |found| found.size_bytes),
+                );
+                matches.extend(
+                    result.filter(|found| found.last_ms >= from_ms && found.first_ms < to_ms),
+                );
+            }
+        }
+        let matches = matches
+            .into_iter()
+            .filter(|found| found.first_ms < until_ms);
+        Ok((matches.map(|found| found.item).collect(), until_ms))
+    }
+
+    fn list_overlapping(
+        &mut self,
+        partitions: &[Partition],
+        from_ms: u64,
+        to_ms: u64,
+    ) -> io::Result<Vec<SegmentId>> {
+        let mut ids = Vec::new();
+        for &partition in partitions {
+            let listing = match self.listings.entry(partition) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(self.store.list_partition(partition)?),
+            };
+            ids.extend(
+                listing
+                    .iter()
+                    .filter(|id| id.first_ms < to_ms && id.last_ms >= from_ms),
+            );
+        }
+        ids.sort_unstable();
+        Ok(ids)
+    }
+}
