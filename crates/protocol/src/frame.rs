@@ -38,7 +38,7 @@ pub struct FrameHeader {
     pub sensor: SensorId,
     /// The slot that checks the link tag and collects the shares.
     pub origin: u8,
-    /// Makes the frame unique: 0 if it holds a block that was never sent before, otherwise a
+    /// Makes the frame unique: 0 if its first block was never sent before, otherwise a
     /// value that the sensor never uses again.
     pub attempt: u64,
     /// Bitmap of the slots whose shares the origin must leave out.

@@ -1,1 +1,34 @@
-//! The pastnet sensor crate.
+//! The sensor state machine: no IO, no allocator, symmetric cryptography only, and at most
+//! [`MAX_STATE_BYTES`] of state including the outage buffer.
+//!
+//! Every `now` is milliseconds on the driver's monotonic clock, which may start anywhere after a
+//! restart. After each input ([`Sensor::take_sample`], [`Sensor::take_reading`],
+//! [`Sensor::handle_datagram`], [`Sensor::handle_timeout`], [`Sensor::close_windows`]) a driver
+//!
+//! 1. calls [`Sensor::save_state`] if [`Sensor::needs_persist`], and durably replaces the previous
+//!    state with the result;
+//! 2. sends the frames of [`Sensor::poll_transmit`] until it returns `None`;
+//! 3. sleeps until a datagram arrives, [`Sensor::get_next_timeout`] or
+//!    [`Sensor::get_next_sample_time`].
+#![no_std]
+
+mod buffer;
+mod clock;
+mod config;
+mod error;
+mod link;
+mod memory;
+mod receive;
+mod rotation;
+mod sampling;
+mod sensor;
+mod state;
+mod transmit;
+
+pub use config::{MAX_RELAYS, SensorConfig};
+pub use error::{Error, Result};
+pub use receive::ReplyOutcome;
+pub use sampling::TakenReading;
+pub use sensor::{CellSecrets, Sensor};
+pub use state::MAX_STATE_BYTES;
+pub use transmit::Transmission;

@@ -1,0 +1,105 @@
+//! Clock discipline: an interval that contains the true time, and an estimate inside it.
+
+use pastnet_protocol::ClockError;
+
+use crate::SensorConfig;
+
+/// All offsets are Unix milliseconds minus the local monotonic time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Clock {
+    estimate_offset: i64,
+    lower_offset: i64,
+    upper_offset: i64,
+    /// The local time at which the bounds were last narrowed.
+    updated_at: u64,
+    /// Whether the bounds are valid. Otherwise the estimate is a lower bound on the time.
+    pub is_known: bool,
+}
+
+impl Clock {
+    /// A clock that only knows that the time at `now` is at least `earliest_ms`.
+    pub fn new_unknown(now: u64, earliest_ms: u64) -> Self {
+        Self {
+            estimate_offset: earliest_ms as i64 - now as i64,
+            ..Self::default()
+        }
+    }
+
+    /// A clock that shows `wall_ms` at `now`, with an error of at most `uncertainty_ms`.
+    pub fn new_known(now: u64, wall_ms: u64, uncertainty_ms: u32) -> Self {
+        let offset = wall_ms as i64 - now as i64;
+        Self {
+            estimate_offset: offset,
+            lower_offset: offset - i64::from(uncertainty_ms),
+            upper_offset: offset + i64::from(uncertainty_ms),
+            updated_at: now,
+            is_known: true,
+        }
+    }
+
+    pub fn get_estimate_ms(&self, now: u64) -> u64 {
+        now.saturating_add_signed(self.estimate_offset)
+    }
+
+    /// The local time at which the estimate reaches `wall_ms`.
+    pub fn to_local_time(self, wall_ms: u64) -> u64 {
+        wall_ms.saturating_add_signed(-self.estimate_offset)
+    }
+
+    fn get_drift_ms(elapsed_ms: u64, config: &SensorConfig) -> i64 {
+        elapsed_ms
+            .saturating_mul(config.drift_ppm.into())
+            .div_ceil(1_000_000) as i64
+    }
+
+    fn get_bounds(&self, now: u64, config: &SensorConfig) -> (i64, i64) {
+        let drift_ms = Self::get_drift_ms(now.saturating_sub(self.updated_at), config);
+        (self.lower_offset - drift_ms, self.upper_offset + drift_ms)
+    }
+
+    /// The class of the smallest interval that holds both the true time and `timestamp_ms`. It is
+    /// never below twice the tolerance: a captured origin can narrow the intersection further by
+    /// stating times at both ends of the tolerance, which gains no real accuracy.
+    pub fn get_error(&self, now: u64, timestamp_ms: u64, config: &SensorConfig) -> ClockError {
+        if !self.is_known {
+            return ClockError::UNKNOWN;
+        }
+        let (lower, upper) = self.get_bounds(now, config);
+        let offset = timestamp_ms as i64 - now as i64;
+        let size_ms = upper.max(offset).abs_diff(lower.min(offset));
+        ClockError::from_ms(size_ms.max(2 * u64::from(config.clock_tolerance_ms)))
+    }
+
+    /// Narrows the interval by a valid ack of a frame sent `round_trip_ms` before `now`. A delayed
+    /// ack gives a wide interval and so changes nothing. If the intervals are disjoint the local
+    /// one was wrong and is replaced.
+    pub fn apply_ack(
+        &mut self,
+        now: u64,
+        stated_ms: u64,
+        round_trip_ms: u64,
+        config: &SensorConfig,
+    ) {
+        let tolerance_ms = i64::from(config.clock_tolerance_ms);
+        let stated_offset = stated_ms as i64 - now as i64;
+        let max_delay_ms = round_trip_ms as i64 + Self::get_drift_ms(round_trip_ms, config);
+        let mut lower = stated_offset - tolerance_ms;
+        let mut upper = stated_offset + tolerance_ms + max_delay_ms;
+        let (own_lower, own_upper) = self.get_bounds(now, config);
+        if self.is_known && own_lower <= upper && lower <= own_upper {
+            (lower, upper) = (lower.max(own_lower), upper.min(own_upper));
+        } else {
+            // Not the midpoint: after a delayed ack that could be far in the future, and advancing
+            // the time chains is irreversible.
+            self.estimate_offset = stated_offset;
+        }
+        let margin = (upper - lower).min(tolerance_ms) / 2;
+        *self = Self {
+            estimate_offset: self.estimate_offset.clamp(lower + margin, upper - margin),
+            lower_offset: lower,
+            upper_offset: upper,
+            updated_at: now,
+            is_known: true,
+        };
+    }
+}

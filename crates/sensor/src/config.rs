@@ -1,0 +1,83 @@
+//! The settings that are stored with a sensor's state.
+
+use pastnet_protocol::{
+    MAX_FRAME_BYTES, Quorum, SensorId, WindowLayout, get_default_window_length,
+};
+
+use crate::{Error, Result};
+
+/// The largest number of relays that a sensor rotates over.
+pub const MAX_RELAYS: usize = 8;
+
+/// `sensor`, `quorum`, `window_length` and `witness_length` must match the registry and never
+/// change. [`crate::Sensor::reconfigure`] changes the other fields.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct SensorConfig {
+    pub sensor: SensorId,
+    pub quorum: Quorum,
+    pub window_length: u8,
+    pub witness_length: u8,
+    pub sample_period_ms: u64,
+    /// The bound on the error of the time in an ack.
+    pub clock_tolerance_ms: u32,
+    /// The bound on the rate error of the local monotonic clock.
+    pub drift_ppm: u16,
+    /// The number of audible stations, at least 1. Only the first [`MAX_RELAYS`] are used.
+    pub relay_count: u8,
+    /// New blocks wait until this many share one frame and one ack. Values above 1 save airtime
+    /// and delay the ack by as many sample periods.
+    pub min_blocks_per_frame: u8,
+    pub max_blocks_per_frame: u8,
+    /// The radio's limit. A frame with a single block may exceed it.
+    pub max_frame_bytes: u16,
+    /// Advances the time chains to the next scheduled sample right after each sample, which saves
+    /// a wake-up and a state write every 10 s. Off by default because closing the windows then
+    /// waits for that sample's key period; turn it on for a battery-powered device that only
+    /// samples on its grid. See `journal/sensor-state.md`.
+    pub erases_keys_ahead: bool,
+}
+
+impl SensorConfig {
+    /// The defaults for a sensor that hears one station.
+    pub fn new(sensor: SensorId, quorum: Quorum, sample_period_ms: u64) -> Self {
+        Self {
+            sensor,
+            quorum,
+            window_length: get_default_window_length(sample_period_ms),
+            witness_length: 8,
+            sample_period_ms,
+            clock_tolerance_ms: 2_000,
+            drift_ppm: 100,
+            relay_count: 1,
+            min_blocks_per_frame: 1,
+            max_blocks_per_frame: u8::MAX,
+            max_frame_bytes: MAX_FRAME_BYTES as u16,
+            erases_keys_ahead: false,
+        }
+    }
+
+    /// The schedule of this sensor's witnesses.
+    pub fn layout(&self) -> WindowLayout {
+        WindowLayout {
+            slot_count: self.quorum.slot_count() as u8,
+            window_length: self.window_length,
+            witness_length: self.witness_length,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        Quorum::new(self.quorum.f, self.quorum.k)?;
+        self.layout().validate()?;
+        let problem = if !(1..=pastnet_protocol::MAX_TIMESTAMP_MS).contains(&self.sample_period_ms)
+        {
+            "sample_period_ms is out of range"
+        } else if self.relay_count == 0 {
+            "relay_count must be at least 1"
+        } else if !(1..=self.max_blocks_per_frame).contains(&self.min_blocks_per_frame) {
+            "min_blocks_per_frame must be from 1 to max_blocks_per_frame"
+        } else {
+            return Ok(());
+        };
+        Err(Error::InvalidConfig(problem))
+    }
+}

@@ -1,0 +1,259 @@
+//! The volatile state of the radio link: frames in flight, timeouts, rotation and exclusions.
+//! A restart resets all of it.
+
+use core::ops::Range;
+
+use pastnet_protocol::{FrameDigest, LinkTag, MAX_SLOTS};
+
+use crate::rotation::Rotation;
+use crate::{MAX_RELAYS, SensorConfig};
+
+const MAX_IN_FLIGHT: usize = 4;
+const INITIAL_ROUND_TRIP_MS: u16 = 400;
+const MIN_TIMEOUT_MS: u32 = 500;
+const MAX_TIMEOUT_MS: u32 = 16_000;
+/// An origin waits this much longer for individual shares.
+const INDIVIDUAL_SHARES_DELAY_MS: u32 = 600;
+/// This many consecutive timeouts are treated as random loss and do not lengthen the timeout.
+const RANDOM_LOSS_FAILURES: u8 = 3;
+/// After this many consecutive timeouts the link is considered down.
+const OUTAGE_FAILURES: u8 = 8;
+const EXCLUSION_S: u16 = 600;
+/// All sensors of a cell prefer one origin for this long, which makes its batches larger.
+const ORIGIN_TURN_MS: u64 = 3_000;
+
+#[derive(Clone, Copy, Default, Eq, PartialEq)]
+pub(crate) enum AttemptState {
+    #[default]
+    Unused,
+    /// A late ack is still accepted, but the blocks are due for retransmission.
+    TimedOut,
+    /// In flight, with a custody receipt.
+    InCustody,
+    InFlight,
+}
+
+/// One transmitted frame.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Attempt {
+    pub digest: FrameDigest,
+    pub link_tag: LinkTag,
+    pub sent_at: u64,
+    pub first_index: u32,
+    pub block_count: u8,
+    pub timeout_ms: u16,
+    pub origin: u8,
+    pub relay: u8,
+    pub state: AttemptState,
+}
+
+impl Attempt {
+    pub fn indices(&self) -> Range<u32> {
+        self.first_index..self.first_index + u32::from(self.block_count)
+    }
+
+    pub fn is_active(&self) -> bool {
+        matches!(self.state, AttemptState::InFlight | AttemptState::InCustody)
+    }
+
+    fn deadline(&self) -> u64 {
+        self.sent_at + u64::from(self.timeout_ms)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Link {
+    pub attempts: [Attempt; MAX_IN_FLIGHT],
+    origins: Rotation<MAX_SLOTS>,
+    relays: Rotation<MAX_RELAYS>,
+    /// The local time in seconds up to which backoffs and exclusions have been counted down.
+    advanced_to_s: u32,
+    /// The slots of the last three valid acks. A dead or slow slot is in none.
+    recent_slots: [u16; 3],
+    round_trip_ms: u16,
+    excluded_slots: u16,
+    exclusion_s: u16,
+    failure_count: u8,
+    pub wants_individual_shares: bool,
+}
+
+impl Link {
+    pub fn new() -> Self {
+        Self {
+            attempts: [Attempt::default(); MAX_IN_FLIGHT],
+            origins: Rotation::new(),
+            relays: Rotation::new(),
+            advanced_to_s: 0,
+            recent_slots: [u16::MAX; 3],
+            round_trip_ms: INITIAL_ROUND_TRIP_MS,
+            excluded_slots: 0,
+            exclusion_s: 0,
+            failure_count: 0,
+            wants_individual_shares: false,
+        }
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.failure_count >= OUTAGE_FAILURES
+    }
+
+    /// The slots that the next frame excludes. Individual shares are requested from all slots,
+    /// because a captured relay can get honest ones excluded by corrupting their shares.
+    pub fn get_excluded_slots(&self) -> u16 {
+        if self.wants_individual_shares {
+            0
+        } else {
+            self.excluded_slots
+        }
+    }
+
+    pub fn has_active_attempt(&self) -> bool {
+        self.attempts.iter().any(Attempt::is_active)
+    }
+
+    pub fn is_in_flight(&self, index: u32) -> bool {
+        (self.attempts.iter())
+            .any(|attempt| attempt.is_active() && attempt.indices().contains(&index))
+    }
+
+    /// Whether another frame may be sent. While the link is down only one frame is in flight,
+    /// not counting those with a custody receipt.
+    pub fn has_capacity(&self) -> bool {
+        if self.is_down() {
+            (self.attempts.iter()).all(|attempt| attempt.state != AttemptState::InFlight)
+        } else {
+            !self.attempts.iter().all(Attempt::is_active)
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<u64> {
+        let active_attempts = self.attempts.iter().filter(|attempt| attempt.is_active());
+        active_attempts.map(Attempt::deadline).min()
+    }
+
+    /// Counts backoffs and exclusions down and times attempts out.
+    pub fn advance(&mut self, now: u64) {
+        let now_s = (now / 1000) as u32;
+        let elapsed_s = now_s.wrapping_sub(self.advanced_to_s);
+        if elapsed_s > 0 {
+            self.advanced_to_s = now_s;
+            self.origins.advance(elapsed_s.min(255) as u8);
+            self.relays.advance(elapsed_s.min(255) as u8);
+            self.exclusion_s = u32::from(self.exclusion_s).saturating_sub(elapsed_s) as u16;
+            if self.exclusion_s == 0 {
+                self.excluded_slots = 0;
+            }
+        }
+        for position in 0..MAX_IN_FLIGHT {
+            if self.attempts[position].deadline() <= now {
+                self.fail_attempt(position);
+            }
+        }
+    }
+
+    /// Chooses the origin and the relay of the next frame.
+    pub fn choose_route(&mut self, wall_ms: u64, config: &SensorConfig) -> (u8, u8) {
+        let slot_count = config.quorum.slot_count();
+        let turn = wall_ms / ORIGIN_TURN_MS + u64::from(config.sensor.cell().0);
+        let responsive_slots = self
+            .recent_slots
+            .iter()
+            .fold(0, |union, slots| union | slots);
+        let preferred_slots = responsive_slots & !self.excluded_slots;
+        let first_slot = (turn % slot_count as u64) as usize;
+        let first_relay = match self.relays.previous {
+            u8::MAX => config.sensor.number() as usize,
+            previous => usize::from(previous) + 1,
+        };
+        (
+            self.origins
+                .choose(slot_count, first_slot, preferred_slots, true),
+            (self.relays).choose(config.relay_count.into(), first_relay, u16::MAX, false),
+        )
+    }
+
+    /// Records a transmitted frame and sets its timeout, replacing the least useful attempt.
+    pub fn start_attempt(&mut self, attempt: Attempt) {
+        let base_ms = (2 * u32::from(self.round_trip_ms) + 200).max(MIN_TIMEOUT_MS)
+            + INDIVIDUAL_SHARES_DELAY_MS * u32::from(self.wants_individual_shares);
+        let timeout_ms = (RANDOM_LOSS_FAILURES..self.failure_count)
+            .fold(base_ms, |timeout_ms, _| {
+                (timeout_ms * 3 / 2).min(MAX_TIMEOUT_MS)
+            });
+        // The link tag is pseudorandom, which spreads the retransmissions after an outage.
+        let jitter_ms = timeout_ms * u32::from(attempt.link_tag[0]) / 1024;
+        let replaced = (self.attempts.iter_mut())
+            .min_by_key(|attempt| (attempt.state as u8, attempt.sent_at))
+            .expect("MAX_IN_FLIGHT is positive");
+        *replaced = Attempt {
+            timeout_ms: (timeout_ms + jitter_ms) as u16,
+            state: AttemptState::InFlight,
+            ..attempt
+        };
+    }
+
+    /// Makes the blocks of an active attempt due for retransmission by another route.
+    pub fn fail_attempt(&mut self, position: usize) {
+        let attempt = &mut self.attempts[position];
+        if !attempt.is_active() {
+            return;
+        }
+        attempt.state = AttemptState::TimedOut;
+        self.origins.record_failure(attempt.origin);
+        self.relays.record_failure(attempt.relay);
+        self.failure_count = (self.failure_count + 1).min(2 * OUTAGE_FAILURES);
+        // The exclusions themselves may be what denies the quorum.
+        self.wants_individual_shares |= self.excluded_slots != 0 && self.failure_count >= 2;
+    }
+
+    /// Records the valid ack of an attempt.
+    pub fn complete_attempt(&mut self, position: usize, round_trip_ms: u64, valid_slots: u16) {
+        let attempt = &mut self.attempts[position];
+        attempt.state = AttemptState::Unused;
+        self.origins.record_success(attempt.origin);
+        self.relays.record_success(attempt.relay);
+        // The cap limits what a station gains by delaying acks.
+        let sample_ms = round_trip_ms.min(4_000) as u32;
+        self.round_trip_ms = ((3 * u32::from(self.round_trip_ms) + sample_ms) / 4) as u16;
+        self.recent_slots = [valid_slots, self.recent_slots[0], self.recent_slots[1]];
+        self.wants_individual_shares = false;
+        self.resume();
+    }
+
+    /// Ends the backoff. After an outage the long timeouts of the frames in flight no longer apply.
+    pub fn resume(&mut self) {
+        if self.is_down() {
+            for attempt in self
+                .attempts
+                .iter_mut()
+                .filter(|attempt| attempt.is_active())
+            {
+                attempt.state = AttemptState::TimedOut;
+            }
+        }
+        self.failure_count = 0;
+    }
+
+    /// Excludes at most `max_count` slots: `invalid_slots` first, then those already excluded
+    /// that are not in `valid_slots`.
+    pub fn update_exclusions(&mut self, valid_slots: u16, invalid_slots: u16, max_count: u8) {
+        let candidates = [invalid_slots, self.excluded_slots & !valid_slots];
+        self.excluded_slots = 0;
+        for slots in candidates {
+            for slot in 0..MAX_SLOTS {
+                if self.excluded_slots.count_ones() < max_count.into() {
+                    self.excluded_slots |= slots & 1 << slot;
+                }
+            }
+        }
+        if invalid_slots != 0 {
+            self.exclusion_s = EXCLUSION_S;
+        }
+    }
+
+    /// Forgets the failures of a slot that has a new holder.
+    pub fn reset_slot(&mut self, slot: u8) {
+        self.excluded_slots &= !(1 << slot);
+        self.origins.record_success(slot);
+    }
+}

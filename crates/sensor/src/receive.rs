@@ -1,0 +1,157 @@
+//! Handling of acks, custody receipts and rekey messages.
+
+use pastnet_protocol::chain::advance_chains;
+use pastnet_protocol::{Ack, LinkTag, REKEY_MESSAGE_BYTES, Reply, ReplyBody};
+
+use crate::Sensor;
+use crate::buffer::{FLAG_ACKED, FLAG_IN_CUSTODY};
+use crate::link::AttemptState;
+
+/// The effect of a received datagram.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum ReplyOutcome {
+    /// A quorum of notaries has saved a frame.
+    Acked,
+    /// The ack of a recent frame lacks a quorum of valid shares.
+    InvalidAck,
+    CustodyReceipt,
+    /// The sensor has new keys for one slot.
+    Rekeyed,
+    /// The datagram is malformed, duplicated, stale or for another sensor.
+    Ignored,
+}
+
+impl Sensor {
+    /// Processes one datagram from the radio, which may be anything. Calls `on_acked` with the
+    /// index of each reading with values that is now saved. Acks are not persisted by themselves,
+    /// so after a restart an index can be reported again.
+    pub fn handle_datagram(
+        &mut self,
+        now: u64,
+        datagram: &[u8],
+        on_acked: impl FnMut(u32),
+    ) -> ReplyOutcome {
+        self.ensure_started(now);
+        let outcome = (Reply::parse(datagram).ok())
+            .filter(|reply| reply.sensor == self.config.sensor)
+            .and_then(|reply| match reply.body {
+                ReplyBody::Ack(ack) => self.handle_ack(now, &ack, on_acked),
+                ReplyBody::CustodyReceipt(link_tag) => self.handle_custody_receipt(link_tag),
+                ReplyBody::Rekey(message) => self.handle_rekey(now, message),
+            });
+        outcome.unwrap_or(ReplyOutcome::Ignored)
+    }
+
+    fn find_attempt(&self, link_tag: LinkTag) -> Option<usize> {
+        (self.link.attempts.iter()).position(|attempt| {
+            attempt.state != AttemptState::Unused && attempt.link_tag == link_tag
+        })
+    }
+
+    fn handle_ack(
+        &mut self,
+        now: u64,
+        ack: &Ack<'_>,
+        mut on_acked: impl FnMut(u32),
+    ) -> Option<ReplyOutcome> {
+        let position = self.find_attempt(ack.link_tag)?;
+        let attempt = self.link.attempts[position];
+        let (layout, quorum) = (self.config.layout(), self.config.quorum);
+        let regions = self.memory.split_mut(&layout);
+        let valid_slots = ack.get_valid_slots(regions.link_keys, &attempt.digest);
+        if (valid_slots.count_ones() as usize) < quorum.size() {
+            self.link.wants_individual_shares = true;
+            // During an outage the backoff stays, or forged acks could drain the battery.
+            if !self.link.is_down() {
+                self.link.fail_attempt(position);
+            }
+            return Some(ReplyOutcome::InvalidAck);
+        }
+        self.buffer.set_flag(
+            regions.buffer,
+            &layout,
+            (attempt.indices(), FLAG_ACKED),
+            |entry| {
+                if entry.has_values() {
+                    on_acked(entry.index);
+                }
+            },
+        );
+        self.buffer.release(regions.buffer, &layout, 0);
+
+        let round_trip_ms = now.saturating_sub(attempt.sent_at);
+        self.link
+            .complete_attempt(position, round_trip_ms, valid_slots);
+        if ack.has_individual_shares {
+            (self.link).update_exclusions(valid_slots, ack.slots & !valid_slots, quorum.f - 1);
+        }
+        let previous_estimate_ms = self.clock.get_estimate_ms(now);
+        self.clock
+            .apply_ack(now, ack.stated_time_ms, round_trip_ms, &self.config);
+        let estimate_ms = self.clock.get_estimate_ms(now);
+        if estimate_ms.abs_diff(previous_estimate_ms) > self.config.clock_tolerance_ms.into() {
+            self.schedule_sample(estimate_ms);
+        }
+        self.emit_closing_blocks(now);
+        Some(ReplyOutcome::Acked)
+    }
+
+    /// A receipt is unauthenticated, so the frame still times out and is retransmitted.
+    fn handle_custody_receipt(&mut self, link_tag: LinkTag) -> Option<ReplyOutcome> {
+        let position = self.find_attempt(link_tag)?;
+        let attempt = &mut self.link.attempts[position];
+        if attempt.state == AttemptState::InFlight {
+            attempt.state = AttemptState::InCustody;
+        }
+        let layout = self.config.layout();
+        let buffer = self.memory.split_mut(&layout).buffer;
+        self.buffer.set_flag(
+            buffer,
+            &layout,
+            (attempt.indices(), FLAG_IN_CUSTODY),
+            |_| {},
+        );
+        Some(ReplyOutcome::CustodyReceipt)
+    }
+
+    /// The slot's open window mixes tags of both generations and fails at the new holder; the
+    /// other slots still cover its readings.
+    fn handle_rekey(
+        &mut self,
+        now: u64,
+        message: &[u8; REKEY_MESSAGE_BYTES],
+    ) -> Option<ReplyOutcome> {
+        let mut rekey_chain = self.rekey_chain.clone();
+        let (slot, keys) = rekey_chain.open(message).ok()?;
+        self.erase_time_keys(now);
+        if usize::from(slot) >= self.config.quorum.slot_count() {
+            return None;
+        }
+        if keys.time_period > self.time_period {
+            // All time chains share one position. With a known clock it gets there soon, and the
+            // origin repeats the message. Without one, the authority's time is a lower bound.
+            if self.clock.is_known {
+                return None;
+            }
+            self.assume_time_period(now, keys.time_period);
+        }
+        let next_index = self.next_index();
+        let regions = self.memory.split_mut(&self.config.layout());
+        let position = usize::from(slot);
+        regions.link_keys[position] = keys.link_key;
+        regions.index_chains[position] = keys.index_chain;
+        regions.time_chains[position] = keys.time_chain;
+        advance_chains(
+            &mut regions.index_chains[position..=position],
+            keys.index,
+            next_index,
+        );
+        let time_chain = &mut regions.time_chains[position..=position];
+        advance_chains(time_chain, keys.time_period, self.time_period);
+        self.rekey_chain = rekey_chain;
+        self.link.reset_slot(slot);
+        self.link.resume();
+        self.is_dirty = true;
+        Some(ReplyOutcome::Rekeyed)
+    }
+}

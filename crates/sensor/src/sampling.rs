@@ -1,0 +1,262 @@
+//! Taking readings: the sampling grid, tags, key erasure and closing blocks.
+
+use pastnet_protocol::chain::advance_chains;
+use pastnet_protocol::{
+    BlockRef, Decimal, KEY_PERIOD_MS, MAX_PAYLOAD_BYTES, MAX_WINDOW_LENGTH, Payload, ReadingRef,
+    compute_slot_tags, get_time_period,
+};
+
+use crate::memory::{MEMORY_BYTES, get_secret_bytes};
+use crate::{Error, Result, Sensor};
+
+/// A sample taken later than this after its grid point carries the present time instead.
+const MAX_SAMPLE_DELAY_MS: u64 = 1_000;
+/// The indices after this one are reserved for the blocks that close the last windows.
+const LAST_VALUE_INDEX: u32 = u32::MAX - 2 * MAX_WINDOW_LENGTH as u32;
+
+/// The identity of a new reading. It is final once the state has been persisted.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct TakenReading {
+    pub index: u32,
+    pub timestamp_ms: u64,
+}
+
+impl Sensor {
+    /// The local time at which to call [`Self::take_sample`], or `None` while the sensor is
+    /// synchronizing its clock or after its index counter is exhausted.
+    pub fn get_next_sample_time(&self) -> Option<u64> {
+        self.check_can_measure().ok()?;
+        Some(self.clock.to_local_time(self.next_sample_ms))
+    }
+
+    /// Takes the scheduled sample and schedules the next. With a full buffer it evicts the oldest
+    /// blocks if they have custody receipts. Otherwise it returns [`Error::BufferFull`] without
+    /// consuming an index, and the next reading reports the number of skipped samples.
+    pub fn take_sample(&mut self, now: u64, values: &[Option<Decimal>]) -> Result<TakenReading> {
+        self.ensure_started(now);
+        self.check_can_measure()?;
+        let estimate_ms = self.clock.get_estimate_ms(now);
+        let mut timestamp_ms = self.next_sample_ms.min(estimate_ms);
+        if estimate_ms - timestamp_ms > MAX_SAMPLE_DELAY_MS {
+            self.count_skipped_samples((estimate_ms - timestamp_ms) / self.config.sample_period_ms);
+            timestamp_ms = estimate_ms;
+        }
+        self.schedule_sample(timestamp_ms + 1);
+        let result = self.append_values(now, timestamp_ms, values);
+        if self.config.erases_keys_ahead {
+            self.advance_time_chains(self.next_sample_ms);
+        }
+        result
+    }
+
+    /// Takes a reading off the grid, at the present time. Otherwise like [`Self::take_sample`].
+    pub fn take_reading(&mut self, now: u64, values: &[Option<Decimal>]) -> Result<TakenReading> {
+        self.ensure_started(now);
+        self.check_can_measure()?;
+        self.append_values(now, self.clock.get_estimate_ms(now), values)
+    }
+
+    /// Whether any reading with `channel_count` channels can be taken now without skipping or
+    /// evicting. A source that can wait, such as a file, uses this for backpressure.
+    pub fn can_take_reading(&self, channel_count: usize) -> bool {
+        let layout = self.config.layout();
+        let max_payload_bytes = (7 + 11 * channel_count).min(MAX_PAYLOAD_BYTES);
+        let max_entry_bytes = 9 + max_payload_bytes + layout.get_witness_bytes(self.next_index());
+        let used_bytes = get_secret_bytes(&layout) + usize::from(self.buffer.used_bytes);
+        self.check_can_measure().is_ok() && used_bytes + max_entry_bytes <= MEMORY_BYTES
+    }
+
+    /// Starts a planned shutdown: emits blocks without values until every reading has all its
+    /// witnesses, and stops batching. Run the sensor until [`Self::is_drained`]. Taking another
+    /// reading cancels the shutdown.
+    pub fn close_windows(&mut self, now: u64) {
+        self.ensure_started(now);
+        self.is_closing = true;
+        self.emit_closing_blocks(now);
+    }
+
+    /// Whether the sensor still waits for its first ack before it marks readings `clock_unknown`.
+    fn is_synchronizing(&self) -> bool {
+        !self.clock.is_known && !self.link.is_down()
+    }
+
+    fn check_can_measure(&self) -> Result<()> {
+        if self.next_index() > LAST_VALUE_INDEX {
+            Err(Error::Exhausted)
+        } else if self.is_synchronizing() {
+            Err(Error::Synchronizing)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Schedules the first grid point at or after `earliest_ms`.
+    pub(crate) fn schedule_sample(&mut self, earliest_ms: u64) {
+        let period_ms = self.config.sample_period_ms;
+        let phase_ms = self.config.sensor.get_phase_ms() % period_ms;
+        self.next_sample_ms = earliest_ms
+            .saturating_sub(phase_ms)
+            .next_multiple_of(period_ms)
+            + phase_ms;
+    }
+
+    /// The earliest timestamp that keeps the order of the readings and has a time key.
+    pub(crate) fn get_earliest_timestamp_ms(&self) -> u64 {
+        (self.buffer.back.timestamp_ms).max(u64::from(self.time_period) * KEY_PERIOD_MS)
+    }
+
+    fn count_skipped_samples(&mut self, count: u64) {
+        self.skipped_count = (u64::from(self.skipped_count) + count).min(u32::MAX.into()) as u32;
+        self.is_dirty = true;
+    }
+
+    fn append_values(
+        &mut self,
+        now: u64,
+        timestamp_ms: u64,
+        values: &[Option<Decimal>],
+    ) -> Result<TakenReading> {
+        if values.is_empty() {
+            return Err(Error::NoChannels);
+        }
+        let result = self.append_block(now, timestamp_ms, values);
+        match result {
+            Ok(reading) => {
+                self.skipped_count = 0;
+                self.open_block_count = self.config.window_length - 1;
+                self.is_closing = reading.index == LAST_VALUE_INDEX;
+                self.emit_closing_blocks(now);
+            }
+            Err(Error::BufferFull) => self.count_skipped_samples(1),
+            Err(_) => {}
+        }
+        result
+    }
+
+    pub(crate) fn emit_closing_blocks(&mut self, now: u64) {
+        if !self.has_closing_blocks() || self.is_synchronizing() {
+            return;
+        }
+        let estimate_ms = self.clock.get_estimate_ms(now);
+        if self.config.erases_keys_ahead && estimate_ms < self.get_earliest_timestamp_ms() {
+            return;
+        }
+        while self.open_block_count > 0 && self.append_block(now, estimate_ms, &[]).is_ok() {
+            self.open_block_count -= 1;
+        }
+    }
+
+    fn has_closing_blocks(&self) -> bool {
+        self.open_block_count > 0 && (self.is_closing || self.next_index() > LAST_VALUE_INDEX)
+    }
+
+    /// Tags a reading for every slot, erases its index keys and buffers its block.
+    fn append_block(
+        &mut self,
+        now: u64,
+        timestamp_ms: u64,
+        values: &[Option<Decimal>],
+    ) -> Result<TakenReading> {
+        let index = self.next_index();
+        let timestamp_ms = timestamp_ms.max(self.get_earliest_timestamp_ms());
+        if get_time_period(timestamp_ms).is_none() || index == u32::MAX {
+            return Err(Error::Exhausted);
+        }
+        let clock_error = self.clock.get_error(now, timestamp_ms, &self.config);
+        let payload = Payload::encode(clock_error, self.skipped_count, values)?;
+        let reading = ReadingRef {
+            index,
+            timestamp_ms,
+            payload: &payload,
+        };
+        self.advance_time_chains(timestamp_ms);
+
+        let layout = self.config.layout();
+        let regions = self.memory.split_mut(&layout);
+        let entry_bytes = self.buffer.get_entry_bytes(&reading, &layout);
+        let has_space = usize::from(self.buffer.used_bytes) + entry_bytes <= regions.buffer.len();
+        // A closing block carries no data, so it never justifies an eviction.
+        if !has_space
+            && (values.is_empty() || !self.buffer.release(regions.buffer, &layout, entry_bytes))
+        {
+            return Err(Error::BufferFull);
+        }
+        let witness_length = usize::from(layout.witness_length);
+        let accumulate = |slot: usize, tag: u128| {
+            let accumulator = &mut regions.accumulators[slot * witness_length..][..witness_length];
+            for (byte, tag_byte) in accumulator.iter_mut().zip(tag.to_le_bytes()) {
+                *byte ^= tag_byte;
+            }
+        };
+        let sensor = self.config.sensor;
+        compute_slot_tags(
+            regions.index_chains,
+            regions.time_chains,
+            sensor,
+            &reading,
+            accumulate,
+        );
+        advance_chains(regions.index_chains, index, index + 1);
+        let due_slots = layout.get_due_slots(index);
+        let witnesses = &mut regions.accumulators[usize::from(due_slots.start) * witness_length..]
+            [..due_slots.len() * witness_length];
+        self.buffer
+            .push(regions.buffer, BlockRef { reading, witnesses });
+        witnesses.fill(0);
+        self.is_dirty = true;
+        Ok(TakenReading {
+            index,
+            timestamp_ms,
+        })
+    }
+
+    fn advance_time_chains(&mut self, timestamp_ms: u64) {
+        let time_period = get_time_period(timestamp_ms).unwrap_or(u32::MAX);
+        if time_period > self.time_period {
+            let regions = self.memory.split_mut(&self.config.layout());
+            advance_chains(regions.time_chains, self.time_period, time_period);
+            self.time_period = time_period;
+            self.is_dirty = true;
+        }
+    }
+
+    /// Moves an unknown clock and the time chains forward to the start of `time_period`.
+    pub(crate) fn assume_time_period(&mut self, now: u64, time_period: u32) {
+        let earliest_ms = u64::from(time_period) * KEY_PERIOD_MS;
+        self.advance_time_chains(earliest_ms);
+        self.reset_clock(now);
+    }
+
+    /// Advances the time chains to the present, or to a sample that is due and not yet too late.
+    pub(crate) fn erase_time_keys(&mut self, now: u64) {
+        let estimate_ms = self.clock.get_estimate_ms(now);
+        let due_range = self.next_sample_ms..=self.next_sample_ms + MAX_SAMPLE_DELAY_MS;
+        let is_sample_due = due_range.contains(&estimate_ms);
+        self.advance_time_chains(if is_sample_due {
+            self.next_sample_ms
+        } else {
+            estimate_ms
+        });
+    }
+
+    /// The local time at which a time key is next erased or becomes usable for closing blocks.
+    pub(crate) fn get_next_key_timeout(&self) -> u64 {
+        let period_start_ms = u64::from(self.time_period) * KEY_PERIOD_MS;
+        let period_end_ms = period_start_ms + KEY_PERIOD_MS;
+        let is_waiting_for_key = self.config.erases_keys_ahead
+            && self.has_closing_blocks()
+            && self.buffer.back.timestamp_ms < period_start_ms
+            && self.buffer.block_count() == 0
+            && !self.is_synchronizing();
+        let timeout_ms = if is_waiting_for_key {
+            period_start_ms
+        } else if self.time_period == u32::MAX {
+            return u64::MAX;
+        } else if self.next_sample_ms < period_end_ms {
+            period_end_ms.max(self.next_sample_ms + MAX_SAMPLE_DELAY_MS + 1)
+        } else {
+            period_end_ms
+        };
+        self.clock.to_local_time(timeout_ms)
+    }
+}

@@ -1,0 +1,238 @@
+//! The sensor's state, its provisioning and its timers.
+
+use pastnet_protocol::{
+    BlockRef, MAX_PAYLOAD_BYTES, RekeyChain, RekeySecret, SlotKeys, SlotSecret, get_time_period,
+};
+
+use crate::buffer::{Buffer, Context, Entry};
+use crate::clock::Clock;
+use crate::link::Link;
+use crate::memory::{MEMORY_BYTES, Memory};
+use crate::{Error, MAX_STATE_BYTES, Result, SensorConfig};
+
+/// The authority's current secrets of one cell.
+#[derive(Clone, Copy)]
+pub struct CellSecrets<'a> {
+    /// One per slot.
+    pub slot_secrets: &'a [SlotSecret],
+    pub rekey_secret: &'a RekeySecret,
+    /// The number of slot replacements in the cell so far.
+    pub key_epoch: u16,
+}
+
+/// One sensor. See the crate documentation for the driver's duties.
+///
+/// Running two copies of one state forks the sensor: they issue different readings under the same
+/// indices, and notaries verify at most one of each.
+#[derive(Clone)]
+pub struct Sensor {
+    // Persistent.
+    pub(crate) config: SensorConfig,
+    pub(crate) memory: Memory,
+    pub(crate) buffer: Buffer,
+    pub(crate) rekey_chain: RekeyChain,
+    /// The position of the time chains. That of the index chains is `buffer.back.next_index`.
+    pub(crate) time_period: u32,
+    pub(crate) skipped_count: u32,
+    /// The number of further blocks after which every reading with values has all its witnesses.
+    pub(crate) open_block_count: u8,
+    pub(crate) save_count: u64,
+    /// The last attempt counter value used.
+    pub(crate) attempt: u64,
+
+    // Volatile.
+    /// The number of attempt counter values that the stored state has reserved.
+    pub(crate) reserved_attempt_count: u8,
+    pub(crate) clock: Clock,
+    pub(crate) link: Link,
+    /// The next point of the sampling grid, on the sensor's clock.
+    pub(crate) next_sample_ms: u64,
+    /// Blocks from this index on have never been transmitted.
+    pub(crate) unsent_index: u32,
+    pub(crate) is_started: bool,
+    pub(crate) is_dirty: bool,
+    pub(crate) is_closing: bool,
+}
+
+const _: () = assert!(size_of::<Sensor>() <= MAX_STATE_BYTES);
+
+impl Sensor {
+    /// Creates the state of a new sensor, whose keys are valid from `first_index` (normally 0) and
+    /// from the key period of `wall_ms`.
+    pub fn provision(
+        config: SensorConfig,
+        secrets: &CellSecrets<'_>,
+        first_index: u32,
+        wall_ms: u64,
+    ) -> Result<Self> {
+        config.validate()?;
+        if secrets.slot_secrets.len() != config.quorum.slot_count() {
+            return Err(Error::InvalidConfig("expected one slot secret per slot"));
+        }
+        let buffer = Buffer::new(Context {
+            next_index: first_index,
+            ..Context::default()
+        });
+        let rekey_chain = secrets
+            .rekey_secret
+            .derive_chain(config.sensor, secrets.key_epoch);
+        let mut sensor = Self::new(config, buffer, rekey_chain);
+        sensor.time_period = get_time_period(wall_ms).ok_or(Error::Exhausted)?;
+        let regions = sensor.memory.split_mut(&config.layout());
+        SlotSecret::derive_chains(
+            secrets.slot_secrets,
+            config.sensor,
+            (regions.index_chains, first_index),
+            (regions.time_chains, sensor.time_period),
+        );
+        for (link_key, secret) in regions.link_keys.iter_mut().zip(secrets.slot_secrets) {
+            *link_key = secret.derive_link_key(config.sensor).0;
+        }
+        Ok(sensor)
+    }
+
+    /// A sensor with zeroed memory and counters.
+    pub(crate) fn new(config: SensorConfig, buffer: Buffer, rekey_chain: RekeyChain) -> Self {
+        Self {
+            config,
+            memory: Memory([0; MEMORY_BYTES]),
+            buffer,
+            rekey_chain,
+            time_period: 0,
+            skipped_count: 0,
+            open_block_count: 0,
+            save_count: 0,
+            attempt: 0,
+            reserved_attempt_count: 0,
+            clock: Clock::default(),
+            link: Link::new(),
+            next_sample_ms: 0,
+            unsent_index: buffer.back.next_index,
+            is_started: false,
+            is_dirty: true,
+            is_closing: false,
+        }
+    }
+
+    pub fn config(&self) -> &SensorConfig {
+        &self.config
+    }
+
+    /// Replaces the configuration. Fails if it is invalid or changes an immutable field.
+    pub fn reconfigure(&mut self, config: SensorConfig) -> Result<()> {
+        config.validate()?;
+        let get_identity = |config: &SensorConfig| (config.sensor, config.quorum, config.layout());
+        if get_identity(&config) != get_identity(&self.config) {
+            return Err(Error::InvalidConfig(
+                "sensor, quorum, window_length and witness_length cannot change",
+            ));
+        }
+        self.is_dirty |= config != self.config;
+        self.config = config;
+        Ok(())
+    }
+
+    /// Sets the clock from a trusted source such as a real-time clock, instead of waiting for the
+    /// first ack. A time in the future irreversibly erases the keys of the time before it.
+    pub fn set_clock(&mut self, now: u64, wall_ms: u64, uncertainty_ms: u32) {
+        self.is_started = true;
+        self.clock = Clock::new_known(now, wall_ms, uncertainty_ms);
+        self.schedule_sample(wall_ms);
+    }
+
+    /// The sensor's estimate of the Unix time at `now`, or `None` while its clock is unknown.
+    pub fn get_wall_ms(&self, now: u64) -> Option<u64> {
+        self.clock.is_known.then(|| self.clock.get_estimate_ms(now))
+    }
+
+    /// Times frames out, erases the keys of past key periods, and emits pending closing blocks.
+    pub fn handle_timeout(&mut self, now: u64) {
+        self.ensure_started(now);
+        self.link.advance(now);
+        self.erase_time_keys(now);
+        self.emit_closing_blocks(now);
+    }
+
+    /// The local time at which to call [`Self::handle_timeout`]. Sampling is separate.
+    pub fn get_next_timeout(&self) -> u64 {
+        if !self.is_started {
+            return 0;
+        }
+        let deadline = self.link.get_next_deadline().unwrap_or(u64::MAX);
+        deadline.min(self.get_next_key_timeout())
+    }
+
+    /// Anchors the unknown clock at the first input after a restart.
+    pub(crate) fn ensure_started(&mut self, now: u64) {
+        if !self.is_started {
+            self.is_started = true;
+            self.reset_clock(now);
+        }
+    }
+
+    /// Restarts the unknown clock at the earliest time that the state allows.
+    pub(crate) fn reset_clock(&mut self, now: u64) {
+        let earliest_ms = self.get_earliest_timestamp_ms();
+        self.clock = Clock::new_unknown(now, earliest_ms);
+        self.schedule_sample(earliest_ms);
+    }
+
+    /// The index of the next block.
+    pub fn next_index(&self) -> u32 {
+        self.buffer.back.next_index
+    }
+
+    /// The number of rekey messages applied.
+    pub fn key_epoch(&self) -> u16 {
+        self.rekey_chain.key_epoch
+    }
+
+    /// The number of blocks from the oldest unacked one to the newest.
+    pub fn buffered_block_count(&self) -> u32 {
+        self.buffer.block_count()
+    }
+
+    /// Whether the buffer is empty and every reading with values has all its witnesses.
+    pub fn is_drained(&self) -> bool {
+        self.buffer.block_count() == 0 && self.open_block_count == 0
+    }
+
+    /// The current keys of `slot`, as anyone who opens the device would find them.
+    ///
+    /// # Panics
+    /// If `slot` is not below the slot count.
+    pub fn get_slot_keys(&self, slot: u8) -> SlotKeys {
+        let regions = self.memory.split(&self.config.layout());
+        let slot = usize::from(slot);
+        SlotKeys {
+            link_key: regions.link_keys[slot],
+            index_chain: regions.index_chains[slot],
+            time_chain: regions.time_chains[slot],
+            index: self.next_index(),
+            time_period: self.time_period,
+        }
+    }
+
+    /// The truncated XOR of the tags in the open window of `slot`.
+    ///
+    /// # Panics
+    /// If `slot` is not below the slot count.
+    pub fn get_accumulator(&self, slot: u8) -> u128 {
+        let layout = self.config.layout();
+        let length = usize::from(layout.witness_length);
+        let accumulators = self.memory.split(&layout).accumulators;
+        layout.read_witness(&accumulators[usize::from(slot) * length..][..length])
+    }
+
+    /// Calls `use_block` for each buffered block, oldest first.
+    pub fn for_each_buffered_block(&self, mut use_block: impl FnMut(BlockRef<'_>)) {
+        let mut scratch = [0; MAX_PAYLOAD_BYTES];
+        self.iter_buffer()
+            .for_each(|entry| use_block(entry.to_block(&mut scratch)));
+    }
+
+    pub(crate) fn iter_buffer(&self) -> impl Iterator<Item = Entry<'_>> + Clone {
+        let layout = self.config.layout();
+        self.buffer.iter(self.memory.split(&layout).buffer, layout)
+    }
+}

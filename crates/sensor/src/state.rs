@@ -1,0 +1,150 @@
+//! The stored form of a sensor: a version byte, varint fields, the rekey key, the used part of its
+//! memory, and a checksum that detects torn writes.
+
+use pastnet_protocol::bytes::{ByteReader, ByteWriter};
+use pastnet_protocol::{MAX_TIMESTAMP_MS, Quorum, RekeyChain, SensorId};
+
+use crate::buffer::{Buffer, Context};
+use crate::memory::{MEMORY_BYTES, get_secret_bytes};
+use crate::{Error, Result, Sensor, SensorConfig};
+
+/// The limit on both the size of a [`Sensor`] in memory and its stored form.
+pub const MAX_STATE_BYTES: usize = 4_096;
+
+const VERSION: u8 = 1;
+const FIELD_COUNT: usize = 23;
+const CHECKSUM_BYTES: usize = 8;
+const _: () = assert!(1 + FIELD_COUNT * 10 + 16 + MEMORY_BYTES + CHECKSUM_BYTES <= MAX_STATE_BYTES);
+/// Each stored state reserves this many attempt counter values, so a retransmission needs no write.
+const ATTEMPT_RESERVATION: u8 = 32;
+
+fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut checksum = [0; CHECKSUM_BYTES];
+    checksum.copy_from_slice(&blake3::hash(bytes).as_bytes()[..CHECKSUM_BYTES]);
+    checksum
+}
+
+impl Sensor {
+    /// Whether the state must be saved before the next transmission.
+    pub fn needs_persist(&self) -> bool {
+        self.is_dirty || self.reserved_attempt_count == 0
+    }
+
+    /// The number of times that this state has been saved. Of two stored copies the one with the
+    /// larger count is the newer.
+    pub fn save_count(&self) -> u64 {
+        self.save_count
+    }
+
+    /// Writes the state to `output`, returns its length, and clears [`Self::needs_persist`]. The
+    /// caller makes it durable before it sends another frame, and erases the previous copy, which
+    /// holds keys that the sensor has erased.
+    pub fn save_state(&mut self, output: &mut [u8; MAX_STATE_BYTES]) -> usize {
+        self.is_dirty = false;
+        self.reserved_attempt_count = ATTEMPT_RESERVATION;
+        self.save_count += 1;
+        let (config, front) = (&self.config, &self.buffer.front);
+        let fields: [u64; FIELD_COUNT] = [
+            config.sensor.0.into(),
+            config.quorum.f.into(),
+            config.quorum.k.into(),
+            config.window_length.into(),
+            config.witness_length.into(),
+            config.sample_period_ms,
+            config.clock_tolerance_ms.into(),
+            config.drift_ppm.into(),
+            config.relay_count.into(),
+            config.min_blocks_per_frame.into(),
+            config.max_blocks_per_frame.into(),
+            config.max_frame_bytes.into(),
+            config.erases_keys_ahead.into(),
+            front.next_index.into(),
+            front.timestamp_ms,
+            front.interval_ms,
+            front.first_byte.into(),
+            self.time_period.into(),
+            self.skipped_count.into(),
+            self.open_block_count.into(),
+            self.save_count,
+            self.attempt + u64::from(ATTEMPT_RESERVATION),
+            self.rekey_chain.key_epoch.into(),
+        ];
+        let used_bytes = get_secret_bytes(&config.layout()) + usize::from(self.buffer.used_bytes);
+        let mut writer = ByteWriter::new(output);
+        writer.write_u8(VERSION);
+        fields
+            .into_iter()
+            .for_each(|field| writer.write_varint(field));
+        writer.write_bytes(&self.rekey_chain.key);
+        writer.write_bytes(&self.memory.0[..used_bytes]);
+        let checksum = compute_checksum(writer.written());
+        writer.write_bytes(&checksum);
+        writer.position()
+    }
+
+    /// Restores a sensor after a restart. Its clock is unknown and all buffered blocks are due.
+    pub fn load_state(bytes: &[u8]) -> Result<Self> {
+        let (bytes, checksum) = bytes.split_last_chunk().ok_or(Error::CorruptState)?;
+        match bytes.split_first() {
+            _ if compute_checksum(bytes) != *checksum => Err(Error::CorruptState),
+            Some((&VERSION, fields)) => {
+                read_sensor(ByteReader::new(fields)).map_err(|_| Error::CorruptState)
+            }
+            Some((&version, _)) => Err(Error::UnsupportedStateVersion(version)),
+            None => Err(Error::CorruptState),
+        }
+    }
+}
+
+fn read_config(reader: &mut ByteReader<'_>) -> Result<SensorConfig> {
+    let config = SensorConfig {
+        sensor: SensorId(reader.read_varint()?),
+        quorum: Quorum::new(reader.read_varint()?, reader.read_varint()?)?,
+        window_length: reader.read_varint()?,
+        witness_length: reader.read_varint()?,
+        sample_period_ms: reader.read_varint()?,
+        clock_tolerance_ms: reader.read_varint()?,
+        drift_ppm: reader.read_varint()?,
+        relay_count: reader.read_varint()?,
+        min_blocks_per_frame: reader.read_varint()?,
+        max_blocks_per_frame: reader.read_varint()?,
+        max_frame_bytes: reader.read_varint()?,
+        erases_keys_ahead: reader.read_u8()? != 0,
+    };
+    config.validate()?;
+    Ok(config)
+}
+
+fn read_sensor(mut reader: ByteReader<'_>) -> Result<Sensor> {
+    let config = read_config(&mut reader)?;
+    let front = Context {
+        next_index: reader.read_varint()?,
+        timestamp_ms: reader.read_varint()?,
+        interval_ms: reader.read_varint()?,
+        first_byte: reader.read_varint()?,
+    };
+    let time_period = reader.read_varint()?;
+    let skipped_count = reader.read_varint()?;
+    let open_block_count = reader.read_varint()?;
+    let save_count = reader.read_varint()?;
+    let attempt = reader.read_varint()?;
+    let rekey_chain = RekeyChain {
+        key_epoch: reader.read_varint()?,
+        key: reader.read_array()?,
+    };
+    let memory = reader.remaining();
+    reader.read_bytes(get_secret_bytes(&config.layout()))?;
+    let buffer = Buffer::restore(front, reader.remaining(), &config.layout())
+        .filter(|buffer| {
+            memory.len() <= MEMORY_BYTES && buffer.back.timestamp_ms <= MAX_TIMESTAMP_MS
+        })
+        .ok_or(Error::CorruptState)?;
+    let mut sensor = Sensor::new(config, buffer, rekey_chain);
+    sensor.memory.0[..memory.len()].copy_from_slice(memory);
+    sensor.time_period = time_period;
+    sensor.skipped_count = skipped_count;
+    sensor.open_block_count = open_block_count;
+    sensor.save_count = save_count;
+    sensor.attempt = attempt;
+    Ok(sensor)
+}
