@@ -78,6 +78,9 @@ impl Record {
             let cause = format!("the content has {length} bytes; the limit is {MAX_RECORD_BYTES}");
             return Err(Error::malformed(FORMAT, cause));
         }
+        if envelope.content.contains('\n') {
+            return Err(Error::malformed(FORMAT, "the content contains a line feed"));
+        }
         let content: Content = serde_json::from_str(&envelope.content)
             .map_err(|error| Error::malformed(FORMAT, error))?;
         if content.version != VERSION {

@@ -15,7 +15,8 @@ pub use authority::TransportPeer;
 pub use membership::{Member, Tenure, TestimonyScope};
 
 use crate::{
-    Error, Hash, Parameters, Record, RecordBody, Result, RootFingerprint, Scope, Station, Subject,
+    Declaration, Error, Hash, Parameters, Record, RecordBody, Result, RootFingerprint, Scope,
+    Station, Subject,
 };
 use membership::Membership;
 use sensors::{SensorIndex, SensorTable};
@@ -286,6 +287,51 @@ impl Registry {
         ids.sort_unstable();
         ids.dedup();
         ids
+    }
+
+    /// Returns the cells of which `q` slots must store `record`, ascending. `record` must be in
+    /// the registry.
+    pub fn list_affected_cells(&self, record: &Record) -> Vec<CellId> {
+        match (record.scope(), record.get_body()) {
+            (Scope::Cell(cell), _) => vec![cell],
+            (_, RecordBody::Replacement(replacement)) => vec![replacement.cell],
+            (_, RecordBody::Recovery(recovery)) => vec![recovery.cell],
+            (
+                _,
+                RecordBody::Declaration(Declaration {
+                    subject: Subject::Station { station, .. },
+                    ..
+                }),
+            ) => {
+                let has_station = |cell: &CellId| self.get_tenure(*cell, *station).is_some();
+                self.list_cells().into_iter().filter(has_station).collect()
+            }
+            (_, RecordBody::Withdrawal(withdrawal)) => {
+                match self.get_record(&withdrawal.declaration) {
+                    Some(declaration) => self.list_affected_cells(declaration),
+                    None => self.list_cells(),
+                }
+            }
+            _ => self.list_cells(),
+        }
+    }
+
+    /// Returns the records that another registry needs in order to accept `record`: its signer's
+    /// certificate and, for a withdrawal, the declaration with its own signer's certificate.
+    pub fn list_dependencies(&self, record: &Record) -> Vec<Record> {
+        let mut records: Vec<Record> = self
+            .operators
+            .get(record.get_signer())
+            .cloned()
+            .into_iter()
+            .collect();
+        if let RecordBody::Withdrawal(withdrawal) = record.get_body()
+            && let Some(declaration) = self.get_record(&withdrawal.declaration)
+        {
+            records.extend(self.list_dependencies(declaration));
+            records.push(declaration.clone());
+        }
+        records
     }
 
     /// Returns the definition of `station`.
