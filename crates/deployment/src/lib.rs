@@ -1,1 +1,34 @@
-//! The pastnet deployment crate.
+//! Plans, provisions and changes a deployment, and reads its directory.
+//!
+//! [`provision`] and the functions that return a [`Change`] do no IO and take their randomness and
+//! time as arguments. [`Deployment`] stores their results. `docs/operations.md` has the layout.
+
+mod addresses;
+mod change;
+mod coverage;
+mod deployment;
+pub mod duration;
+mod files;
+mod geography;
+pub mod import;
+mod issuer;
+mod planner;
+mod provision;
+mod spec;
+mod station_directory;
+mod station_keys;
+mod transaction;
+
+pub use change::{Change, ChangeBuilder};
+pub use coverage::Coverage;
+pub use deployment::Deployment;
+pub use files::{Seed, read_key_file, write_key_file};
+pub use issuer::SensorIssuer;
+pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport};
+pub use provision::{Provisioned, provision};
+pub use spec::{
+    DeploymentSpec, SensorClass, SensorSpec, StationAddresses, StationSpec, generate_sensors,
+    generate_stations,
+};
+pub use station_directory::{ListenAddresses, StationDirectory};
+pub use station_keys::StationKeys;

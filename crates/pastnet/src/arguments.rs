@@ -1,10 +1,10 @@
 //! Argument types that several commands share.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
+use jiff::Timestamp;
+pub use pastnet_deployment::duration::{parse_duration, parse_duration_ms};
 
 /// The `--deployment` option. Include it with `#[command(flatten)]`.
 #[derive(Clone, Debug, clap::Args)]
@@ -55,26 +55,6 @@ pub fn parse_time_ms(text: &str) -> Result<u64, String> {
         .map_err(|_| "the time is before 1970-01-01T00:00:00Z".to_owned())
 }
 
-/// Parses a non-negative duration such as `100ms`, `10s`, `1h` or `180d`. A day is 24 hours.
-pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    let span: Span = text
-        .parse()
-        .map_err(|_| "expected a duration with a unit, such as 100ms, 10s, 5m, 1h or 180d")?;
-    let duration: SignedDuration = span
-        .to_duration(SpanRelativeTo::days_are_24_hours())
-        .map_err(|_| "months and years have no fixed length; use days, such as 180d")?;
-    Duration::try_from(duration).map_err(|_| "the duration is negative".to_owned())
-}
-
-/// Parses a duration like [`parse_duration`] into a positive whole number of milliseconds.
-pub fn parse_duration_ms(text: &str) -> Result<u64, String> {
-    let duration = parse_duration(text)?;
-    if duration.is_zero() || !duration.subsec_nanos().is_multiple_of(1_000_000) {
-        return Err("the duration must be a positive whole number of milliseconds".to_owned());
-    }
-    u64::try_from(duration.as_millis()).map_err(|_| "the duration is too long".to_owned())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -85,17 +65,6 @@ mod tests {
         assert!(parse_time_ms("now").unwrap() > 0);
         for invalid in ["2027-01-07T12:00:00", "2027-01-07", "1969-01-01T00:00:00Z"] {
             assert!(parse_time_ms(invalid).is_err(), "{invalid}");
-        }
-    }
-
-    #[test]
-    fn duration_requires_a_unit() {
-        assert_eq!(parse_duration_ms("100ms"), Ok(100));
-        assert_eq!(parse_duration_ms("5m"), Ok(300_000));
-        assert_eq!(parse_duration_ms("180d"), Ok(180 * 86_400_000));
-        assert_eq!(parse_duration("0s"), Ok(Duration::ZERO));
-        for invalid in ["10", "-1s", "0s", "1us", "1y", ""] {
-            assert!(parse_duration_ms(invalid).is_err(), "{invalid}");
         }
     }
 }

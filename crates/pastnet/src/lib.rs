@@ -3,6 +3,7 @@
 pub mod arguments;
 mod commands;
 pub mod confirmation;
+pub mod inventory;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;

@@ -4,6 +4,7 @@
 use std::process::ExitCode;
 
 mod completions;
+mod init;
 
 macro_rules! define_commands {
     ($($variant:ident => $module:ident,)*) => {
@@ -25,5 +26,6 @@ macro_rules! define_commands {
 }
 
 define_commands! {
+    Init => init,
     Completions => completions,
 }

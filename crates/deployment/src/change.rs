@@ -1,0 +1,302 @@
+//! Builds the signed records and the keys that add stations, cells and sensors to a deployment.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use anyhow::{Context, Result, ensure};
+use pastnet_evidence::{
+    Cell, Record, RecordBody, RecordKey, Registry, Sensor, SensorBatch, Signer, Station,
+    get_key_period,
+};
+use pastnet_protocol::{CellId, SensorId, StationId, get_default_window_length};
+use rand::CryptoRng;
+use rayon::prelude::*;
+
+use crate::coverage::{Coverage, StationList};
+use crate::files::generate_seed;
+use crate::planner::{Topology, assign_regions, form_cells};
+use crate::spec::{SensorSpec, StationAddresses, StationSpec, check_sensors, check_stations};
+use crate::station_keys::{StationKeys, derive_public_key};
+
+/// Keeps a record of stations far below the size limit of records.
+const MAX_RECORD_STATIONS: usize = 1024;
+
+/// The new records and station keys, and the state of the deployment after them.
+pub struct Change {
+    pub registry: Registry,
+    pub coverage: Coverage,
+    /// In an order in which each record follows those that it depends on.
+    pub records: Vec<Record>,
+    pub stations: Vec<StationKeys>,
+}
+
+/// Accumulates a [`Change`] under one signing key. After an error the builder must be discarded.
+pub struct ChangeBuilder {
+    pub(crate) change: Change,
+    pub(crate) now_ms: u64,
+    key: RecordKey,
+}
+
+impl ChangeBuilder {
+    /// Starts a change to the given state, signed by `key` at `now_ms`.
+    pub fn new(registry: Registry, coverage: Coverage, key: RecordKey, now_ms: u64) -> Self {
+        Self {
+            change: Change {
+                registry,
+                coverage,
+                records: Vec::new(),
+                stations: Vec::new(),
+            },
+            now_ms,
+            key,
+        }
+    }
+
+    /// Returns the registry including the records added so far.
+    pub fn get_registry(&self) -> &Registry {
+        &self.change.registry
+    }
+
+    /// Returns the accumulated change.
+    pub fn finish(self) -> Change {
+        self.change
+    }
+
+    /// Signs and adds `bodies`. Fails if the key lacks the authority for one of them.
+    pub fn add_records(&mut self, bodies: Vec<RecordBody>) -> Result<()> {
+        let registry = &mut self.change.registry;
+        ensure!(
+            !registry.is_key_revoked(&self.key.get_public_key()),
+            "the signing key is revoked"
+        );
+        let fingerprint = registry.fingerprint();
+        let sign_record = |body| self.key.sign_record(&fingerprint, self.now_ms, body);
+        let records: Vec<Record> = bodies
+            .into_par_iter()
+            .map(sign_record)
+            .collect::<Result<_, _>>()?;
+        registry.insert_all(records.clone())?;
+        self.change.records.extend(records);
+        Ok(())
+    }
+
+    /// Generates keys for `stations`, which hold no slot yet, and returns their ids. A station
+    /// without addresses gets placeholders that suit a simulated network only. Needs the root key.
+    pub fn add_stations(
+        &mut self,
+        stations: &[StationSpec],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Vec<StationId>> {
+        let registry = &self.change.registry;
+        check_stations(
+            stations,
+            registry
+                .list_stations()
+                .map(|station| station.name.as_str()),
+        )?;
+        let first_id = registry
+            .list_stations()
+            .last()
+            .map_or(0, |station| usize::from(station.id.0) + 1);
+        let ids = (first_id..first_id + stations.len()).map(|id| u16::try_from(id).map(StationId));
+        let ids: Vec<StationId> = ids
+            .collect::<Result<_, _>>()
+            .context("a deployment holds at most 65,536 stations")?;
+        let seeds: Vec<_> = ids
+            .iter()
+            .map(|id| (*id, generate_seed(rng), generate_seed(rng)))
+            .collect();
+        // The first period is an hour early, for a station whose clock is behind the authority's.
+        let first_period = get_key_period(self.now_ms).saturating_sub(1);
+        let keys: Vec<StationKeys> = seeds
+            .into_par_iter()
+            .map(|(station, transport_key, seed)| StationKeys {
+                station,
+                transport_key,
+                signer: Signer::generate(station, &seed, first_period),
+            })
+            .collect();
+        let regions = assign_regions(stations, registry.parameters().quorum.slot_count());
+        let define_station = |((spec, keys), region): ((&StationSpec, &StationKeys), String)| {
+            let addresses = spec
+                .addresses
+                .unwrap_or_else(|| create_placeholder_addresses(keys.station));
+            Station {
+                id: keys.station,
+                name: spec.name.clone(),
+                region,
+                coordinates: spec.coordinates,
+                radio_address: addresses.radio,
+                backhaul_address: addresses.backhaul,
+                metrics_address: addresses.metrics,
+                transport_key: derive_public_key(&keys.transport_key),
+                signing_root: keys.signer.get_signing_root(),
+            }
+        };
+        let definitions: Vec<Station> = stations
+            .iter()
+            .zip(&keys)
+            .zip(regions)
+            .map(define_station)
+            .collect();
+        self.add_records(
+            definitions
+                .chunks(MAX_RECORD_STATIONS)
+                .map(|chunk| RecordBody::Stations(chunk.to_vec()))
+                .collect(),
+        )?;
+        self.change.stations.extend(keys);
+        Ok(ids)
+    }
+
+    /// Forms as many cells as `stations` fill. They must have been added in this change, since
+    /// only a new station's directory receives slot secrets. Needs the root key.
+    pub fn add_cells(&mut self, stations: &[StationId], rng: &mut impl CryptoRng) -> Result<()> {
+        let registry = &self.change.registry;
+        let regions: Vec<&str> = stations
+            .iter()
+            .filter_map(|id| Some(registry.get_station(*id)?.region.as_str()))
+            .collect();
+        ensure!(
+            regions.len() == stations.len(),
+            "a station of the new cells has no record"
+        );
+        let groups = form_cells(&regions, registry.parameters().quorum.slot_count(), rng);
+        let first_id = registry.list_cells().last().map_or(0, |cell| cell.0 + 1);
+        ensure!(
+            usize::from(first_id) + groups.len() <= CellId::MAX_COUNT,
+            "a deployment holds at most {} cells",
+            CellId::MAX_COUNT
+        );
+        let define_cell = |(group, id): (&Vec<usize>, u16)| Cell {
+            id: CellId(id),
+            stations: group.iter().map(|index| stations[*index]).collect(),
+        };
+        let cells: Vec<Cell> = groups.iter().zip(first_id..).map(define_cell).collect();
+        if cells.is_empty() {
+            return Ok(());
+        }
+        self.add_records(vec![RecordBody::Cells(cells)])
+    }
+
+    /// Assigns `sensors` to cells and relays, and returns their ids.
+    pub fn add_sensors(&mut self, sensors: &[SensorSpec]) -> Result<Vec<SensorId>> {
+        self.check_new_sensors(sensors)?;
+        let assignments =
+            Topology::new(&self.change.registry, &self.change.coverage).assign_sensors(sensors)?;
+        let definitions = sensors
+            .par_iter()
+            .map(|spec| self.define_sensor(spec, None))
+            .collect();
+        self.register_sensors(definitions, assignments)
+    }
+
+    /// Continues the site of `retired` under a new device called `name`, with the same cell,
+    /// variables and relays, and new keys. The old device's late readings are still accepted.
+    pub fn replace_sensor(&mut self, retired: SensorId, name: &str) -> Result<SensorId> {
+        let registry = &self.change.registry;
+        let previous = registry
+            .get_sensor(retired)
+            .with_context(|| format!("sensor {retired} has no record"))?;
+        if let Some(successor) = registry
+            .get_successor(retired)
+            .and_then(|id| registry.get_sensor(id))
+        {
+            anyhow::bail!(
+                "sensor {:?} was already replaced by {:?}",
+                previous.name,
+                successor.name
+            );
+        }
+        let spec = SensorSpec {
+            name: name.to_owned(),
+            site: previous.site.clone(),
+            coordinates: previous.coordinates,
+            variables: previous.variables.clone(),
+            sample_period_ms: previous.sample_period_ms,
+            window_length: Some(previous.window_length),
+            audible_stations: Vec::new(),
+            audible_station_count: 1,
+        };
+        self.check_new_sensors(std::slice::from_ref(&spec))?;
+        let assignment = (
+            retired.cell(),
+            self.change.coverage.get_audible_stations(retired).into(),
+        );
+        Ok(self.register_sensors(
+            vec![self.define_sensor(&spec, Some(retired))],
+            vec![assignment],
+        )?[0])
+    }
+
+    fn check_new_sensors(&self, sensors: &[SensorSpec]) -> Result<()> {
+        let registry = &self.change.registry;
+        check_sensors(
+            sensors,
+            registry.parameters(),
+            registry
+                .list_sensors()
+                .map(|(_, sensor)| sensor.name.as_str()),
+        )
+    }
+
+    fn define_sensor(&self, spec: &SensorSpec, predecessor: Option<SensorId>) -> Sensor {
+        Sensor {
+            name: spec.name.clone(),
+            site: spec.site.clone(),
+            coordinates: spec.coordinates,
+            variables: spec.variables.clone(),
+            sample_period_ms: spec.sample_period_ms,
+            window_length: spec
+                .window_length
+                .unwrap_or_else(|| get_default_window_length(spec.sample_period_ms)),
+            installed_at_ms: self.now_ms,
+            predecessor,
+        }
+    }
+
+    /// Gives each sensor the next unused number of its cell and signs the batches.
+    fn register_sensors(
+        &mut self,
+        sensors: Vec<Sensor>,
+        assignments: Vec<(CellId, StationList)>,
+    ) -> Result<Vec<SensorId>> {
+        let mut cells = BTreeMap::<CellId, (u32, Vec<Sensor>)>::new();
+        let mut ids = Vec::with_capacity(sensors.len());
+        for (sensor, (cell, stations)) in sensors.into_iter().zip(assignments) {
+            let (first_number, cell_sensors) = cells.entry(cell).or_insert_with(|| {
+                (
+                    self.change.registry.get_next_sensor_number(cell),
+                    Vec::new(),
+                )
+            });
+            let id = SensorId::try_new(cell, *first_number + cell_sensors.len() as u32)
+                .with_context(|| {
+                    format!(
+                        "cell {cell} would exceed {} sensors; add stations",
+                        SensorId::MAX_PER_CELL
+                    )
+                })?;
+            cell_sensors.push(sensor);
+            self.change.coverage.set_audible_stations(id, stations);
+            ids.push(id);
+        }
+        let batches = cells
+            .into_par_iter()
+            .flat_map_iter(|(cell, (first_number, sensors))| {
+                SensorBatch::split_sensors(SensorId::new(cell, first_number), &sensors)
+                    .collect::<Vec<_>>()
+            });
+        self.add_records(batches.map(RecordBody::Sensors).collect())?;
+        Ok(ids)
+    }
+}
+
+/// Returns addresses in 127.1.0.0/16 that are distinct for each station.
+fn create_placeholder_addresses(station: StationId) -> StationAddresses {
+    let [high, low] = station.0.to_be_bytes();
+    crate::import::derive_addresses(SocketAddr::from((
+        Ipv4Addr::new(127, 1, high, low),
+        crate::import::DEFAULT_PORT,
+    )))
+}

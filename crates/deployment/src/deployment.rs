@@ -1,0 +1,344 @@
+//! The directory of a deployment on the operator's machine.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use pastnet_evidence::{
+    Record, RecordKey, Registry, RootFingerprint, decode_records, encode_records,
+};
+use pastnet_storage::{FileSystem, OsFileSystem};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::addresses::{allocate_gateway_address, allocate_station_addresses};
+use crate::coverage::Coverage;
+use crate::files::{
+    Seed, encode_config, encode_key, list_directory, read_config, read_file, read_key_file,
+};
+use crate::issuer::SensorIssuer;
+use crate::planner::PlanReport;
+use crate::provision::provision;
+use crate::spec::{DeploymentSpec, StationSpec};
+use crate::station_directory::{StationDirectory, encode_directory_name};
+use crate::station_keys::StationKeys;
+use crate::transaction::Transaction;
+
+pub(crate) const CONFIG_FILE: &str = "deployment.toml";
+pub(crate) const COVERAGE_FILE: &str = "coverage";
+const READER_KEY_FILE: &str = "reader.key";
+const OPERATOR_KEY_FILE: &str = "operator/operator.key";
+const ROOT_KEY_FILE: &str = "root/root.key";
+const AUTHORITY_KEY_FILE: &str = "authority/authority.key";
+const REGISTRY_DIRECTORY: &str = "registry";
+const RECORD_FILE_SUFFIX: &str = ".records";
+/// Stations that run on this machine.
+pub(crate) const LOCAL_STATIONS_DIRECTORY: &str = "stations";
+/// Stations that have host addresses and await export.
+pub(crate) const BUNDLES_DIRECTORY: &str = "bundles";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Config {
+    root_fingerprint: RootFingerprint,
+    gateway_address: SocketAddr,
+    /// Lets `init` recognize a rerun with the same input.
+    spec_digest: String,
+}
+
+/// An open deployment directory. Keys and records are read on demand.
+#[derive(Clone, Debug)]
+pub struct Deployment {
+    directory: PathBuf,
+    config: Config,
+}
+
+impl Deployment {
+    /// Opens the deployment in `directory`.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        ensure!(
+            Self::exists(&directory),
+            "{} is not a deployment: it has no {CONFIG_FILE}; run `pastnet init` or pass --deployment",
+            directory.display()
+        );
+        let config = read_config(&directory.join(CONFIG_FILE))?;
+        Ok(Self { directory, config })
+    }
+
+    /// Returns whether `directory` holds a completely provisioned deployment.
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(CONFIG_FILE).exists()
+    }
+
+    /// Provisions `spec` in `directory`, with keys from the operating system's generator.
+    ///
+    /// Calling it again with the same `spec`, also after a crash, changes no issued key. It fails
+    /// if the directory holds another deployment.
+    pub fn create(directory: &Path, spec: &DeploymentSpec) -> Result<Self> {
+        Ok(Self::create_with_report(directory, spec)?.0)
+    }
+
+    /// Like [`Self::create`]. The report is `None` if the deployment existed already.
+    pub fn create_with_report(
+        directory: &Path,
+        spec: &DeploymentSpec,
+    ) -> Result<(Self, Option<PlanReport>)> {
+        let spec_digest = blake3::hash(&postcard::to_stdvec(spec)?)
+            .to_hex()
+            .to_string();
+        let directory = OsFileSystem::open(directory)?.path().to_owned();
+        let transaction = Transaction::begin(&directory)?;
+        if Self::exists(&directory) {
+            let deployment = Self::open(&directory)?;
+            ensure!(
+                deployment.config.spec_digest == spec_digest,
+                "{} already holds a deployment that was provisioned from other input; \
+                 extend it with `pastnet add`, or choose another directory",
+                directory.display()
+            );
+            return Ok((deployment, None));
+        }
+        let layout = [
+            COVERAGE_FILE,
+            READER_KEY_FILE,
+            OPERATOR_KEY_FILE,
+            ROOT_KEY_FILE,
+            AUTHORITY_KEY_FILE,
+            REGISTRY_DIRECTORY,
+            LOCAL_STATIONS_DIRECTORY,
+            BUNDLES_DIRECTORY,
+        ];
+        if let Some(name) = layout.iter().find(|name| directory.join(name).exists()) {
+            anyhow::bail!(
+                "{} has no {CONFIG_FILE} but contains {name}, which provisioning would overwrite",
+                directory.display()
+            );
+        }
+
+        let mut spec = spec.clone();
+        assign_local_addresses(&directory, &mut spec.stations)?;
+        let provisioned = provision(&spec, &mut OsRng.unwrap_err(), get_wall_time_ms())?;
+        let config = Config {
+            root_fingerprint: provisioned.registry.fingerprint(),
+            gateway_address: allocate_gateway_address(&directory)?,
+            spec_digest,
+        };
+        let staging = transaction.open_staging()?;
+        for (name, seed) in [
+            (ROOT_KEY_FILE, &provisioned.root_key.to_seed()),
+            (OPERATOR_KEY_FILE, &provisioned.operator_key.to_seed()),
+            (READER_KEY_FILE, &provisioned.reader_key),
+            (AUTHORITY_KEY_FILE, provisioned.issuer.get_secret()),
+        ] {
+            staging.replace_file(name, &encode_key(seed))?;
+        }
+        write_stations(
+            &staging,
+            &provisioned.stations,
+            &provisioned.registry,
+            &provisioned.issuer,
+        )?;
+        write_records(&staging, provisioned.registry.list_records())?;
+        staging.replace_file(COVERAGE_FILE, &provisioned.coverage.encode()?)?;
+        staging.replace_file(CONFIG_FILE, &encode_config(&config)?)?;
+        transaction.commit()?;
+        let report = PlanReport::new(&provisioned.registry, &provisioned.coverage);
+        Ok((Self { directory, config }, Some(report)))
+    }
+
+    /// Returns the absolute path of the deployment directory.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the fingerprint that identifies the deployment.
+    pub fn get_root_fingerprint(&self) -> RootFingerprint {
+        self.config.root_fingerprint
+    }
+
+    /// Returns the address at which the local gateway listens.
+    pub fn get_gateway_address(&self) -> SocketAddr {
+        self.config.gateway_address
+    }
+
+    /// Returns the gateway's directory, which may not exist yet.
+    pub fn get_gateway_directory(&self) -> PathBuf {
+        self.directory.join("gateway")
+    }
+
+    /// Returns the directory of process locks and logs, which may not exist yet.
+    pub fn get_run_directory(&self) -> PathBuf {
+        self.directory.join("run")
+    }
+
+    /// Returns the directory of simulated sensors' state, which may not exist yet.
+    pub fn get_sensor_directory(&self) -> PathBuf {
+        self.directory.join("sensors")
+    }
+
+    /// Reads and verifies the records that this machine knows. The stations may know more.
+    pub fn load_registry(&self) -> Result<Registry> {
+        let directory = self.directory.join(REGISTRY_DIRECTORY);
+        let mut records = Vec::new();
+        for name in list_directory(&directory)?
+            .iter()
+            .filter(|name| name.ends_with(RECORD_FILE_SUFFIX))
+        {
+            let path = directory.join(name);
+            records.extend(
+                decode_records(&read_file(&path)?)
+                    .with_context(|| format!("cannot parse {}", path.display()))?,
+            );
+        }
+        ensure!(
+            !records.is_empty(),
+            "{} holds no records",
+            directory.display()
+        );
+        Registry::from_records(self.get_root_fingerprint(), records)
+            .with_context(|| format!("{} holds an invalid record", directory.display()))
+    }
+
+    /// Durably adds `records` to the local registry, which must then hold all that they depend on.
+    /// Concurrent calls are safe.
+    pub fn save_records(&self, records: &[Record]) -> Result<()> {
+        write_records(&OsFileSystem::open(&self.directory)?, records)
+    }
+
+    /// Reads which stations each sensor hears.
+    pub fn load_coverage(&self) -> Result<Coverage> {
+        let path = self.directory.join(COVERAGE_FILE);
+        Coverage::decode(&read_file(&path)?)
+            .with_context(|| format!("cannot parse {}", path.display()))
+    }
+
+    /// Reads the transport seed of readers, which cannot sign records.
+    pub fn load_reader_key(&self) -> Result<Seed> {
+        read_key_file(&self.directory.join(READER_KEY_FILE))
+    }
+
+    /// Reads the operator key, from `$PASTNET_OPERATOR_KEY` if that is set.
+    pub fn load_operator_key(&self) -> Result<RecordKey> {
+        Ok(RecordKey::from_seed(&*self.load_key(
+            "operator",
+            OPERATOR_KEY_FILE,
+            "PASTNET_OPERATOR_KEY",
+        )?))
+    }
+
+    /// Reads the root key, from `$PASTNET_ROOT_KEY` if that is set.
+    pub fn load_root_key(&self) -> Result<RecordKey> {
+        let key =
+            RecordKey::from_seed(&*self.load_key("root", ROOT_KEY_FILE, "PASTNET_ROOT_KEY")?);
+        ensure!(
+            key.get_fingerprint() == self.get_root_fingerprint(),
+            "the root key has fingerprint {}; expected {}",
+            key.get_fingerprint(),
+            self.get_root_fingerprint()
+        );
+        Ok(key)
+    }
+
+    /// Reads the authority key, from `$PASTNET_AUTHORITY_KEY` if that is set.
+    pub fn load_issuer(&self) -> Result<SensorIssuer> {
+        Ok(SensorIssuer::new(self.load_key(
+            "authority",
+            AUTHORITY_KEY_FILE,
+            "PASTNET_AUTHORITY_KEY",
+        )?))
+    }
+
+    fn load_key(&self, role: &str, file: &str, variable: &str) -> Result<Seed> {
+        let path =
+            std::env::var_os(variable).map_or_else(|| self.directory.join(file), PathBuf::from);
+        read_key_file(&path)
+            .with_context(|| format!("this needs the {role} key; set {variable} to its path"))
+    }
+
+    /// Returns the stations that run on this machine, by station id.
+    pub fn list_local_stations(&self) -> Result<Vec<StationDirectory>> {
+        let parent = self.directory.join(LOCAL_STATIONS_DIRECTORY);
+        let paths = list_directory(&parent)?
+            .into_iter()
+            .map(|name| parent.join(name))
+            .filter(|path| path.is_dir());
+        let mut stations: Vec<_> = paths
+            .map(|path| StationDirectory::open(&path))
+            .collect::<Result<_>>()?;
+        stations.sort_by_key(|station| station.station);
+        Ok(stations)
+    }
+
+    /// Opens the directory of the station called `name`, be it local or a bundle that awaits export.
+    pub fn open_station(&self, name: &str) -> Result<StationDirectory> {
+        let paths = [LOCAL_STATIONS_DIRECTORY, BUNDLES_DIRECTORY].map(|parent| {
+            self.directory
+                .join(parent)
+                .join(encode_directory_name(name))
+        });
+        let path = paths.iter().find(|path| !name.is_empty() && path.exists());
+        StationDirectory::open(path.with_context(|| {
+            format!(
+                "{} has no directory for station {name:?}: it is unknown, exported or retired",
+                self.directory.display()
+            )
+        })?)
+    }
+}
+
+/// Returns Unix time in milliseconds.
+pub(crate) fn get_wall_time_ms() -> u64 {
+    u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap_or(0)
+}
+
+/// Gives loopback addresses to the stations that have none.
+pub(crate) fn assign_local_addresses(directory: &Path, stations: &mut [StationSpec]) -> Result<()> {
+    let local_stations: Vec<_> = stations
+        .iter_mut()
+        .filter(|station| station.addresses.is_none())
+        .collect();
+    let addresses = allocate_station_addresses(directory, local_stations.len())?;
+    for (station, addresses) in local_stations.into_iter().zip(addresses) {
+        station.addresses = Some(addresses);
+    }
+    Ok(())
+}
+
+pub(crate) fn write_stations(
+    root: &OsFileSystem,
+    stations: &[StationKeys],
+    registry: &Registry,
+    issuer: &SensorIssuer,
+) -> Result<()> {
+    stations.par_iter().try_for_each(|keys| {
+        let is_local = registry
+            .get_station(keys.station)
+            .is_some_and(|station| station.backhaul_address.ip().is_loopback());
+        let parent = if is_local {
+            LOCAL_STATIONS_DIRECTORY
+        } else {
+            BUNDLES_DIRECTORY
+        };
+        StationDirectory::create(&root.path().join(parent), keys, registry, issuer)
+    })
+}
+
+/// Writes `records` to a new file with a random name, so writers need no lock.
+pub(crate) fn write_records<'a>(
+    root: &OsFileSystem,
+    records: impl IntoIterator<Item = &'a Record>,
+) -> Result<()> {
+    let bytes = encode_records(records);
+    if bytes.is_empty() {
+        return Ok(());
+    }
+    let name = format!(
+        "{REGISTRY_DIRECTORY}/{}-{:016x}{RECORD_FILE_SUFFIX}",
+        get_wall_time_ms(),
+        rand::random::<u64>()
+    );
+    Ok(root.replace_file(&name, &bytes)?)
+}

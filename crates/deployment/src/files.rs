@@ -1,0 +1,88 @@
+//! The formats of key files and configuration files.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use pastnet_storage::{FileSystem, OsFileSystem};
+use rand::CryptoRng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
+
+const KEY_FILE_VERSION: u8 = 1;
+const CONFIG_VERSION: i64 = 1;
+
+/// A 32-byte secret.
+pub type Seed = Zeroizing<[u8; 32]>;
+
+pub(crate) fn generate_seed(rng: &mut impl CryptoRng) -> Seed {
+    let mut seed = Seed::default();
+    rng.fill_bytes(&mut *seed);
+    seed
+}
+
+pub(crate) fn encode_key(seed: &[u8; 32]) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new([[KEY_FILE_VERSION].as_slice(), seed].concat())
+}
+
+pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Reads a key file: a version byte and a 32-byte secret.
+pub fn read_key_file(path: &Path) -> Result<Seed> {
+    let bytes = Zeroizing::new(read_file(path)?);
+    let mut seed = Seed::default();
+    ensure!(
+        bytes.len() == 1 + seed.len() && bytes[0] == KEY_FILE_VERSION,
+        "{} is not a key file of version {KEY_FILE_VERSION}",
+        path.display()
+    );
+    seed.copy_from_slice(&bytes[1..]);
+    Ok(seed)
+}
+
+/// Durably writes a key file with mode 0600. Fails if `path` exists.
+pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> Result<()> {
+    write_new_file(path, &encode_key(seed))
+}
+
+/// Durably writes a file with mode 0600. Fails if `path` exists.
+pub(crate) fn write_new_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    ensure!(!path.exists(), "{} already exists", path.display());
+    let path = std::path::absolute(path)?;
+    let (directory, name) = (path.parent())
+        .zip(path.file_name().and_then(|name| name.to_str()))
+        .with_context(|| format!("{} is not a file name", path.display()))?;
+    Ok(OsFileSystem::open(directory)?.replace_file(name, bytes)?)
+}
+
+/// Returns `config` as TOML with a `version` key.
+pub(crate) fn encode_config(config: &impl Serialize) -> Result<Vec<u8>> {
+    Ok(format!("version = {CONFIG_VERSION}\n{}", toml::to_string(config)?).into_bytes())
+}
+
+pub(crate) fn read_config<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = read_file(path)?;
+    let parse_config = || -> Result<T> {
+        let mut table: toml::Table = toml::from_slice(&bytes)?;
+        let version = table
+            .remove("version")
+            .and_then(|version| version.as_integer());
+        ensure!(
+            version == Some(CONFIG_VERSION),
+            "version is {version:?}; expected {CONFIG_VERSION}"
+        );
+        Ok(table.try_into()?)
+    };
+    parse_config().with_context(|| format!("cannot parse {}", path.display()))
+}
+
+/// Returns the sorted names in `directory`, or none if it does not exist.
+pub(crate) fn list_directory(directory: &Path) -> Result<Vec<String>> {
+    if !directory.exists() {
+        return Ok(Vec::new());
+    }
+    Ok(OsFileSystem::open(directory)?.list("")?)
+}

@@ -1,0 +1,93 @@
+//! Distances and spatial partitions of points on the globe.
+
+use std::cmp::Ordering;
+
+use rstar::RTree;
+use rstar::primitives::GeomWithData;
+
+use crate::spec::Coordinates;
+
+/// A point on the unit sphere. Euclidean distance between such points orders them like
+/// great-circle distance, also across the antimeridian and the poles.
+pub type Point = [f64; 3];
+
+/// Returns the point on the unit sphere at `coordinates`.
+pub fn convert_to_point(coordinates: Coordinates) -> Point {
+    let latitude = coordinates.latitude.to_radians();
+    let longitude = coordinates.longitude.to_radians();
+    [
+        latitude.cos() * longitude.cos(),
+        latitude.cos() * longitude.sin(),
+        latitude.sin(),
+    ]
+}
+
+/// Answers nearest-neighbour queries over indexed points.
+pub struct SpatialIndex(RTree<GeomWithData<Point, usize>>);
+
+impl SpatialIndex {
+    /// Builds the index from pairs of a caller's index and its point.
+    pub fn new(points: &[(usize, Point)]) -> Self {
+        let entries = points
+            .iter()
+            .map(|(index, point)| GeomWithData::new(*point, *index));
+        Self(RTree::bulk_load(entries.collect()))
+    }
+
+    /// Returns the indices of up to `count` points, nearest to `point` first.
+    pub fn find_nearest(&self, point: Point, count: usize) -> Vec<usize> {
+        let neighbours = self.0.nearest_neighbor_iter(&point);
+        neighbours.take(count).map(|entry| entry.data).collect()
+    }
+}
+
+/// Splits `points` into `part_count` compact areas of nearly equal size by recursive bisection,
+/// and returns each area's indices. Consecutive areas tend to be adjacent.
+pub fn partition_points(points: &mut [(usize, Point)], part_count: usize) -> Vec<Vec<usize>> {
+    if part_count <= 1 || points.len() <= 1 {
+        return vec![points.iter().map(|(index, _)| *index).collect()];
+    }
+    let measure_extent = |axis: usize| {
+        let values = points.iter().map(|(_, point)| point[axis]);
+        values.clone().fold(f64::MIN, f64::max) - values.fold(f64::MAX, f64::min)
+    };
+    let compare_extents = |left: &usize, right: &usize| -> Ordering {
+        measure_extent(*left).total_cmp(&measure_extent(*right))
+    };
+    let axis = (0..3).max_by(compare_extents).unwrap_or(0);
+    points.sort_by(|(_, left), (_, right)| left[axis].total_cmp(&right[axis]));
+    let left_part_count = part_count / 2;
+    let (left, right) = points.split_at_mut(points.len() * left_part_count / part_count);
+    let mut parts = partition_points(left, left_part_count);
+    parts.extend(partition_points(right, part_count - left_part_count));
+    parts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_points(longitudes: &[f64]) -> Vec<(usize, Point)> {
+        let convert = |longitude: &f64| {
+            convert_to_point(Coordinates {
+                latitude: 10.0,
+                longitude: *longitude,
+            })
+        };
+        longitudes.iter().map(convert).enumerate().collect()
+    }
+
+    #[test]
+    fn nearest_neighbour_crosses_the_antimeridian() {
+        let index = SpatialIndex::new(&create_points(&[170.0, -179.5, 0.0]));
+        assert_eq!(index.find_nearest(create_points(&[179.5])[0].1, 2), [1, 0]);
+    }
+
+    #[test]
+    fn partition_groups_neighbours() {
+        let mut parts = partition_points(&mut create_points(&[1.0, 9.0, 5.0, 9.1, 1.1, 5.1]), 3);
+        parts.iter_mut().for_each(|part| part.sort_unstable());
+        parts.sort();
+        assert_eq!(parts, [[0, 4], [1, 3], [2, 5]]);
+    }
+}

@@ -1,0 +1,141 @@
+//! Parsers for the cells of station and sensor tables. Errors describe the cell, not its position.
+
+use std::net::{IpAddr, SocketAddr};
+
+/// The radio (UDP) and backhaul (TCP) port of a host that is given without one.
+pub const DEFAULT_PORT: u16 = 7400;
+
+/// The axis of a coordinate.
+#[derive(Clone, Copy)]
+pub enum Axis {
+    Latitude,
+    Longitude,
+}
+
+/// Checks an identifier. It stays text, so leading zeros survive.
+pub fn parse_identifier(text: &str) -> Result<String, String> {
+    crate::spec::check_name(text)?;
+    let is_scientific = text.contains('+') && text.replace(',', ".").parse::<f64>().is_ok();
+    if is_scientific && text.contains(['E', 'e']) {
+        return Err(format!(
+            "{text:?} is a number that a spreadsheet has rounded; format the column as text and export it again"
+        ));
+    }
+    Ok(text.to_owned())
+}
+
+/// Parses decimal degrees with a point or a comma, and a sign or a hemisphere letter.
+/// A comma cannot be a thousands separator, because no coordinate reaches 1,000.
+pub fn parse_degrees(text: &str, axis: Axis) -> Result<f64, String> {
+    let (limit, positive, negative) = match axis {
+        Axis::Latitude => (90.0, 'N', 'S'),
+        Axis::Longitude => (180.0, 'E', 'W'),
+    };
+    if text.is_empty() {
+        return Err("the coordinate is empty".to_owned());
+    }
+    let normalized = text
+        .to_uppercase()
+        .replace(',', ".")
+        .replace('\u{2212}', "-");
+    let strip_letter = |letter: char| {
+        normalized
+            .strip_suffix(letter)
+            .or(normalized.strip_prefix(letter))
+    };
+    let (number, hemisphere_sign) = match (strip_letter(positive), strip_letter(negative)) {
+        (Some(number), _) => (number, Some(1.0)),
+        (_, Some(number)) => (number, Some(-1.0)),
+        _ => (normalized.as_str(), None),
+    };
+    let degrees = number
+        .trim()
+        .trim_end_matches('°')
+        .trim_end()
+        .parse::<f64>()
+        .ok();
+    let degrees = degrees
+        .filter(|degrees| degrees.is_finite())
+        .ok_or_else(|| format!("{text:?} is not in decimal degrees, such as -74.2724"))?;
+    if hemisphere_sign.is_some() && degrees.is_sign_negative() {
+        return Err(format!("{text:?} has both a sign and a hemisphere letter"));
+    }
+    if degrees.abs() > limit {
+        return Err(format!("{text:?} is outside -{limit} to {limit} degrees"));
+    }
+    Ok(degrees * hemisphere_sign.unwrap_or(1.0))
+}
+
+/// Parses `IP` or `IP:PORT`. The port defaults to [`DEFAULT_PORT`].
+pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
+    let address = text
+        .parse::<SocketAddr>()
+        .or_else(|_| {
+            text.parse::<IpAddr>()
+                .map(|ip| SocketAddr::new(ip, DEFAULT_PORT))
+        })
+        .map_err(|_| {
+            format!("{text:?} is not an IP address with an optional port, such as 192.0.2.7:7400")
+        })?;
+    if address.port() == 0 || address.ip().is_unspecified() || address.ip().is_multicast() {
+        return Err(format!(
+            "{text:?} is not an address that peers can connect to"
+        ));
+    }
+    Ok(address)
+}
+
+/// Splits a list at semicolons and vertical bars. An empty cell is an empty list.
+pub fn split_list(text: &str) -> Vec<&str> {
+    if text.is_empty() {
+        return Vec::new();
+    }
+    text.split([';', '|']).map(str::trim).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn degrees_accept_spreadsheet_spellings() {
+        for text in [
+            "-74.25",
+            "-74,25",
+            "\u{2212}74.25",
+            "74.25 W",
+            "w74.25",
+            "74.25°W",
+            "-7.425E+01",
+        ] {
+            assert_eq!(parse_degrees(text, Axis::Longitude), Ok(-74.25), "{text}");
+        }
+    }
+
+    #[test]
+    fn degrees_reject_invalid_and_ambiguous_values() {
+        for text in [
+            "",
+            "NaN",
+            "inf",
+            "90.1",
+            "-40 S",
+            "40 W",
+            "40°19'53\"",
+            "1,234.5",
+            "401953",
+        ] {
+            assert!(parse_degrees(text, Axis::Latitude).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn identifiers_stay_text_unless_a_spreadsheet_rounded_them() {
+        for text in ["01405150", "1E5", "+15", "=A1"] {
+            assert_eq!(parse_identifier(text).as_deref(), Ok(text));
+        }
+        for text in ["", "1.40812E+09", "1,40812E+09", "a\nb"] {
+            assert!(parse_identifier(text).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The load balance and the capture probabilities of a plan.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use pastnet_evidence::Registry;
+use pastnet_protocol::{CellId, Quorum};
+
+use super::capture::compute_capture_probability;
+use super::{MAX_CELLS_PER_RELAY, Topology};
+use crate::coverage::Coverage;
+
+const CAPTURED_PERCENTAGES: [usize; 5] = [1, 2, 5, 10, 20];
+
+/// The risk when `captured_count` stations are captured uniformly at random.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct CaptureRisk {
+    pub captured_count: usize,
+    /// The probability that some cell has more than `k` captured members.
+    pub above_k: f64,
+    /// The probability that some cell has at least `q` captured members.
+    pub at_least_q: f64,
+}
+
+/// A summary of a deployment's plan. `Display` prints it for an operator.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PlanReport {
+    pub quorum: Quorum,
+    pub station_count: usize,
+    pub sensor_count: usize,
+    /// Expected readings per second, by cell.
+    pub cell_loads: Vec<f64>,
+    pub max_cells_per_relay: usize,
+    /// The number of cells that have two or more members in one region.
+    pub shared_region_cell_count: usize,
+    pub risks: Vec<CaptureRisk>,
+}
+
+impl PlanReport {
+    /// Summarizes the stations and sensors in service.
+    pub fn new(registry: &Registry, coverage: &Coverage) -> Self {
+        let topology = Topology::new(registry, coverage);
+        let quorum = registry.parameters().quorum;
+        let station_count = topology.stations.len();
+        let compute_risk = |captured_count| {
+            let compute_probability = |threshold| {
+                compute_capture_probability(
+                    station_count,
+                    topology.cells.len(),
+                    quorum.slot_count(),
+                    captured_count,
+                    threshold,
+                )
+            };
+            CaptureRisk {
+                captured_count,
+                above_k: compute_probability(usize::from(quorum.k) + 1),
+                at_least_q: compute_probability(quorum.size()),
+            }
+        };
+        // Fewer than `k + 1` captures carry no risk, so that count is the first row.
+        let captured_counts: BTreeSet<usize> = CAPTURED_PERCENTAGES
+            .iter()
+            .map(|percentage| (station_count * percentage / 100).max(usize::from(quorum.k) + 1))
+            .collect();
+        Self {
+            quorum,
+            station_count,
+            sensor_count: topology.sensor_count,
+            cell_loads: topology.loads.get_cell_loads().to_vec(),
+            max_cells_per_relay: topology.loads.get_max_cells_per_relay(),
+            shared_region_cell_count: topology
+                .cells
+                .iter()
+                .filter(|cell| topology.has_shared_region(**cell))
+                .count(),
+            risks: captured_counts.into_iter().map(compute_risk).collect(),
+        }
+    }
+}
+
+impl Topology<'_> {
+    fn has_shared_region(&self, cell: CellId) -> bool {
+        let members = self.registry.get_members(cell).unwrap_or_default();
+        let stations = members
+            .iter()
+            .filter_map(|member| self.registry.get_station(member.station));
+        stations
+            .map(|station| &station.region)
+            .collect::<BTreeSet<_>>()
+            .len()
+            < members.len()
+    }
+}
+
+impl fmt::Display for PlanReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (cell_count, slot_count) = (self.cell_loads.len(), self.quorum.slot_count());
+        let Quorum { f, k } = self.quorum;
+        let relay_count = self.station_count.saturating_sub(cell_count * slot_count);
+        let total_load: f64 = self.cell_loads.iter().sum();
+        let min_load = self.cell_loads.iter().copied().fold(total_load, f64::min);
+        let max_load = self.cell_loads.iter().copied().fold(0.0, f64::max);
+        writeln!(
+            formatter,
+            "stations          {} ({relay_count} only relay)",
+            self.station_count
+        )?;
+        writeln!(
+            formatter,
+            "cells             {cell_count} (f = {f}, k = {k}, n = {slot_count}, q = {})",
+            self.quorum.size()
+        )?;
+        writeln!(formatter, "sensors           {}", self.sensor_count)?;
+        writeln!(
+            formatter,
+            "readings/s        {total_load:.1} ({min_load:.1} to {max_load:.1} per cell)"
+        )?;
+        writeln!(
+            formatter,
+            "cells per relay   at most {}",
+            self.max_cells_per_relay
+        )?;
+        if self.max_cells_per_relay > MAX_CELLS_PER_RELAY {
+            writeln!(
+                formatter,
+                "warning: the audible stations force a relay above the limit of {MAX_CELLS_PER_RELAY} cells"
+            )?;
+        }
+        if self.shared_region_cell_count > 0 {
+            writeln!(
+                formatter,
+                "warning: {} of {cell_count} cells have two or more members in one region",
+                self.shared_region_cell_count
+            )?;
+        }
+        write!(
+            formatter,
+            "\ncaptured at random   P(some cell has > k)   P(some cell has >= q)"
+        )?;
+        for risk in &self.risks {
+            let percentage = 100.0 * risk.captured_count as f64 / self.station_count as f64;
+            write!(
+                formatter,
+                "\n{:>9} ({percentage:>5.1}%) {:>21.4}% {:>22.4}%",
+                risk.captured_count,
+                100.0 * risk.above_k,
+                100.0 * risk.at_least_q
+            )?;
+        }
+        Ok(())
+    }
+}

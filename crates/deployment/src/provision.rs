@@ -1,0 +1,99 @@
+//! Creates all keys and records of a new deployment in memory.
+
+use anyhow::{Context, Result, ensure};
+use pastnet_evidence::{NamedKey, RecordBody, RecordKey, Registry};
+use pastnet_protocol::StationId;
+use pastnet_storage::FileSystem;
+use rand::CryptoRng;
+
+use crate::change::{Change, ChangeBuilder};
+use crate::coverage::Coverage;
+use crate::deployment::get_wall_time_ms;
+use crate::files::{Seed, generate_seed};
+use crate::issuer::SensorIssuer;
+use crate::planner::PlanReport;
+use crate::spec::{DeploymentSpec, check_parameters};
+use crate::station_keys::{StationKeys, derive_public_key};
+
+/// A deployment in memory. Station `i` of the spec has `StationId(i)`.
+pub struct Provisioned {
+    pub registry: Registry,
+    pub root_key: RecordKey,
+    pub operator_key: RecordKey,
+    /// The transport seed of readers.
+    pub reader_key: Seed,
+    pub issuer: SensorIssuer,
+    pub coverage: Coverage,
+    pub stations: Vec<StationKeys>,
+}
+
+/// Plans `spec` and generates its keys. The result is a function of the arguments alone.
+pub fn provision(
+    spec: &DeploymentSpec,
+    rng: &mut impl CryptoRng,
+    now_ms: u64,
+) -> Result<Provisioned> {
+    check_parameters(&spec.parameters)?;
+    let quorum = spec.parameters.quorum;
+    ensure!(
+        spec.stations.len() >= quorum.slot_count(),
+        "there are {} stations, but a cell with f = {} and k = {} needs at least {}",
+        spec.stations.len(),
+        quorum.f,
+        quorum.k,
+        quorum.slot_count()
+    );
+    let root_key = RecordKey::from_seed(&generate_seed(rng));
+    let operator_key = RecordKey::from_seed(&generate_seed(rng));
+    let reader_key = generate_seed(rng);
+    let issuer = SensorIssuer::new(generate_seed(rng));
+    let registry = Registry::new(root_key.get_fingerprint());
+    let mut builder = ChangeBuilder::new(registry, Coverage::default(), root_key.clone(), now_ms);
+    builder.add_records(vec![
+        RecordBody::Parameters(spec.parameters),
+        RecordBody::Operator(NamedKey {
+            name: "operator".to_owned(),
+            key: operator_key.get_public_key(),
+        }),
+        RecordBody::Reader(NamedKey {
+            name: "reader".to_owned(),
+            key: derive_public_key(&reader_key),
+        }),
+    ])?;
+    let station_ids = builder.add_stations(&spec.stations, rng)?;
+    builder.add_cells(&station_ids, rng)?;
+    builder.add_sensors(&spec.sensors)?;
+    let Change {
+        registry,
+        coverage,
+        stations,
+        ..
+    } = builder.finish();
+    Ok(Provisioned {
+        registry,
+        root_key,
+        operator_key,
+        reader_key,
+        issuer,
+        coverage,
+        stations,
+    })
+}
+
+impl PlanReport {
+    /// Checks `spec` by provisioning it with keys that are then discarded, and returns its plan.
+    pub fn preview(spec: &DeploymentSpec) -> Result<Self> {
+        let provisioned = provision(spec, &mut rand::rng(), get_wall_time_ms())?;
+        Ok(Self::new(&provisioned.registry, &provisioned.coverage))
+    }
+}
+
+impl Provisioned {
+    /// Writes the keys directory of `station` to `keys`.
+    pub fn write_station_keys(&self, station: StationId, keys: &dyn FileSystem) -> Result<()> {
+        let station_keys = self.stations.iter().find(|keys| keys.station == station);
+        let station_keys =
+            station_keys.with_context(|| format!("station {station} was not provisioned"))?;
+        station_keys.write_files(&self.registry, &self.issuer, keys)
+    }
+}

@@ -1,0 +1,113 @@
+//! The directory that one station runs from, which is also its exported bundle.
+
+use std::fmt::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use pastnet_evidence::{Registry, RootFingerprint};
+use pastnet_protocol::StationId;
+use pastnet_storage::{FileSystem, OsFileSystem};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{Seed, encode_config, encode_key, read_config, read_key_file};
+use crate::issuer::SensorIssuer;
+use crate::station_keys::StationKeys;
+
+pub(crate) const CONFIG_FILE: &str = "station.toml";
+const TRANSPORT_KEY_FILE: &str = "transport.key";
+
+/// Addresses to bind instead of those in the registry, for a host behind address translation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListenAddresses {
+    pub radio: Option<SocketAddr>,
+    pub backhaul: Option<SocketAddr>,
+    pub metrics: Option<SocketAddr>,
+}
+
+/// A station's directory and the contents of its `station.toml`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StationDirectory {
+    #[serde(skip)]
+    directory: PathBuf,
+    pub name: String,
+    pub station: StationId,
+    pub root: RootFingerprint,
+    #[serde(default)]
+    pub listen: ListenAddresses,
+}
+
+impl StationDirectory {
+    /// Reads `station.toml` in `directory`.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        let config = read_config(&directory.join(CONFIG_FILE))?;
+        Ok(Self {
+            directory,
+            ..config
+        })
+    }
+
+    /// Writes the directory of a new station under `parent`.
+    pub(crate) fn create(
+        parent: &Path,
+        keys: &StationKeys,
+        registry: &Registry,
+        issuer: &SensorIssuer,
+    ) -> Result<()> {
+        let station = registry
+            .get_station(keys.station)
+            .context("the new station has no record")?;
+        let config = Self {
+            directory: parent.join(encode_directory_name(&station.name)),
+            name: station.name.clone(),
+            station: station.id,
+            root: registry.fingerprint(),
+            listen: ListenAddresses::default(),
+        };
+        keys.write_files(
+            registry,
+            issuer,
+            &OsFileSystem::open(config.get_keys_directory())?,
+        )?;
+        OsFileSystem::open(config.get_data_directory())?;
+        let files = OsFileSystem::open(&config.directory)?;
+        files.replace_file(TRANSPORT_KEY_FILE, &encode_key(&keys.transport_key))?;
+        Ok(files.replace_file(CONFIG_FILE, &encode_config(&config)?)?)
+    }
+
+    /// Returns the absolute path of the directory.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the directory of the signer, the slot secrets and the log's high-water marks.
+    pub fn get_keys_directory(&self) -> PathBuf {
+        self.directory.join("keys")
+    }
+
+    /// Returns the directory of the log and the segments, which peers can restore.
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.directory.join("data")
+    }
+
+    /// Reads the Ed25519 seed of the station's backhaul connections.
+    pub fn load_transport_key(&self) -> Result<Seed> {
+        read_key_file(&self.directory.join(TRANSPORT_KEY_FILE))
+    }
+}
+
+/// Returns `name` with every byte percent-encoded that could have a meaning in a path.
+pub(crate) fn encode_directory_name(name: &str) -> String {
+    let mut encoded = String::new();
+    for byte in name.bytes() {
+        if byte.is_ascii_alphanumeric() || b"-_".contains(&byte) {
+            encoded.push(byte.into());
+        } else {
+            write!(encoded, "%{byte:02X}").expect("writing to a String cannot fail");
+        }
+    }
+    encoded
+}

@@ -1,0 +1,122 @@
+//! Crash-safe changes to a deployment directory.
+//!
+//! New files are written under `.staging`, in the layout of the deployment. Renaming that directory
+//! to `.committed` is the commit point, after which the files move into place. The next transaction
+//! finishes a committed one and discards an uncommitted one, whose keys nobody has received.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use pastnet_storage::OsFileSystem;
+
+use crate::deployment::CONFIG_FILE;
+use crate::files::list_directory;
+
+const STAGING_DIRECTORY: &str = ".staging";
+const COMMITTED_DIRECTORY: &str = ".committed";
+
+/// The exclusive right to change a deployment directory.
+pub(crate) struct Transaction {
+    directory: PathBuf,
+    _lock: File,
+}
+
+impl Transaction {
+    /// Locks `directory` and completes or discards an interrupted transaction.
+    pub fn begin(directory: &Path) -> Result<Self> {
+        let lock = File::open(directory)
+            .with_context(|| format!("cannot open {}", directory.display()))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("another command is changing {}", directory.display())
+            }
+            result => result?,
+        }
+        let transaction = Self {
+            directory: directory.to_owned(),
+            _lock: lock,
+        };
+        let staging_directory = directory.join(STAGING_DIRECTORY);
+        if staging_directory.exists() {
+            fs::remove_dir_all(staging_directory)?;
+        }
+        transaction.install_committed_files()?;
+        Ok(transaction)
+    }
+
+    /// Returns the directory that receives the transaction's files.
+    pub fn open_staging(&self) -> Result<OsFileSystem> {
+        Ok(OsFileSystem::open(self.directory.join(STAGING_DIRECTORY))?)
+    }
+
+    /// Commits the staged files, which must be durable, and moves them into place.
+    pub fn commit(&self) -> Result<()> {
+        rename_durably(
+            &self.directory.join(STAGING_DIRECTORY),
+            &self.directory.join(COMMITTED_DIRECTORY),
+        )?;
+        self.install_committed_files()
+    }
+
+    fn install_committed_files(&self) -> Result<()> {
+        let committed_directory = self.directory.join(COMMITTED_DIRECTORY);
+        if committed_directory.exists() {
+            merge_directory(&committed_directory, &self.directory)?;
+        }
+        Ok(())
+    }
+}
+
+fn merge_directory(source: &Path, destination: &Path) -> Result<()> {
+    let mut names = list_directory(source)?;
+    // Other commands take the configuration file as proof that the deployment is complete.
+    names.sort_by_key(|name| name == CONFIG_FILE);
+    for name in names {
+        let (source, destination) = (source.join(&name), destination.join(&name));
+        if destination.is_dir() {
+            merge_directory(&source, &destination)?;
+        } else {
+            rename_durably(&source, &destination)?;
+        }
+    }
+    Ok(fs::remove_dir(source)?)
+}
+
+pub(crate) fn rename_durably(source: &Path, destination: &Path) -> Result<()> {
+    let rename = || {
+        fs::rename(source, destination)?;
+        File::open(destination.parent().unwrap_or(destination))?.sync_all()
+    };
+    rename().with_context(|| {
+        format!(
+            "cannot move {} to {}",
+            source.display(),
+            destination.display()
+        )
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_storage::FileSystem;
+
+    use super::*;
+
+    #[test]
+    fn interrupted_transaction_is_completed_only_if_committed() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = OsFileSystem::open(directory.path()).unwrap();
+        for name in [
+            "stations/a/key",
+            ".committed/stations/b/key",
+            ".staging/stations/c/key",
+        ] {
+            files.replace_file(name, b"secret").unwrap();
+        }
+        let _transaction = Transaction::begin(directory.path()).unwrap();
+        assert_eq!(files.list("").unwrap(), ["stations"]);
+        assert_eq!(files.list("stations").unwrap(), ["a", "b"]);
+        assert!(Transaction::begin(directory.path()).is_err());
+    }
+}

@@ -1,0 +1,99 @@
+//! `pastnet init`.
+
+use std::process::ExitCode;
+
+use clap::ArgGroup;
+use pastnet_deployment::{Deployment, DeploymentSpec, PlanReport};
+use pastnet_evidence::Parameters;
+use pastnet_protocol::Quorum;
+
+use crate::arguments::{DeploymentArgument, parse_duration_ms};
+use crate::inventory::InventoryArguments;
+
+const EXAMPLES: &str = "\
+Examples:
+  pastnet init --stations 7 --sensors 100
+  pastnet init --stations 300 --sensors 40000 --f 4 --k 3 --dry-run
+  pastnet init --stations-file stations.csv --sensors-file sensors.csv --id-column 'Asset tag'
+
+Running the same command again, also after a crash, changes no issued key.";
+
+/// Plan and provision a deployment
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+#[command(group(ArgGroup::new("station_source").required(true)))]
+#[command(group(ArgGroup::new("sensor_source").required(true)))]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// Check the input and print the plan without writing anything
+    #[arg(long)]
+    dry_run: bool,
+    /// Saved readings survive fewer than this many failed stations per cell
+    #[arg(long, value_name = "N", default_value_t = Parameters::default().quorum.f)]
+    f: u8,
+    /// Verdicts withstand this many captured stations per cell; below f
+    #[arg(long, value_name = "N", default_value_t = Parameters::default().quorum.k)]
+    k: u8,
+    /// Bytes per witness, 4 to 16
+    #[arg(long, value_name = "BYTES", default_value_t = Parameters::default().witness_length)]
+    witness_length: u8,
+    /// How long a reading can wait for its witnesses [default: 180d]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+    witness_retention: Option<u64>,
+    /// Time between a notary's signed testimonies [default: 5s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+    testimony_interval: Option<u64>,
+    /// Time between a cell's seals [default: 1h]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+    seal_interval: Option<u64>,
+    /// Largest difference between station clocks that counts as agreement [default: 2s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+    clock_tolerance: Option<u64>,
+    #[command(flatten)]
+    inventory: InventoryArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let defaults = Parameters::default();
+    let parameters = Parameters {
+        quorum: Quorum {
+            f: arguments.f,
+            k: arguments.k,
+        },
+        witness_length: arguments.witness_length,
+        clock_tolerance_ms: arguments
+            .clock_tolerance
+            .unwrap_or(defaults.clock_tolerance_ms),
+        testimony_interval_ms: arguments
+            .testimony_interval
+            .unwrap_or(defaults.testimony_interval_ms),
+        seal_interval_ms: arguments.seal_interval.unwrap_or(defaults.seal_interval_ms),
+        witness_retention_ms: arguments
+            .witness_retention
+            .unwrap_or(defaults.witness_retention_ms),
+    };
+    let (stations, sensors) = arguments.inventory.load(None)?;
+    let spec = DeploymentSpec {
+        parameters,
+        stations,
+        sensors,
+    };
+    if arguments.dry_run {
+        println!("{}", PlanReport::preview(&spec)?);
+        eprintln!("Dry run: nothing was written.");
+        return Ok(ExitCode::SUCCESS);
+    }
+    let (deployment, report) =
+        Deployment::create_with_report(&arguments.deployment.directory, &spec)?;
+    let directory = deployment.get_directory().display();
+    match report {
+        Some(report) => {
+            println!("{report}\n");
+            eprintln!("Provisioned {directory}. In production, move root/ and authority/ offline.");
+        }
+        None => eprintln!("{directory} is already provisioned from this input; nothing changed."),
+    }
+    println!("root fingerprint  {}", deployment.get_root_fingerprint());
+    Ok(ExitCode::SUCCESS)
+}

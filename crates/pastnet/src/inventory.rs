@@ -1,0 +1,191 @@
+//! The options with which `init` and `add` name stations and sensors: counts or spreadsheets.
+
+use std::collections::HashSet;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use pastnet_deployment::import::{ColumnNames, Field, ImportTable, TableKind};
+use pastnet_deployment::{
+    SensorClass, SensorSpec, StationSpec, generate_sensors, generate_stations,
+};
+use pastnet_evidence::Registry;
+
+use crate::arguments::parse_duration_ms;
+
+/// Far above the largest tested deployment, and small enough to fit in memory.
+const MAX_GENERATED_SENSORS: i64 = 10_000_000;
+
+/// Stations and sensors to provision. Include it with `#[command(flatten)]`.
+#[derive(clap::Args)]
+pub struct InventoryArguments {
+    /// Number of stations to generate, all on this machine
+    #[arg(long, value_name = "N", group = "station_source")]
+    stations: Option<u16>,
+    /// CSV or tab-separated table of stations
+    #[arg(long, value_name = "FILE", group = "station_source")]
+    stations_file: Option<PathBuf>,
+    /// Number of sensors to generate
+    #[arg(long, value_name = "N", group = "sensor_source", value_parser = clap::value_parser!(u32).range(..=MAX_GENERATED_SENSORS))]
+    sensors: Option<u32>,
+    /// CSV or tab-separated table of sensors
+    #[arg(long, value_name = "FILE", group = "sensor_source")]
+    sensors_file: Option<PathBuf>,
+    /// Time between a sensor's readings, unless its row gives one
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration_ms)]
+    sample_period: u64,
+    /// Readings under one witness, 1 to 7 [default: the most that verify within 40 s]
+    #[arg(long, value_name = "N")]
+    window_length: Option<u8>,
+    /// Number of nearest stations that a sensor hears, unless its row lists them
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    audible_stations: usize,
+    #[command(flatten)]
+    columns: ColumnArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Column names, if not recognized automatically")]
+struct ColumnArguments {
+    /// Identifier of a station or sensor
+    #[arg(long, value_name = "COLUMN")]
+    id_column: Option<String>,
+    /// Latitude in decimal degrees
+    #[arg(long, value_name = "COLUMN")]
+    latitude_column: Option<String>,
+    /// Longitude in decimal degrees
+    #[arg(long, value_name = "COLUMN")]
+    longitude_column: Option<String>,
+    /// A station's region
+    #[arg(long, value_name = "COLUMN")]
+    region_column: Option<String>,
+    /// A station's IP address and optional port
+    #[arg(long, value_name = "COLUMN")]
+    host_column: Option<String>,
+    /// A station's UDP address, if it differs from the host
+    #[arg(long, value_name = "COLUMN")]
+    radio_address_column: Option<String>,
+    /// A station's Prometheus address
+    #[arg(long, value_name = "COLUMN")]
+    metrics_address_column: Option<String>,
+    /// A sensor's site
+    #[arg(long, value_name = "COLUMN")]
+    site_column: Option<String>,
+    /// A sensor's variables, separated by ; or |
+    #[arg(long, value_name = "COLUMN")]
+    variables_column: Option<String>,
+    /// The units of those variables
+    #[arg(long, value_name = "COLUMN")]
+    units_column: Option<String>,
+    /// A sensor's sample period, such as 10s
+    #[arg(long, value_name = "COLUMN")]
+    sample_period_column: Option<String>,
+    /// The stations that a sensor hears, separated by ; or |
+    #[arg(long, value_name = "COLUMN")]
+    audible_stations_column: Option<String>,
+}
+
+impl ColumnArguments {
+    fn collect_names(&self) -> ColumnNames {
+        let options = [
+            (Field::Id, &self.id_column),
+            (Field::Latitude, &self.latitude_column),
+            (Field::Longitude, &self.longitude_column),
+            (Field::Region, &self.region_column),
+            (Field::Host, &self.host_column),
+            (Field::RadioAddress, &self.radio_address_column),
+            (Field::MetricsAddress, &self.metrics_address_column),
+            (Field::Site, &self.site_column),
+            (Field::Variables, &self.variables_column),
+            (Field::Units, &self.units_column),
+            (Field::SamplePeriod, &self.sample_period_column),
+            (Field::AudibleStations, &self.audible_stations_column),
+        ];
+        options
+            .into_iter()
+            .filter_map(|(field, name)| Some((field, name.clone()?)))
+            .collect()
+    }
+}
+
+impl InventoryArguments {
+    /// Returns whether a count or a table of stations was given.
+    pub fn has_stations(&self) -> bool {
+        self.stations.is_some() || self.stations_file.is_some()
+    }
+
+    /// Reads or generates the stations and sensors. Generated names continue those of `existing`.
+    /// An error lists the bad rows of both tables.
+    pub fn load(&self, existing: Option<&Registry>) -> Result<(Vec<StationSpec>, Vec<SensorSpec>)> {
+        let names = self.columns.collect_names();
+        let read_table = |path: &Option<PathBuf>, kind| {
+            path.as_ref()
+                .map(|path| ImportTable::read(path, kind, &names))
+                .transpose()
+        };
+        let station_table = read_table(&self.stations_file, TableKind::Stations)?;
+        let sensor_table = read_table(&self.sensors_file, TableKind::Sensors)?;
+        let tables: Vec<&ImportTable> = station_table.iter().chain(&sensor_table).collect();
+        for (field, name) in &names {
+            ensure!(
+                tables.iter().any(|table| table.uses_column(*field, name)),
+                "--{}-column is {name:?}, but no table that has this field has such a column",
+                field.get_name()
+            );
+        }
+        for table in tables {
+            eprintln!("{}", table.describe_columns());
+        }
+
+        let existing_stations = || existing.into_iter().flat_map(Registry::list_stations);
+        let stations = match &station_table {
+            Some(table) => table.read_stations(),
+            None => {
+                let first_number =
+                    find_next_number("station-", existing_stations().map(|station| &station.name));
+                Ok(generate_stations(
+                    first_number,
+                    self.stations.unwrap_or(0).into(),
+                ))
+            }
+        };
+        let new_stations = stations.as_deref().unwrap_or_default();
+        let class = SensorClass {
+            count: self.sensors.unwrap_or(0) as usize,
+            sample_period_ms: self.sample_period,
+            window_length: self.window_length,
+            audible_station_count: self.audible_stations,
+            ..SensorClass::default()
+        };
+        let sensors = match &sensor_table {
+            Some(table) => {
+                let existing_names = existing_stations().map(|station| station.name.as_str());
+                let names: HashSet<&str> = existing_names
+                    .chain(new_stations.iter().map(|station| station.name.as_str()))
+                    .collect();
+                table.read_sensors(&class.create_template(), |name| {
+                    stations.is_err() || names.contains(name)
+                })
+            }
+            None => {
+                let existing_sensors = existing.into_iter().flat_map(Registry::list_sensors);
+                let first_number =
+                    find_next_number("sensor-", existing_sensors.map(|(_, sensor)| &sensor.name));
+                let anchors = new_stations.iter().map(|station| station.coordinates);
+                let anchors: Vec<_> = anchors
+                    .chain(existing_stations().map(|station| station.coordinates))
+                    .collect();
+                Ok(generate_sensors(first_number, &[class], &anchors))
+            }
+        };
+        match (stations, sensors) {
+            (Err(station_error), Err(sensor_error)) => bail!("{station_error:#}\n{sensor_error:#}"),
+            (stations, sensors) => Ok((stations?, sensors?)),
+        }
+    }
+}
+
+/// Returns one more than the highest number that follows `prefix` in `names`.
+pub fn find_next_number<'a>(prefix: &str, names: impl Iterator<Item = &'a String>) -> usize {
+    let numbers = names.filter_map(|name| name.strip_prefix(prefix)?.parse::<u32>().ok());
+    numbers.max().map_or(0, |number| number as usize + 1)
+}
