@@ -9,7 +9,7 @@ mod segment;
 mod store;
 
 pub use file_system::{
-    File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, PowerLoss,
+    File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, PowerLoss, get_os_sync_count,
 };
 pub use log::{Location, Log, Recovery};
 pub use segment::{

@@ -4,8 +4,16 @@ use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::{File, FileSystem};
+
+static SYNC_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns the number of file and directory syncs of every [`OsFileSystem`] in this process.
+pub fn get_os_sync_count() -> u64 {
+    SYNC_COUNT.load(Ordering::Relaxed)
+}
 
 /// A directory on disk. Errors name the affected path.
 #[derive(Debug, Clone)]
@@ -26,6 +34,7 @@ fn add_context<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Re
 }
 
 fn sync_directory_path(path: &Path) -> io::Result<()> {
+    SYNC_COUNT.fetch_add(1, Ordering::Relaxed);
     let result = fs::File::open(path).and_then(|directory| directory.sync_all());
     add_context(result, "sync directory", path)
 }
@@ -136,6 +145,7 @@ impl File for OsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        SYNC_COUNT.fetch_add(1, Ordering::Relaxed);
         add_context(self.file.sync_data(), "sync", &self.path)
     }
 }
