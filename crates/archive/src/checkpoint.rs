@@ -1,0 +1,57 @@
+//! A stored quorum read, which proves what a cell held at one time.
+
+use std::io::Read;
+
+use anyhow::{Result, bail, ensure};
+use pastnet_evidence::read::{ExcerptList, Summary};
+use serde::{Deserialize, Serialize};
+
+use crate::store::MAX_OBJECT_BYTES;
+
+const VERSION: u8 = 1;
+/// The summaries of a page are nearly equal, so the window must span several of them.
+const COMPRESSION_LEVEL: i32 = 9;
+
+/// The pages of a quorum read, without the seal excerpts, which the archived segments supply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub pages: Vec<CheckpointPage>,
+}
+
+/// At least `q` summaries of one selection, and the testimony for the unsealed readings that they list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointPage {
+    /// The ranges that all `summaries` cover.
+    pub ranges: Vec<pastnet_evidence::read::SensorRange>,
+    pub summaries: Vec<Summary>,
+    pub testimony: ExcerptList,
+}
+
+impl Checkpoint {
+    /// Returns a version byte followed by the zstd-compressed postcard encoding.
+    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+        let content = postcard::to_stdvec(self)?;
+        ensure!(
+            content.len() <= MAX_OBJECT_BYTES,
+            "the checkpoint has {} bytes; the limit is {MAX_OBJECT_BYTES}",
+            content.len()
+        );
+        let mut bytes = vec![VERSION];
+        zstd::stream::copy_encode(content.as_slice(), &mut bytes, COMPRESSION_LEVEL)?;
+        Ok(bytes)
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        let [VERSION, compressed @ ..] = bytes else {
+            bail!(
+                "the checkpoint's version is {:?}; expected {VERSION}",
+                bytes.first()
+            );
+        };
+        let mut content = Vec::new();
+        zstd::Decoder::new(compressed)?
+            .take(MAX_OBJECT_BYTES as u64)
+            .read_to_end(&mut content)?;
+        Ok(postcard::from_bytes(&content)?)
+    }
+}

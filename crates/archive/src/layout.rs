@@ -1,0 +1,209 @@
+//! Object names, which are the archive's only index:
+//! `cell-CELL/KIND/FIRST_BUCKET-LAST_BUCKET/FIRST_MS-LAST_MS-ROOT.SUFFIX`.
+
+use std::ops::Range;
+
+use pastnet_evidence::Hash;
+use pastnet_evidence::read::SegmentId;
+use pastnet_protocol::CellId;
+
+pub const VERSION: u8 = 1;
+/// A time bucket is 2^30 ms, or 12.4 days.
+const BUCKET_BITS: u32 = 30;
+
+/// Names a checkpoint that covers timestamps from `first_ms` to `last_ms`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CheckpointId {
+    pub first_ms: u64,
+    pub last_ms: u64,
+    /// The root of the seal after which it was taken.
+    pub seal_root: Hash,
+    pub as_of_ms: u64,
+}
+
+/// Names one authority's token over one seal.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TokenId {
+    pub seal: SegmentId,
+    /// The authority's configured name: ASCII letters, digits, `-` and `_`.
+    pub authority: String,
+}
+
+pub trait ObjectName: Sized {
+    const KIND: &str;
+
+    /// Returns the first timestamp, the last timestamp, the root and the suffix.
+    fn to_parts(&self) -> (u64, u64, Hash, String);
+
+    fn from_parts(first_ms: u64, last_ms: u64, root: Hash, suffix: &str) -> Option<Self>;
+
+    fn format_directory(cell: CellId) -> String {
+        format!("cell-{}/{}", cell.0, Self::KIND)
+    }
+
+    fn format_path(&self, cell: CellId) -> String {
+        let (first_ms, last_ms, root, suffix) = self.to_parts();
+        let (directory, root) = (Self::format_directory(cell), hex::encode(root));
+        format!(
+            "{directory}/{}-{}/{first_ms}-{last_ms}-{root}.{suffix}",
+            first_ms >> BUCKET_BITS,
+            last_ms >> BUCKET_BITS
+        )
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let (stem, suffix) = name.split_once('.')?;
+        let (times, root) = stem.rsplit_once('-')?;
+        let (first_ms, last_ms) = parse_pair(times)?;
+        Self::from_parts(
+            first_ms,
+            last_ms,
+            hex::FromHex::from_hex(root).ok()?,
+            suffix,
+        )
+    }
+
+    fn overlaps(&self, range_ms: &Range<u64>) -> bool {
+        let (first_ms, last_ms, ..) = self.to_parts();
+        first_ms < range_ms.end && last_ms >= range_ms.start
+    }
+}
+
+fn parse_pair(text: &str) -> Option<(u64, u64)> {
+    let (first, last) = text.split_once('-')?;
+    Some((first.parse().ok()?, last.parse().ok()?))
+}
+
+/// Returns whether the directory called `partition` can hold an object that overlaps `range_ms`.
+pub fn is_partition_in_range(partition: &str, range_ms: &Range<u64>) -> bool {
+    parse_pair(partition).is_some_and(|(first, last)| {
+        first <= range_ms.end >> BUCKET_BITS && last >= range_ms.start >> BUCKET_BITS
+    })
+}
+
+impl ObjectName for SegmentId {
+    const KIND: &str = "segments";
+
+    fn to_parts(&self) -> (u64, u64, Hash, String) {
+        (
+            self.first_ms,
+            self.last_ms,
+            self.root,
+            if self.is_signed { "seal" } else { "unsigned" }.into(),
+        )
+    }
+
+    fn from_parts(first_ms: u64, last_ms: u64, root: Hash, suffix: &str) -> Option<Self> {
+        matches!(suffix, "seal" | "unsigned").then_some(Self {
+            first_ms,
+            last_ms,
+            root,
+            is_signed: suffix == "seal",
+        })
+    }
+}
+
+impl ObjectName for CheckpointId {
+    const KIND: &str = "checkpoints";
+
+    fn to_parts(&self) -> (u64, u64, Hash, String) {
+        (
+            self.first_ms,
+            self.last_ms,
+            self.seal_root,
+            format!("{}.checkpoint", self.as_of_ms),
+        )
+    }
+
+    fn from_parts(first_ms: u64, last_ms: u64, seal_root: Hash, suffix: &str) -> Option<Self> {
+        Some(Self {
+            first_ms,
+            last_ms,
+            seal_root,
+            as_of_ms: suffix.strip_suffix(".checkpoint")?.parse().ok()?,
+        })
+    }
+}
+
+impl ObjectName for TokenId {
+    const KIND: &str = "tokens";
+
+    fn to_parts(&self) -> (u64, u64, Hash, String) {
+        (
+            self.seal.first_ms,
+            self.seal.last_ms,
+            self.seal.root,
+            format!("{}.tst", self.authority),
+        )
+    }
+
+    fn from_parts(first_ms: u64, last_ms: u64, root: Hash, suffix: &str) -> Option<Self> {
+        let seal = SegmentId {
+            first_ms,
+            last_ms,
+            root,
+            is_signed: true,
+        };
+        Some(Self {
+            seal,
+            authority: suffix.strip_suffix(".tst")?.into(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_path<N: ObjectName + PartialEq + std::fmt::Debug>(name: N, suffix: &str) {
+        let file_name = format!("5-3221225472-{}.{suffix}", "ab".repeat(32));
+        assert_eq!(
+            name.format_path(CellId(2)),
+            format!("cell-2/{}/0-3/{file_name}", N::KIND)
+        );
+        assert_eq!(N::parse_name(&file_name), Some(name));
+        assert_eq!(N::parse_name(&format!("{file_name}#1")), None);
+    }
+
+    #[test]
+    fn version_1_paths_are_stable() {
+        let (first_ms, last_ms, root) = (5, 3 << 30, [0xab; 32]);
+        let seal = SegmentId {
+            first_ms,
+            last_ms,
+            root,
+            is_signed: true,
+        };
+        assert_path(seal, "seal");
+        assert_path(
+            SegmentId {
+                is_signed: false,
+                ..seal
+            },
+            "unsigned",
+        );
+        assert_path(
+            CheckpointId {
+                first_ms,
+                last_ms,
+                seal_root: root,
+                as_of_ms: 9,
+            },
+            "9.checkpoint",
+        );
+        assert_path(
+            TokenId {
+                seal,
+                authority: "local".into(),
+            },
+            "local.tst",
+        );
+    }
+
+    #[test]
+    fn partitions_are_selected_by_overlap() {
+        assert!(is_partition_in_range("1-3", &(2 << 30..(2 << 30) + 1)));
+        assert!(!is_partition_in_range("1-3", &(4 << 30..u64::MAX)));
+        assert!(!is_partition_in_range("1-3", &(0..1000)));
+    }
+}

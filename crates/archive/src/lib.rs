@@ -1,0 +1,195 @@
+//! The archive: a copy of the registry, the segments, their timestamp tokens and quorum summaries,
+//! in a directory or in S3-compatible storage. `docs/archive.md` specifies the layout.
+//!
+//! Objects are written atomically and named after their content, so several gateways can share one
+//! archive. Nothing in it is trusted: readers check signatures as they do for a station's answer.
+
+mod checkpoint;
+mod layout;
+mod sensor_reader;
+mod store;
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use pastnet_anchor::Token;
+use pastnet_evidence::read::SegmentId;
+use pastnet_evidence::{Registry, RootFingerprint, decode_records, encode_records};
+use pastnet_protocol::CellId;
+use pastnet_storage::Segment;
+
+pub use checkpoint::{Checkpoint, CheckpointPage};
+use layout::ObjectName;
+pub use layout::{CheckpointId, TokenId};
+pub use sensor_reader::{SensorEvidence, SensorReader};
+use store::Store;
+pub use store::install_tls_provider;
+
+const REGISTRY_DIRECTORY: &str = "registry";
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+
+/// One deployment's archive. Its methods need a tokio runtime.
+#[derive(Clone)]
+pub struct Archive {
+    store: Store,
+    root: RootFingerprint,
+}
+
+impl Archive {
+    /// Opens the archive of the deployment `root` at `location`: an existing directory, or
+    /// `s3://BUCKET/PREFIX` with the endpoint and credentials in the `AWS_*` environment variables.
+    pub fn open(location: &str, root: RootFingerprint) -> Result<Self> {
+        let prefix = format!("v{}/{}", layout::VERSION, hex::encode(root.0));
+        let store = Store::open(location, &prefix)
+            .with_context(|| format!("cannot open the archive {location:?}"))?;
+        Ok(Self { store, root })
+    }
+
+    /// Stores the records of `registry` that the archive lacks, and returns their number.
+    pub async fn save_registry(&self, registry: &Registry) -> Result<usize> {
+        let stored: HashSet<String> = self
+            .store
+            .list_objects(REGISTRY_DIRECTORY)
+            .await?
+            .into_iter()
+            .collect();
+        let mut missing: Vec<_> = (registry.list_records())
+            .map(|record| (format!("{}.record", hex::encode(record.id())), record))
+            .filter(|(name, _)| !stored.contains(name))
+            .collect();
+        // Root-signed records go first, so that an interrupted copy has no record without its signer.
+        missing.sort_by_key(|(_, record)| {
+            (
+                !registry.is_root_key(record.get_signer()),
+                record.get_issued_at_ms(),
+            )
+        });
+        for (name, record) in &missing {
+            self.store
+                .write_object(
+                    &format!("{REGISTRY_DIRECTORY}/{name}"),
+                    encode_records([*record]),
+                )
+                .await?;
+        }
+        Ok(missing.len())
+    }
+
+    /// Loads and verifies all archived records.
+    pub async fn load_registry(&self) -> Result<Registry> {
+        let names = self.store.list_objects(REGISTRY_DIRECTORY).await?;
+        ensure!(
+            !names.is_empty(),
+            "the archive has no registry with root fingerprint {}",
+            hex::encode(self.root.0)
+        );
+        let read_records = |name: String| async move {
+            let bytes = self
+                .store
+                .read_object(&format!("{REGISTRY_DIRECTORY}/{name}"))
+                .await?;
+            decode_records(&bytes).with_context(|| format!("the archived record {name} is corrupt"))
+        };
+        let records = stream::iter(names)
+            .map(read_records)
+            .buffered(CONCURRENT_REQUEST_COUNT)
+            .try_concat()
+            .await?;
+        Registry::from_records(self.root, records).context("the archived registry is invalid")
+    }
+
+    /// Stores `segment` of `cell`, whose signatures the caller has checked.
+    pub async fn save_segment(&self, cell: CellId, segment: &Segment) -> Result<()> {
+        self.store
+            .write_object(&segment.id().format_path(cell), segment.to_bytes())
+            .await
+    }
+
+    /// Returns the segments with a timestamp range that overlaps `range_ms`, ascending.
+    pub async fn list_segments(
+        &self,
+        cell: CellId,
+        range_ms: Range<u64>,
+    ) -> Result<Vec<SegmentId>> {
+        self.list_names(cell, range_ms).await
+    }
+
+    /// Returns a segment file, unchecked.
+    pub async fn read_segment(&self, cell: CellId, id: &SegmentId) -> Result<Vec<u8>> {
+        self.store.read_object(&id.format_path(cell)).await
+    }
+
+    /// Stores `checkpoint` under `id`.
+    pub async fn save_checkpoint(
+        &self,
+        cell: CellId,
+        id: &CheckpointId,
+        checkpoint: &Checkpoint,
+    ) -> Result<()> {
+        self.store
+            .write_object(&id.format_path(cell), checkpoint.encode()?)
+            .await
+    }
+
+    /// Returns the checkpoints that overlap `range_ms`, ascending.
+    pub async fn list_checkpoints(
+        &self,
+        cell: CellId,
+        range_ms: Range<u64>,
+    ) -> Result<Vec<CheckpointId>> {
+        self.list_names(cell, range_ms).await
+    }
+
+    /// Returns a checkpoint, without checking its signatures.
+    pub async fn read_checkpoint(&self, cell: CellId, id: &CheckpointId) -> Result<Checkpoint> {
+        let path = id.format_path(cell);
+        Checkpoint::decode(&self.store.read_object(&path).await?)
+            .with_context(|| format!("cannot decode {path}"))
+    }
+
+    /// Stores `token` under `id`.
+    pub async fn save_token(&self, cell: CellId, id: &TokenId, token: &Token) -> Result<()> {
+        self.store
+            .write_object(&id.format_path(cell), token.as_bytes().to_vec())
+            .await
+    }
+
+    /// Returns the tokens of the seals that overlap `range_ms`, ascending.
+    pub async fn list_tokens(&self, cell: CellId, range_ms: Range<u64>) -> Result<Vec<TokenId>> {
+        self.list_names(cell, range_ms).await
+    }
+
+    /// Returns a token, without checking its signature. Its imprint is its seal's statement digest.
+    pub async fn read_token(&self, cell: CellId, id: &TokenId) -> Result<Token> {
+        let path = id.format_path(cell);
+        Token::parse(&self.store.read_object(&path).await?)
+            .with_context(|| format!("cannot parse {path}"))
+    }
+
+    async fn list_names<N: ObjectName + Ord>(
+        &self,
+        cell: CellId,
+        range_ms: Range<u64>,
+    ) -> Result<Vec<N>> {
+        let directory = N::format_directory(cell);
+        let mut names = Vec::new();
+        for partition in self.store.list_directories(&directory).await? {
+            if layout::is_partition_in_range(&partition, &range_ms) {
+                let objects = self
+                    .store
+                    .list_objects(&format!("{directory}/{partition}"))
+                    .await?;
+                names.extend(
+                    objects
+                        .iter()
+                        .filter_map(|name| N::parse_name(name))
+                        .filter(|name| name.overlaps(&range_ms)),
+                );
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+}

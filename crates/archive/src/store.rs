@@ -1,0 +1,109 @@
+//! Whole-object reads, writes and listings over `object_store`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+
+/// The largest object that is read, before and after decompression.
+pub const MAX_OBJECT_BYTES: usize = 512 << 20;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Makes `ring` the process-wide rustls provider, which HTTPS clients need. Idempotent.
+#[allow(deprecated, reason = "the replacement needs rustls 0.24")]
+pub fn install_tls_provider() {
+    // An error means that a provider is already installed.
+    let _ = rustls::crypto::ring::default_provider().install_default();
+}
+
+#[derive(Clone)]
+pub struct Store(Arc<dyn ObjectStore>);
+
+impl Store {
+    /// Opens `location`. All later paths are relative to `prefix` inside it.
+    pub fn open(location: &str, prefix: &str) -> Result<Self> {
+        Ok(Self(match location.split_once("://") {
+            None => {
+                let store = LocalFileSystem::new_with_prefix(location)?.with_fsync(true);
+                Arc::new(PrefixStore::new(store, prefix))
+            }
+            Some(("s3", path)) => {
+                let (bucket, path) = path.split_once('/').unwrap_or((path, ""));
+                let builder = AmazonS3Builder::from_env()
+                    .with_bucket_name(bucket)
+                    .with_retry(RetryConfig {
+                        retry_timeout: RETRY_TIMEOUT,
+                        ..Default::default()
+                    });
+                // Without this check, object_store would ask the cloud metadata address for credentials.
+                ensure!(
+                    builder
+                        .get_config_value(&AmazonS3ConfigKey::AccessKeyId)
+                        .is_some(),
+                    "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set"
+                );
+                install_tls_provider();
+                Arc::new(PrefixStore::new(
+                    builder.build()?,
+                    format!("{path}/{prefix}"),
+                ))
+            }
+            Some((scheme, _)) => {
+                bail!("the scheme is {scheme:?}; expected a directory or s3://BUCKET/PREFIX")
+            }
+        }))
+    }
+
+    pub async fn write_object(&self, path: &str, bytes: Vec<u8>) -> Result<()> {
+        self.0
+            .put(&Path::from(path), bytes.into())
+            .await
+            .with_context(|| format!("cannot write {path} to the archive"))?;
+        Ok(())
+    }
+
+    pub async fn read_object(&self, path: &str) -> Result<Vec<u8>> {
+        let object = self
+            .0
+            .get(&Path::from(path))
+            .await
+            .with_context(|| format!("cannot read {path} from the archive"))?;
+        let size_bytes = object.meta.size;
+        ensure!(
+            size_bytes <= MAX_OBJECT_BYTES as u64,
+            "{path} has {size_bytes} bytes; the limit is {MAX_OBJECT_BYTES}"
+        );
+        Ok(object.bytes().await?.into())
+    }
+
+    /// Returns the names of the objects directly inside `directory`.
+    pub async fn list_objects(&self, directory: &str) -> Result<Vec<String>> {
+        let listing = self
+            .0
+            .list_with_delimiter(Some(&Path::from(directory)))
+            .await?;
+        Ok(listing
+            .objects
+            .iter()
+            .filter_map(|object| object.location.filename().map(str::to_owned))
+            .collect())
+    }
+
+    /// Returns the names of the directories directly inside `directory`.
+    pub async fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
+        let listing = self
+            .0
+            .list_with_delimiter(Some(&Path::from(directory)))
+            .await?;
+        Ok(listing
+            .common_prefixes
+            .iter()
+            .filter_map(|path| path.filename().map(str::to_owned))
+            .collect())
+    }
+}
