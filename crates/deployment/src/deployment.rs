@@ -4,9 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pastnet_evidence::{
-    Record, RecordKey, Registry, RootFingerprint, decode_records, encode_records,
-};
+use pastnet_evidence::{Record, RecordKey, Registry, RootFingerprint, encode_records};
 use pastnet_storage::{FileSystem, OsFileSystem};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -21,6 +19,7 @@ use crate::files::{
 use crate::issuer::SensorIssuer;
 use crate::planner::PlanReport;
 use crate::provision::provision;
+use crate::registry_file::{REGISTRY_FILE, append_records, read_records};
 use crate::spec::{DeploymentSpec, StationSpec};
 use crate::station_directory::{StationDirectory, encode_directory_name};
 use crate::station_keys::StationKeys;
@@ -32,8 +31,6 @@ const READER_KEY_FILE: &str = "reader.key";
 const OPERATOR_KEY_FILE: &str = "operator/operator.key";
 const ROOT_KEY_FILE: &str = "root/root.key";
 const AUTHORITY_KEY_FILE: &str = "authority/authority.key";
-const REGISTRY_DIRECTORY: &str = "registry";
-const RECORD_FILE_SUFFIX: &str = ".records";
 /// Stations that run on this machine.
 pub(crate) const LOCAL_STATIONS_DIRECTORY: &str = "stations";
 /// Stations that have host addresses and await export.
@@ -107,7 +104,7 @@ impl Deployment {
             OPERATOR_KEY_FILE,
             ROOT_KEY_FILE,
             AUTHORITY_KEY_FILE,
-            REGISTRY_DIRECTORY,
+            REGISTRY_FILE,
             LOCAL_STATIONS_DIRECTORY,
             BUNDLES_DIRECTORY,
         ];
@@ -141,7 +138,10 @@ impl Deployment {
             &provisioned.registry,
             &provisioned.issuer,
         )?;
-        write_records(&staging, provisioned.registry.list_records())?;
+        staging.replace_file(
+            REGISTRY_FILE,
+            &encode_records(provisioned.registry.list_records()),
+        )?;
         staging.replace_file(COVERAGE_FILE, &provisioned.coverage.encode()?)?;
         staging.replace_file(CONFIG_FILE, &encode_config(&config)?)?;
         transaction.commit()?;
@@ -181,31 +181,18 @@ impl Deployment {
 
     /// Reads and verifies the records that this machine knows. The stations may know more.
     pub fn load_registry(&self) -> Result<Registry> {
-        let directory = self.directory.join(REGISTRY_DIRECTORY);
-        let mut records = Vec::new();
-        for name in list_directory(&directory)?
-            .iter()
-            .filter(|name| name.ends_with(RECORD_FILE_SUFFIX))
-        {
-            let path = directory.join(name);
-            records.extend(
-                decode_records(&read_file(&path)?)
-                    .with_context(|| format!("cannot parse {}", path.display()))?,
-            );
-        }
-        ensure!(
-            !records.is_empty(),
-            "{} holds no records",
-            directory.display()
-        );
-        Registry::from_records(self.get_root_fingerprint(), records)
-            .with_context(|| format!("{} holds an invalid record", directory.display()))
+        let path = self.directory.join(REGISTRY_FILE);
+        Registry::from_records(self.get_root_fingerprint(), read_records(&path)?)
+            .with_context(|| format!("{} holds an invalid record", path.display()))
     }
 
     /// Durably adds `records` to the local registry, which must then hold all that they depend on.
     /// Concurrent calls are safe.
     pub fn save_records(&self, records: &[Record]) -> Result<()> {
-        write_records(&OsFileSystem::open(&self.directory)?, records)
+        append_records(
+            &self.directory.join(REGISTRY_FILE),
+            &encode_records(records),
+        )
     }
 
     /// Reads which stations each sensor hears.
@@ -324,21 +311,4 @@ pub(crate) fn write_stations(
         };
         StationDirectory::create(&root.path().join(parent), keys, registry, issuer)
     })
-}
-
-/// Writes `records` to a new file with a random name, so writers need no lock.
-pub(crate) fn write_records<'a>(
-    root: &OsFileSystem,
-    records: impl IntoIterator<Item = &'a Record>,
-) -> Result<()> {
-    let bytes = encode_records(records);
-    if bytes.is_empty() {
-        return Ok(());
-    }
-    let name = format!(
-        "{REGISTRY_DIRECTORY}/{}-{:016x}{RECORD_FILE_SUFFIX}",
-        get_wall_time_ms(),
-        rand::random::<u64>()
-    );
-    Ok(root.replace_file(&name, &bytes)?)
 }

@@ -1,7 +1,6 @@
 //! Distances and spatial partitions of points on the globe.
 
-use std::cmp::Ordering;
-
+use rayon::prelude::*;
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
@@ -41,25 +40,39 @@ impl SpatialIndex {
     }
 }
 
-/// Splits `points` into `part_count` compact areas of nearly equal size by recursive bisection,
+/// Splits `points` into `part_count` compact areas of nearly equal weight by recursive bisection,
 /// and returns each area's indices. Consecutive areas tend to be adjacent.
-pub fn partition_points(points: &mut [(usize, Point)], part_count: usize) -> Vec<Vec<usize>> {
-    if part_count <= 1 || points.len() <= 1 {
+pub fn partition_points(
+    points: &mut [(usize, Point)],
+    part_count: usize,
+    get_weight: &(impl Fn(usize) -> f64 + Sync),
+) -> Vec<Vec<usize>> {
+    if part_count <= 1 {
         return vec![points.iter().map(|(index, _)| *index).collect()];
     }
-    let measure_extent = |axis: usize| {
+    let extents = [0, 1, 2].map(|axis| {
         let values = points.iter().map(|(_, point)| point[axis]);
         values.clone().fold(f64::MIN, f64::max) - values.fold(f64::MAX, f64::min)
-    };
-    let compare_extents = |left: &usize, right: &usize| -> Ordering {
-        measure_extent(*left).total_cmp(&measure_extent(*right))
-    };
-    let axis = (0..3).max_by(compare_extents).unwrap_or(0);
-    points.sort_by(|(_, left), (_, right)| left[axis].total_cmp(&right[axis]));
+    });
+    let axis = (0..3)
+        .max_by(|left, right| extents[*left].total_cmp(&extents[*right]))
+        .unwrap_or(0);
+    points.par_sort_by(|(_, left), (_, right)| left[axis].total_cmp(&right[axis]));
     let left_part_count = part_count / 2;
-    let (left, right) = points.split_at_mut(points.len() * left_part_count / part_count);
-    let mut parts = partition_points(left, left_part_count);
-    parts.extend(partition_points(right, part_count - left_part_count));
+    let weights = points.iter().map(|(index, _)| get_weight(*index));
+    let mut missing_weight =
+        weights.clone().sum::<f64>() * left_part_count as f64 / part_count as f64;
+    let is_left = |weight: &f64| {
+        missing_weight -= weight;
+        missing_weight + weight / 2.0 > 0.0
+    };
+    let left_count = weights.take_while(is_left).count();
+    let (left, right) = points.split_at_mut(left_count);
+    let (mut parts, right_parts) = rayon::join(
+        || partition_points(left, left_part_count, get_weight),
+        || partition_points(right, part_count - left_part_count, get_weight),
+    );
+    parts.extend(right_parts);
     parts
 }
 
@@ -85,7 +98,11 @@ mod tests {
 
     #[test]
     fn partition_groups_neighbours() {
-        let mut parts = partition_points(&mut create_points(&[1.0, 9.0, 5.0, 9.1, 1.1, 5.1]), 3);
+        let mut parts = partition_points(
+            &mut create_points(&[1.0, 9.0, 5.0, 9.1, 1.1, 5.1]),
+            3,
+            &|_| 1.0,
+        );
         parts.iter_mut().for_each(|part| part.sort_unstable());
         parts.sort();
         assert_eq!(parts, [[0, 4], [1, 3], [2, 5]]);

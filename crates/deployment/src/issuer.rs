@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result};
 use pastnet_evidence::Registry;
-use pastnet_protocol::{CellId, RekeySecret, SlotSecret};
+use pastnet_protocol::{CellId, RekeySecret, SensorId, SlotSecret};
+use pastnet_sensor::{CellSecrets, Sensor, SensorConfig};
 
 use crate::files::Seed;
 
@@ -19,6 +20,35 @@ impl SensorIssuer {
 
     pub(crate) fn get_secret(&self) -> &Seed {
         &self.secret
+    }
+
+    /// Returns the initial state of `sensor`, valid from `now_ms` on, for a device that hears one
+    /// station. Two devices with one sensor's state would fork it, so issue each sensor once.
+    pub fn issue_state(
+        &self,
+        registry: &Registry,
+        sensor: SensorId,
+        now_ms: u64,
+    ) -> Result<Sensor> {
+        self.issue_configured_state(registry, create_sensor_config(registry, sensor)?, 0, now_ms)
+    }
+
+    /// Like [`Self::issue_state`], with the caller's `config` and `first_index`.
+    pub fn issue_configured_state(
+        &self,
+        registry: &Registry,
+        config: SensorConfig,
+        first_index: u32,
+        now_ms: u64,
+    ) -> Result<Sensor> {
+        let cell = config.sensor.cell();
+        let (slot_secrets, key_epoch) = self.derive_cell_secrets(registry, cell)?;
+        let secrets = CellSecrets {
+            slot_secrets: &slot_secrets,
+            rekey_secret: &self.derive_rekey_secret(cell),
+            key_epoch,
+        };
+        Ok(Sensor::provision(config, &secrets, first_index, now_ms)?)
     }
 
     /// Returns the secret of the current holder of `slot`. It depends on the holder's signing root,
@@ -73,6 +103,23 @@ impl SensorIssuer {
         }
         hasher.finalize().into()
     }
+}
+
+/// Returns the settings that the registry prescribes for `sensor`, with a `relay_count` of 1.
+pub fn create_sensor_config(registry: &Registry, sensor: SensorId) -> Result<SensorConfig> {
+    let definition = registry
+        .get_sensor(sensor)
+        .with_context(|| format!("sensor {sensor} has no record"))?;
+    let parameters = registry.parameters();
+    Ok(SensorConfig {
+        window_length: definition.window_length,
+        witness_length: parameters.witness_length,
+        clock_tolerance_ms: parameters
+            .clock_tolerance_ms
+            .try_into()
+            .context("clock_tolerance_ms exceeds 49 days")?,
+        ..SensorConfig::new(sensor, parameters.quorum, definition.sample_period_ms)
+    })
 }
 
 /// Returns the number of slot changes that `cell` has had.

@@ -14,6 +14,7 @@ pub mod import;
 mod issuer;
 mod planner;
 mod provision;
+mod registry_file;
 mod spec;
 mod station_directory;
 mod station_keys;
@@ -23,7 +24,7 @@ pub use change::{Change, ChangeBuilder};
 pub use coverage::Coverage;
 pub use deployment::Deployment;
 pub use files::{Seed, read_key_file, write_key_file};
-pub use issuer::SensorIssuer;
+pub use issuer::{SensorIssuer, create_sensor_config};
 pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport};
 pub use provision::{Provisioned, provision};
 pub use spec::{

@@ -10,10 +10,10 @@ pub use pastnet_evidence::{Coordinates, Variable};
 use pastnet_protocol::{
     MAX_CHANNELS, MAX_WITNESS_LENGTH, MIN_WITNESS_LENGTH, Quorum, WindowLayout,
 };
+use pastnet_sensor::MAX_RELAYS;
 use rayon::prelude::*;
 use serde::Serialize;
 
-const MAX_RELAYS: usize = 8;
 /// The longest identifier, region, variable name or unit, in bytes.
 const MAX_NAME_BYTES: usize = 80;
 /// The south-west corner and the side, in degrees, of the area that generated stations cover.

@@ -1,7 +1,8 @@
 //! Crash-safe changes to a deployment directory.
 //!
 //! New files are written under `.staging`, in the layout of the deployment. Renaming that directory
-//! to `.committed` is the commit point, after which the files move into place. The next transaction
+//! to `.committed` is the commit point, after which the files move into place and new
+//! records are appended to the registry. The next transaction
 //! finishes a committed one and discards an uncommitted one, whose keys nobody has received.
 
 use std::fs::{self, File, TryLockError};
@@ -11,7 +12,8 @@ use anyhow::{Context, Result, bail};
 use pastnet_storage::OsFileSystem;
 
 use crate::deployment::CONFIG_FILE;
-use crate::files::list_directory;
+use crate::files::{list_directory, read_file};
+use crate::registry_file::{REGISTRY_FILE, append_records};
 
 const STAGING_DIRECTORY: &str = ".staging";
 const COMMITTED_DIRECTORY: &str = ".committed";
@@ -76,6 +78,9 @@ fn merge_directory(source: &Path, destination: &Path) -> Result<()> {
         let (source, destination) = (source.join(&name), destination.join(&name));
         if destination.is_dir() {
             merge_directory(&source, &destination)?;
+        } else if name == REGISTRY_FILE && destination.exists() {
+            append_records(&destination, &read_file(&source)?)?;
+            fs::remove_file(&source)?;
         } else {
             rename_durably(&source, &destination)?;
         }

@@ -1,4 +1,4 @@
-//! Assigns sensors to cells, balancing expected load and limiting the cells per relay.
+//! Tracks the expected load of cells and the cells per relay.
 
 use std::cmp::Reverse;
 
@@ -48,17 +48,12 @@ impl LoadTable {
     /// Returns the load up to which cells are filled when `added_rate` readings per second join.
     pub fn compute_target_load(&self, added_rate: f64) -> f64 {
         let existing_load: f64 = self.cell_loads.iter().sum();
-        let tolerance = if existing_load > added_rate {
-            ADDITION_TOLERANCE
-        } else {
-            1.0
-        };
-        tolerance * (existing_load + added_rate) / self.cell_loads.len() as f64
+        ADDITION_TOLERANCE * (existing_load + added_rate) / self.cell_loads.len() as f64
     }
 
-    /// Chooses the cell of a sensor and accounts for it. Callers pass neighbouring sensors
-    /// consecutively, so that each cell covers a contiguous area. The table must have a cell.
-    pub fn assign_sensor(&mut self, rate: f64, relays: &[usize], target_load: f64) -> usize {
+    /// Chooses the cell of a sensor that joins a running deployment: one that its relays already
+    /// serve and that stays below `target_load`, else the least loaded. The table must have a cell.
+    pub fn choose_cell(&self, rate: f64, relays: &[usize], target_load: f64) -> usize {
         let count_links = |cell: &usize| {
             let is_linked = |relay: &&usize| self.relay_cells[**relay].contains(cell);
             relays.iter().filter(is_linked).count()
@@ -77,7 +72,7 @@ impl LoadTable {
             .flat_map(|relay| &self.relay_cells[*relay])
             .copied();
         let all_cells = 0..self.cell_loads.len();
-        let cell = linked_cells
+        linked_cells
             .filter(|cell| self.cell_loads[*cell] + rate / 2.0 <= target_load)
             .filter(is_within_limit)
             .min_by_key(|cell| Reverse(count_links(cell)))
@@ -88,8 +83,6 @@ impl LoadTable {
                     .min_by(compare_loads)
             })
             .or_else(|| all_cells.min_by(compare_loads))
-            .expect("a load table has at least one cell");
-        self.add_sensor(cell, rate, relays.iter().copied());
-        cell
+            .expect("a load table has at least one cell")
     }
 }

@@ -30,7 +30,7 @@ pub fn assign_regions(stations: &[StationSpec], slot_count: usize) -> Vec<String
         .collect();
     let mut points = list_points(stations.iter().map(|station| station.coordinates));
     points.retain(|(index, _)| regions[*index].is_empty());
-    for (number, area) in partition_points(&mut points, slot_count)
+    for (number, area) in partition_points(&mut points, slot_count, &|_| 1.0)
         .into_iter()
         .enumerate()
     {
@@ -102,30 +102,43 @@ impl<'a> Topology<'a> {
         ensure!(!self.cells.is_empty(), "the deployment has no cell");
         let points = list_points(self.stations.iter().map(|station| station.coordinates));
         let relays = self.find_relays(sensors, &points)?;
-        let mut ranks = vec![0; points.len()];
-        let areas = partition_points(&mut points.clone(), points.len());
-        for (rank, station_index) in areas.into_iter().flatten().enumerate() {
-            ranks[station_index] = rank;
-        }
-        let mut order: Vec<usize> = (0..sensors.len()).collect();
-        // At each relay the busiest sensors go first, so that the quiet ones even out the load.
-        order.par_sort_by_cached_key(|index| {
-            (ranks[relays[*index][0]], sensors[*index].sample_period_ms)
-        });
-        let added_rate = sensors
-            .iter()
-            .map(|sensor| compute_rate(sensor.sample_period_ms))
-            .sum();
-        let target_load = self.loads.compute_target_load(added_rate);
+        let get_rate = |index: usize| compute_rate(sensors[index].sample_period_ms);
+        // A sensor is placed at the centroid of its relays, which keeps each relay in few areas.
+        let locate_sensor = |(index, relays): (usize, &SmallVec<[usize; 4]>)| {
+            let sum_axis = |axis: usize| {
+                relays
+                    .iter()
+                    .map(|relay| points[*relay].1[axis])
+                    .sum::<f64>()
+            };
+            (
+                index,
+                [0, 1, 2].map(|axis| sum_axis(axis) / relays.len() as f64),
+            )
+        };
+        let mut sensor_points: Vec<_> = relays.par_iter().enumerate().map(locate_sensor).collect();
+        let areas = partition_points(&mut sensor_points, self.cells.len(), &get_rate);
+        let target_load = self
+            .loads
+            .compute_target_load((0..sensors.len()).map(get_rate).sum());
         let mut assignments = vec![(CellId::default(), StationList::new()); sensors.len()];
-        for index in order {
-            let rate = compute_rate(sensors[index].sample_period_ms);
-            let cell_index = self.loads.assign_sensor(rate, &relays[index], target_load);
-            let stations = relays[index]
-                .iter()
-                .map(|relay| self.stations[*relay].id)
-                .collect();
-            assignments[index] = (self.cells[cell_index], stations);
+        for (area_index, area) in areas.into_iter().enumerate() {
+            for index in area {
+                // In a new deployment each area becomes one cell's.
+                let cell_index = match self.sensor_count {
+                    0 => area_index,
+                    _ => self
+                        .loads
+                        .choose_cell(get_rate(index), &relays[index], target_load),
+                };
+                self.loads
+                    .add_sensor(cell_index, get_rate(index), relays[index].iter().copied());
+                let stations = relays[index]
+                    .iter()
+                    .map(|relay| self.stations[*relay].id)
+                    .collect();
+                assignments[index] = (self.cells[cell_index], stations);
+            }
         }
         self.sensor_count += sensors.len();
         Ok(assignments)

@@ -1,0 +1,66 @@
+//! The deployment's append-only copy of the registry: one record per line. Bytes after the last
+//! newline are a torn append; readers ignore them and the next append removes them.
+
+use std::fs::{File, OpenOptions};
+use std::io::Read;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use pastnet_evidence::{Record, decode_records};
+
+pub(crate) const REGISTRY_FILE: &str = "registry";
+
+pub(crate) fn read_records(path: &Path) -> Result<Vec<Record>> {
+    let read = || -> Result<_> {
+        let mut file = File::open(path)?;
+        file.lock_shared()?;
+        Ok(decode_records(&read_complete_lines(&mut file)?)?)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Durably appends encoded records. Concurrent calls and duplicate records are harmless.
+pub(crate) fn append_records(path: &Path, bytes: &[u8]) -> Result<()> {
+    let append = || -> Result<()> {
+        let mut file = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(path)?;
+        file.lock()?;
+        let length = read_complete_lines(&mut file)?.len() as u64;
+        file.set_len(length)?;
+        file.write_all_at(bytes, length)?;
+        Ok(file.sync_all()?)
+    };
+    append().with_context(|| format!("cannot append to {}", path.display()))
+}
+
+fn read_complete_lines(file: &mut File) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    bytes.truncate(
+        bytes
+            .iter()
+            .rposition(|byte| *byte == b'\n')
+            .map_or(0, |index| index + 1),
+    );
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn append_removes_a_torn_line() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(REGISTRY_FILE);
+        std::fs::write(&path, "first\nincomplete line").unwrap();
+        append_records(&path, b"second\n").unwrap();
+        assert_eq!(std::fs::read_to_string(path).unwrap(), "first\nsecond\n");
+    }
+}
