@@ -69,9 +69,7 @@ pub struct Excerpt {
 impl Excerpt {
     /// Returns the sensor that the leaf names, without validating the leaf.
     pub fn get_sensor(&self) -> Option<SensorId> {
-        self.leaf
-            .first_chunk()
-            .map(|bytes| SensorId(u32::from_be_bytes(*bytes)))
+        crate::get_leaf_sensor(&self.leaf)
     }
 
     /// Checks the leaf, its inclusion proof and every signature, and that the signatures of

@@ -13,6 +13,12 @@ pub const UNCERTIFIED: u32 = 0;
 /// The `received_s` of an uncertified reading whose window failed the lister's witness check.
 pub const WITNESS_MISMATCH: u32 = 1;
 
+/// Returns the sensor that `leaf` names, without validating the leaf.
+pub fn get_leaf_sensor(leaf: &[u8]) -> Option<SensorId> {
+    leaf.first_chunk()
+        .map(|bytes| SensorId(u32::from_be_bytes(*bytes)))
+}
+
 /// Returns whether `received_s` is a time, as opposed to one of the two markers.
 pub fn is_certified(received_s: u32) -> bool {
     received_s > WITNESS_MISMATCH

@@ -21,7 +21,9 @@ pub use error::{Error, Result};
 pub use evaluate::{Evaluation, Reading, SlotListing, evaluate_sensor, reevaluate_sensor};
 pub use excerpt::{Excerpt, Statement, StatementKind};
 pub use hash::{Hash, RootFingerprint};
-pub use leaf::{LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, is_certified};
+pub use leaf::{
+    LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, get_leaf_sensor, is_certified,
+};
 pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
 pub use record::*;
 pub use registry::{Member, Registry, Tenure, TestimonyScope, TransportPeer};

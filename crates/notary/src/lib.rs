@@ -1,1 +1,30 @@
-//! The pastnet notary crate.
+//! The relay and notary state machines of a station.
+//!
+//! [`Node`] has no sockets, timers or threads: a driver passes it [`Input`]s with the time and
+//! performs its [`Output`]s. It reaches the disk only through [`pastnet_storage::FileSystem`], so
+//! the simulator runs the same code as a station. `docs/protocol.md` describes the protocol.
+
+mod keys;
+mod ledger;
+mod logic;
+pub mod message;
+mod node;
+mod notary;
+pub mod packed;
+mod relay;
+mod replica;
+mod seal;
+mod shared;
+mod status;
+mod tuning;
+
+pub use keys::{
+    REGISTRY_FILE, SIGNER_FILE, decode_slot_secret, encode_slot_secret, get_slot_file_name,
+};
+pub use logic::{FatalError, Input, Now, Output, StationLogic};
+pub use node::{Node, NodeConfig};
+pub use status::{PeerStatus, RelayStatus, SlotStatus, Status};
+pub use tuning::Tuning;
+
+/// The result of an operation that can stop the station.
+pub(crate) type Result<T> = std::result::Result<T, FatalError>;

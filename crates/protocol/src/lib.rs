@@ -33,7 +33,7 @@ pub use payload::{
 };
 pub use quorum::{MAX_SLOTS, Quorum};
 pub use reading::{BlockRef, ReadingRef};
-pub use rekey::{REKEY_MESSAGE_BYTES, RekeyChain, RekeySecret, seal_rekey};
+pub use rekey::{REKEY_MESSAGE_BYTES, RekeyChain, RekeySecret, get_rekey_epoch, seal_rekey};
 pub use reply::{
     Ack, MAX_REPLY_BYTES, Reply, ReplyBody, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, compute_share,
     encode_ack, encode_custody_receipt,

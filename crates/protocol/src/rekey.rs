@@ -48,6 +48,13 @@ impl RekeySecret {
     }
 }
 
+/// The key epoch that a rekey `message` applies to, which stations read to choose what to deliver.
+pub fn get_rekey_epoch(message: &[u8]) -> Option<u16> {
+    Some(u16::from_le_bytes(
+        *message.get(..NONCE_OFFSET)?.last_chunk()?,
+    ))
+}
+
 /// Builds the datagram that moves `sensor` from `key_epoch` to `key_epoch + 1` and gives it the
 /// keys of `new_secret` for `slot`, usable for timestamps from the key period of `since_ms`.
 /// Deterministic.

@@ -1,0 +1,160 @@
+//! The keys directory: the evolving signing key, the slot secrets and the high-water marks.
+//!
+//! It is separate from the data directory, so a restored or replaced data disk shows as stale.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pastnet_evidence::{Record, Signer, decode_records, get_key_period, get_period_start_ms};
+use pastnet_protocol::{CellId, SlotSecret};
+use pastnet_storage::FileSystem;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::message::{decode_versioned, encode_versioned};
+use crate::{FatalError, Now, Result};
+
+/// The file with [`Signer::to_bytes`].
+pub const SIGNER_FILE: &str = "signer";
+/// The file with the registry records that the station was provisioned with.
+pub const REGISTRY_FILE: &str = "registry";
+const MARKS_FILE: &str = "marks";
+const MARKS_VERSION: u8 = 1;
+const SLOT_SECRET_VERSION: u8 = 1;
+
+/// Returns the name of the file with the secret of one slot and generation.
+pub fn get_slot_file_name(cell: CellId, slot: u8, generation: u16) -> String {
+    format!("slot-{}-{slot}-{generation}", cell.0)
+}
+
+/// Returns the content of a slot secret file.
+pub fn encode_slot_secret(secret: &SlotSecret) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new([&[SLOT_SECRET_VERSION][..], &secret.0].concat())
+}
+
+/// Parses the result of [`encode_slot_secret`].
+pub fn decode_slot_secret(bytes: &[u8]) -> Option<SlotSecret> {
+    Some(SlotSecret(
+        bytes
+            .strip_prefix(&[SLOT_SECRET_VERSION])?
+            .try_into()
+            .ok()?,
+    ))
+}
+
+/// How many records each log of the data directory is known to have committed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    pub registry_sequence: u64,
+    pub slots: BTreeMap<CellId, SlotMark>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SlotMark {
+    pub sequence: u64,
+    /// Set when the disk is found stale, and cleared only by a completed catch-up.
+    pub is_stale: bool,
+    /// Set by the first completed catch-up.
+    pub has_served: bool,
+}
+
+pub(crate) struct KeyStore {
+    file_system: Arc<dyn FileSystem>,
+    pub signer: Signer,
+    /// A moment at which the true time was at least `wall_ms`.
+    trusted_time: Now,
+    pub marks: Marks,
+    saved_marks: Marks,
+}
+
+impl KeyStore {
+    pub fn open(file_system: Arc<dyn FileSystem>, now: Now) -> Result<Self> {
+        let signer = Signer::from_bytes(&read_required(&*file_system, SIGNER_FILE)?)
+            .map_err(|error| create_error(SIGNER_FILE, error))?;
+        let marks = match file_system.read_file(MARKS_FILE)? {
+            Some(bytes) => decode_versioned(MARKS_VERSION, &bytes).ok_or_else(|| {
+                create_error(MARKS_FILE, "it is malformed or has another version")
+            })?,
+            None => Marks::default(),
+        };
+        let trusted_time = Now {
+            monotonic_ms: now.monotonic_ms,
+            wall_ms: get_period_start_ms(signer.period()),
+        };
+        Ok(Self {
+            file_system,
+            signer,
+            trusted_time,
+            saved_marks: marks.clone(),
+            marks,
+        })
+    }
+
+    pub fn read_initial_records(&self) -> Result<Vec<Record>> {
+        decode_records(&read_required(&*self.file_system, REGISTRY_FILE)?)
+            .map_err(|error| create_error(REGISTRY_FILE, error))
+    }
+
+    /// Returns `None` if the operator has not installed the secret.
+    pub fn read_slot_secret(
+        &self,
+        cell: CellId,
+        slot: u8,
+        generation: u16,
+    ) -> Result<Option<SlotSecret>> {
+        let name = get_slot_file_name(cell, slot, generation);
+        let bytes = self.file_system.read_file(&name)?.map(Zeroizing::new);
+        bytes
+            .map(|bytes| {
+                decode_slot_secret(&bytes)
+                    .ok_or_else(|| create_error(&name, "expected version 1 and 32 bytes"))
+            })
+            .transpose()
+    }
+
+    /// Makes `marks` durable if they changed. Their sequences must be committed.
+    pub fn save_marks(&mut self) -> Result<()> {
+        if self.marks != self.saved_marks {
+            self.file_system
+                .replace_file(MARKS_FILE, &encode_versioned(MARKS_VERSION, &self.marks))?;
+            self.saved_marks = self.marks.clone();
+        }
+        Ok(())
+    }
+
+    /// Accepts `now` as the true time, because a quorum's clocks agree with it.
+    pub fn confirm_time(&mut self, now: Now) -> Result<()> {
+        self.trusted_time = now;
+        self.evolve_signer(now)
+    }
+
+    /// Erases the keys of the periods that have ended by elapsed time since the last confirmed one.
+    /// Evolution is irreversible, so it never follows an unconfirmed wall clock.
+    pub fn evolve_signer(&mut self, now: Now) -> Result<()> {
+        let period = get_key_period(
+            self.trusted_time.wall_ms + (now.monotonic_ms - self.trusted_time.monotonic_ms),
+        );
+        if period > self.signer.period() {
+            self.signer
+                .evolve_to(period)
+                .map_err(|error| create_error(SIGNER_FILE, error))?;
+            self.file_system
+                .replace_secret_file(SIGNER_FILE, &self.signer.to_bytes())?;
+        }
+        Ok(())
+    }
+}
+
+fn read_required(file_system: &dyn FileSystem, name: &str) -> Result<Zeroizing<Vec<u8>>> {
+    file_system
+        .read_file(name)?
+        .map(Zeroizing::new)
+        .ok_or_else(|| create_error(name, "it does not exist"))
+}
+
+fn create_error(name: &str, reason: impl ToString) -> FatalError {
+    FatalError::KeyFile {
+        name: name.to_owned(),
+        reason: reason.to_string(),
+    }
+}

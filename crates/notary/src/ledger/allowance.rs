@@ -1,0 +1,92 @@
+//! Bounds the unsupported candidates of each supplier, so that one peer's junk displaces no other's block.
+
+use pastnet_protocol::MAX_SLOTS;
+
+use super::row::{Row, Supplier, flag};
+
+/// Candidates per origin and sensor that are admitted whatever the origin's total.
+const RESERVED_PER_SENSOR: u32 = 32;
+/// Candidates per origin and sensor beyond which frames are refused.
+const MAX_PER_SENSOR: u32 = 1024;
+/// Candidates per origin beyond which only the reserved allowance remains.
+const MAX_PER_ORIGIN: u32 = 32_768;
+/// Candidates per peer from repair. An honest peer may pass on the junk of several origins.
+const MAX_PER_REPAIR_PEER: u32 = 8 * MAX_PER_ORIGIN;
+/// Readings per signer that fewer than `k + 1` slots attest, plus its repeated testimony.
+const MAX_PER_SIGNER: u32 = 4 * MAX_PER_ORIGIN;
+
+/// Counts of charged rows per origin slot, for one sensor.
+pub type SensorCharges = [u32; MAX_SLOTS];
+
+/// Counts of charged rows over all sensors of a cell.
+#[derive(Debug, Default)]
+pub struct Allowances {
+    origin: [u32; MAX_SLOTS],
+    repair: [u32; MAX_SLOTS],
+    testimony: [u32; MAX_SLOTS],
+    /// Stored testimony entries that added no slot to any row, since the last checkpoint.
+    repeated: [u32; MAX_SLOTS],
+}
+
+impl Allowances {
+    /// Returns true if `supplier` may add one more frame, block or testimony.
+    pub fn has_capacity(&self, supplier: Supplier, sensor_charges: &SensorCharges) -> bool {
+        match supplier {
+            Supplier::Origin(slot) => {
+                let count = sensor_charges[usize::from(slot)];
+                count < RESERVED_PER_SENSOR
+                    || (count < MAX_PER_SENSOR && self.origin[usize::from(slot)] < MAX_PER_ORIGIN)
+            }
+            Supplier::Repair(slot) => self.repair[usize::from(slot)] < MAX_PER_REPAIR_PEER,
+            Supplier::Testimony(slot) => {
+                self.testimony[usize::from(slot)].saturating_add(self.repeated[usize::from(slot)])
+                    < MAX_PER_SIGNER
+            }
+        }
+    }
+
+    /// Counts `row` against its supplier.
+    pub fn charge(&mut self, row: &mut Row, sensor_charges: &mut SensorCharges) {
+        row.flags |= flag::CHARGED;
+        self.add(row.supplier, sensor_charges, 1);
+    }
+
+    /// Stops counting `row`, if it was counted.
+    pub fn release(&mut self, row: &mut Row, sensor_charges: &mut SensorCharges) {
+        if row.has(flag::CHARGED) {
+            row.flags &= !flag::CHARGED;
+            self.add(row.supplier, sensor_charges, -1);
+        }
+    }
+
+    pub fn charge_repetitions(&mut self, slot: u8, entry_count: u32) {
+        self.repeated[usize::from(slot)] =
+            self.repeated[usize::from(slot)].saturating_add(entry_count);
+    }
+
+    pub fn reset_repetitions(&mut self) {
+        self.repeated = [0; MAX_SLOTS];
+    }
+
+    /// Returns the number of charged rows that `slot` supplied by any path.
+    pub fn count_charged(&self, slot: u8) -> u64 {
+        [&self.origin, &self.repair, &self.testimony]
+            .iter()
+            .map(|counts| u64::from(counts[usize::from(slot)]))
+            .sum()
+    }
+
+    fn add(&mut self, supplier: Supplier, sensor_charges: &mut SensorCharges, delta: i32) {
+        let add = |counts: &mut [u32; MAX_SLOTS], slot: u8| {
+            counts[usize::from(slot)] = counts[usize::from(slot)].wrapping_add_signed(delta);
+        };
+        match supplier {
+            Supplier::Origin(slot) => {
+                add(sensor_charges, slot);
+                add(&mut self.origin, slot);
+            }
+            Supplier::Repair(slot) => add(&mut self.repair, slot),
+            Supplier::Testimony(slot) => add(&mut self.testimony, slot),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The index ranges of one sensor for which a notary will never vouch again.
+//!
+//! A range stands in for the rows that were pruned after sealing or expiry. Its end timestamps
+//! are all that the ordering rule needs of them.
+
+use serde::{Deserialize, Serialize};
+
+/// Consecutive closed indices, with the timestamps of the first and the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClosedRange {
+    pub first_index: u32,
+    pub last_index: u32,
+    pub first_ms: u64,
+    pub last_ms: u64,
+}
+
+/// Disjoint, non-adjacent ranges in ascending order.
+#[derive(Clone, Debug, Default)]
+pub struct ClosedRanges(Vec<ClosedRange>);
+
+impl ClosedRanges {
+    pub fn as_slice(&self) -> &[ClosedRange] {
+        &self.0
+    }
+
+    /// Returns the range that contains `index`.
+    pub fn find(&self, index: u32) -> Option<&ClosedRange> {
+        self.0
+            .get(self.0.partition_point(|range| range.last_index < index))
+            .filter(|range| range.first_index <= index)
+    }
+
+    /// Adds `range`, merging it with the ranges that it overlaps or touches.
+    pub fn insert(&mut self, mut range: ClosedRange) {
+        let start = self
+            .0
+            .partition_point(|other| other.last_index.saturating_add(1) < range.first_index);
+        let end = self
+            .0
+            .partition_point(|other| other.first_index <= range.last_index.saturating_add(1));
+        for other in &self.0[start..end] {
+            range = ClosedRange {
+                first_index: range.first_index.min(other.first_index),
+                last_index: range.last_index.max(other.last_index),
+                first_ms: range.first_ms.min(other.first_ms),
+                last_ms: range.last_ms.max(other.last_ms),
+            };
+        }
+        self.0.splice(start..end, [range]);
+    }
+
+    /// Returns the least and greatest timestamp that the closed ranges allow at the open `index`.
+    pub fn get_timestamp_bounds(&self, index: u32) -> (u64, u64) {
+        let next = self.0.partition_point(|range| range.last_index < index);
+        let lower_ms = next
+            .checked_sub(1)
+            .map_or(0, |previous| self.0[previous].last_ms);
+        (
+            lower_ms,
+            self.0.get(next).map_or(u64::MAX, |range| range.first_ms),
+        )
+    }
+
+    /// Closes every hole whose readings would be older than `expiry_ms`, and so can never verify.
+    pub fn close_expired_holes(&mut self, expiry_ms: u64) {
+        self.0.dedup_by(|next, previous| {
+            let is_expired = next.first_ms < expiry_ms;
+            if is_expired {
+                (previous.last_index, previous.last_ms) = (next.last_index, next.last_ms);
+            }
+            is_expired
+        });
+    }
+}
+
+impl ClosedRange {
+    /// Returns true if a window of `window_length` can contain both `index` and an open index.
+    pub fn is_near_edge(&self, index: u32, window_length: u8) -> bool {
+        let reach = u32::from(window_length) - 1;
+        (self.first_index > 0 && index - self.first_index < reach)
+            || self.last_index - index < reach
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_range(first_index: u32, last_index: u32) -> ClosedRange {
+        ClosedRange {
+            first_index,
+            last_index,
+            first_ms: u64::from(first_index) * 10,
+            last_ms: u64::from(last_index) * 10,
+        }
+    }
+
+    #[test]
+    fn touching_ranges_merge_and_holes_bound_timestamps() {
+        let mut ranges = ClosedRanges::default();
+        for (first, last) in [(20, 29), (0, 4), (5, 9), (u32::MAX, u32::MAX)] {
+            ranges.insert(create_range(first, last));
+        }
+        assert_eq!(
+            ranges.as_slice()[..2],
+            [create_range(0, 9), create_range(20, 29)]
+        );
+        assert_eq!(ranges.find(15), None);
+        assert_eq!(ranges.get_timestamp_bounds(15), (90, 200));
+        ranges.insert(create_range(8, 22));
+        assert_eq!(ranges.find(15), Some(&create_range(0, 29)));
+    }
+
+    #[test]
+    fn only_expired_holes_close() {
+        let mut ranges = ClosedRanges::default();
+        for (first, last) in [(0, 4), (10, 14), (20, 24)] {
+            ranges.insert(create_range(first, last));
+        }
+        ranges.close_expired_holes(150);
+        assert_eq!(
+            ranges.as_slice(),
+            [create_range(0, 14), create_range(20, 24)]
+        );
+    }
+}

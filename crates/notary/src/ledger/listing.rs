@@ -1,0 +1,126 @@
+//! What the ledger tells a reader about one sensor and time range.
+
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{LeafRef, UNCERTIFIED, WITNESS_MISMATCH};
+use pastnet_protocol::ReadingRef;
+
+use super::Ledger;
+use super::row::{Row, flag};
+use super::series::Series;
+use super::testimony::Attester;
+
+/// The size of an excerpt without its readings, roughly.
+const EXCERPT_OVERHEAD_BYTES: usize = 400;
+/// The size of a leaf entry without its payload, roughly.
+const ENTRY_OVERHEAD_BYTES: usize = 6;
+
+impl Ledger {
+    /// Iterates over the unsealed readings in `range`, each with its certificate's `received_at` or a marker.
+    pub fn list_unsealed(&self, range: SensorRange) -> impl Iterator<Item = (ReadingRef<'_>, u32)> {
+        self.get_series(range.sensor)
+            .into_iter()
+            .flat_map(move |series| {
+                series.list_unsealed_rows(range).map(move |row| {
+                    let get_marker = || {
+                        if series.has_mismatch(row.index) {
+                            WITNESS_MISMATCH
+                        } else {
+                            UNCERTIFIED
+                        }
+                    };
+                    (
+                        row.reading(),
+                        row.get_certified_time(self.rules.quorum)
+                            .unwrap_or_else(get_marker),
+                    )
+                })
+            })
+    }
+
+    /// Returns the end of the longest prefix of `range` whose unsealed evidence takes about
+    /// `budget_bytes`, and that size. The prefix includes at least the earliest timestamp.
+    pub fn limit_range(&self, range: SensorRange, budget_bytes: usize) -> (u64, usize) {
+        let Some(series) = self.get_series(range.sensor) else {
+            return (range.to_ms, 0);
+        };
+        let excerpt_bytes = (series.evidence.len() * EXCERPT_OVERHEAD_BYTES)
+            .checked_div(series.rows.len())
+            .unwrap_or(0);
+        let get_cost = |row: &Row| {
+            excerpt_bytes
+                + (ENTRY_OVERHEAD_BYTES + row.reading().payload.len())
+                    * self.rules.quorum.slot_count()
+        };
+        let total_bytes: usize = series.list_unsealed_rows(range).map(get_cost).sum();
+        if total_bytes <= budget_bytes {
+            return (range.to_ms, total_bytes);
+        }
+        let mut costs: Vec<(u64, usize)> = series
+            .list_unsealed_rows(range)
+            .map(|row| (row.timestamp_ms, get_cost(row)))
+            .collect();
+        costs.sort_unstable();
+        let mut spent_bytes = 0;
+        for (timestamp_ms, cost_bytes) in costs {
+            spent_bytes += cost_bytes;
+            if spent_bytes > budget_bytes {
+                return (timestamp_ms + 1, spent_bytes);
+            }
+        }
+        (range.to_ms, total_bytes)
+    }
+
+    /// Returns the numbers of the stored testimony that may cover a certified, unsealed reading in `range`.
+    pub fn list_evidence_numbers(&self, range: SensorRange) -> Vec<u32> {
+        let Some(series) = self.get_series(range.sensor) else {
+            return Vec::new();
+        };
+        let certified = series
+            .list_unsealed_rows(range)
+            .filter(|row| row.is_certified(self.rules.quorum));
+        let indices: Vec<u32> = certified.map(|row| row.index).collect();
+        let references = series.evidence.iter().filter(|reference| {
+            indices
+                .get(indices.partition_point(|index| *index < reference.first_index))
+                .is_some_and(|index| *index <= reference.last_index)
+        });
+        references.map(|reference| reference.number).collect()
+    }
+
+    /// Returns true if `leaf` has its slot's earliest time for some row. If `has_captures`, a later
+    /// time by an undeclared signer matters too.
+    pub fn is_leaf_needed(
+        &self,
+        leaf: &LeafRef<'_>,
+        attester: &Attester,
+        has_captures: bool,
+    ) -> bool {
+        let Some(series) = self.get_series(leaf.sensor()) else {
+            return false;
+        };
+        let is_earliest = |(reading, received_s): (ReadingRef<'_>, u32)| {
+            series.find_reading(reading).is_ok_and(|position| {
+                series.rows[position].get_time(attester.slot) == Some(received_s)
+            })
+        };
+        (has_captures && attester.is_trusted) || leaf.iter().any(is_earliest)
+    }
+}
+
+impl Series {
+    fn list_unsealed_rows(&self, range: SensorRange) -> impl Iterator<Item = &Row> {
+        self.rows.iter().filter(move |row| {
+            range.contains(row.timestamp_ms) && !row.has(flag::VARIANT | flag::SEALED)
+        })
+    }
+
+    /// Returns true if the window of `index` has all its blocks, and yet no vouch.
+    fn has_mismatch(&self, index: u32) -> bool {
+        self.find_open_window(index).is_some_and(|window| {
+            let rows = self.get_rows(window.first_index, window.last_index);
+            !window.is_changed
+                && window.is_covered_by(rows)
+                && rows.last().is_some_and(|row| row.has(flag::HAS_WITNESSES))
+        })
+    }
+}

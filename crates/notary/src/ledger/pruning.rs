@@ -1,0 +1,229 @@
+//! Moves readings out of memory once a sealed or an unsigned segment holds them.
+
+use std::collections::BTreeMap;
+
+use pastnet_evidence::{LeafRef, LeafWriter};
+use pastnet_protocol::{ReadingRef, SensorId};
+
+use super::Ledger;
+use super::closed::ClosedRange;
+use super::row::{Row, Supplier, flag};
+use super::series::Series;
+
+impl Ledger {
+    /// Returns one leaf per sensor with the sealable readings whose `received_at` is at most `until_s`.
+    pub fn collect_sealable(&self, until_s: u32) -> Vec<Vec<u8>> {
+        self.collect_leaves(|row| {
+            row.get_sealable_time(self.rules.quorum)
+                .filter(|received_s| *received_s <= until_s)
+        })
+    }
+
+    /// Returns the `received_at` of the certificate that lets this notary seal `reading`.
+    pub fn get_sealable_time(&self, sensor: SensorId, reading: ReadingRef<'_>) -> Option<u32> {
+        let series = self.get_series(sensor)?;
+        series.rows[series.find_reading(reading).ok()?].get_sealable_time(self.rules.quorum)
+    }
+
+    /// Records a leaf of a sealed segment that is on this station's disk. A row whose certificate
+    /// has an earlier `received_at` stays unsealed, and so goes into a later segment too.
+    pub fn mark_sealed(&mut self, leaf: &LeafRef<'_>) {
+        let Some(number) = self.find_number(leaf.sensor()) else {
+            return;
+        };
+        let (quorum, series) = (self.rules.quorum, &mut self.series[number]);
+        let entries: Vec<_> = leaf.iter().collect();
+        for run in
+            entries.chunk_by(|(left, _), (right, _)| left.index.checked_add(1) == Some(right.index))
+        {
+            let (first, last) = (run[0].0, run[run.len() - 1].0);
+            let range = ClosedRange {
+                first_index: first.index,
+                last_index: last.index,
+                first_ms: first.timestamp_ms,
+                last_ms: last.timestamp_ms,
+            };
+            series.closed.insert(range);
+            let mut next_position = usize::MAX;
+            for &(reading, sealed_s) in run {
+                let position = match series.find_reading_near(reading, next_position) {
+                    Ok(position) => position,
+                    Err(position)
+                        if range.is_near_edge(reading.index, series.layout.window_length) =>
+                    {
+                        series.insert_row(
+                            position,
+                            Row::new(reading, None, Supplier::Testimony(self.rules.slot), 0),
+                            self.rules.slot,
+                            0,
+                        );
+                        self.row_count += 1;
+                        position
+                    }
+                    Err(_) => continue,
+                };
+                next_position = position + 1;
+                let row = &mut series.rows[position];
+                if row.has(flag::SEALED)
+                    || row
+                        .get_sealable_time(quorum)
+                        .is_some_and(|received_s| received_s < sealed_s)
+                {
+                    continue;
+                }
+                self.certified_count -= usize::from(row.is_certified(quorum));
+                self.counters.sealed_readings += 1;
+                self.allowances.release(row, &mut series.charges);
+                row.mark_sealed();
+                series.note_fixed(position);
+            }
+        }
+        self.queue_series(number);
+    }
+
+    /// Restores a sensor's closed ranges and sealed rows from a checkpoint.
+    pub fn restore_closed(
+        &mut self,
+        sensor: SensorId,
+        ranges: &[ClosedRange],
+        sealed_readings: &[u8],
+    ) {
+        if let Ok(leaf) = LeafRef::parse(sealed_readings) {
+            self.mark_sealed(&leaf);
+        }
+        if let Some(number) = self.find_number(sensor) {
+            ranges
+                .iter()
+                .for_each(|range| self.series[number].closed.insert(*range));
+        }
+    }
+
+    /// Drops the sealed rows that no open window needs, and the references to their testimony.
+    pub fn prune_sealed(&mut self) {
+        for number in 0..self.series.len() {
+            self.remove_rows(number, |series, row| {
+                row.has(flag::SEALED)
+                    && series.closed.find(row.index).is_some_and(|range| {
+                        !range.is_near_edge(row.index, series.layout.window_length)
+                    })
+            });
+        }
+    }
+
+    /// Returns one leaf per sensor with the uncertified readings that expired before `expiry_ms`.
+    pub fn collect_expired(&self, expiry_ms: u64) -> Vec<Vec<u8>> {
+        self.collect_leaves(|row| is_expired(row, expiry_ms, self.rules.quorum).then_some(0))
+    }
+
+    /// Drops the rows that [`Self::collect_expired`] returns. They must be in an unsigned segment.
+    pub fn remove_expired(&mut self, expiry_ms: u64) {
+        let quorum = self.rules.quorum;
+        for number in 0..self.series.len() {
+            let series = &mut self.series[number];
+            // An expired vouch may be part of a certificate elsewhere, so its index stays closed.
+            for row in series.rows.iter().filter(|row| {
+                row.has(flag::VOUCHED | flag::INHERITED) && is_expired(row, expiry_ms, quorum)
+            }) {
+                series.closed.insert(ClosedRange {
+                    first_index: row.index,
+                    last_index: row.index,
+                    first_ms: row.timestamp_ms,
+                    last_ms: row.timestamp_ms,
+                });
+            }
+            series.closed.close_expired_holes(expiry_ms);
+            self.remove_rows(number, |_, row| is_expired(row, expiry_ms, quorum));
+        }
+    }
+
+    /// Returns, for each stored testimony that some row still needs, the sensors that need it.
+    pub fn list_needed_evidence(&self) -> BTreeMap<u32, Vec<SensorId>> {
+        let mut needed = BTreeMap::<u32, Vec<SensorId>>::new();
+        for series in &self.series {
+            for reference in &series.evidence {
+                needed
+                    .entry(reference.number)
+                    .or_default()
+                    .push(series.sensor);
+            }
+        }
+        needed
+    }
+
+    /// Points the reference of `sensor` to testimony `old_number` at its excerpt `new_number`.
+    pub fn renumber_evidence(&mut self, sensor: SensorId, old_number: u32, new_number: u32) {
+        let Some(number) = self.find_number(sensor) else {
+            return;
+        };
+        for reference in self.series[number]
+            .evidence
+            .iter_mut()
+            .filter(|reference| reference.number == old_number)
+        {
+            reference.number = new_number;
+        }
+    }
+
+    /// Renews each slot's allowance for repeated testimony, once the log has been compacted.
+    pub fn reset_repetitions(&mut self) {
+        self.allowances.reset_repetitions();
+    }
+
+    fn collect_leaves(&self, select: impl Fn(&Row) -> Option<u32>) -> Vec<Vec<u8>> {
+        self.series
+            .iter()
+            .filter_map(|series| series.encode_leaf(&select))
+            .collect()
+    }
+
+    /// Removes the rows for which `is_removed` holds, with their variants.
+    fn remove_rows(&mut self, number: usize, is_removed: impl Fn(&Series, &Row) -> bool) {
+        let series = &mut self.series[number];
+        let mut rows = std::mem::take(&mut series.rows);
+        let mut is_reading_removed = false;
+        let mut charges = series.charges;
+        self.row_count -= rows.len();
+        rows.retain_mut(|row| {
+            if !row.has(flag::VARIANT) {
+                is_reading_removed = is_removed(series, row);
+            }
+            if is_reading_removed {
+                self.allowances.release(row, &mut charges);
+            }
+            !is_reading_removed
+        });
+        self.row_count += rows.len();
+        rows.shrink_to(2 * rows.len());
+        (series.rows, series.charges) = (rows, charges);
+        let mut evidence = std::mem::take(&mut series.evidence);
+        evidence.retain(|reference| {
+            series
+                .get_rows(reference.first_index, reference.last_index)
+                .iter()
+                .any(|row| row.attested != 0)
+        });
+        evidence.shrink_to(2 * evidence.len());
+        series.evidence = evidence;
+    }
+}
+
+impl Series {
+    /// Returns a leaf of the distinct readings for which `select` gives a `received_at`, unless there is none.
+    pub fn encode_leaf(&self, select: impl Fn(&Row) -> Option<u32>) -> Option<Vec<u8>> {
+        let mut leaf = LeafWriter::new(self.sensor);
+        for row in self.rows.iter().filter(|row| !row.has(flag::VARIANT)) {
+            if let Some(received_s) = select(row) {
+                leaf.push(row.reading(), received_s);
+            }
+        }
+        (!leaf.is_empty()).then(|| leaf.finish())
+    }
+}
+
+/// Junk can carry any timestamp, so a row without a vouch also expires by its storage time.
+fn is_expired(row: &Row, expiry_ms: u64, quorum: pastnet_protocol::Quorum) -> bool {
+    let is_stored_before = row.stored_s != 0
+        && u64::from(row.stored_s) * 1000 < expiry_ms
+        && !row.has(flag::VOUCHED | flag::INHERITED);
+    !row.is_settled(quorum) && (row.timestamp_ms < expiry_ms || is_stored_before)
+}

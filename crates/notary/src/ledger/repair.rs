@@ -1,0 +1,146 @@
+//! Chooses which blocks a notary asks its peers for, and which it offers to them.
+
+use pastnet_protocol::{MAX_WINDOW_LENGTH, SensorId};
+use serde::{Deserialize, Serialize};
+
+use super::row::{Row, Supplier};
+use super::series::{OpenWindow, Series};
+use super::{Ledger, Rules};
+
+/// How long a window with a hole or a mismatch waits for blocks that are still in flight.
+const REPAIR_DELAY_MS: u64 = 1000;
+/// How late a sensor's next block may be before a notary suspects that only its peers received it.
+const NEXT_BLOCK_GRACE_MS: u64 = 3000;
+/// The longest interval between repair requests for one window.
+const MAX_REPAIR_INTERVAL_MS: u64 = 3_600_000;
+
+/// Indices of one sensor, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexRange {
+    pub sensor: SensorId,
+    pub first_index: u32,
+    pub last_index: u32,
+}
+
+impl IndexRange {
+    /// Returns true if the range is no longer than a window can be.
+    pub fn is_one_window(&self) -> bool {
+        self.last_index
+            .checked_sub(self.first_index)
+            .is_some_and(|distance| (distance as usize) < MAX_WINDOW_LENGTH)
+    }
+}
+
+impl Ledger {
+    /// Returns at most `limit` ranges whose repair is due, and backs them off. Also drops the
+    /// windows that certificates have settled, and requeues those that wait for the clock.
+    pub fn collect_repairs(&mut self, monotonic_ms: u64, limit: usize) -> Vec<IndexRange> {
+        let mut ranges = Vec::new();
+        for number in 0..self.series.len() {
+            let series = &mut self.series[number];
+            let mut windows = std::mem::take(&mut series.open_windows);
+            let mut needs_evaluation = false;
+            windows.retain_mut(|window| {
+                needs_evaluation |= window.is_changed;
+                let idle_ms = monotonic_ms.saturating_sub(window.updated_ms);
+                if window.is_changed || idle_ms < REPAIR_DELAY_MS || ranges.len() >= limit {
+                    return true;
+                }
+                let rows = series.get_rows(window.first_index, window.last_index);
+                if is_settled(rows, &self.rules) {
+                    return false;
+                }
+                let (first_index, delay_ms) = match find_unsent_tail(series, window, rows) {
+                    Some(first_index) => {
+                        (first_index, series.sample_period_ms + NEXT_BLOCK_GRACE_MS)
+                    }
+                    None => (window.first_index, REPAIR_DELAY_MS),
+                };
+                if idle_ms >= (delay_ms << window.repair_count.min(16)).min(MAX_REPAIR_INTERVAL_MS)
+                {
+                    ranges.push(IndexRange {
+                        sensor: series.sensor,
+                        first_index,
+                        last_index: window.last_index,
+                    });
+                    window.updated_ms = monotonic_ms;
+                    window.repair_count = window.repair_count.saturating_add(1);
+                }
+                true
+            });
+            series.open_windows = windows;
+            if needs_evaluation {
+                self.queue_series(number);
+            }
+        }
+        ranges
+    }
+
+    /// Returns true if `index` lies in a window that this notary has not been able to vouch for.
+    pub fn is_awaited(&self, sensor: SensorId, index: u32) -> bool {
+        self.get_series(sensor)
+            .is_some_and(|series| series.find_open_window(index).is_some())
+    }
+
+    /// Returns the rows in `range` that came from an origin or are vouched for, certified or
+    /// sealed. Passing on what other peers offered would multiply their junk.
+    pub fn list_offers(&self, range: IndexRange) -> Vec<&Row> {
+        let Some(series) = self.get_series(range.sensor) else {
+            return Vec::new();
+        };
+        let mut offers = Vec::new();
+        for rivals in series
+            .get_rows(range.first_index, range.last_index)
+            .chunk_by(|left, right| left.index == right.index)
+        {
+            let fixed = rivals.iter().find(|row| self.rules.is_fixed(row));
+            let start = offers.len();
+            offers.extend(rivals.iter().filter(|row| {
+                matches!(row.supplier, Supplier::Origin(_))
+                    && fixed.is_none_or(|fixed| fixed.reading() == row.reading())
+            }));
+            if offers.len() == start {
+                offers.extend(fixed);
+            }
+        }
+        offers
+    }
+
+    /// Returns the rows of `series` that a notary with an empty disk cannot get from testimony or
+    /// segments: those without a certificate, and those whose witnesses can still complete a window.
+    pub fn list_unsettled_rows<'a>(&self, series: &'a Series) -> impl Iterator<Item = &'a Row> {
+        let rules = self.rules;
+        let reach = u32::from(series.layout.window_length) - 1;
+        series.rows.iter().filter(move |row| {
+            let first_index = row.index.saturating_sub(reach);
+            let is_index_settled = |index| {
+                series.closed.find(index).is_some()
+                    || series
+                        .get_rows(index, index)
+                        .iter()
+                        .any(|row| row.is_certified(rules.quorum))
+            };
+            !row.is_settled(rules.quorum) || !(first_index..row.index).all(is_index_settled)
+        })
+    }
+}
+
+/// Returns true if every index in `rows` has a certified or sealed reading.
+fn is_settled(rows: &[Row], rules: &Rules) -> bool {
+    rows.chunk_by(|left, right| left.index == right.index)
+        .all(|rivals| rivals.iter().any(|row| row.is_settled(rules.quorum)))
+}
+
+/// Returns the first missing index if the window lacks only blocks that the sensor has apparently not sent yet.
+fn find_unsent_tail(series: &Series, window: &OpenWindow, rows: &[Row]) -> Option<u32> {
+    let last = series
+        .rows
+        .last()
+        .filter(|last| last.index < window.last_index)?;
+    let is_contiguous = rows.len() == (last.index.checked_sub(window.first_index)? + 1) as usize
+        && rows
+            .iter()
+            .zip(window.first_index..)
+            .all(|(row, index)| row.index == index);
+    is_contiguous.then_some(last.index + 1)
+}

@@ -1,0 +1,349 @@
+//! One candidate block in memory, with the testimony that supports its reading.
+//!
+//! A notary holds an hour of rows, so the layout is packed into 64 bytes.
+
+use pastnet_protocol::{BlockRef, MAX_SLOTS, Quorum, ReadingRef};
+use serde::{Deserialize, Serialize};
+
+/// The peer and the path by which a candidate arrived. Each has its own allowance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Supplier {
+    /// The slot forwarded the sensor's frame as its origin.
+    Origin(u8),
+    /// The slot offered the block during repair or catch-up.
+    Repair(u8),
+    /// The slot's testimony or seal named the reading.
+    Testimony(u8),
+}
+
+/// Bits of [`Row::flags`].
+pub mod flag {
+    /// The row has the block's witnesses. A row made from testimony has only the reading.
+    pub const HAS_WITNESSES: u8 = 1;
+    /// The preceding row has the same reading with other witnesses, and holds its testimony.
+    pub const VARIANT: u8 = 1 << 1;
+    /// The row counts against its supplier's allowance.
+    pub const CHARGED: u8 = 1 << 2;
+    /// A recent valid witness showed that the sensor was alive when the row was stored.
+    pub const STORED_WHILE_ALIVE: u8 = 1 << 3;
+    /// This station vouched for the reading.
+    pub const VOUCHED: u8 = 1 << 4;
+    /// An earlier holder of this slot vouched for the reading.
+    pub const INHERITED: u8 = 1 << 5;
+    /// The reading is in a sealed segment. The row remains only to complete an adjacent window.
+    pub const SEALED: u8 = 1 << 6;
+}
+
+/// A candidate for one index of one sensor.
+#[derive(Clone, Debug)]
+pub struct Row {
+    pub index: u32,
+    /// The Unix second at which the row was stored, or 0 if the clock was unconfirmed.
+    pub stored_s: u32,
+    pub timestamp_ms: u64,
+    bytes: Bytes,
+    times: ReceiveTimes,
+    /// Bitmap of the slots that testified for the reading.
+    pub attested: u16,
+    /// The subset of `attested` whose signatures precede any declared capture of their station.
+    pub trusted: u16,
+    pub supplier: Supplier,
+    pub flags: u8,
+}
+
+const _: () = assert!(size_of::<Row>() <= 64);
+
+impl Row {
+    /// Creates a row without testimony. `witnesses` is `None` if only the reading is known.
+    pub fn new(
+        reading: ReadingRef<'_>,
+        witnesses: Option<&[u8]>,
+        supplier: Supplier,
+        stored_s: u32,
+    ) -> Self {
+        Self {
+            index: reading.index,
+            stored_s,
+            timestamp_ms: reading.timestamp_ms,
+            bytes: Bytes::new(reading.payload, witnesses.unwrap_or_default()),
+            times: ReceiveTimes::EMPTY,
+            attested: 0,
+            trusted: 0,
+            supplier,
+            flags: if witnesses.is_some() {
+                flag::HAS_WITNESSES
+            } else {
+                0
+            },
+        }
+    }
+
+    /// Creates a row from a block.
+    pub fn from_block(block: BlockRef<'_>, supplier: Supplier, stored_s: u32) -> Self {
+        Self::new(block.reading, Some(block.witnesses), supplier, stored_s)
+    }
+
+    pub fn reading(&self) -> ReadingRef<'_> {
+        ReadingRef {
+            index: self.index,
+            timestamp_ms: self.timestamp_ms,
+            payload: self.bytes.split().0,
+        }
+    }
+
+    pub fn witnesses(&self) -> Option<&[u8]> {
+        self.has(flag::HAS_WITNESSES).then(|| self.bytes.split().1)
+    }
+
+    /// Returns true if any of `flags` is set.
+    pub fn has(&self, flags: u8) -> bool {
+        self.flags & flags != 0
+    }
+
+    /// Takes the witnesses and storage time of `block`, which has the same reading.
+    pub fn adopt_block(&mut self, block: Row) {
+        self.bytes = block.bytes;
+        self.stored_s = block.stored_s;
+        self.flags &= !flag::STORED_WHILE_ALIVE;
+        self.flags |= block.flags & (flag::HAS_WITNESSES | flag::STORED_WHILE_ALIVE);
+    }
+
+    /// Returns the earliest receive time that `slot` signed for the reading.
+    pub fn get_time(&self, slot: u8) -> Option<u32> {
+        (self.attested & (1 << slot) != 0).then(|| self.times.get(slot))
+    }
+
+    /// Returns true if testimony of `slot` with `received_s` would change the row.
+    pub fn is_improved_by(&self, slot: u8, received_s: u32) -> bool {
+        self.get_time(slot)
+            .is_none_or(|earliest_s| received_s < earliest_s)
+    }
+
+    /// Records testimony of `slot`, keeping the earliest time if the slot testified before.
+    pub fn add_testimony(&mut self, slot: u8, received_s: u32, is_trusted: bool) {
+        if self.is_improved_by(slot, received_s) {
+            self.times.set(slot, received_s, self.attested);
+            self.attested |= 1 << slot;
+        }
+        self.trusted |= u16::from(is_trusted) << slot;
+    }
+
+    /// Marks the reading as sealed and forgets its testimony, which is about to be pruned.
+    pub fn mark_sealed(&mut self) {
+        self.flags |= flag::SEALED;
+        (self.attested, self.trusted, self.times) = (0, 0, ReceiveTimes::EMPTY);
+    }
+
+    /// Returns true if `q` slots testified for the reading.
+    pub fn is_certified(&self, quorum: Quorum) -> bool {
+        self.attested.count_ones() as usize >= quorum.size()
+    }
+
+    /// Returns true if the reading is certified or sealed.
+    pub fn is_settled(&self, quorum: Quorum) -> bool {
+        self.has(flag::SEALED) || self.is_certified(quorum)
+    }
+
+    /// Returns the certificate's `received_at`: the `(k + 1)`-th smallest signed receive time, and
+    /// no earlier than the earliest time of an undeclared signer.
+    pub fn get_certified_time(&self, quorum: Quorum) -> Option<u32> {
+        if !self.is_certified(quorum) {
+            return None;
+        }
+        let mut times = [0; MAX_SLOTS];
+        let mut time_count = 0;
+        for slot in iterate_slots(self.attested) {
+            times[time_count] = self.times.get(slot);
+            time_count += 1;
+        }
+        times[..time_count].sort_unstable();
+        let received_s = times[usize::from(quorum.k)];
+        if self.trusted == self.attested {
+            return Some(received_s);
+        }
+        let earliest_trusted = iterate_slots(self.trusted)
+            .map(|slot| self.times.get(slot))
+            .min();
+        Some(received_s.max(earliest_trusted.unwrap_or(0)))
+    }
+
+    /// Returns the certificate's `received_at` if `k + 1` undeclared stations signed it. Sealing
+    /// any other certificate would give fresh signatures to the claims of captured stations.
+    pub fn get_sealable_time(&self, quorum: Quorum) -> Option<u32> {
+        self.get_certified_time(quorum)
+            .filter(|_| self.trusted.count_ones() > u32::from(quorum.k))
+    }
+}
+
+/// Iterates over the slots in `bitmap`, in ascending order.
+pub fn iterate_slots(mut bitmap: u16) -> impl Iterator<Item = u8> {
+    std::iter::from_fn(move || {
+        let slot = (bitmap != 0).then(|| bitmap.trailing_zeros() as u8)?;
+        bitmap &= bitmap - 1;
+        Some(slot)
+    })
+}
+
+const INLINE_BYTES: usize = 21;
+
+/// A payload followed by witnesses. A single-channel block needs no allocation.
+#[derive(Clone, Debug)]
+enum Bytes {
+    Inline {
+        payload_length: u8,
+        length: u8,
+        bytes: [u8; INLINE_BYTES],
+    },
+    Heap {
+        payload_length: u32,
+        bytes: Box<[u8]>,
+    },
+}
+
+impl Bytes {
+    fn new(payload: &[u8], witnesses: &[u8]) -> Self {
+        let length = payload.len() + witnesses.len();
+        if length > INLINE_BYTES {
+            return Self::Heap {
+                payload_length: payload.len() as u32,
+                bytes: [payload, witnesses].concat().into(),
+            };
+        }
+        let mut bytes = [0; INLINE_BYTES];
+        bytes[..payload.len()].copy_from_slice(payload);
+        bytes[payload.len()..length].copy_from_slice(witnesses);
+        Self::Inline {
+            payload_length: payload.len() as u8,
+            length: length as u8,
+            bytes,
+        }
+    }
+
+    fn split(&self) -> (&[u8], &[u8]) {
+        match self {
+            Self::Inline {
+                payload_length,
+                length,
+                bytes,
+            } => bytes[..usize::from(*length)].split_at(usize::from(*payload_length)),
+            Self::Heap {
+                payload_length,
+                bytes,
+            } => bytes.split_at(*payload_length as usize),
+        }
+    }
+}
+
+const NARROW_SLOTS: usize = 11;
+
+/// The receive time that each attesting slot signed. Honest times lie within a minute of each other.
+#[derive(Clone, Debug)]
+enum ReceiveTimes {
+    Narrow {
+        base_s: u32,
+        offsets: [i8; NARROW_SLOTS],
+    },
+    Wide(Box<[u32; MAX_SLOTS]>),
+}
+
+impl ReceiveTimes {
+    const EMPTY: Self = Self::Narrow {
+        base_s: 0,
+        offsets: [0; NARROW_SLOTS],
+    };
+
+    fn get(&self, slot: u8) -> u32 {
+        match self {
+            Self::Narrow { base_s, offsets } => {
+                base_s.wrapping_add_signed(offsets[usize::from(slot)].into())
+            }
+            Self::Wide(times) => times[usize::from(slot)],
+        }
+    }
+
+    /// Sets the time of `slot`. `present` is the bitmap of the slots that already have one.
+    fn set(&mut self, slot: u8, received_s: u32, present: u16) {
+        if let Self::Narrow { base_s, offsets } = self {
+            if present == 0 {
+                *base_s = received_s;
+            }
+            let offset = i8::try_from(i64::from(received_s) - i64::from(*base_s));
+            if let (Ok(offset), Some(entry)) = (offset, offsets.get_mut(usize::from(slot))) {
+                *entry = offset;
+                return;
+            }
+            let mut times = Box::new([0; MAX_SLOTS]);
+            for other in iterate_slots(present) {
+                times[usize::from(other)] = self.get(other);
+            }
+            *self = Self::Wide(times);
+        }
+        if let Self::Wide(times) = self {
+            times[usize::from(slot)] = received_s;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUORUM: Quorum = Quorum { f: 3, k: 2 };
+
+    fn create_row() -> Row {
+        Row::new(
+            ReadingRef {
+                index: 1,
+                timestamp_ms: 1000,
+                payload: &[1, 2],
+            },
+            None,
+            Supplier::Testimony(0),
+            0,
+        )
+    }
+
+    #[test]
+    fn two_early_times_cannot_move_the_certified_time() {
+        let mut row = create_row();
+        for (slot, received_s) in [(0, 5000), (1, 1), (2, 2), (3, 5002)] {
+            row.add_testimony(slot, received_s, true);
+        }
+        assert_eq!(row.get_certified_time(QUORUM), None);
+        row.add_testimony(4, 5001, true);
+        assert_eq!(row.get_certified_time(QUORUM), Some(5000));
+    }
+
+    #[test]
+    fn repeated_testimony_of_one_slot_counts_once_with_its_earliest_time() {
+        let mut row = create_row();
+        for received_s in [30, 10, 20, 40, 50] {
+            row.add_testimony(6, received_s, true);
+        }
+        assert!(!row.is_certified(QUORUM));
+        assert!(!row.is_improved_by(6, 10));
+        assert!(row.is_improved_by(6, 9));
+    }
+
+    #[test]
+    fn certificate_with_only_k_undeclared_signers_is_not_sealable() {
+        let mut row = create_row();
+        for slot in 0..5 {
+            row.add_testimony(slot, 100 + u32::from(slot), slot >= 3);
+        }
+        assert_eq!(row.get_certified_time(QUORUM), Some(103));
+        assert_eq!(row.get_sealable_time(QUORUM), None);
+    }
+
+    #[test]
+    fn long_block_keeps_its_payload_and_witnesses() {
+        let reading = ReadingRef {
+            index: 0,
+            timestamp_ms: 0,
+            payload: &[7; 40],
+        };
+        let row = Row::new(reading, Some(&[9; 56]), Supplier::Origin(1), 0);
+        assert_eq!(row.reading(), reading);
+        assert_eq!(row.witnesses(), Some(&[9; 56][..]));
+    }
+}

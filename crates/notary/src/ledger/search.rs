@@ -1,0 +1,68 @@
+//! Finds which candidates of a window produce its witness, by meeting in the middle.
+
+use std::collections::BTreeMap;
+
+/// The most combinations that either half of a search enumerates.
+const MAX_COMBINATIONS: usize = 1 << 16;
+
+/// Chooses one value from each group so that the chosen values XOR to zero.
+///
+/// Returns the position chosen in each group, or `None` if no choice works or a half of the search
+/// would exceed [`MAX_COMBINATIONS`].
+pub fn find_zero_sum(groups: &[Vec<u128>]) -> Option<Vec<usize>> {
+    let (left, right) = groups.split_at(groups.len() / 2);
+    let left_sums: BTreeMap<u128, usize> = list_sums(left)?.into_iter().zip(0..).collect();
+    let (left_number, right_number) = list_sums(right)?
+        .iter()
+        .zip(0..)
+        .find_map(|(sum, number)| Some((*left_sums.get(sum)?, number)))?;
+    Some(
+        decode_choice(left, left_number)
+            .chain(decode_choice(right, right_number))
+            .collect(),
+    )
+}
+
+/// Lists the XOR of every combination. The first group is the least significant digit of the position.
+fn list_sums(groups: &[Vec<u128>]) -> Option<Vec<u128>> {
+    groups.iter().try_fold(vec![0], |sums, group| {
+        (sums.len() * group.len() <= MAX_COMBINATIONS).then(|| {
+            group
+                .iter()
+                .flat_map(|value| sums.iter().map(move |sum| sum ^ value))
+                .collect()
+        })
+    })
+}
+
+fn decode_choice(groups: &[Vec<u128>], mut number: usize) -> impl Iterator<Item = usize> {
+    groups.iter().map(move |group| {
+        let position = number % group.len();
+        number /= group.len();
+        position
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_only_combination() {
+        let groups = [
+            vec![1, 2],
+            vec![4, 8, 16],
+            vec![32],
+            vec![64, 128],
+            vec![3, 2 ^ 16 ^ 32 ^ 64],
+        ];
+        assert_eq!(find_zero_sum(&groups), Some(vec![1, 2, 0, 0, 1]));
+    }
+
+    #[test]
+    fn reports_a_mismatch_an_empty_group_and_an_oversized_search() {
+        assert_eq!(find_zero_sum(&[vec![1, 2], vec![4]]), None);
+        assert_eq!(find_zero_sum(&[vec![0], vec![]]), None);
+        assert_eq!(find_zero_sum(&vec![vec![0; 300]; 4]), None);
+    }
+}

@@ -1,0 +1,221 @@
+//! Everything that a notary holds in memory about one sensor.
+
+use std::ops::Range;
+
+use pastnet_protocol::{LinkKey, ReadingRef, SensorId, WindowLayout, WitnessCursor};
+
+use super::allowance::SensorCharges;
+use super::closed::ClosedRanges;
+use super::row::{Row, flag};
+
+/// The unsealed candidates of one sensor, and what remains of its pruned ones.
+pub struct Series {
+    pub sensor: SensorId,
+    pub layout: WindowLayout,
+    pub sample_period_ms: u64,
+    /// False while the registry has no valid definition, which stops new frames.
+    pub is_defined: bool,
+    pub link_key: LinkKey,
+    /// The chain position after the last validated window, derived on first use.
+    pub cursor: Option<WitnessCursor>,
+    /// Ordered by index, timestamp and payload. A variant follows the row with its reading.
+    pub rows: Vec<Row>,
+    pub closed: ClosedRanges,
+    /// This slot's windows that have rows but no vouch, in ascending order.
+    pub open_windows: Vec<OpenWindow>,
+    /// The stored testimony that covers the rows.
+    pub evidence: Vec<EvidenceReference>,
+    /// Vouches that the next testimony will carry.
+    pub unsigned_vouches: Vec<Vouch>,
+    pub charges: SensorCharges,
+    /// No row above this index is vouched for, certified or sealed.
+    pub last_fixed_index: u32,
+    /// The latest timestamp in a window whose witness was valid.
+    pub last_witnessed_ms: u64,
+    /// The latest timestamp of a vouched or certified reading.
+    pub last_reading_ms: u64,
+    /// True while the sensor is in the ledger's queue of series with changed windows.
+    pub is_queued: bool,
+}
+
+/// A window of this slot that awaits blocks, a matching witness or the clock.
+#[derive(Clone, Copy, Debug)]
+pub struct OpenWindow {
+    pub first_index: u32,
+    pub last_index: u32,
+    /// The monotonic time of the last change or repair request.
+    pub updated_ms: u64,
+    /// Repair requests since the last change.
+    pub repair_count: u8,
+    /// True if the window has changed since it was last evaluated.
+    pub is_changed: bool,
+}
+
+/// A stored testimony with a leaf for this sensor, and the leaf's index range.
+#[derive(Clone, Copy, Debug)]
+pub struct EvidenceReference {
+    pub number: u32,
+    pub first_index: u32,
+    pub last_index: u32,
+}
+
+/// A reading that this notary vouched for, and its receive time.
+#[derive(Clone, Copy, Debug)]
+pub struct Vouch {
+    pub index: u32,
+    pub received_s: u32,
+}
+
+impl OpenWindow {
+    /// Returns true if `rows`, which lie in the window, include each of its indices.
+    pub fn is_covered_by(&self, rows: &[Row]) -> bool {
+        rows.last().is_some_and(|row| row.index == self.last_index)
+            && rows
+                .chunk_by(|left, right| left.index == right.index)
+                .count()
+                == (self.last_index - self.first_index) as usize + 1
+    }
+}
+
+impl Series {
+    pub fn new(sensor: SensorId, layout: WindowLayout, link_key: LinkKey) -> Self {
+        Self {
+            sensor,
+            layout,
+            sample_period_ms: 0,
+            is_defined: false,
+            link_key,
+            cursor: None,
+            rows: Vec::new(),
+            closed: ClosedRanges::default(),
+            open_windows: Vec::new(),
+            evidence: Vec::new(),
+            unsigned_vouches: Vec::new(),
+            charges: SensorCharges::default(),
+            last_fixed_index: 0,
+            last_witnessed_ms: 0,
+            last_reading_ms: 0,
+            is_queued: false,
+        }
+    }
+
+    /// Returns the position of the first row whose index is at least `index`.
+    pub fn find_position(&self, index: u32) -> usize {
+        let Some(distance) = self
+            .rows
+            .last()
+            .and_then(|last| last.index.checked_sub(index))
+        else {
+            return self.rows.len();
+        };
+        // Recent rows are almost always one per index, which gives the position without a search.
+        if let Some(guess) = (self.rows.len() - 1).checked_sub(distance as usize)
+            && self.rows[guess].index == index
+            && (guess == 0 || self.rows[guess - 1].index < index)
+        {
+            return guess;
+        }
+        self.rows.partition_point(|row| row.index < index)
+    }
+
+    /// Returns the positions of the rows from `first_index` to `last_index` inclusive.
+    pub fn find_range(&self, first_index: u32, last_index: u32) -> Range<usize> {
+        let start = self.find_position(first_index);
+        start
+            ..start
+                + self.rows[start..]
+                    .iter()
+                    .take_while(|row| row.index <= last_index)
+                    .count()
+    }
+
+    /// Returns the rows from `first_index` to `last_index` inclusive.
+    pub fn get_rows(&self, first_index: u32, last_index: u32) -> &[Row] {
+        &self.rows[self.find_range(first_index, last_index)]
+    }
+
+    /// Returns the position of the first row with `reading`, or else the position to insert it at.
+    pub fn find_reading(&self, reading: ReadingRef<'_>) -> Result<usize, usize> {
+        let mut position = self.find_position(reading.index);
+        while let Some(row) = self
+            .rows
+            .get(position)
+            .filter(|row| row.index == reading.index)
+        {
+            match (row.timestamp_ms, row.reading().payload)
+                .cmp(&(reading.timestamp_ms, reading.payload))
+            {
+                std::cmp::Ordering::Less => position += 1,
+                std::cmp::Ordering::Equal => return Ok(position),
+                std::cmp::Ordering::Greater => break,
+            }
+        }
+        Err(position)
+    }
+
+    /// Like [`Self::find_reading`], but tries `hint` first.
+    pub fn find_reading_near(&self, reading: ReadingRef<'_>, hint: usize) -> Result<usize, usize> {
+        match self.rows.get(hint) {
+            Some(row) if !row.has(flag::VARIANT) && row.reading() == reading => Ok(hint),
+            _ => self.find_reading(reading),
+        }
+    }
+
+    /// Inserts `row` at `position`, and marks the window of `slot` that contains it as changed.
+    pub fn insert_row(&mut self, position: usize, row: Row, slot: u8, monotonic_ms: u64) {
+        self.mark_changed(row.index, slot, monotonic_ms);
+        if self.rows.len() == self.rows.capacity() {
+            // Doubling would leave a third of the largest allocation of a station unused.
+            self.rows.reserve_exact(8 + self.rows.len() / 4);
+        }
+        self.rows.insert(position, row);
+    }
+
+    /// Returns the open window that contains `index`.
+    pub fn find_open_window(&self, index: u32) -> Option<&OpenWindow> {
+        let position = self
+            .open_windows
+            .partition_point(|window| window.last_index < index);
+        self.open_windows
+            .get(position)
+            .filter(|window| window.first_index <= index)
+    }
+
+    /// Opens or renews the window of `slot` that contains `index`.
+    pub fn mark_changed(&mut self, index: u32, slot: u8, monotonic_ms: u64) {
+        let position = match self.open_windows.last() {
+            Some(last) if index < last.first_index => self
+                .open_windows
+                .partition_point(|window| window.last_index < index),
+            Some(last) if index <= last.last_index => self.open_windows.len() - 1,
+            _ => self.open_windows.len(),
+        };
+        if let Some(window) = self
+            .open_windows
+            .get_mut(position)
+            .filter(|window| window.first_index <= index)
+        {
+            *window = OpenWindow {
+                updated_ms: monotonic_ms,
+                repair_count: 0,
+                is_changed: true,
+                ..*window
+            };
+        } else if let Some((first_index, last_index)) = self.layout.get_window(slot, index) {
+            let window = OpenWindow {
+                first_index,
+                last_index,
+                updated_ms: monotonic_ms,
+                repair_count: 0,
+                is_changed: true,
+            };
+            self.open_windows.insert(position, window);
+        }
+    }
+
+    /// Records that the row at `position` is now vouched for, certified or sealed.
+    pub fn note_fixed(&mut self, position: usize) {
+        self.last_fixed_index = self.last_fixed_index.max(self.rows[position].index);
+        self.last_reading_ms = self.last_reading_ms.max(self.rows[position].timestamp_ms);
+    }
+}

@@ -1,0 +1,84 @@
+//! The boundary between a station's state machine and the driver that owns sockets and timers.
+
+use std::net::SocketAddr;
+
+use pastnet_evidence::Registry;
+use pastnet_protocol::StationId;
+
+use crate::Status;
+
+/// One reading of both clocks of a station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Milliseconds since an arbitrary origin. Never decreases.
+    pub monotonic_ms: u64,
+    /// Unix milliseconds. May be wrong, and may jump in either direction.
+    pub wall_ms: u64,
+}
+
+/// An event for the state machine.
+#[derive(Clone, Copy, Debug)]
+pub enum Input<'a> {
+    /// An unauthenticated datagram from the radio.
+    Radio {
+        source: SocketAddr,
+        datagram: &'a [u8],
+    },
+    /// A message from a station whose identity the transport has authenticated.
+    Peer {
+        station: StationId,
+        message: &'a [u8],
+    },
+    /// A request from an authenticated reader. It gets exactly one [`Output::Response`].
+    Request { request_id: u64, message: &'a [u8] },
+    /// The time from [`StationLogic::get_next_timeout`] has been reached.
+    Timeout,
+}
+
+/// An effect for the driver to perform.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// Sends a datagram on the radio.
+    Radio {
+        destination: SocketAddr,
+        datagram: Vec<u8>,
+    },
+    /// Sends a message to a station. The driver keeps messages in order but may drop them.
+    Peer {
+        station: StationId,
+        message: Vec<u8>,
+    },
+    /// Answers an [`Input::Request`].
+    Response { request_id: u64, message: Vec<u8> },
+}
+
+/// A station's behaviour, as seen by the runtime and by the simulator.
+///
+/// A driver passes in the input that is ready, then [`Input::Timeout`] if it is due, then performs
+/// every output before it waits or passes in the next timeout.
+pub trait StationLogic {
+    /// Processes one event. After an error the driver must drop the outputs and stop the station.
+    fn handle_input(&mut self, now: Now, input: Input<'_>) -> Result<(), FatalError>;
+    /// Returns the next effect, in order.
+    fn poll_output(&mut self) -> Option<Output>;
+    /// Returns the monotonic time in milliseconds at which [`Input::Timeout`] is due. It may be in the past.
+    fn get_next_timeout(&self) -> u64;
+    /// Returns the registry records that this station holds.
+    fn get_registry(&self) -> &Registry;
+    /// Returns health figures and counters.
+    fn get_status(&self, now: Now) -> Status;
+}
+
+/// A condition after which a station cannot keep its promises and must stop.
+#[derive(Debug, thiserror::Error)]
+pub enum FatalError {
+    /// A write, sync or read of the station's own files failed.
+    #[error("disk operation failed: {0}")]
+    Disk(#[from] std::io::Error),
+    /// A file in the keys directory is missing or malformed.
+    #[error("key file `{name}` is unusable: {reason}")]
+    KeyFile { name: String, reason: String },
+    /// Stored data has a format that this release cannot read.
+    #[error("stored data is unreadable: {0}")]
+    Format(String),
+}

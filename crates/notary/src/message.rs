@@ -1,0 +1,252 @@
+//! Messages between stations: one version byte, then the value in postcard encoding.
+//!
+//! Fields described as packed are lists in the format of [`crate::packed`].
+
+use pastnet_evidence::{Excerpt, Hash, Record, Scope, Signature, Statement};
+use pastnet_protocol::{CellId, SensorId, StationId};
+use serde::{Deserialize, Serialize};
+
+pub use crate::ledger::{IndexRange, encode_compact_leaves};
+pub use crate::seal::SealMessage;
+
+/// The version of the backhaul messages.
+pub const MESSAGE_VERSION: u8 = 1;
+
+/// A message from one station to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage<'a> {
+    /// From a relay to the origin that a frame addresses.
+    Forward {
+        token: u16,
+        #[serde(with = "serde_bytes")]
+        frame: &'a [u8],
+    },
+    /// From an origin to a relay: a quorum saved the frame, and `ack` goes to the sensor.
+    Saved {
+        token: u16,
+        #[serde(with = "serde_bytes")]
+        ack: &'a [u8],
+    },
+    /// From an origin to a relay: the frame is invalid and must not be spooled.
+    Rejected {
+        token: u16,
+    },
+    /// From an origin to a relay: a datagram for the sensor that does not settle the frame.
+    Downlink {
+        token: u16,
+        #[serde(with = "serde_bytes")]
+        datagram: &'a [u8],
+    },
+    /// Between two slots of `cell`.
+    Cell {
+        cell: CellId,
+        #[serde(borrow)]
+        message: CellMessage<'a>,
+    },
+    Registry(RegistryMessage),
+}
+
+/// A message between two slots of one cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CellMessage<'a> {
+    /// From an origin: store these packed frames.
+    Save {
+        batch: u16,
+        stated_time_ms: u64,
+        #[serde(with = "serde_bytes")]
+        frames: &'a [u8],
+    },
+    /// One share per frame of a batch, concatenated, without those at the `refused` positions.
+    Shares {
+        batch: u16,
+        refused: Vec<u16>,
+        #[serde(with = "serde_bytes")]
+        shares: &'a [u8],
+    },
+    Heartbeat(Heartbeat),
+    /// The sender's new testimony in short form. `key_proof` is empty if it has not changed.
+    Testimony {
+        statement: Statement,
+        signature: Signature,
+        #[serde(with = "serde_bytes")]
+        compact_leaves: &'a [u8],
+    },
+    /// Asks for the ids of the stored testimony from a number on.
+    ListEvidence {
+        incarnation: u32,
+        from: u32,
+    },
+    Inventory(Inventory),
+    GetEvidence {
+        ids: Vec<EvidenceId>,
+    },
+    /// Packed [`Evidence`] for a prefix of the requested ids, except the `absent` ones.
+    Evidence {
+        absent: Vec<EvidenceId>,
+        #[serde(with = "serde_bytes")]
+        objects: &'a [u8],
+    },
+    /// Asks for the candidates in some windows.
+    GetBlocks {
+        ranges: Vec<IndexRange>,
+    },
+    /// Packed [`Block`]s that answer [`Self::GetBlocks`].
+    Blocks {
+        #[serde(with = "serde_bytes")]
+        blocks: &'a [u8],
+    },
+    /// Asks, during catch-up, for the blocks that testimony does not cover.
+    ListBlocks {
+        from: BlockCursor,
+    },
+    /// Packed [`Block`]s that answer [`Self::ListBlocks`]. `next` is `None` on the last page.
+    BlockPage {
+        from: BlockCursor,
+        next: Option<BlockCursor>,
+        #[serde(with = "serde_bytes")]
+        blocks: &'a [u8],
+    },
+    Seal(SealMessage),
+}
+
+/// What each slot tells the others once per testimony interval.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub wall_ms: u64,
+    /// False while the sender knows that its disk is stale, empty or damaged.
+    pub is_intact: bool,
+    /// True if the sender is starting up or doubts its clock, and needs a heartbeat now.
+    pub needs_reply: bool,
+    /// A digest of the sender's global records and those of the cell.
+    pub registry_digest: u64,
+    /// The testimony that the sender stored since its previous heartbeat.
+    pub inventory: Inventory,
+}
+
+/// Ids of the testimony that a notary stored under the numbers from `from` to before `next`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Changes whenever the notary restarts, which renumbers its testimony.
+    pub incarnation: u32,
+    pub from: u32,
+    pub next: u32,
+    /// False if the notary has testimony from `next` on.
+    pub is_complete: bool,
+    pub ids: Vec<EvidenceId>,
+}
+
+/// Names a testimony, or one leaf of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EvidenceId {
+    pub signer: StationId,
+    pub root_prefix: [u8; 8],
+    /// `None` for the whole testimony.
+    pub leaf_index: Option<u32>,
+}
+
+/// Testimony as it is stored and repaired.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Evidence<'a> {
+    /// All leaves, packed and ordered by sensor.
+    Whole {
+        statement: Statement,
+        signature: Signature,
+        #[serde(with = "serde_bytes")]
+        leaves: &'a [u8],
+    },
+    /// One leaf with its inclusion proof.
+    Excerpt(Excerpt),
+}
+
+/// A candidate outside the frame that carried it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Block<'a> {
+    pub sensor: SensorId,
+    pub index: u32,
+    pub timestamp_ms: u64,
+    #[serde(with = "serde_bytes")]
+    pub payload: &'a [u8],
+    /// `None` if the sender knows the reading only from testimony or a seal.
+    #[serde(borrow, with = "serde_bytes")]
+    pub witnesses: Option<&'a [u8]>,
+}
+
+/// A position in the blocks of a cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlockCursor {
+    pub sensor_number: u32,
+    pub index: u32,
+}
+
+/// Anti-entropy for registry records. A station only ever pulls.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RegistryMessage {
+    /// A digest of the sender's global records.
+    Digest {
+        digest: u64,
+        needs_reply: bool,
+    },
+    ListRecords {
+        scope: Scope,
+    },
+    RecordIds {
+        scope: Scope,
+        ids: Vec<Hash>,
+    },
+    GetRecords {
+        scope: Scope,
+        ids: Vec<Hash>,
+    },
+    Records {
+        scope: Scope,
+        records: Vec<Record>,
+    },
+}
+
+impl<'a> PeerMessage<'a> {
+    /// Returns the bytes of the message.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_versioned(MESSAGE_VERSION, self)
+    }
+
+    /// Parses `bytes`. Returns `None` if they are malformed or have another version.
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        decode_versioned(MESSAGE_VERSION, bytes)
+    }
+}
+
+impl EvidenceId {
+    /// Names the testimony of `signer` with `statement`, or its leaf at `leaf_index`.
+    pub fn new(signer: StationId, statement: &Statement, leaf_index: Option<u32>) -> Self {
+        Self {
+            signer,
+            root_prefix: std::array::from_fn(|position| statement.root[position]),
+            leaf_index,
+        }
+    }
+}
+
+/// Returns `version`, then `value` in postcard encoding.
+pub(crate) fn encode_versioned(version: u8, value: &impl Serialize) -> Vec<u8> {
+    encode_value(&(version, value))
+}
+
+pub(crate) fn decode_versioned<'a, T: Deserialize<'a>>(version: u8, bytes: &'a [u8]) -> Option<T> {
+    decode_value(bytes.strip_prefix(&[version])?)
+}
+
+/// Returns `value` in postcard encoding, as the items of packed lists are.
+pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    let size = postcard::experimental::serialized_size(value)
+        .expect("postcard supports every message type");
+    let mut bytes = vec![0; size];
+    postcard::to_slice(value, &mut bytes).expect("the buffer has the serialized size");
+    bytes
+}
+
+/// Parses a value that fills `bytes` exactly.
+pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes)
+        .ok()
+        .and_then(|(value, remainder)| remainder.is_empty().then_some(value))
+}

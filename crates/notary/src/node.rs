@@ -1,0 +1,316 @@
+//! One station: routes each input to the relay, the registry replica or a notary.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pastnet_evidence::read::{Refusal, Request, Response};
+use pastnet_evidence::{Registry, RootFingerprint};
+use pastnet_protocol::{CellId, Frame, StationId};
+use pastnet_storage::FileSystem;
+
+use crate::keys::KeyStore;
+use crate::message::PeerMessage;
+use crate::notary::Notary;
+use crate::relay::Relay;
+use crate::replica::Replica;
+use crate::shared::{Outbox, Shared};
+use crate::{Input, Now, Output, Result, StationLogic, Status, Tuning};
+
+const MAINTENANCE_INTERVAL_MS: u64 = 1000;
+/// Maintenance runs between two exchanges of the global registry digest with another cell.
+const GOSSIP_INTERVAL: u64 = 15;
+
+/// What a station needs besides its two directories.
+#[derive(Clone, Copy, Debug)]
+pub struct NodeConfig {
+    pub station: StationId,
+    pub root: RootFingerprint,
+    pub tuning: Tuning,
+    /// Must differ between starts, so that peers can tell this process from an earlier one.
+    pub seed: u64,
+}
+
+/// The state machine of an honest station.
+pub struct Node {
+    shared: Shared,
+    relay: Relay,
+    notaries: BTreeMap<CellId, Notary>,
+    next_incarnation: u32,
+    /// The number of registry records when the notaries last adapted to the registry.
+    applied_record_count: usize,
+    maintenance_ms: u64,
+    maintenance_count: u64,
+}
+
+impl Node {
+    /// Recovers the station's state from its `keys` and `data` directories.
+    pub fn open(
+        config: NodeConfig,
+        keys: Arc<dyn FileSystem>,
+        data: Arc<dyn FileSystem>,
+        now: Now,
+    ) -> Result<Self> {
+        let keys = KeyStore::open(keys, now)?;
+        let replica = Replica::open(config.root, &keys, data.clone())?;
+        let (station, tuning) = (config.station, config.tuning);
+        let mut shared = Shared {
+            now,
+            station,
+            tuning,
+            data,
+            keys,
+            replica,
+            verifier: Default::default(),
+            outbox: Outbox::new(station),
+        };
+        if shared.replica.has_lost_records {
+            for cell in list_own_cells(&shared) {
+                shared.keys.marks.slots.entry(cell).or_default();
+            }
+            shared
+                .keys
+                .marks
+                .slots
+                .values_mut()
+                .for_each(|mark| mark.is_stale = true);
+            shared.keys.save_marks()?;
+            shared.replica.rewrite_log()?;
+        }
+        let mut node = Self {
+            relay: Relay::open(&shared, (config.seed >> 32) as u16)?,
+            shared,
+            notaries: BTreeMap::new(),
+            next_incarnation: config.seed as u32,
+            applied_record_count: 0,
+            maintenance_ms: now.monotonic_ms,
+            maintenance_count: 0,
+        };
+        node.update_notaries()?;
+        Ok(node)
+    }
+
+    /// Opens, adapts, reopens and closes notaries to match the registry.
+    fn update_notaries(&mut self) -> Result<()> {
+        self.applied_record_count = self.shared.registry().len();
+        let mut previous = std::mem::take(&mut self.notaries);
+        for cell in list_own_cells(&self.shared) {
+            if let Some(mut notary) = previous.remove(&cell) {
+                if notary.adapt_to_registry(&self.shared) {
+                    self.notaries.insert(cell, notary);
+                    continue;
+                }
+                notary.close(&mut self.shared)?;
+            }
+            self.next_incarnation = self.next_incarnation.wrapping_add(1);
+            self.notaries.extend(
+                Notary::open(&mut self.shared, cell, self.next_incarnation)?
+                    .map(|notary| (cell, notary)),
+            );
+        }
+        previous
+            .into_values()
+            .try_for_each(|notary| notary.close(&mut self.shared))
+    }
+
+    fn handle_peer_message(&mut self, peer: StationId, bytes: &[u8]) -> Result<()> {
+        let shared = &mut self.shared;
+        match PeerMessage::decode(bytes) {
+            Some(PeerMessage::Forward { token, frame }) => match Frame::parse(frame) {
+                Ok(frame) => {
+                    if let Some(notary) = self.notaries.get_mut(&frame.sensor().cell()) {
+                        notary.handle_forward(shared, peer, token, &frame);
+                    }
+                }
+                Err(_) => shared.outbox.send(peer, &PeerMessage::Rejected { token }),
+            },
+            Some(PeerMessage::Saved { token, ack }) => {
+                self.relay.handle_outcome(shared, peer, token, Some(ack))
+            }
+            Some(PeerMessage::Rejected { token }) => {
+                self.relay.handle_outcome(shared, peer, token, None)
+            }
+            Some(PeerMessage::Downlink { token, datagram }) => {
+                self.relay.handle_downlink(shared, peer, token, datagram)
+            }
+            Some(PeerMessage::Cell { cell, message }) => {
+                if let Some(notary) = self.notaries.get_mut(&cell) {
+                    notary.handle_message(shared, peer, message)?;
+                }
+            }
+            Some(PeerMessage::Registry(message)) => {
+                shared.replica.handle_message(
+                    peer,
+                    message,
+                    shared.now.monotonic_ms,
+                    &mut shared.outbox,
+                )?;
+            }
+            None => self
+                .notaries
+                .values_mut()
+                .for_each(|notary| notary.note_invalid_message(peer)),
+        }
+        Ok(())
+    }
+
+    fn handle_request(&mut self, bytes: &[u8]) -> Result<Response> {
+        let request = match Request::decode(bytes) {
+            Ok(request) => request,
+            Err(error) => return Ok(Response::Refused(Refusal::Invalid(error.to_string()))),
+        };
+        let cell = match request {
+            Request::GetRecords { ids } => {
+                return Ok(Response::Records(self.shared.replica.get_records(&ids)));
+            }
+            Request::ListRecords { scope } => {
+                return Ok(Response::RecordIds(
+                    self.shared.registry().list_record_ids(scope),
+                ));
+            }
+            Request::PutRecords { records } => {
+                let rejection = self
+                    .shared
+                    .replica
+                    .store_records(records.clone())?
+                    .or_else(|| {
+                        let is_effective = records
+                            .iter()
+                            .all(|record| self.shared.registry().is_record_effective(record));
+                        (!is_effective).then(|| "the record's signing key is revoked".to_owned())
+                    });
+                return Ok(rejection.map_or(Response::Stored, |reason| {
+                    Response::Refused(Refusal::Invalid(reason))
+                }));
+            }
+            Request::Status => {
+                let status = serde_json::to_string(&self.get_status(self.shared.now));
+                return Ok(Response::Status(
+                    status.expect("the status has only string keys"),
+                ));
+            }
+            Request::Summary { ref selection, .. } | Request::Evidence { ref selection, .. } => {
+                selection.cell
+            }
+            Request::WriteBack { cell, .. }
+            | Request::ListSegments { cell, .. }
+            | Request::GetSegment { cell, .. } => cell,
+        };
+        match self.notaries.get_mut(&cell) {
+            Some(notary) => notary.handle_request(&mut self.shared, request),
+            None => Ok(Response::Refused(Refusal::NotMember)),
+        }
+    }
+
+    fn handle_timeout(&mut self) -> Result<()> {
+        let shared = &mut self.shared;
+        self.relay.handle_timeout(shared)?;
+        for notary in self.notaries.values_mut() {
+            notary.handle_timeout(shared)?;
+        }
+        if shared.now.monotonic_ms < self.maintenance_ms {
+            return Ok(());
+        }
+        // Maintenance shares its wake-up with a batch window, and falls at the same time on all stations.
+        self.maintenance_ms = shared.now.monotonic_ms + MAINTENANCE_INTERVAL_MS
+            - shared.now.wall_ms % MAINTENANCE_INTERVAL_MS;
+        shared.keys.evolve_signer(shared.now)?;
+        self.relay.run_maintenance(shared)?;
+        for notary in self.notaries.values_mut() {
+            notary.run_maintenance(shared)?;
+        }
+        if self.maintenance_count.is_multiple_of(GOSSIP_INTERVAL) {
+            self.gossip_registry(self.maintenance_count / GOSSIP_INTERVAL);
+        }
+        self.maintenance_count += 1;
+        Ok(())
+    }
+
+    /// Compares global records with one fixed cell, a different slot in each `round`. Heartbeats
+    /// do the same within a cell, so records spread over a bounded number of connections.
+    fn gossip_registry(&mut self, round: u64) {
+        let Shared {
+            station,
+            replica,
+            outbox,
+            ..
+        } = &mut self.shared;
+        let cells = replica.registry().list_cells();
+        let members = cells
+            .get(usize::from(station.0) % cells.len().max(1))
+            .and_then(|cell| replica.registry().get_members(*cell));
+        if let Some(members) = members {
+            replica.send_digest(
+                members[(round as usize + usize::from(station.0)) % members.len()].station,
+                true,
+                outbox,
+            );
+        }
+    }
+}
+
+impl StationLogic for Node {
+    fn handle_input(&mut self, now: Now, input: Input<'_>) -> Result<()> {
+        self.shared.now = now;
+        match input {
+            Input::Radio { source, datagram } => {
+                self.relay
+                    .handle_datagram(&mut self.shared, source, datagram)
+            }
+            Input::Peer { station, message } => self.handle_peer_message(station, message)?,
+            Input::Request {
+                request_id,
+                message,
+            } => {
+                let message = self.handle_request(message)?.encode();
+                self.shared.outbox.outputs.push_back(Output::Response {
+                    request_id,
+                    message,
+                });
+            }
+            Input::Timeout => self.handle_timeout()?,
+        }
+        while let Some(message) = self.shared.outbox.loopback.pop_front() {
+            self.handle_peer_message(self.shared.station, &message)?;
+        }
+        if self.shared.registry().len() != self.applied_record_count
+            || self.notaries.values().any(Notary::needs_reopen)
+        {
+            self.update_notaries()?;
+        }
+        Ok(())
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.shared.outbox.outputs.pop_front()
+    }
+
+    fn get_next_timeout(&self) -> u64 {
+        self.notaries.values().map(Notary::get_next_timeout).fold(
+            self.maintenance_ms.min(self.relay.get_next_timeout()),
+            u64::min,
+        )
+    }
+
+    fn get_registry(&self) -> &Registry {
+        self.shared.registry()
+    }
+
+    fn get_status(&self, now: Now) -> Status {
+        Status {
+            wall_ms: now.wall_ms,
+            key_period: self.shared.keys.signer.period(),
+            relay: self.relay.get_status(),
+            slots: self
+                .notaries
+                .values()
+                .map(|notary| notary.get_status(now))
+                .collect(),
+        }
+    }
+}
+
+fn list_own_cells(shared: &Shared) -> Vec<CellId> {
+    let mut cells = shared.registry().list_cells();
+    cells.retain(|cell| shared.registry().get_slot(*cell, shared.station).is_some());
+    cells
+}

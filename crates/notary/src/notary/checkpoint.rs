@@ -1,0 +1,97 @@
+//! Prunes what segments have replaced, from memory at once and from the log when it is worth a rewrite.
+
+use pastnet_evidence::LeafRef;
+
+use super::record::push_stored_block;
+use super::{LogRecord, Notary};
+use crate::Result;
+use crate::ledger::flag;
+use crate::message::Evidence;
+use crate::shared::Shared;
+
+/// The log size that one row and its testimony take, roughly, when a checkpoint copies them.
+const CHECKPOINT_BYTES_PER_ROW: u64 = 100;
+/// A testimony is copied whole if at least one in this many of its leaves is still needed.
+const MAX_LEAVES_PER_NEEDED_LEAF: usize = 16;
+
+impl Notary {
+    /// Drops sealed rows and the testimony that no row needs, then compacts the log if most of it
+    /// is garbage. Every sealed or expired reading must be in a durable segment.
+    pub fn prune(&mut self, shared: &mut Shared) -> Result<()> {
+        self.prune_memory();
+        let live_bytes = self
+            .compacted_log_bytes
+            .min(CHECKPOINT_BYTES_PER_ROW * self.ledger.row_count() as u64);
+        if self.log.size_bytes()
+            > 3 * live_bytes.max(CHECKPOINT_BYTES_PER_ROW * self.ledger.certified_count() as u64)
+        {
+            self.write_checkpoint(shared)?;
+        }
+        Ok(())
+    }
+
+    /// The part of [`Self::prune`] that writes nothing, for use during replay.
+    pub fn prune_memory(&mut self) {
+        self.ledger.prune_sealed();
+        self.evidence
+            .retain_needed(&self.ledger.list_needed_evidence());
+    }
+
+    /// Copies the whole state to a new log file and removes the older files.
+    pub(super) fn write_checkpoint(&mut self, shared: &mut Shared) -> Result<()> {
+        self.commit_log(shared)?;
+        let file_number = self.log.rotate()?;
+        for number in 0..self.ledger.list_series().len() {
+            let series = &self.ledger.list_series()[number];
+            let (sensor, ranges) = (series.sensor, series.closed.as_slice().to_vec());
+            let mut blocks = Vec::new();
+            series
+                .rows
+                .iter()
+                .for_each(|row| push_stored_block(&mut blocks, sensor, row));
+            // Any time marks a reading as sealed when the row has no certificate.
+            let sealed_readings = series
+                .encode_leaf(|row| row.has(flag::SEALED).then_some(0))
+                .unwrap_or_default();
+            if !blocks.is_empty() {
+                self.append_record(&LogRecord::Blocks(&blocks));
+            }
+            if !ranges.is_empty() {
+                self.append_record(&LogRecord::Closed {
+                    sensor,
+                    ranges,
+                    sealed_readings: &sealed_readings,
+                });
+            }
+        }
+        for (number, sensors) in self.ledger.list_needed_evidence() {
+            let Some(bytes) = self.read_evidence(number) else {
+                return Ok(());
+            };
+            let Some(LogRecord::Evidence(evidence)) = LogRecord::decode(&bytes) else {
+                continue;
+            };
+            let is_sparse = matches!(&evidence, Evidence::Whole { statement, .. } if statement.leaf_count as usize > sensors.len() * MAX_LEAVES_PER_NEEDED_LEAF);
+            if !is_sparse {
+                self.evidence.relocate(number, self.log.append(&bytes));
+                continue;
+            }
+            self.evidence.remove(number);
+            for excerpt in evidence.extract_excerpts(&sensors) {
+                let Ok(sensor) = LeafRef::parse(&excerpt.leaf).map(|leaf| leaf.sensor()) else {
+                    continue;
+                };
+                let excerpt = Evidence::Excerpt(excerpt);
+                let id = excerpt.get_id();
+                let location = self.append_record(&LogRecord::Evidence(excerpt));
+                self.ledger
+                    .renumber_evidence(sensor, number, self.evidence.insert(id, location));
+            }
+        }
+        self.append_seal_checkpoint();
+        self.log.remove_files_before(file_number)?;
+        self.ledger.reset_repetitions();
+        self.compacted_log_bytes = self.log.size_bytes();
+        Ok(())
+    }
+}

@@ -1,0 +1,275 @@
+//! The origin's side of a save: batches the frames addressed to this slot, and turns shares into acks.
+
+use std::collections::VecDeque;
+
+use pastnet_protocol::{
+    Frame, MAX_FRAME_BYTES, MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share,
+    StationId, encode_ack,
+};
+use smallvec::SmallVec;
+
+use super::Notary;
+use crate::Result;
+use crate::message::{CellMessage, PeerMessage};
+use crate::packed::{iterate_items, push_item};
+use crate::shared::Shared;
+
+/// The most frames in one batch. Peers refuse a longer one.
+pub const MAX_BATCH_FRAMES: usize = 4096;
+const MAX_BATCH_BYTES: usize = 256 << 10;
+/// Frame bytes that may await a quorum. Further frames are dropped, and their sensors retry.
+const MAX_PENDING_BYTES: usize = 8 << 20;
+/// How long a frame that asks for individual shares, or excludes slots, waits for more than `q`.
+const EXTRA_SHARE_WAIT_MS: u64 = 500;
+const BATCH_TIMEOUT_MS: u64 = 5000;
+
+/// Where the reply to a frame goes.
+#[derive(Clone, Copy)]
+struct Route {
+    relay: StationId,
+    token: u16,
+}
+
+struct Batch {
+    sent_ms: u64,
+    stated_time_ms: u64,
+    frames: Vec<u8>,
+    /// By frame position. `None` once the frame is acked.
+    routes: Vec<Option<Route>>,
+    /// Each responding slot's share per frame.
+    responses: Vec<(u8, Vec<Option<Share>>)>,
+}
+
+pub struct Origin {
+    frames: Vec<u8>,
+    routes: Vec<Option<Route>>,
+    flush_ms: u64,
+    last_flush_ms: u64,
+    /// Indexed by batch number minus `first_batch`. Finished batches are `None`.
+    batches: VecDeque<Option<Batch>>,
+    first_batch: u16,
+    pending_bytes: usize,
+    /// When to stop waiting for extra shares or to drop a batch.
+    review_ms: u64,
+}
+
+impl Origin {
+    pub fn new(first_batch: u16) -> Self {
+        Self {
+            frames: Vec::new(),
+            routes: Vec::new(),
+            flush_ms: u64::MAX,
+            last_flush_ms: 0,
+            batches: VecDeque::new(),
+            first_batch,
+            pending_bytes: 0,
+            review_ms: u64::MAX,
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> u64 {
+        self.flush_ms.min(self.review_ms)
+    }
+
+    fn finish_batch(&mut self, position: usize) {
+        if let Some(batch) = self.batches[position].take() {
+            self.pending_bytes -= batch.frames.len();
+        }
+    }
+
+    fn trim_batches(&mut self) {
+        while self.batches.pop_front_if(|batch| batch.is_none()).is_some() {
+            self.first_batch = self.first_batch.wrapping_add(1);
+        }
+        if self.batches.is_empty() {
+            self.review_ms = u64::MAX;
+        }
+    }
+}
+
+impl Notary {
+    /// Adds a frame from `relay` to the next batch if its link tag is valid.
+    pub fn handle_forward(
+        &mut self,
+        shared: &mut Shared,
+        relay: StationId,
+        token: u16,
+        frame: &Frame<'_>,
+    ) {
+        if let Some(datagram) = self.rekeys.get_message(frame) {
+            shared
+                .outbox
+                .send(relay, &PeerMessage::Downlink { token, datagram });
+        }
+        // An unknown sensor may be one whose record has not arrived, so its frame is not rejected.
+        let Some(series) = self.ledger.get_series(frame.sensor()) else {
+            return;
+        };
+        if !self.rekeys.has_own_keys(frame) {
+            return;
+        }
+        if frame.origin() != self.slot
+            || frame.as_bytes().len() > MAX_FRAME_BYTES
+            || !frame.verify_link_tag(&series.link_key)
+        {
+            return shared.outbox.send(relay, &PeerMessage::Rejected { token });
+        }
+        let (origin, tuning, now) = (&mut self.origin, &shared.tuning, shared.now);
+        if origin.pending_bytes >= MAX_PENDING_BYTES {
+            self.counters.refused_frames += 1;
+            return;
+        }
+        if origin.routes.is_empty() {
+            let window_ms = tuning.batch_window_ms.max(1);
+            origin.flush_ms = now.monotonic_ms + window_ms - now.wall_ms % window_ms;
+        }
+        push_item(&mut origin.frames, frame.as_bytes());
+        origin.routes.push(Some(Route { relay, token }));
+        if origin.frames.len() >= MAX_BATCH_BYTES || origin.routes.len() >= MAX_BATCH_FRAMES {
+            self.flush_batch(shared);
+        } else if origin.frames.len() >= tuning.early_batch_bytes {
+            origin.flush_ms = origin
+                .flush_ms
+                .min(origin.last_flush_ms + tuning.early_batch_interval_ms);
+        }
+    }
+
+    pub(super) fn run_origin_timers(&mut self, shared: &mut Shared) -> Result<()> {
+        let now_ms = shared.now.monotonic_ms;
+        if now_ms >= self.origin.flush_ms {
+            self.flush_batch(shared);
+        }
+        if now_ms >= self.origin.review_ms {
+            self.origin.review_ms = now_ms + EXTRA_SHARE_WAIT_MS / 2;
+            for position in 0..self.origin.batches.len() {
+                self.send_acks(shared, position);
+                if self.origin.batches[position]
+                    .as_ref()
+                    .is_some_and(|batch| now_ms - batch.sent_ms >= BATCH_TIMEOUT_MS)
+                {
+                    self.origin.finish_batch(position);
+                }
+            }
+            self.origin.trim_batches();
+        }
+        Ok(())
+    }
+
+    /// Records the shares of `slot`, and acks the frames that now have enough.
+    pub(super) fn handle_shares(
+        &mut self,
+        shared: &mut Shared,
+        slot: u8,
+        number: u16,
+        refused: &[u16],
+        shares: &[u8],
+    ) {
+        let position = usize::from(number.wrapping_sub(self.origin.first_batch));
+        let Some(Some(batch)) = self.origin.batches.get_mut(position) else {
+            return;
+        };
+        let (shares, remainder) = shares.as_chunks::<SHARE_BYTES>();
+        let is_valid = remainder.is_empty() && shares.len() + refused.len() == batch.routes.len();
+        if !is_valid
+            || batch
+                .responses
+                .iter()
+                .any(|(responder, _)| *responder == slot)
+        {
+            return self.note_invalid(slot);
+        }
+        let (mut shares, mut refused) = (shares.iter().copied(), refused.iter().peekable());
+        let by_position =
+            (0..batch.routes.len() as u16).map(|position| match refused.next_if_eq(&&position) {
+                Some(_) => None,
+                None => shares.next(),
+            });
+        batch.responses.push((slot, by_position.collect()));
+        self.send_acks(shared, position);
+        self.origin.trim_batches();
+    }
+
+    /// Sends the batch to every slot, this one included.
+    fn flush_batch(&mut self, shared: &mut Shared) {
+        let (origin, now) = (&mut self.origin, shared.now);
+        let (frames, routes) = (
+            std::mem::take(&mut origin.frames),
+            std::mem::take(&mut origin.routes),
+        );
+        let number = origin.first_batch.wrapping_add(origin.batches.len() as u16);
+        let stated_time_ms = now.wall_ms - now.wall_ms % STATED_TIME_UNIT_MS;
+        (origin.flush_ms, origin.last_flush_ms) = (u64::MAX, now.monotonic_ms);
+        origin.review_ms = origin.review_ms.min(now.monotonic_ms + EXTRA_SHARE_WAIT_MS);
+        origin.pending_bytes += frames.len();
+        let message = CellMessage::Save {
+            batch: number,
+            stated_time_ms,
+            frames: &frames,
+        };
+        self.broadcast(shared, message.clone());
+        self.send(shared, self.slot, message);
+        self.origin.batches.push_back(Some(Batch {
+            sent_ms: now.monotonic_ms,
+            stated_time_ms,
+            frames,
+            routes,
+            responses: Vec::new(),
+        }));
+    }
+
+    fn send_acks(&mut self, shared: &mut Shared, position: usize) {
+        let quorum_size = self.ledger.rules.quorum.size();
+        let Some(batch) = self.origin.batches[position]
+            .as_mut()
+            .filter(|batch| batch.responses.len() >= quorum_size)
+        else {
+            return;
+        };
+        let has_all_responses = batch.responses.len() == self.members.len();
+        let is_wait_over =
+            has_all_responses || shared.now.monotonic_ms - batch.sent_ms >= EXTRA_SHARE_WAIT_MS;
+        for (frame_position, (bytes, route)) in iterate_items(&batch.frames)
+            .zip(&mut batch.routes)
+            .enumerate()
+        {
+            let Some(Route { relay, token }) = *route else {
+                continue;
+            };
+            let Ok(frame) = Frame::parse(bytes) else {
+                continue;
+            };
+            let mut shares: SmallVec<[(u8, Share); MAX_SLOTS]> = batch
+                .responses
+                .iter()
+                .filter_map(|(slot, shares)| Some((*slot, shares[frame_position]?)))
+                .collect();
+            let is_included = |(slot, _): &(u8, Share)| frame.excluded_slots() & (1 << slot) == 0;
+            if frame.wants_individual_shares() {
+                if !is_wait_over {
+                    continue;
+                }
+            } else if shares.iter().filter(|share| is_included(share)).count() >= quorum_size {
+                shares.retain(|share| is_included(share));
+                shares.truncate(quorum_size);
+            } else if !has_all_responses {
+                continue;
+            }
+            if shares.len() >= quorum_size {
+                let mut ack = [0; MAX_REPLY_BYTES];
+                let length = encode_ack(&frame, batch.stated_time_ms, &shares, &mut ack);
+                shared.outbox.send(
+                    relay,
+                    &PeerMessage::Saved {
+                        token,
+                        ack: &ack[..length],
+                    },
+                );
+                self.counters.acked_frames += 1;
+                *route = None;
+            }
+        }
+        if has_all_responses || batch.routes.iter().all(Option::is_none) {
+            self.origin.finish_batch(position);
+        }
+    }
+}

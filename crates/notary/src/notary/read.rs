@@ -1,0 +1,255 @@
+//! Answers readers: signed summaries of what this slot holds, and the evidence behind them.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use pastnet_evidence::read::{
+    Cursor, Listing, Refusal, Request, Response, Selection, SensorRange, Summary, SummaryBody,
+    TARGET_RESPONSE_BYTES,
+};
+use pastnet_evidence::{Excerpt, LeafRef, LeafWriter, UNCERTIFIED, hash_leaf};
+use pastnet_protocol::SensorId;
+use pastnet_storage::{Leaf, SegmentScan};
+
+use super::{LogRecord, Notary};
+use crate::Result;
+use crate::message::Evidence;
+use crate::shared::Shared;
+
+/// A summary covers about this much evidence.
+const SUMMARY_BUDGET_BYTES: usize = TARGET_RESPONSE_BYTES;
+/// More than a summary's, so that one response normally carries all that the summary lists.
+const EVIDENCE_BUDGET_BYTES: usize = 2 * TARGET_RESPONSE_BYTES;
+/// Testimony padded by a hostile signer can exceed its estimate. A page above this is cut shorter.
+const MAX_EVIDENCE_BYTES: usize = 3 * TARGET_RESPONSE_BYTES;
+const MAX_LISTED_SEGMENTS: usize = 4096;
+
+impl Notary {
+    /// Answers a request that names this notary's cell.
+    pub fn handle_request(&mut self, shared: &mut Shared, request: Request) -> Result<Response> {
+        if self.evidence.has_uncommitted() {
+            self.commit_log(shared)?;
+        }
+        let store = self.sealer.store();
+        let response = match request {
+            Request::Summary { .. } if !self.is_caught_up() => {
+                Ok(Response::Refused(Refusal::CatchingUp))
+            }
+            Request::Summary { nonce, selection } => self.create_summary(shared, nonce, selection),
+            Request::Evidence {
+                selection,
+                sealed,
+                unsealed,
+            } => self.collect_evidence(shared, &selection, sealed, unsealed),
+            Request::WriteBack { excerpts, .. } => {
+                Ok(match self.store_certificates(shared, excerpts)? {
+                    true => Response::Stored,
+                    false => Response::Refused(Refusal::Invalid(format!(
+                        "an excerpt is not valid testimony of cell {}",
+                        self.cell.0
+                    ))),
+                })
+            }
+            Request::ListSegments { from_ms, to_ms, .. } => store
+                .list(from_ms, to_ms, None, MAX_LISTED_SEGMENTS)
+                .map(|segments| Response::Segments {
+                    has_more: segments.len() == MAX_LISTED_SEGMENTS,
+                    segments,
+                }),
+            Request::GetSegment { id, offset, .. } => store
+                .read_chunk(&id, offset, TARGET_RESPONSE_BYTES)
+                .map(|(bytes, size_bytes)| Response::SegmentChunk { bytes, size_bytes }),
+            _ => Ok(Response::Refused(Refusal::Invalid(
+                "the request names no cell".to_owned(),
+            ))),
+        };
+        Ok(response.unwrap_or_else(|error| {
+            Response::Refused(Refusal::Invalid(format!(
+                "the station cannot read its data: {error}"
+            )))
+        }))
+    }
+
+    fn create_summary(
+        &self,
+        shared: &mut Shared,
+        nonce: [u8; 16],
+        selection: Selection,
+    ) -> io::Result<Response> {
+        let mut listings = Vec::new();
+        let complete =
+            self.scan_selection(&selection, SUMMARY_BUDGET_BYTES, true, |scan, range| {
+                let page = scan.find_leaves(range.sensor, range.from_ms, range.to_ms)?;
+                let unsealed = self.list_unsealed(
+                    SensorRange {
+                        to_ms: page.until_ms,
+                        ..range
+                    },
+                    &page.unsigned,
+                );
+                listings.push(Listing {
+                    unsealed,
+                    sealed: page
+                        .sealed
+                        .iter()
+                        .map(|leaf| hash_leaf(&leaf.bytes))
+                        .collect(),
+                });
+                Ok(page.until_ms)
+            })?;
+        let sensors: Vec<SensorId> = selection
+            .list_covered_ranges(complete)
+            .map(|range| range.sensor)
+            .collect();
+        let record_ids = shared
+            .registry()
+            .list_relevant_record_ids(self.cell, &sensors);
+        let body = SummaryBody {
+            nonce,
+            selection,
+            as_of_ms: shared.now.wall_ms,
+            complete,
+            record_ids,
+            listings,
+        };
+        let signature = shared
+            .keys
+            .signer
+            .sign(&body.digest(&shared.registry().fingerprint()));
+        Ok(Response::Summary(Summary { body, signature }))
+    }
+
+    /// Returns a leaf of the readings in `range` that are in memory or in `unsigned` leaves.
+    fn list_unsealed(&self, range: SensorRange, unsigned: &[Leaf]) -> Vec<u8> {
+        let mut leaf = LeafWriter::new(range.sensor);
+        let held = self.ledger.list_unsealed(range);
+        if unsigned.is_empty() {
+            held.for_each(|(reading, received_s)| leaf.push(reading, received_s));
+        } else {
+            let expired = unsigned
+                .iter()
+                .filter_map(|leaf| LeafRef::parse(&leaf.bytes).ok())
+                .flat_map(|leaf| leaf.iter());
+            let expired = expired
+                .filter(|(reading, _)| range.contains(reading.timestamp_ms))
+                .map(|(reading, _)| (reading, UNCERTIFIED));
+            let mut readings: BTreeMap<_, _> = expired.collect();
+            readings.extend(held);
+            readings
+                .into_iter()
+                .for_each(|(reading, received_s)| leaf.push(reading, received_s));
+        }
+        leaf.finish()
+    }
+
+    fn collect_evidence(
+        &mut self,
+        shared: &Shared,
+        selection: &Selection,
+        sealed: bool,
+        unsealed: bool,
+    ) -> io::Result<Response> {
+        let mut budget_bytes = EVIDENCE_BUDGET_BYTES;
+        loop {
+            let mut excerpts = Vec::new();
+            let complete =
+                self.scan_selection(selection, budget_bytes, unsealed, |scan, range| {
+                    if !sealed {
+                        return Ok(range.to_ms);
+                    }
+                    let page = scan.find_excerpts(range.sensor, range.from_ms, range.to_ms)?;
+                    excerpts.extend(page.excerpts);
+                    Ok(page.until_ms)
+                })?;
+            if unsealed {
+                excerpts.extend(self.collect_certificates(
+                    shared,
+                    &selection.list_covered_ranges(complete).collect::<Vec<_>>(),
+                ));
+            }
+            let size_bytes: usize = excerpts
+                .iter()
+                .map(|excerpt| excerpt.leaf.len() + 32 * excerpt.proof.len())
+                .sum();
+            if size_bytes <= MAX_EVIDENCE_BYTES || budget_bytes == 1 {
+                return Ok(Response::Evidence {
+                    excerpts: excerpts.into(),
+                    complete,
+                });
+            }
+            budget_bytes = budget_bytes.div_ceil(16);
+        }
+    }
+
+    /// Returns the testimony that certifies the unsealed readings in `ranges`, which are ordered by sensor.
+    pub fn collect_certificates(
+        &mut self,
+        shared: &Shared,
+        ranges: &[SensorRange],
+    ) -> Vec<Excerpt> {
+        let mut needed = BTreeMap::<u32, Vec<SensorId>>::new();
+        for range in ranges {
+            for number in self.ledger.list_evidence_numbers(*range) {
+                needed.entry(number).or_default().push(range.sensor);
+            }
+        }
+        let mut excerpts = Vec::new();
+        for (number, sensors) in needed {
+            let Some(bytes) = self.read_evidence(number) else {
+                continue;
+            };
+            let Some(LogRecord::Evidence(evidence)) = LogRecord::decode(&bytes) else {
+                continue;
+            };
+            let Some(attester) = self.get_attester(shared, &evidence) else {
+                continue;
+            };
+            let is_needed = |excerpt: &Excerpt| {
+                LeafRef::parse(&excerpt.leaf).is_ok_and(|leaf| {
+                    self.ledger
+                        .is_leaf_needed(&leaf, &attester, self.view.has_captures())
+                })
+            };
+            excerpts.extend(
+                Evidence::extract_excerpts(&evidence, &sensors)
+                    .into_iter()
+                    .filter(is_needed),
+            );
+        }
+        excerpts
+    }
+
+    /// Calls `visit` for the ranges of `selection` until `budget_bytes` of evidence are covered.
+    /// `visit` may cut a range short by returning a time before its end.
+    fn scan_selection(
+        &self,
+        selection: &Selection,
+        budget_bytes: usize,
+        counts_unsealed: bool,
+        mut visit: impl FnMut(&mut SegmentScan<'_>, SensorRange) -> io::Result<u64>,
+    ) -> io::Result<Cursor> {
+        let mut scan = self.sealer.store().begin_scan(budget_bytes)?;
+        for (range, sensor_position) in selection.sensors.iter().zip(0..) {
+            if sensor_position > 0 && scan.is_exhausted() {
+                return Ok(Cursor {
+                    sensor_position,
+                    until_ms: 0,
+                });
+            }
+            let (to_ms, cost_bytes) = if counts_unsealed {
+                self.ledger.limit_range(*range, budget_bytes / 2)
+            } else {
+                (range.to_ms, 0)
+            };
+            let until_ms = visit(&mut scan, SensorRange { to_ms, ..*range })?;
+            if until_ms < range.to_ms {
+                return Ok(Cursor {
+                    sensor_position,
+                    until_ms,
+                });
+            }
+            scan.charge(cost_bytes);
+        }
+        Ok(selection.get_end_cursor())
+    }
+}

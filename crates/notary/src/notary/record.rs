@@ -1,0 +1,181 @@
+//! The records of a slot's log, and their replay.
+
+use pastnet_evidence::LeafRef;
+use pastnet_protocol::{Frame, ReadingRef, SensorId};
+use pastnet_storage::Location;
+use serde::{Deserialize, Serialize};
+
+use super::Notary;
+use crate::ledger::{Arrival, ClosedRange, Row, Supplier};
+use crate::message::{
+    Block, Evidence, decode_value, decode_versioned, encode_value, encode_versioned,
+};
+use crate::packed::{iterate_items, push_item};
+use crate::shared::Shared;
+use crate::{FatalError, Result};
+
+const LOG_RECORD_VERSION: u8 = 1;
+
+/// One version byte, then the value in postcard encoding. Replaying a record twice changes nothing.
+#[derive(Serialize, Deserialize)]
+pub enum LogRecord<'a> {
+    /// Packed frames from an origin, and the window length of each.
+    Frames {
+        stored_s: u32,
+        #[serde(with = "serde_bytes")]
+        window_lengths: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        frames: &'a [u8],
+    },
+    /// Packed [`StoredBlock`]s from repair or a checkpoint.
+    Blocks(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Verified testimony, this station's included.
+    Evidence(#[serde(borrow)] Evidence<'a>),
+    /// A leaf of the readings whose certificates a reader or a seal proposer handed over.
+    Certified(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// A checkpoint of one sensor's closed ranges, with a leaf of the sealed rows at their edges.
+    Closed {
+        sensor: SensorId,
+        ranges: Vec<ClosedRange>,
+        #[serde(with = "serde_bytes")]
+        sealed_readings: &'a [u8],
+    },
+    /// A record of the seal protocol.
+    Seal(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredBlock<'a> {
+    #[serde(borrow)]
+    block: Block<'a>,
+    supplier: Supplier,
+    stored_s: u32,
+}
+
+impl<'a> Block<'a> {
+    pub(super) fn from_row(sensor: SensorId, row: &'a Row) -> Self {
+        let ReadingRef {
+            index,
+            timestamp_ms,
+            payload,
+        } = row.reading();
+        Self {
+            sensor,
+            index,
+            timestamp_ms,
+            payload,
+            witnesses: row.witnesses(),
+        }
+    }
+
+    pub(super) fn to_row(self, supplier: Supplier, stored_s: u32) -> Row {
+        Row::new(self.reading(), self.witnesses, supplier, stored_s)
+    }
+
+    pub(super) fn reading(&self) -> ReadingRef<'a> {
+        ReadingRef {
+            index: self.index,
+            timestamp_ms: self.timestamp_ms,
+            payload: self.payload,
+        }
+    }
+}
+
+/// Appends `row` to the packed list of a [`LogRecord::Blocks`].
+pub fn push_stored_block(list: &mut Vec<u8>, sensor: SensorId, row: &Row) {
+    push_item(
+        list,
+        &encode_value(&StoredBlock {
+            block: Block::from_row(sensor, row),
+            supplier: row.supplier,
+            stored_s: row.stored_s,
+        }),
+    );
+}
+
+impl<'a> LogRecord<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        decode_versioned(LOG_RECORD_VERSION, bytes)
+    }
+}
+
+impl Notary {
+    /// Buffers `record` until the next commit.
+    pub fn append_record(&mut self, record: &LogRecord<'_>) -> Location {
+        self.log
+            .append(&encode_versioned(LOG_RECORD_VERSION, record))
+    }
+
+    /// Rebuilds the ledger. Returns false if a record could not be used.
+    pub(super) fn replay_log(
+        &mut self,
+        shared: &mut Shared,
+        locations: &[Location],
+    ) -> Result<bool> {
+        let arrival = Arrival {
+            monotonic_ms: shared.now.monotonic_ms,
+            stored_s: 0,
+        };
+        let mut is_complete = true;
+        for &location in locations {
+            let bytes = self.log.read(location)?;
+            let record = LogRecord::decode(&bytes).ok_or_else(|| {
+                FatalError::Format(format!(
+                    "a log record of cell {} is not a version {LOG_RECORD_VERSION} record",
+                    self.cell.0
+                ))
+            })?;
+            match record {
+                LogRecord::Frames {
+                    stored_s,
+                    window_lengths,
+                    frames,
+                } => {
+                    for (bytes, window_length) in iterate_items(frames).zip(window_lengths) {
+                        is_complete &= Frame::parse(bytes).is_ok_and(|frame| {
+                            self.restore_frame(
+                                &frame,
+                                *window_length,
+                                Arrival {
+                                    stored_s,
+                                    ..arrival
+                                },
+                            )
+                        });
+                    }
+                }
+                LogRecord::Blocks(blocks) => {
+                    for StoredBlock {
+                        block,
+                        supplier,
+                        stored_s,
+                    } in iterate_items(blocks).filter_map(decode_value)
+                    {
+                        is_complete &= self.ledger.get_series(block.sensor).is_some();
+                        self.ledger.restore_blocks(
+                            block.sensor,
+                            &mut vec![block.to_row(supplier, stored_s)],
+                            usize::MAX,
+                            arrival.monotonic_ms,
+                        );
+                    }
+                }
+                LogRecord::Evidence(evidence) => self.restore_evidence(shared, &evidence, location),
+                LogRecord::Certified(leaf) => {
+                    if let Ok(leaf) = LeafRef::parse(leaf) {
+                        self.ledger.open_certified_readings(&leaf, arrival);
+                    }
+                }
+                LogRecord::Closed {
+                    sensor,
+                    ranges,
+                    sealed_readings,
+                } => self.ledger.restore_closed(sensor, &ranges, sealed_readings),
+                LogRecord::Seal(bytes) => is_complete &= self.replay_seal_record(shared, bytes)?,
+            }
+        }
+        self.evidence.note_committed();
+        self.ledger.counters = Default::default();
+        Ok(is_complete)
+    }
+}

@@ -1,0 +1,250 @@
+//! Every slot's side of a save: stores a batch, commits, and only then returns its shares.
+
+use pastnet_evidence::LeafRef;
+use pastnet_protocol::{Frame, MAX_FRAME_BYTES, MAX_SLOTS, WindowLayout, compute_share};
+
+use super::origin::MAX_BATCH_FRAMES;
+use super::{LogRecord, Notary};
+use crate::Result;
+use crate::ledger::{Admission, Arrival, Row, Supplier};
+use crate::message::{CellMessage, PeerMessage};
+use crate::packed::{iterate_items, push_item};
+use crate::shared::Shared;
+
+/// An honest sensor has one block per index, so an origin needs to supply only one.
+pub const MAX_PER_ORIGIN_AND_INDEX: usize = 1;
+/// Segment lookups per second and origin, for frames that repeat sealed indices.
+const LOOKUPS_PER_SECOND: u32 = 200;
+/// Uncommitted log bytes at which a commit no longer waits.
+const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
+
+pub struct Saver {
+    pub commit_ms: u64,
+    last_commit_ms: u64,
+    /// Encoded shares, by slot, that wait for the commit.
+    held_shares: Vec<(u8, Vec<u8>)>,
+    lookup_counts: [u32; MAX_SLOTS],
+    /// The decoded blocks of the current frame.
+    blocks: Vec<Row>,
+}
+
+impl Default for Saver {
+    fn default() -> Self {
+        Self {
+            commit_ms: u64::MAX,
+            last_commit_ms: 0,
+            held_shares: Vec::new(),
+            lookup_counts: [0; MAX_SLOTS],
+            blocks: Vec::new(),
+        }
+    }
+}
+
+impl Saver {
+    pub fn renew_lookup_budgets(&mut self) {
+        self.lookup_counts = [0; MAX_SLOTS];
+    }
+}
+
+impl Notary {
+    pub(super) fn handle_save(
+        &mut self,
+        shared: &mut Shared,
+        origin: u8,
+        batch: u16,
+        stated_time_ms: u64,
+        frames: &[u8],
+    ) -> Result<()> {
+        if iterate_items(frames).nth(MAX_BATCH_FRAMES).is_some() {
+            self.note_invalid(origin);
+            return Ok(());
+        }
+        let arrival = self.get_arrival(shared.now);
+        let agrees_on_time =
+            stated_time_ms.abs_diff(shared.now.wall_ms) <= self.ledger.rules.clock_tolerance_ms;
+        let (mut shares, mut refused) = (Vec::new(), Vec::new());
+        let (mut stored_frames, mut window_lengths) =
+            (Vec::with_capacity(frames.len()), Vec::new());
+        for (bytes, position) in iterate_items(frames).zip(0..) {
+            let frame = Frame::parse(bytes)
+                .ok()
+                .filter(|frame| bytes.len() <= MAX_FRAME_BYTES && frame.origin() == origin);
+            let admission = frame
+                .as_ref()
+                .map_or(Admission::Refused, |frame| self.admit_frame(frame, arrival));
+            let accepted = frame
+                .filter(|_| admission != Admission::Refused)
+                .and_then(|frame| Some((self.ledger.get_series(frame.sensor())?, frame)));
+            let Some((series, frame)) = accepted else {
+                self.counters.refused_frames += 1;
+                refused.push(position);
+                continue;
+            };
+            if admission == Admission::Stored {
+                push_item(&mut stored_frames, bytes);
+                window_lengths.push(series.layout.window_length);
+            }
+            self.rekeys.note_frame(&frame, shared.now);
+            if agrees_on_time && self.rekeys.has_own_keys(&frame) {
+                shares.extend(compute_share(
+                    &series.link_key,
+                    &frame.digest(),
+                    stated_time_ms,
+                ));
+            } else {
+                refused.push(position);
+            }
+        }
+        if !window_lengths.is_empty() {
+            self.append_record(&LogRecord::Frames {
+                stored_s: arrival.stored_s,
+                window_lengths: &window_lengths,
+                frames: &stored_frames,
+            });
+        }
+        let message = PeerMessage::Cell {
+            cell: self.cell,
+            message: CellMessage::Shares {
+                batch,
+                refused,
+                shares: &shares,
+            },
+        }
+        .encode();
+        if !self.log.is_dirty() {
+            shared
+                .outbox
+                .send_encoded(self.members[usize::from(origin)], message);
+            return Ok(());
+        }
+        self.saver.held_shares.push((origin, message));
+        self.schedule_commit(shared);
+        if self.log.uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES {
+            self.commit_log(shared)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the log durable, and sends the shares and the testimony that waited for that.
+    pub fn commit_log(&mut self, shared: &mut Shared) -> Result<()> {
+        if self.log.is_dirty() {
+            self.log.commit()?;
+            self.counters.commits += 1;
+            self.saver.last_commit_ms = shared.now.monotonic_ms;
+        }
+        self.saver.commit_ms = u64::MAX;
+        self.evidence.note_committed();
+        for (slot, message) in self.saver.held_shares.drain(..) {
+            shared
+                .outbox
+                .send_encoded(self.members[usize::from(slot)], message);
+        }
+        self.release_testimony(shared)
+    }
+
+    pub(super) fn schedule_commit(&mut self, shared: &Shared) {
+        let earliest_ms = self.saver.last_commit_ms + shared.tuning.commit_interval_ms;
+        self.saver.commit_ms = self
+            .saver
+            .commit_ms
+            .min(earliest_ms.max(shared.now.monotonic_ms + shared.tuning.commit_delay_ms));
+    }
+
+    /// Replays a logged frame. Returns false if its sensor is unknown.
+    pub(super) fn restore_frame(
+        &mut self,
+        frame: &Frame<'_>,
+        window_length: u8,
+        arrival: Arrival,
+    ) -> bool {
+        let Some(series) = self.ledger.get_series(frame.sensor()) else {
+            return false;
+        };
+        let is_valid = self.decode_frame(
+            frame,
+            WindowLayout {
+                window_length,
+                ..series.layout
+            },
+            arrival,
+        );
+        self.drop_archived_blocks(frame, false);
+        self.ledger.restore_blocks(
+            frame.sensor(),
+            &mut self.saver.blocks,
+            MAX_PER_ORIGIN_AND_INDEX,
+            arrival.monotonic_ms,
+        );
+        is_valid
+    }
+
+    fn admit_frame(&mut self, frame: &Frame<'_>, arrival: Arrival) -> Admission {
+        let Some(series) = self
+            .ledger
+            .get_series(frame.sensor())
+            .filter(|series| series.is_defined)
+        else {
+            return Admission::Refused;
+        };
+        if !self.decode_frame(frame, series.layout, arrival)
+            || !self.drop_archived_blocks(frame, true)
+        {
+            return Admission::Refused;
+        }
+        self.ledger.admit_blocks(
+            frame.sensor(),
+            &mut self.saver.blocks,
+            MAX_PER_ORIGIN_AND_INDEX,
+            arrival.monotonic_ms,
+        )
+    }
+
+    fn decode_frame(&mut self, frame: &Frame<'_>, layout: WindowLayout, arrival: Arrival) -> bool {
+        let blocks = &mut self.saver.blocks;
+        blocks.clear();
+        let result = frame.decode_blocks(&layout, |block| {
+            blocks.push(Row::from_block(
+                block,
+                Supplier::Origin(frame.origin()),
+                arrival.stored_s,
+            ))
+        });
+        result.inspect_err(|_| blocks.clear()).is_ok()
+    }
+
+    /// Removes the decoded blocks whose readings were pruned into a segment. Returns false if that
+    /// needs a lookup and `is_rate_limited` forbids it.
+    fn drop_archived_blocks(&mut self, frame: &Frame<'_>, is_rate_limited: bool) -> bool {
+        let Some(series) = self.ledger.get_series(frame.sensor()) else {
+            return false;
+        };
+        let is_pruned = |block: &Row| {
+            series.closed.find(block.index).is_some()
+                && series.find_reading(block.reading()).is_err()
+        };
+        let mut pruned = self.saver.blocks.iter().filter(|block| is_pruned(block));
+        let Some(first) = pruned.next() else {
+            return true;
+        };
+        let timestamps = first.timestamp_ms..pruned.next_back().unwrap_or(first).timestamp_ms + 1;
+        let lookup_count = &mut self.saver.lookup_counts[usize::from(frame.origin())];
+        if is_rate_limited && *lookup_count >= LOOKUPS_PER_SECOND {
+            return false;
+        }
+        *lookup_count += u32::from(is_rate_limited);
+        for leaf in self.sealer.find_archived_leaves(frame.sensor(), timestamps) {
+            let Ok(leaf) = LeafRef::parse(&leaf) else {
+                continue;
+            };
+            let mut archived = leaf.iter().map(|(reading, _)| reading).peekable();
+            self.saver.blocks.retain(|block| {
+                while archived
+                    .next_if(|reading| *reading < block.reading())
+                    .is_some()
+                {}
+                !(is_pruned(block) && archived.peek() == Some(&block.reading()))
+            });
+        }
+        true
+    }
+}

@@ -1,0 +1,115 @@
+//! Accepts certificates that a reader or a seal proposer hands over, whatever the allowances.
+
+use std::collections::BTreeMap;
+
+use pastnet_evidence::{Excerpt, LeafRef, LeafWriter, is_certified};
+use pastnet_protocol::{ReadingRef, SensorId};
+
+use super::{LogRecord, Notary};
+use crate::Result;
+use crate::ledger::{Row, Supplier, flag};
+use crate::message::Evidence;
+use crate::shared::Shared;
+
+impl Notary {
+    /// Stores those of `excerpts` that form certificates, and commits. Returns false, and stores
+    /// nothing, if one is not valid testimony of this cell.
+    pub fn store_certificates(
+        &mut self,
+        shared: &mut Shared,
+        excerpts: Vec<Excerpt>,
+    ) -> Result<bool> {
+        let mut by_sensor = BTreeMap::<SensorId, Vec<Evidence<'_>>>::new();
+        for excerpt in excerpts {
+            let sensor = excerpt.get_sensor();
+            let evidence = Evidence::Excerpt(excerpt);
+            let Some(sensor) = sensor.filter(|_| self.verify_evidence(shared, &evidence)) else {
+                return Ok(false);
+            };
+            by_sensor.entry(sensor).or_default().push(evidence);
+        }
+        for (sensor, evidence_list) in by_sensor {
+            let Some(certified) = self.find_new_certificates(shared, sensor, &evidence_list) else {
+                continue;
+            };
+            if let Ok(leaf) = LeafRef::parse(&certified) {
+                self.ledger
+                    .open_certified_readings(&leaf, self.get_arrival(shared.now));
+            }
+            self.append_record(&LogRecord::Certified(&certified));
+            for evidence in evidence_list {
+                self.store_evidence(shared, evidence)?;
+            }
+        }
+        self.commit_log(shared)?;
+        Ok(true)
+    }
+
+    /// Returns a leaf of the readings that `evidence_list` certifies with an earlier `received_at`
+    /// than any certificate or seal that this notary holds.
+    fn find_new_certificates(
+        &self,
+        shared: &Shared,
+        sensor: SensorId,
+        evidence_list: &[Evidence<'_>],
+    ) -> Option<Vec<u8>> {
+        let (series, quorum) = (self.ledger.get_series(sensor)?, self.ledger.rules.quorum);
+        let mut rows = BTreeMap::<ReadingRef<'_>, Row>::new();
+        for evidence in evidence_list {
+            let attester = self.get_attester(shared, evidence)?;
+            let entries = evidence
+                .parse_leaves()?
+                .into_iter()
+                .flat_map(|leaf| leaf.iter());
+            for (reading, received_s) in
+                entries.filter(|(reading, _)| attester.timestamps.contains(&reading.timestamp_ms))
+            {
+                let row = rows.entry(reading).or_insert_with(|| {
+                    Row::new(reading, None, Supplier::Testimony(attester.slot), 0)
+                });
+                row.add_testimony(attester.slot, received_s, attester.is_trusted);
+            }
+        }
+        let mut times: BTreeMap<_, _> = rows
+            .iter()
+            .filter_map(|(reading, row)| Some((*reading, row.get_certified_time(quorum)?)))
+            .collect();
+        times.retain(|reading, received_s| {
+            let held = series
+                .find_reading(*reading)
+                .ok()
+                .map(|position| &series.rows[position])
+                .filter(|row| !row.has(flag::SEALED));
+            held.and_then(|row| row.get_certified_time(quorum))
+                .is_none_or(|held_s| *received_s < held_s)
+        });
+        let closed = times
+            .keys()
+            .filter(|reading| series.closed.find(reading.index).is_some())
+            .map(|reading| reading.timestamp_ms);
+        let archived_leaves = match (closed.clone().min(), closed.max()) {
+            (Some(first_ms), Some(last_ms)) => self
+                .sealer
+                .find_archived_leaves(sensor, first_ms..last_ms + 1),
+            _ => Vec::new(),
+        };
+        for (reading, sealed_s) in archived_leaves
+            .iter()
+            .filter_map(|leaf| LeafRef::parse(leaf).ok())
+            .flat_map(|leaf| leaf.iter())
+        {
+            if is_certified(sealed_s)
+                && times
+                    .get(&reading)
+                    .is_some_and(|received_s| sealed_s <= *received_s)
+            {
+                times.remove(&reading);
+            }
+        }
+        let mut leaf = LeafWriter::new(sensor);
+        times
+            .into_iter()
+            .for_each(|(reading, received_s)| leaf.push(reading, received_s));
+        (!leaf.is_empty()).then(|| leaf.finish())
+    }
+}

@@ -1,0 +1,293 @@
+//! Forwards radio frames to their origins and replies back, and spools what no quorum can save.
+//!
+//! A relay holds no key of a sensor, so it cannot tell genuine frames from junk.
+
+mod spool;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use pastnet_protocol::{
+    CellId, Frame, MAX_FRAME_BYTES, MAX_REPLY_BYTES, StationId, encode_custody_receipt,
+};
+use pastnet_storage::Location;
+use smallvec::SmallVec;
+
+use self::spool::{Destination, Spool, get_destination};
+use crate::message::PeerMessage;
+use crate::shared::Shared;
+use crate::{RelayStatus, Result};
+
+/// Frames that may await a reply. Half the token space, so that a late reply matches no new frame.
+const MAX_PENDING_FRAMES: usize = 32_768;
+const MAX_PENDING_BYTES: usize = 8 << 20;
+const REPLY_TIMEOUT_MS: u64 = 4000;
+/// A cell that has saved nothing for this long after a frame was sent counts as unreachable.
+const UNREACHABLE_AFTER_MS: u64 = 5000;
+/// How long custody receipts wait for more frames to share their commit.
+const SPOOL_COMMIT_DELAY_MS: u64 = 250;
+
+enum Source {
+    /// A frame from the radio. It is kept until it is saved, rejected or spooled.
+    Radio {
+        address: SocketAddr,
+        frame: SmallVec<[u8; 48]>,
+    },
+    Spool(Location),
+}
+
+struct PendingFrame {
+    origin: StationId,
+    destination: Destination,
+    sent_ms: u64,
+    source: Source,
+}
+
+pub(crate) struct Relay {
+    /// Indexed by token minus `first_token`. Settled frames are `None`.
+    pending: VecDeque<Option<PendingFrame>>,
+    first_token: u16,
+    pending_bytes: usize,
+    /// For each cell, when the oldest frame since its last save was sent.
+    waiting_since_ms: BTreeMap<CellId, u64>,
+    spool: Spool,
+    receipts: Vec<(SocketAddr, Vec<u8>)>,
+    commit_ms: u64,
+    status: RelayStatus,
+}
+
+impl Relay {
+    pub fn open(shared: &Shared, first_token: u16) -> Result<Self> {
+        Ok(Self {
+            pending: VecDeque::new(),
+            first_token,
+            pending_bytes: 0,
+            waiting_since_ms: BTreeMap::new(),
+            spool: Spool::open(shared.data.clone())?,
+            receipts: Vec::new(),
+            commit_ms: u64::MAX,
+            status: RelayStatus::default(),
+        })
+    }
+
+    pub fn get_status(&self) -> RelayStatus {
+        RelayStatus {
+            spooled_frames: self.spool.frame_count() as u64,
+            ..self.status.clone()
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> u64 {
+        self.commit_ms
+    }
+
+    pub fn handle_datagram(&mut self, shared: &mut Shared, address: SocketAddr, datagram: &[u8]) {
+        let frame = Some(datagram)
+            .filter(|datagram| datagram.len() <= MAX_FRAME_BYTES)
+            .and_then(|datagram| Frame::parse(datagram).ok());
+        let Some((frame, origin)) = frame.and_then(|frame| {
+            find_origin(shared, get_destination(&frame)).map(|origin| (frame, origin))
+        }) else {
+            self.status.invalid_frames += 1;
+            return;
+        };
+        if self.pending.len() >= MAX_PENDING_FRAMES || self.pending_bytes >= MAX_PENDING_BYTES {
+            self.status.dropped_frames += 1;
+            return;
+        }
+        let now_ms = shared.now.monotonic_ms;
+        let is_unreachable = now_ms
+            - *self
+                .waiting_since_ms
+                .entry(frame.sensor().cell())
+                .or_insert(now_ms)
+            >= UNREACHABLE_AFTER_MS;
+        let is_spooled = is_unreachable && self.spool_frame(shared, address, &frame);
+        let retained = SmallVec::from_slice(if is_spooled { &[] } else { datagram });
+        self.pending_bytes += retained.len();
+        self.status.forwarded_frames += 1;
+        self.forward_frame(
+            shared,
+            origin,
+            get_destination(&frame),
+            datagram,
+            Source::Radio {
+                address,
+                frame: retained,
+            },
+        );
+    }
+
+    /// Handles an origin's verdict on the frame with `token`: its ack, or `None` if it is invalid.
+    pub fn handle_outcome(
+        &mut self,
+        shared: &mut Shared,
+        origin: StationId,
+        token: u16,
+        ack: Option<&[u8]>,
+    ) {
+        let Some(pending) = self.find_pending(origin, token).and_then(Option::take) else {
+            return;
+        };
+        while self.pending.front().is_some_and(Option::is_none) {
+            self.pop_pending();
+        }
+        match ack {
+            Some(_) => drop(self.waiting_since_ms.remove(&pending.destination.0)),
+            None => self.status.invalid_frames += 1,
+        }
+        match pending.source {
+            Source::Radio { address, frame } => {
+                self.pending_bytes -= frame.len();
+                if let Some(ack) = ack.filter(|ack| ack.len() <= MAX_REPLY_BYTES) {
+                    shared.outbox.transmit(address, ack);
+                }
+            }
+            Source::Spool(location) => {
+                self.spool.note_settled(pending.destination, location);
+                self.drain_spool(shared, pending.destination);
+            }
+        }
+    }
+
+    /// Transmits `datagram` to the sensor that sent the frame with `token`.
+    pub fn handle_downlink(
+        &mut self,
+        shared: &mut Shared,
+        origin: StationId,
+        token: u16,
+        datagram: &[u8],
+    ) {
+        if let Some(Some(PendingFrame {
+            source: Source::Radio { address, .. },
+            ..
+        })) = self.find_pending(origin, token)
+            && datagram.len() <= MAX_FRAME_BYTES
+        {
+            shared.outbox.transmit(*address, datagram);
+        }
+    }
+
+    /// Commits the spool and transmits the receipts, if that is due.
+    pub fn handle_timeout(&mut self, shared: &mut Shared) -> Result<()> {
+        if shared.now.monotonic_ms >= self.commit_ms {
+            self.commit_ms = u64::MAX;
+            self.spool.commit()?;
+            for (address, receipt) in self.receipts.drain(..) {
+                shared.outbox.transmit(address, &receipt);
+            }
+        }
+        Ok(())
+    }
+
+    /// Expires frames that got no reply, and retries spooled ones. Runs once a second.
+    pub fn run_maintenance(&mut self, shared: &mut Shared) -> Result<()> {
+        let now_ms = shared.now.monotonic_ms;
+        while self.pending.front().is_some_and(|front| {
+            front
+                .as_ref()
+                .is_none_or(|pending| now_ms - pending.sent_ms >= REPLY_TIMEOUT_MS)
+        }) {
+            let Some(pending) = self.pop_pending() else {
+                continue;
+            };
+            self.status.timed_out_frames += 1;
+            match pending.source {
+                Source::Radio { address, frame } => {
+                    self.pending_bytes -= frame.len();
+                    // If the cell saved a later frame, only this origin failed, and the sensor has tried another.
+                    let is_cell_silent = self
+                        .waiting_since_ms
+                        .get(&pending.destination.0)
+                        .is_some_and(|since_ms| *since_ms <= pending.sent_ms);
+                    if let Some(frame) = Frame::parse(&frame).ok().filter(|_| is_cell_silent) {
+                        self.spool_frame(shared, address, &frame);
+                    }
+                }
+                Source::Spool(location) => {
+                    self.spool
+                        .note_timeout(pending.destination, location, now_ms)
+                }
+            }
+        }
+        self.spool.compact()?;
+        for destination in self.spool.list_destinations() {
+            self.drain_spool(shared, destination);
+        }
+        Ok(())
+    }
+
+    fn spool_frame(&mut self, shared: &Shared, address: SocketAddr, frame: &Frame<'_>) -> bool {
+        if frame.is_empty() {
+            return false;
+        }
+        if !self.spool.append(frame) {
+            self.status.dropped_frames += 1;
+            return false;
+        }
+        let mut receipt = [0; MAX_REPLY_BYTES];
+        let length = encode_custody_receipt(frame, &mut receipt);
+        self.receipts.push((address, receipt[..length].to_vec()));
+        self.commit_ms = self
+            .commit_ms
+            .min(shared.now.monotonic_ms + SPOOL_COMMIT_DELAY_MS);
+        true
+    }
+
+    fn drain_spool(&mut self, shared: &mut Shared, destination: Destination) {
+        let Some(origin) = find_origin(shared, destination) else {
+            return;
+        };
+        while self.pending.len() < MAX_PENDING_FRAMES / 2
+            && let Some((location, frame)) =
+                self.spool.take_frame(destination, shared.now.monotonic_ms)
+        {
+            self.forward_frame(shared, origin, destination, &frame, Source::Spool(location));
+        }
+    }
+
+    fn forward_frame(
+        &mut self,
+        shared: &mut Shared,
+        origin: StationId,
+        destination: Destination,
+        frame: &[u8],
+        source: Source,
+    ) {
+        let token = self.first_token.wrapping_add(self.pending.len() as u16);
+        self.pending.push_back(Some(PendingFrame {
+            origin,
+            destination,
+            sent_ms: shared.now.monotonic_ms,
+            source,
+        }));
+        shared
+            .outbox
+            .send(origin, &PeerMessage::Forward { token, frame });
+    }
+
+    fn find_pending(&mut self, origin: StationId, token: u16) -> Option<&mut Option<PendingFrame>> {
+        let entry = self
+            .pending
+            .get_mut(usize::from(token.wrapping_sub(self.first_token)))?;
+        entry
+            .as_ref()
+            .is_some_and(|pending| pending.origin == origin)
+            .then_some(entry)
+    }
+
+    fn pop_pending(&mut self) -> Option<PendingFrame> {
+        self.first_token = self.first_token.wrapping_add(1);
+        self.pending.pop_front().flatten()
+    }
+}
+
+fn find_origin(shared: &Shared, (cell, slot): Destination) -> Option<StationId> {
+    Some(
+        shared
+            .registry()
+            .get_members(cell)?
+            .get(usize::from(slot))?
+            .station,
+    )
+}

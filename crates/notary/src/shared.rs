@@ -1,0 +1,68 @@
+//! The state that a station's relay and all its notaries use.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pastnet_evidence::{Registry, SignatureVerifier};
+use pastnet_protocol::StationId;
+use pastnet_storage::FileSystem;
+
+use crate::keys::KeyStore;
+use crate::message::PeerMessage;
+use crate::replica::Replica;
+use crate::{Now, Output, Tuning};
+
+pub(crate) struct Shared {
+    /// The time of the input being handled.
+    pub now: Now,
+    pub station: StationId,
+    pub tuning: Tuning,
+    pub data: Arc<dyn FileSystem>,
+    pub keys: KeyStore,
+    pub replica: Replica,
+    pub verifier: SignatureVerifier,
+    pub outbox: Outbox,
+}
+
+impl Shared {
+    pub fn registry(&self) -> &Registry {
+        self.replica.registry()
+    }
+}
+
+/// Effects that await the driver, and messages that the station addressed to itself.
+pub(crate) struct Outbox {
+    station: StationId,
+    pub outputs: VecDeque<Output>,
+    pub loopback: VecDeque<Vec<u8>>,
+}
+
+impl Outbox {
+    pub fn new(station: StationId) -> Self {
+        Self {
+            station,
+            outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
+        }
+    }
+
+    pub fn send(&mut self, station: StationId, message: &PeerMessage<'_>) {
+        self.send_encoded(station, message.encode());
+    }
+
+    pub fn send_encoded(&mut self, station: StationId, message: Vec<u8>) {
+        if station == self.station {
+            self.loopback.push_back(message);
+        } else {
+            self.outputs.push_back(Output::Peer { station, message });
+        }
+    }
+
+    pub fn transmit(&mut self, destination: SocketAddr, datagram: &[u8]) {
+        self.outputs.push_back(Output::Radio {
+            destination,
+            datagram: datagram.to_vec(),
+        });
+    }
+}

@@ -1,0 +1,84 @@
+//! Health figures and counters that a station reports about itself. None is evidence.
+
+use serde::{Deserialize, Serialize};
+
+/// The state of one station.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Status {
+    /// The station's wall clock, in Unix milliseconds.
+    pub wall_ms: u64,
+    /// The key period (Unix hour) of the current signing key.
+    pub key_period: u32,
+    pub relay: RelayStatus,
+    pub slots: Vec<SlotStatus>,
+}
+
+/// Relay counters since the start of the process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RelayStatus {
+    pub forwarded_frames: u64,
+    /// Frames that were malformed, named an unknown cell, or were rejected by their origin.
+    pub invalid_frames: u64,
+    /// Frames dropped because too many were awaiting a reply, or because the spool was full.
+    pub dropped_frames: u64,
+    pub timed_out_frames: u64,
+    /// Frames in the spool now.
+    pub spooled_frames: u64,
+}
+
+/// The state of one notary slot. Counters cover the time since the slot was opened.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SlotStatus {
+    pub cell: u16,
+    pub slot: u8,
+    /// False until the notary may vouch, sign and answer readers.
+    pub is_caught_up: bool,
+    /// False while the disk is known to be stale, empty or damaged.
+    pub is_disk_intact: bool,
+    /// True while a quorum's clocks agree with this station's.
+    pub is_clock_confirmed: bool,
+    pub stored_blocks: u64,
+    pub refused_frames: u64,
+    pub acked_frames: u64,
+    pub vouched_readings: u64,
+    pub certified_readings: u64,
+    pub sealed_readings: u64,
+    pub repaired_blocks: u64,
+    pub fetched_testimonies: u64,
+    /// Samples that sensors reported as skipped, in readings that this notary vouched for.
+    pub skipped_samples: u64,
+    pub commits: u64,
+    /// Readings held in memory now.
+    pub unsealed_readings: u64,
+    /// Of those, the readings that have no certificate.
+    pub uncertified_readings: u64,
+    /// The earliest timestamp of a reading without a certificate.
+    pub oldest_uncertified_ms: Option<u64>,
+    /// When this notary last stored a sealed segment, in Unix milliseconds.
+    pub last_seal_ms: Option<u64>,
+    pub log_bytes: u64,
+    /// Sensors heard in the last ten minutes that have not applied their latest rekey message.
+    pub sensors_awaiting_rekey: u64,
+    pub peers: Vec<PeerStatus>,
+    /// For each sensor of the cell, by number: the Unix second of its latest vouched or certified
+    /// reading, or 0.
+    pub last_reading_s: Vec<u32>,
+}
+
+/// What a notary has observed of another slot of its cell.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PeerStatus {
+    pub station: u16,
+    /// The time since the last heartbeat, if there was one.
+    pub silence_ms: Option<u64>,
+    /// The peer's clock minus this station's, including the message delay.
+    pub clock_offset_ms: Option<i64>,
+    /// Messages from the peer that were malformed or carried an invalid signature.
+    pub invalid_messages: u64,
+    /// Candidates from the peer that no witness or testimony supports yet.
+    pub unsupported_candidates: u64,
+}
