@@ -23,6 +23,7 @@ use crate::registry_file::{REGISTRY_FILE, append_records, read_records};
 use crate::spec::{DeploymentSpec, StationSpec};
 use crate::station_directory::{StationDirectory, encode_directory_name};
 use crate::station_keys::StationKeys;
+use crate::time::get_wall_time_ms;
 use crate::transaction::Transaction;
 
 pub(crate) const CONFIG_FILE: &str = "deployment.toml";
@@ -274,11 +275,6 @@ impl Deployment {
             )
         })?)
     }
-}
-
-/// Returns Unix time in milliseconds.
-pub(crate) fn get_wall_time_ms() -> u64 {
-    u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap_or(0)
 }
 
 /// Gives loopback addresses to the stations that have none.

@@ -7,7 +7,6 @@ mod addresses;
 mod change;
 mod coverage;
 mod deployment;
-pub mod duration;
 mod files;
 mod geography;
 pub mod import;
@@ -18,6 +17,8 @@ mod registry_file;
 mod spec;
 mod station_directory;
 mod station_keys;
+mod succession;
+pub mod time;
 mod transaction;
 
 pub use change::{Change, ChangeBuilder};
@@ -33,3 +34,4 @@ pub use spec::{
 };
 pub use station_directory::{ListenAddresses, StationDirectory};
 pub use station_keys::StationKeys;
+pub use succession::{SigningHistory, Succession, get_exposure_limit, list_station_cells};

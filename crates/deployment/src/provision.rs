@@ -8,12 +8,12 @@ use rand::CryptoRng;
 
 use crate::change::{Change, ChangeBuilder};
 use crate::coverage::Coverage;
-use crate::deployment::get_wall_time_ms;
 use crate::files::{Seed, generate_seed};
 use crate::issuer::SensorIssuer;
 use crate::planner::PlanReport;
 use crate::spec::{DeploymentSpec, check_parameters};
 use crate::station_keys::{StationKeys, derive_public_key};
+use crate::time::get_wall_time_ms;
 
 /// A deployment in memory. Station `i` of the spec has `StationId(i)`.
 pub struct Provisioned {

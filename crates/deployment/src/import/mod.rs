@@ -16,8 +16,8 @@ pub use columns::{ColumnNames, Field, TableKind};
 use values::{Axis, parse_degrees, parse_identifier, split_list};
 pub use values::{DEFAULT_PORT, parse_address};
 
-use crate::duration::parse_duration_ms;
 use crate::spec::{self, Coordinates, SensorSpec, StationAddresses, StationSpec, Variable};
+use crate::time::parse_duration_ms;
 
 /// A table of stations or sensors whose columns have been identified.
 pub struct ImportTable {

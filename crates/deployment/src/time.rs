@@ -1,8 +1,28 @@
-//! Durations as operators write them in arguments and tables.
+//! Times and durations as operators write them in arguments and tables.
 
 use std::time::Duration;
 
-use jiff::{SignedDuration, Span, SpanRelativeTo};
+use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
+
+/// Returns the present Unix time in milliseconds.
+pub fn get_wall_time_ms() -> u64 {
+    u64::try_from(Timestamp::now().as_millisecond()).unwrap_or(0)
+}
+
+/// Parses `now` or an RFC 3339 time with an offset into Unix milliseconds.
+pub fn parse_time_ms(text: &str) -> Result<u64, String> {
+    let timestamp = if text.eq_ignore_ascii_case("now") {
+        Timestamp::now()
+    } else {
+        text.parse().map_err(|error| {
+            format!(
+                "expected `now` or an RFC 3339 time with an offset, such as 2027-01-07T12:00:00Z: {error}"
+            )
+        })?
+    };
+    u64::try_from(timestamp.as_millisecond())
+        .map_err(|_| "the time is before 1970-01-01T00:00:00Z".to_owned())
+}
 
 /// Parses a non-negative duration such as `100ms`, `10s`, `1h` or `180d`. A day is 24 hours.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
@@ -27,6 +47,15 @@ pub fn parse_duration_ms(text: &str) -> Result<u64, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn time_requires_an_offset() {
+        assert_eq!(parse_time_ms("1970-01-01T01:00:01.250+01:00"), Ok(1250));
+        assert!(parse_time_ms("now").unwrap() > 0);
+        for invalid in ["2027-01-07T12:00:00", "2027-01-07", "1969-01-01T00:00:00Z"] {
+            assert!(parse_time_ms(invalid).is_err(), "{invalid}");
+        }
+    }
 
     #[test]
     fn duration_requires_a_unit() {
