@@ -1,1 +1,24 @@
-//! The pastnet client crate.
+//! Quorum reads and registry writes that trust no single station.
+//!
+//! [`CellReader`], [`RegistrySync`] and [`RegistryWriter`] are sans-IO state machines, which the
+//! simulator runs directly. [`Client`] drives them over the transport, and [`rows`] writes pages as
+//! CSV, JSON Lines or Parquet.
+
+mod client;
+mod driver;
+mod error;
+mod operation;
+mod page;
+mod reader;
+mod registry;
+pub mod rows;
+mod stream;
+
+pub use client::Client;
+pub use error::{ClientError, StationFailure};
+pub use operation::{Operation, OutgoingRequest, ReaderOptions};
+pub use page::{Page, PageEvidence, Query, Series, Vouch};
+pub use pastnet_evidence::Reading;
+pub use reader::CellReader;
+pub use registry::{RegistrySync, RegistryWriter};
+pub use stream::PageStream;

@@ -96,7 +96,6 @@ impl<W: Write + Send> ParquetEncoder<W> {
         group.write_column::<Int64Type>(|row| row.received_at_s.map(|seconds| i64::from(seconds) * 1000))?;
         group.write_column::<Int64Type>(|row| row.clock_error_ms.map(|error_ms| error_ms as i64))?;
         group.writer.close()?;
-        self.rows.clear();
         Ok(())
     }
 }
@@ -120,6 +119,7 @@ impl<W: Write + Send> RowEncoder for ParquetEncoder<W> {
         });
         if self.rows.len() == ROW_GROUP_ROWS {
             self.write_row_group().map_err(convert_error)?;
+            self.rows.clear();
         }
         Ok(())
     }

@@ -1,0 +1,118 @@
+//! The asynchronous handle that commands and the gateway use.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use pastnet_deployment::Deployment;
+use pastnet_evidence::read::{Request, Response};
+use pastnet_evidence::{Record, Registry, Scope};
+use pastnet_protocol::StationId;
+use pastnet_transport::{Endpoint, RequestClient, TransportKey};
+
+use crate::driver::Driver;
+use crate::{ClientError, Operation, PageStream, Query, ReaderOptions, RegistrySync, RegistryWriter, StationFailure};
+
+/// How long an acknowledged write still waits for the stations outside its quorums.
+const WRITE_LINGER: Duration = Duration::from_millis(300);
+
+/// Reads readings and reads and writes the registry. Clones share the connections and the
+/// registry, which grows with the records that any operation learns. Needs a tokio runtime.
+#[derive(Clone, Debug)]
+pub struct Client {
+    registry: Arc<Mutex<Arc<Registry>>>,
+    transport: RequestClient,
+    options: ReaderOptions,
+}
+
+impl Client {
+    /// Creates a client. `registry` may be old, provided that `q` of the members that it names for
+    /// a cell, or one that knows their successors, still answer.
+    pub fn new(registry: impl Into<Arc<Registry>>, transport: RequestClient) -> Self {
+        Self { registry: Arc::new(Mutex::new(registry.into())), transport, options: ReaderOptions::default() }
+    }
+
+    /// Creates a client with the registry and the reader key of `deployment`.
+    pub fn open(deployment: &Deployment) -> anyhow::Result<Self> {
+        let key = TransportKey::from_seed(&*deployment.load_reader_key()?);
+        Ok(Self::new(deployment.load_registry()?, RequestClient::new(key)))
+    }
+
+    /// Returns this client with other timeouts and limits.
+    pub fn with_options(self, options: ReaderOptions) -> Self {
+        Self { options, ..self }
+    }
+
+    pub fn get_options(&self) -> &ReaderOptions {
+        &self.options
+    }
+
+    /// Returns the records known so far, without asking a station.
+    pub fn get_registry(&self) -> Arc<Registry> {
+        Arc::clone(&self.lock_registry())
+    }
+
+    /// Returns the pages of `query`. Nothing is sent until the stream is polled.
+    pub fn read(&self, query: Query) -> PageStream {
+        PageStream::new(self.clone(), &query)
+    }
+
+    /// Fetches every acknowledged record of `scopes`; see [`RegistrySync`]. After an error,
+    /// [`Self::get_registry`] still has all that could be reached.
+    pub async fn refresh_registry(&self, scopes: &[Scope]) -> Result<Arc<Registry>, ClientError> {
+        let sync = RegistrySync::with_options(self.get_registry(), scopes.to_vec(), self.options);
+        let driver = Driver::start(self.clone(), sync).run_until(|sync| sync.poll_result().is_some()).await;
+        self.merge_registry(driver.operation.get_registry());
+        driver.operation.poll_result().expect("the operation has ended")?;
+        Ok(self.get_registry())
+    }
+
+    /// Returns once `q` slots of every affected cell have stored `records` durably; see
+    /// [`RegistryWriter`]. After an error the records may still take effect, and repeating the
+    /// call is harmless.
+    pub async fn write_records(&self, records: Vec<Record>) -> Result<(), ClientError> {
+        let writer = RegistryWriter::with_options(self.get_registry(), records, self.options);
+        let driver = Driver::start(self.clone(), writer).run_until(|writer| writer.poll_result().is_some()).await;
+        driver.operation.poll_result().expect("the operation has ended")?;
+        self.merge_registry(driver.operation.get_registry());
+        drop(tokio::time::timeout(WRITE_LINGER, driver.run_until(RegistryWriter::is_finished)).await);
+        Ok(())
+    }
+
+    /// Sends one request to one station. The response, which may be a refusal, is not verified.
+    pub async fn request(&self, station: StationId, request: &Request) -> Result<Response, ClientError> {
+        let registry = self.get_registry();
+        let response = self.send_message(&registry, station, &request.encode()).await?;
+        Response::decode(&response).map_err(|error| create_request_error(&registry, station, error))
+    }
+
+    /// Adds the records of `other` to the shared registry.
+    pub fn merge_registry(&self, other: &Arc<Registry>) {
+        let mut registry = self.lock_registry();
+        if Arc::ptr_eq(&registry, other) {
+            return;
+        }
+        let new_records = other.list_records().filter(|record| registry.get_record(&record.id()).is_none());
+        let new_records: Vec<Record> = new_records.cloned().collect();
+        if registry.len() + new_records.len() == other.len() {
+            *registry = Arc::clone(other);
+        } else if !new_records.is_empty() {
+            Arc::make_mut(&mut registry).insert_valid(new_records);
+        }
+    }
+
+    pub(crate) async fn send_message(&self, registry: &Registry, station: StationId, message: &[u8]) -> Result<Vec<u8>, ClientError> {
+        let definition = registry.get_station(station).ok_or(ClientError::UnknownStation(station))?;
+        let endpoint = Endpoint { address: definition.backhaul_address, public_key: definition.transport_key };
+        let timeout = Duration::from_millis(self.options.request_timeout_ms);
+        let response = self.transport.send_request(&endpoint, message, timeout).await;
+        response.map_err(|error| create_request_error(registry, station, error))
+    }
+
+    fn lock_registry(&self) -> MutexGuard<'_, Arc<Registry>> {
+        self.registry.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn create_request_error(registry: &Registry, station: StationId, cause: impl ToString) -> ClientError {
+    ClientError::Request(StationFailure::new(registry, station, &cause.to_string()))
+}

@@ -1,0 +1,112 @@
+//! What a read asks for and what it returns.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pastnet_evidence::read::{SensorRange, Summary};
+use pastnet_evidence::{Reading, Registry, StatementKind, VerifiedExcerpt};
+use pastnet_protocol::{CellId, SensorId, StationId};
+
+/// The readings of `sensors` with `from_ms <= timestamp_ms < to_ms`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Query {
+    /// In any order; repeats are ignored.
+    pub sensors: Vec<SensorId>,
+    pub from_ms: u64,
+    pub to_ms: u64,
+    /// Whether pages include [`Page::evidence`].
+    pub keep_evidence: bool,
+}
+
+impl Query {
+    pub fn new(sensors: Vec<SensorId>, from_ms: u64, to_ms: u64) -> Self {
+        Self { sensors, from_ms, to_ms, keep_evidence: false }
+    }
+
+    /// Returns one query for each cell that has a selected sensor.
+    pub(crate) fn split_by_cell(&self) -> BTreeMap<CellId, Self> {
+        let mut queries = BTreeMap::new();
+        for &sensor in &self.sensors {
+            let query = queries.entry(sensor.cell()).or_insert_with(|| Self { sensors: Vec::new(), ..*self });
+            query.sensors.push(sensor);
+        }
+        queries
+    }
+
+    /// Returns the ranges of the sensors of `cell`, ascending.
+    pub(crate) fn list_ranges(&self, cell: CellId) -> Vec<SensorRange> {
+        let (from_ms, to_ms) = (self.from_ms, self.to_ms.max(self.from_ms));
+        let sensors = self.sensors.iter().filter(|sensor| sensor.cell() == cell);
+        let mut ranges: Vec<_> = sensors.map(|&sensor| SensorRange { sensor, from_ms, to_ms }).collect();
+        ranges.sort_unstable();
+        ranges.dedup();
+        ranges
+    }
+}
+
+/// Consecutive ranges of a query, with verdicts. The pages of a query ascend by sensor and time.
+#[derive(Clone, Debug)]
+pub struct Page {
+    pub cell: CellId,
+    /// The registry under which the verdicts hold.
+    pub registry: Arc<Registry>,
+    /// If false, every verdict is `pending` and readings may be missing.
+    pub has_quorum: bool,
+    /// The time as of which a quorum attests the page's completeness, or 0 without a quorum.
+    pub as_of_ms: u64,
+    pub series: Vec<Series>,
+    /// Present if the query had `keep_evidence` and the page has a quorum.
+    pub evidence: Option<PageEvidence>,
+}
+
+/// All readings of one sensor with `from_ms <= timestamp_ms < to_ms`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Series {
+    pub sensor: SensorId,
+    pub from_ms: u64,
+    pub to_ms: u64,
+    /// In index order, including the blocks that only close witness windows.
+    pub readings: Vec<Reading>,
+}
+
+/// The signed material from which a page's verdicts follow.
+#[derive(Clone, Debug)]
+pub struct PageEvidence {
+    /// The summaries that counted, from distinct slots. Each has an entry with exactly the range of
+    /// each of the page's series, and possibly entries for later sensors of the query.
+    pub summaries: Vec<Summary>,
+    /// Ascending by sensor.
+    pub excerpts: Vec<VerifiedExcerpt>,
+}
+
+/// One station's signature over a reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Vouch {
+    pub station: StationId,
+    pub kind: StatementKind,
+    /// In testimony, the station's own receive time; in a seal, that of the certificate.
+    pub received_s: u32,
+    /// The Unix hour of the signing key.
+    pub key_period: u32,
+}
+
+impl Page {
+    /// Returns, by station, the valid signatures over `reading`; none without [`Self::evidence`].
+    pub fn list_vouches(&self, sensor: SensorId, reading: &Reading) -> Vec<Vouch> {
+        let excerpts = self.evidence.iter().flat_map(|evidence| &evidence.excerpts);
+        let mut vouches = Vec::new();
+        for excerpt in excerpts.filter(|excerpt| excerpt.get_sensor() == Some(sensor)) {
+            let statement = &excerpt.statement;
+            let mut readings = excerpt.list_readings();
+            let Some((_, received_s)) = readings.find(|(signed, _)| *signed == reading.as_reading_ref()) else { continue };
+            for signature in &excerpt.signatures {
+                if self.registry.get_signer_tenure(self.cell, signature, &statement.root).is_some() {
+                    vouches.push(Vouch { station: signature.station, kind: statement.kind, received_s, key_period: signature.period });
+                }
+            }
+        }
+        vouches.sort_unstable();
+        vouches.dedup_by_key(|vouch| (vouch.station, vouch.kind));
+        vouches
+    }
+}

@@ -1,0 +1,77 @@
+//! The verified excerpts of one page, from all sources.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pastnet_evidence::read::{Listing, Selection, SensorRange};
+use pastnet_evidence::{Excerpt, Hash, LeafRef, Statement, VerifiedExcerpt, is_certified, verify_excerpts};
+use pastnet_protocol::{SensorId, StationId};
+
+use super::Session;
+
+/// Two valid excerpts with the same key have the same leaf and prove the same.
+type ExcerptKey = (Statement, u32, Vec<(StationId, u32)>);
+
+fn get_key(excerpt: &Excerpt) -> ExcerptKey {
+    let signers = excerpt.signatures.iter().map(|signature| (signature.station, signature.period));
+    (excerpt.statement, excerpt.leaf_index, signers.collect())
+}
+
+/// Returns the approximate size of `excerpt`, in memory and in a request.
+pub(super) fn get_size_bytes(excerpt: &Excerpt) -> usize {
+    let signatures = excerpt.signatures.iter().map(|signature| size_of_val(signature) + signature.key_proof.len());
+    size_of_val(excerpt) + excerpt.leaf.len() + size_of_val(&excerpt.proof[..]) + signatures.sum::<usize>()
+}
+
+#[derive(Default)]
+pub(super) struct EvidencePool {
+    excerpts: BTreeMap<SensorId, Vec<VerifiedExcerpt>>,
+    keys: BTreeSet<ExcerptKey>,
+    leaf_hashes: BTreeSet<Hash>,
+}
+
+impl EvidencePool {
+    /// Verifies and adds the new excerpts for sensors of `selection`, and returns their size.
+    /// Invalid ones are dropped: whatever they should have proved stays undelivered.
+    pub(super) fn insert(&mut self, session: &mut Session, selection: &Selection, mut excerpts: Vec<Excerpt>) -> usize {
+        let is_selected = |sensor| selection.sensors.binary_search_by_key(&sensor, |range| range.sensor).is_ok();
+        excerpts.retain(|excerpt| excerpt.get_sensor().is_some_and(is_selected) && !self.keys.contains(&get_key(excerpt)));
+        let mut size_bytes = 0;
+        for excerpt in verify_excerpts(&session.view.0, &mut session.verifier, excerpts).into_iter().flatten() {
+            if let Some(sensor) = excerpt.get_sensor()
+                && self.keys.insert(get_key(&excerpt))
+            {
+                size_bytes += get_size_bytes(&excerpt);
+                self.leaf_hashes.insert(*excerpt.get_leaf_hash());
+                self.excerpts.entry(sensor).or_default().push(excerpt);
+            }
+        }
+        size_bytes
+    }
+
+    pub(super) fn get_excerpts(&self, sensor: SensorId) -> &[VerifiedExcerpt] {
+        self.excerpts.get(&sensor).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the part of `range` that holds all the evidence that `listing` may still need.
+    pub(super) fn narrow_range(&self, range: SensorRange, listing: &Listing) -> SensorRange {
+        if !listing.sealed.iter().all(|hash| self.leaf_hashes.contains(hash)) {
+            return range;
+        }
+        let first_ms = list_certified_timestamps(listing).filter(|&timestamp_ms| range.contains(timestamp_ms)).min();
+        SensorRange { from_ms: first_ms.unwrap_or(range.from_ms), ..range }
+    }
+
+    pub(super) fn into_excerpts(mut self, selection: &Selection) -> Vec<VerifiedExcerpt> {
+        selection.sensors.iter().filter_map(|range| self.excerpts.remove(&range.sensor)).flatten().collect()
+    }
+}
+
+/// Returns whether `listing` names a seal or a certificate.
+pub(super) fn needs_evidence(listing: &Listing) -> bool {
+    !listing.sealed.is_empty() || list_certified_timestamps(listing).next().is_some()
+}
+
+fn list_certified_timestamps(listing: &Listing) -> impl Iterator<Item = u64> {
+    let readings = LeafRef::parse(&listing.unsealed).into_iter().flat_map(|leaf| leaf.iter());
+    readings.filter(|(_, received_s)| is_certified(*received_s)).map(|(reading, _)| reading.timestamp_ms)
+}

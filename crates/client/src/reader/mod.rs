@@ -1,0 +1,223 @@
+//! The quorum reader of one cell.
+//!
+//! A query starts as one [`PageFetch`] per 1,024 sensors. A fetch that is too large for the
+//! stations' responses narrows itself and leaves the remainder to a new fetch, which starts at
+//! once, so that several pages are in flight.
+
+mod evidence_pool;
+mod extent;
+mod page_evaluation;
+mod page_fetch;
+mod slot;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use pastnet_evidence::read::{MAX_SELECTION_SENSORS, Selection, SensorRange};
+use pastnet_evidence::{Registry, SignatureVerifier};
+use pastnet_protocol::{CellId, StationId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use self::page_fetch::PageFetch;
+use crate::operation::{Outcome, RequestTable, decode_outcome};
+use crate::registry::RegistryView;
+use crate::{ClientError, Operation, OutgoingRequest, Page, Query, ReaderOptions};
+
+/// A page with fewer decided readings is short if at most `k` stations asked for its size.
+const SHORT_PAGE_READINGS: usize = 256;
+/// After this many consecutive short pages, the stations that force them count as failed.
+const MAX_SHORT_PAGES: u32 = 8;
+/// Without a quorum nothing bounds a hostile station's page count, so the read ends after these.
+const MAX_PAGES_WITHOUT_QUORUM: u32 = 256;
+/// The number of times that one page's registry records are checked again before it is given up.
+const MAX_REGISTRY_CHECKS: u32 = 3;
+
+/// The state that the fetches of one reader share.
+struct Session {
+    now_ms: u64,
+    view: RegistryView,
+    options: ReaderOptions,
+    keep_evidence: bool,
+    requests: RequestTable<()>,
+    verifier: SignatureVerifier,
+    random: ChaCha20Rng,
+    /// How often each station failed or was overtaken as a source of evidence.
+    penalties: BTreeMap<StationId, u32>,
+    short_page_count: u32,
+    has_lost_quorum: bool,
+}
+
+impl Session {
+    fn get_registry(&self) -> &Registry {
+        &self.view.0
+    }
+
+    fn create_nonce(&mut self) -> [u8; 16] {
+        self.random.random()
+    }
+}
+
+/// Reads the sensors of one cell, trusting no single station.
+///
+/// It asks all slots for a signed summary and continues with the first `q`. It takes the evidence
+/// from one slot, and from others if that one is slow or incomplete. A summary counts only when
+/// everything that it lists has been delivered and verified.
+pub struct CellReader {
+    session: Session,
+    /// The remaining ranges in query order. The first `pipeline_depth` are being fetched.
+    fetches: VecDeque<PageFetch>,
+    /// A fetch of empty ranges, which renews the registry records of a page that has waited.
+    registry_check: Option<PageFetch>,
+    registry_check_count: u32,
+    pages_without_quorum: u32,
+    /// Returned after the last page.
+    error: Option<ClientError>,
+}
+
+impl CellReader {
+    /// Starts a read of those sensors of `query` that belong to `cell`. `nonce_seed` must be secret
+    /// and never reused.
+    pub fn new(registry: Arc<Registry>, cell: CellId, query: Query, options: ReaderOptions, nonce_seed: [u8; 32]) -> Self {
+        let error = registry.get_members(cell).is_none().then_some(ClientError::UnknownCell(cell));
+        let ranges = if error.is_none() { query.list_ranges(cell) } else { Vec::new() };
+        let create_fetch = |ranges: &[SensorRange]| PageFetch::new(Selection { cell, sensors: ranges.to_vec() });
+        Self {
+            session: Session {
+                now_ms: 0,
+                view: RegistryView(registry),
+                options,
+                keep_evidence: query.keep_evidence,
+                requests: RequestTable::new(options.request_timeout_ms),
+                verifier: SignatureVerifier::default(),
+                random: ChaCha20Rng::from_seed(nonce_seed),
+                penalties: BTreeMap::new(),
+                short_page_count: 0,
+                has_lost_quorum: false,
+            },
+            fetches: ranges.chunks(MAX_SELECTION_SENSORS).map(create_fetch).collect(),
+            registry_check: None,
+            registry_check_count: 0,
+            pages_without_quorum: 0,
+            error,
+        }
+    }
+
+    /// Returns the next page if it is ready, and after the last page an error if any page lacked a
+    /// quorum. A page's registry records are at most `max_summary_age_ms` old at the time last given
+    /// to the reader, so call [`Operation::handle_timeout`] first. This call can queue requests.
+    pub fn poll_page(&mut self) -> Option<Result<Page, ClientError>> {
+        let Some(fetch) = self.fetches.front_mut() else {
+            return self.error.take().map(Err);
+        };
+        let checked_at_ms = fetch.get_registry_check_time()?;
+        let is_stale = self.session.now_ms > checked_at_ms + self.session.options.max_summary_age_ms;
+        if is_stale && fetch.get_error().is_none() {
+            if self.registry_check.is_some() {
+                return None;
+            }
+            if self.registry_check_count < MAX_REGISTRY_CHECKS {
+                self.registry_check_count += 1;
+                self.registry_check = Some(fetch.create_registry_check());
+                self.advance_fetches();
+                return None;
+            }
+            fetch.set_error(fetch.create_error(&self.session, "its responses are too slow to be fresh"));
+        }
+        let page = self.take_front_page()?;
+        self.advance_fetches();
+        Some(Ok(page))
+    }
+
+    /// Returns whether [`Self::poll_page`] has nothing more to return.
+    pub fn is_finished(&self) -> bool {
+        self.fetches.is_empty() && self.error.is_none()
+    }
+
+    fn take_front_page(&mut self) -> Option<Page> {
+        let fetch = self.fetches.pop_front()?;
+        (self.registry_check, self.registry_check_count) = (None, 0);
+        if let Some(error) = fetch.get_error() {
+            self.error.get_or_insert_with(|| error.clone());
+            self.pages_without_quorum += 1;
+            if self.pages_without_quorum >= MAX_PAGES_WITHOUT_QUORUM || !fetch.has_summaries() {
+                self.fetches.clear();
+            }
+        }
+        if !fetch.has_uncorroborated_end() || fetch.count_decided_readings() >= SHORT_PAGE_READINGS {
+            self.session.short_page_count = 0;
+        } else if self.session.short_page_count < MAX_SHORT_PAGES {
+            self.session.short_page_count += 1;
+        } else {
+            self.error = Some(fetch.create_error(&self.session, "it is needed for a quorum of full-size pages"));
+            self.fetches.clear();
+        }
+        Some(fetch.into_page(&self.session))
+    }
+
+    fn handle_outcome(&mut self, request_id: u64, decode: impl FnOnce() -> Outcome) {
+        let active = self.fetches.iter_mut().chain(&mut self.registry_check);
+        let mut slots = active.filter_map(|fetch| Some((fetch.find_request(request_id)?, fetch)));
+        if let Some((slot_index, fetch)) = slots.next() {
+            fetch.handle_outcome(&mut self.session, slot_index, decode());
+        }
+    }
+
+    fn advance_fetches(&mut self) {
+        if let Some(check) = &mut self.registry_check {
+            // Empty ranges fit any response, so a remainder can only come from hostile stations.
+            let is_incomplete = check.advance(&mut self.session).is_some();
+            if let Some(front) = self.fetches.front_mut()
+                && let Some(checked_at_ms) = check.get_registry_check_time().or(is_incomplete.then_some(0))
+            {
+                match check.get_error() {
+                    Some(error) => front.set_error(error.clone()),
+                    None => front.set_registry_check_time(checked_at_ms),
+                }
+                self.registry_check = None;
+            }
+        }
+        let mut index = 0;
+        while index < self.fetches.len() {
+            let fetch = &mut self.fetches[index];
+            if (index < self.session.options.pipeline_depth.max(1) || fetch.is_started())
+                && let Some(remainder) = fetch.advance(&mut self.session)
+            {
+                self.fetches.insert(index + 1, PageFetch::new(remainder));
+            }
+            index += 1;
+        }
+    }
+}
+
+impl Operation for CellReader {
+    fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
+        self.session.now_ms = now_ms;
+        if self.session.requests.remove(request_id).is_some() {
+            self.handle_outcome(request_id, || decode_outcome(response));
+        }
+        self.handle_timeout(now_ms);
+    }
+
+    fn handle_timeout(&mut self, now_ms: u64) {
+        self.session.now_ms = now_ms;
+        while let Some((request_id, (), outcome)) = self.session.requests.pop_expired(now_ms) {
+            self.handle_outcome(request_id, || outcome);
+        }
+        self.advance_fetches();
+    }
+
+    fn get_registry(&self) -> &Arc<Registry> {
+        &self.session.view.0
+    }
+
+    fn poll_request(&mut self) -> Option<OutgoingRequest> {
+        self.session.requests.poll_request()
+    }
+
+    fn get_next_timeout(&self) -> Option<u64> {
+        let fetches = self.fetches.iter().chain(&self.registry_check);
+        let timeouts = fetches.filter_map(PageFetch::get_next_timeout).chain(self.session.requests.get_next_timeout());
+        timeouts.min().filter(|_| !self.fetches.is_empty())
+    }
+}

@@ -1,0 +1,441 @@
+//! Decides, for one page, where it ends, whom to ask for evidence and when it is complete.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use pastnet_evidence::read::{Cursor, Selection, SensorRange};
+use pastnet_evidence::{Excerpt, Verdict};
+use rand::Rng;
+
+use super::Session;
+use super::evidence_pool::{EvidencePool, needs_evidence};
+use super::extent::{Extent, get_remainder};
+use super::page_evaluation::{PageEvaluation, ReadingKey};
+use super::slot::{EvidenceState, Slot};
+use crate::operation::Outcome;
+use crate::registry::list_member_stations;
+use crate::{ClientError, Page, PageEvidence, Series};
+
+/// A slot that has failed this often is no longer awaited, but it counts if it recovers.
+const MAX_AWAITED_FAILURES: u32 = 3;
+/// If too many slots have failed this often, the quorum timeout is not awaited.
+const MAX_FAILURES: u32 = 8;
+/// Divides the quorum timeout once a page of the same read has had no quorum.
+const REPEATED_TIMEOUT_DIVISOR: u64 = 8;
+
+/// The certificates that too few slots listed when the page first had a quorum. They include all
+/// that an earlier reader saw as verified, so later ones need not be awaited.
+struct WriteBack {
+    readings: BTreeSet<ReadingKey>,
+    excerpts: Vec<Excerpt>,
+}
+
+pub(super) struct PageFetch {
+    selection: Selection,
+    slots: Vec<Slot>,
+    pool: EvidencePool,
+    /// `None` if an input has changed since the last evaluation.
+    evaluation: Option<PageEvaluation>,
+    registry_length: usize,
+    write_back: Option<WriteBack>,
+    /// Whether evidence has arrived, before which an evaluation would be wasted.
+    has_evidence: bool,
+    has_uncorroborated_end: bool,
+    /// Since when the page has been incomplete, or without a quorum if it has an `error`.
+    waiting_since_ms: Option<u64>,
+    /// When `q` slots first held a summary, and how long that took.
+    first_quorum: Option<(u64, u64)>,
+    registry_checked_at_ms: u64,
+    is_complete: bool,
+    error: Option<ClientError>,
+    next_timeout_ms: Option<u64>,
+}
+
+impl PageFetch {
+    pub(super) fn new(selection: Selection) -> Self {
+        Self {
+            selection,
+            slots: Vec::new(),
+            pool: EvidencePool::default(),
+            evaluation: None,
+            registry_length: 0,
+            write_back: None,
+            has_evidence: false,
+            has_uncorroborated_end: false,
+            waiting_since_ms: None,
+            first_quorum: None,
+            registry_checked_at_ms: 0,
+            is_complete: false,
+            error: None,
+            next_timeout_ms: None,
+        }
+    }
+
+    /// Returns a fetch that lists no readings, but the same registry records as this one.
+    pub(super) fn create_registry_check(&self) -> Self {
+        let ranges = self.selection.sensors.iter();
+        let sensors = ranges.map(|range| SensorRange { to_ms: range.from_ms, ..*range }).collect();
+        Self::new(Selection { cell: self.selection.cell, sensors })
+    }
+
+    pub(super) fn is_started(&self) -> bool {
+        !self.slots.is_empty()
+    }
+
+    pub(super) fn has_summaries(&self) -> bool {
+        self.slots.iter().any(|slot| slot.held.is_some())
+    }
+
+    /// Returns whether at most `k` stations asked for a page as small as this one.
+    pub(super) fn has_uncorroborated_end(&self) -> bool {
+        self.has_uncorroborated_end
+    }
+
+    pub(super) fn count_decided_readings(&self) -> usize {
+        let sensors = self.evaluation.iter().flat_map(|evaluation| &evaluation.sensors);
+        sensors.flat_map(|sensor| &sensor.readings).filter(|reading| !reading.verdict.is_pending()).count()
+    }
+
+    /// If the page is complete, returns a time before which no acknowledged record was missed.
+    pub(super) fn get_registry_check_time(&self) -> Option<u64> {
+        self.is_complete.then_some(self.registry_checked_at_ms)
+    }
+
+    pub(super) fn set_registry_check_time(&mut self, checked_at_ms: u64) {
+        self.registry_checked_at_ms = self.registry_checked_at_ms.max(checked_at_ms);
+    }
+
+    pub(super) fn get_error(&self) -> Option<&ClientError> {
+        self.error.as_ref()
+    }
+
+    /// Gives up the quorum: the page will show what has been reached as pending.
+    pub(super) fn set_error(&mut self, error: ClientError) {
+        self.error = Some(error);
+    }
+
+    /// Describes each slot's last failure, and the slots without one by `default_cause`.
+    pub(super) fn create_error(&self, session: &Session, default_cause: &str) -> ClientError {
+        let failed_slots = self.slots.iter().filter(|slot| slot.failure_count > 0 || slot.get_usable_summary().is_none());
+        let failures = failed_slots.map(|slot| (slot.station, slot.failure_cause.as_deref().or(Some(default_cause))));
+        ClientError::new_no_quorum(session.get_registry(), self.selection.cell, failures)
+    }
+
+    pub(super) fn get_next_timeout(&self) -> Option<u64> {
+        self.next_timeout_ms
+    }
+
+    pub(super) fn find_request(&self, request_id: u64) -> Option<usize> {
+        self.slots.iter().position(|slot| slot.get_request_id() == Some(request_id))
+    }
+
+    pub(super) fn handle_outcome(&mut self, session: &mut Session, slot_index: usize, outcome: Outcome) {
+        let slot = &mut self.slots[slot_index];
+        if self.is_complete {
+            // The evaluation must keep its inputs. If the page reopens, the slot starts again.
+            slot.abandon_request();
+            return;
+        }
+        let write_back_count = self.write_back.as_ref().map_or(0, |write_back| write_back.excerpts.len());
+        if slot.handle_outcome(session, &self.selection, &mut self.pool, write_back_count, outcome) {
+            self.has_evidence |= slot.evidence == EvidenceState::Received;
+            self.evaluation = None;
+        }
+    }
+
+    /// Sends the requests that are due. Returns the rest of the selection if the page was narrowed.
+    pub(super) fn advance(&mut self, session: &mut Session) -> Option<Selection> {
+        self.next_timeout_ms = None;
+        if self.error.is_some() {
+            self.complete_without_quorum(session);
+            return None;
+        }
+        self.update_members(session);
+        if self.is_complete {
+            return None;
+        }
+        self.waiting_since_ms.get_or_insert(session.now_ms);
+        for slot in &mut self.slots {
+            if slot.update_missing_records(session) {
+                self.evaluation = None;
+            }
+        }
+        self.evaluate_page(session);
+        let has_quorum = self.evaluation.as_ref().is_some_and(|evaluation| evaluation.has_quorum);
+        if !has_quorum && self.is_quorum_lost(session) {
+            return self.give_up_quorum(session);
+        }
+        let remainder = if has_quorum { None } else { self.narrow_to_quorum(session) };
+        if remainder.is_some() {
+            self.evaluate_page(session);
+        }
+        if !self.is_evaluation_final(session) {
+            self.send_requests(session);
+            if !self.has_exhausted_slots(session) {
+                return remainder;
+            }
+        }
+        self.mark_complete(session);
+        remainder
+    }
+
+    pub(super) fn into_page(self, session: &Session) -> Page {
+        let has_quorum = self.error.is_none();
+        let (sensors, counted_slots) =
+            self.evaluation.map(|evaluation| (evaluation.sensors, evaluation.counted_slots)).unwrap_or_default();
+        let as_of_ms = sensors.iter().map(|sensor| sensor.as_of_ms).min().filter(|_| has_quorum).unwrap_or(0);
+        let mut series: Vec<Series> = (self.selection.sensors.iter().zip(sensors))
+            .map(|(range, evaluation)| Series { sensor: range.sensor, from_ms: range.from_ms, to_ms: range.to_ms, readings: evaluation.readings })
+            .collect();
+        if !has_quorum {
+            series.iter_mut().flat_map(|series| &mut series.readings).for_each(|reading| reading.verdict = Verdict::NoQuorum);
+        }
+        let evidence = (session.keep_evidence && has_quorum).then(|| {
+            let counted = (0..).zip(self.slots).filter(|(slot_index, _)| counted_slots.contains(slot_index));
+            PageEvidence {
+                summaries: counted.filter_map(|(_, slot)| Some(slot.held?.summary)).collect(),
+                excerpts: self.pool.into_excerpts(&self.selection),
+            }
+        });
+        Page { cell: self.selection.cell, registry: Arc::clone(&session.view.0), has_quorum, as_of_ms, series, evidence }
+    }
+
+    /// Returns whether `time_ms` has been reached, and otherwise schedules a timeout for it.
+    fn is_due(&mut self, session: &Session, time_ms: u64) -> bool {
+        if session.now_ms < time_ms {
+            self.next_timeout_ms = Some(self.next_timeout_ms.map_or(time_ms, |next_ms| next_ms.min(time_ms)));
+        }
+        session.now_ms >= time_ms
+    }
+
+    fn has_waited(&mut self, session: &Session, duration_ms: u64) -> bool {
+        self.is_due(session, self.waiting_since_ms.unwrap_or(session.now_ms) + duration_ms)
+    }
+
+    /// After a registry change, restarts the slots that have a new holder and reopens the page.
+    fn update_members(&mut self, session: &Session) {
+        let registry = session.get_registry();
+        if std::mem::replace(&mut self.registry_length, registry.len()) == registry.len() {
+            return;
+        }
+        let mut previous_slots = std::mem::take(&mut self.slots).into_iter();
+        for station in list_member_stations(registry, self.selection.cell) {
+            let previous = previous_slots.next().filter(|slot| slot.station == station);
+            self.slots.push(previous.unwrap_or_else(|| Slot::new(station)));
+        }
+        (self.evaluation, self.is_complete) = (None, false);
+    }
+
+    fn evaluate_page(&mut self, session: &mut Session) {
+        if self.evaluation.is_some() {
+            return;
+        }
+        let slots = (0..).zip(&self.slots);
+        let summaries: Vec<_> = slots.filter_map(|(index, slot)| Some((index, &slot.get_usable_summary()?.summary))).collect();
+        if summaries.len() < session.get_registry().parameters().quorum.size() {
+            return;
+        }
+        let mut listings = summaries.iter().flat_map(|(_, summary)| &summary.body.listings[..self.selection.sensors.len()]);
+        if !self.has_evidence && listings.any(needs_evidence) {
+            return;
+        }
+        let evaluation = PageEvaluation::compute(session.get_registry(), &self.selection, &summaries, &self.pool);
+        for &slot_index in evaluation.undelivered_positions.keys() {
+            let slot = &mut self.slots[usize::from(slot_index)];
+            if slot.evidence == EvidenceState::Received && slot.is_idle() {
+                slot.record_failure(session, "it did not deliver the evidence that it listed".to_owned());
+            }
+        }
+        if evaluation.has_quorum && self.write_back.is_none() {
+            let excerpts = evaluation.list_write_back_excerpts(&self.selection, &self.pool);
+            self.write_back = Some(WriteBack { readings: evaluation.unstable_readings.clone(), excerpts });
+        }
+        self.evaluation = Some(evaluation);
+    }
+
+    /// Returns whether there is a quorum and no further response could improve a verdict.
+    fn is_evaluation_final(&self, session: &Session) -> bool {
+        let (Some(evaluation), Some(write_back)) = (&self.evaluation, &self.write_back) else { return false };
+        let registry = session.get_registry();
+        let counted = evaluation.counted_slots.iter().filter_map(|&index| self.slots[usize::from(index)].held.as_ref());
+        let undeclared_count = counted.filter(|held| !registry.is_signature_declared(&held.summary.signature)).count();
+        evaluation.has_quorum
+            && evaluation.unstable_readings.is_disjoint(&write_back.readings)
+            && !evaluation.lacks_undeclared_signers
+            && (!session.keep_evidence || undeclared_count > usize::from(registry.parameters().quorum.k))
+    }
+
+    /// Returns whether there is a quorum and nothing more can be expected from the other slots.
+    fn has_exhausted_slots(&mut self, session: &Session) -> bool {
+        let is_awaited = |slot: &Slot| (!slot.is_idle() || slot.held.is_none()) && slot.failure_count < MAX_AWAITED_FAILURES;
+        self.evaluation.as_ref().is_some_and(|evaluation| evaluation.has_quorum)
+            && (!self.slots.iter().any(is_awaited) || self.has_waited(session, session.options.quorum_timeout_ms))
+    }
+
+    fn mark_complete(&mut self, session: &Session) {
+        let counted_slots = self.evaluation.iter().flat_map(|evaluation| &evaluation.counted_slots);
+        let counted = counted_slots.filter_map(|&index| self.slots[usize::from(index)].held.as_ref());
+        let mut request_times: Vec<u64> = counted.map(|held| held.requested_at_ms).collect();
+        request_times.sort_unstable();
+        let quorum_size = session.get_registry().parameters().quorum.size();
+        self.set_registry_check_time(request_times.into_iter().nth_back(quorum_size - 1).unwrap_or(0));
+        (self.is_complete, self.waiting_since_ms, self.next_timeout_ms) = (true, None, None);
+    }
+
+    fn send_requests(&mut self, session: &mut Session) {
+        for index in 0..self.slots.len() {
+            self.slots[index].send_summary_requests(session, &self.selection);
+            if let Some(due_at_ms) = self.slots[index].summary_due_at_ms {
+                self.is_due(session, due_at_ms);
+            }
+        }
+        let Some(evaluation) = &self.evaluation else {
+            self.request_first_evidence(session);
+            return;
+        };
+        for (slot_index, slot) in (0..).zip(&mut self.slots) {
+            let Some(held) = slot.get_usable_summary().filter(|_| slot.is_idle()) else { continue };
+            let undelivered_positions = evaluation.undelivered_positions.get(&slot_index);
+            if slot.evidence == EvidenceState::NotRequested && evaluation.lacks_undeclared_signers {
+                slot.request_evidence(session, self.selection.clone());
+            } else if let Some(positions) = undelivered_positions {
+                let narrow_range = |&position: &usize| {
+                    self.pool.narrow_range(self.selection.sensors[position], &held.summary.body.listings[position])
+                };
+                let sensors = positions.iter().map(narrow_range).collect();
+                slot.request_evidence(session, Selection { cell: self.selection.cell, sensors });
+            } else if let Some(write_back) = &self.write_back {
+                slot.write_back(session, self.selection.cell, &write_back.excerpts);
+            }
+        }
+    }
+
+    /// Asks one slot for the evidence of the whole page, and one more after each hedge delay.
+    fn request_first_evidence(&mut self, session: &mut Session) {
+        let usable_count = self.slots.iter().filter(|slot| slot.get_usable_summary().is_some()).count();
+        if usable_count < session.get_registry().parameters().quorum.size() {
+            return;
+        }
+        let hedge_delay_ms = self.get_hedge_delay_ms(session);
+        let sources = self.slots.iter().filter_map(|slot| match slot.evidence {
+            EvidenceState::Requested { started_at_ms } => Some((started_at_ms, slot.station)),
+            _ => None,
+        });
+        let latest_source = sources.max();
+        if latest_source.is_some_and(|(started_at_ms, _)| !self.is_due(session, started_at_ms + hedge_delay_ms)) {
+            return;
+        }
+        let candidates = self.slots.iter_mut().filter(|slot| slot.is_idle() && slot.get_usable_summary().is_some());
+        let rank_slot = |slot: &&mut Slot| (session.penalties.get(&slot.station).copied(), session.random.random::<u32>());
+        if let Some(slot) = candidates.min_by_key(rank_slot) {
+            slot.request_evidence(session, self.selection.clone());
+            if let Some((_, overtaken_station)) = latest_source {
+                *session.penalties.entry(overtaken_station).or_default() += 1;
+            }
+            self.is_due(session, session.now_ms + hedge_delay_ms);
+        }
+    }
+
+    /// Returns a generous estimate of the time that an honest station needs to send the evidence.
+    fn get_hedge_delay_ms(&self, session: &Session) -> u64 {
+        let estimate_ms = |slot: &Slot| {
+            let listings = slot.get_usable_summary()?.summary.body.listings.iter();
+            let weight: usize = listings.map(|listing| listing.sealed.len() * 128 + listing.unsealed.len()).sum();
+            Some(weight as u64 / 512)
+        };
+        // The minimum, so that a hostile listing cannot delay the hedge.
+        let transfer_ms = self.slots.iter().filter_map(estimate_ms).min().unwrap_or(0);
+        let latency_ms = self.first_quorum.map_or(0, |(_, latency_ms)| latency_ms);
+        session.options.min_hedge_delay_ms + 2 * latency_ms + transfer_ms
+    }
+
+    /// Returns, descending, how far the summaries of the slots that `is_included` accepts reach.
+    fn list_cursors(&self, is_included: impl Fn(&Slot) -> bool) -> Vec<Cursor> {
+        let summaries = self.slots.iter().filter(|slot| is_included(slot)).filter_map(|slot| slot.held.as_ref());
+        let mut cursors: Vec<Cursor> = summaries.map(|held| held.extent.get_cursor(&self.selection)).collect();
+        cursors.sort_unstable_by(|first, second| second.cmp(first));
+        cursors
+    }
+
+    /// Ends the page at the `q`-th greatest cursor. Unless `k + 1` slots end there or earlier, the
+    /// cursor may be a hostile station's, so the other slots first get time to answer.
+    fn narrow_to_quorum(&mut self, session: &Session) -> Option<Selection> {
+        let quorum = session.get_registry().parameters().quorum;
+        self.list_cursors(|_| true).get(quorum.size() - 1)?;
+        let latency_ms = session.now_ms - self.waiting_since_ms.unwrap_or(session.now_ms);
+        let (quorum_at_ms, _) = *self.first_quorum.get_or_insert((session.now_ms, latency_ms));
+        let delay_ms = self.get_hedge_delay_ms(session);
+        // A slot that lists much and then withholds it must not keep the page too large for others.
+        let mut stalled_stations = Vec::new();
+        for index in 0..self.slots.len() {
+            if let EvidenceState::Requested { started_at_ms } = self.slots[index].evidence
+                && self.has_evidence
+                && self.is_due(session, started_at_ms + delay_ms)
+            {
+                stalled_stations.push(self.slots[index].station);
+            }
+        }
+        let cursors = self.list_cursors(|slot| !stalled_stations.contains(&slot.station));
+        let cursor = *cursors.get(quorum.size() - 1).filter(|&&cursor| cursor < self.selection.get_end_cursor())?;
+        let is_corroborated = cursors.iter().filter(|&&other| other <= cursor).count() > usize::from(quorum.k);
+        let wait_ms = (delay_ms << session.short_page_count).min(session.options.quorum_timeout_ms / 2);
+        if !is_corroborated && !self.is_due(session, quorum_at_ms + wait_ms) {
+            return None;
+        }
+        self.has_uncorroborated_end = !is_corroborated;
+        self.first_quorum = self.first_quorum.map(|(_, latency_ms)| (session.now_ms, latency_ms));
+        Some(self.narrow_page(cursor))
+    }
+
+    /// Ends the page at `cursor` and returns the rest of its selection.
+    fn narrow_page(&mut self, cursor: Cursor) -> Selection {
+        let remainder = get_remainder(&self.selection, cursor);
+        self.selection.sensors = self.selection.list_covered_ranges(cursor).collect();
+        self.slots.iter_mut().for_each(|slot| slot.handle_narrowed_page(&self.selection));
+        (self.evaluation, self.write_back) = (None, None);
+        remainder
+    }
+
+    fn is_quorum_lost(&mut self, session: &Session) -> bool {
+        let (options, quorum_size) = (&session.options, session.get_registry().parameters().quorum.size());
+        let divisor = if session.has_lost_quorum { REPEATED_TIMEOUT_DIVISOR } else { 1 };
+        let is_below_quorum = |is_viable: &dyn Fn(&Slot) -> bool| self.slots.iter().filter(|slot| is_viable(slot)).count() < quorum_size;
+        let has_failed = is_below_quorum(&|slot| slot.failure_count < MAX_FAILURES / divisor as u32 || slot.held.is_some());
+        let is_unanswered = is_below_quorum(&|slot| slot.held.is_some());
+        has_failed
+            || is_unanswered && self.has_waited(session, options.quorum_timeout_ms / divisor)
+            || self.has_waited(session, options.page_timeout_ms)
+    }
+
+    /// Narrows the page to what the reachable slots list, and asks them all for the evidence.
+    fn give_up_quorum(&mut self, session: &mut Session) -> Option<Selection> {
+        self.error = Some(self.create_error(session, "no response"));
+        (session.has_lost_quorum, self.waiting_since_ms, self.next_timeout_ms) = (true, Some(session.now_ms), None);
+        let cursors = self.list_cursors(|_| true);
+        let cursor = cursors.get(usize::from(session.get_registry().parameters().quorum.k)).or(cursors.last());
+        let cursor = cursor.filter(|&&cursor| cursor < self.selection.get_end_cursor());
+        let remainder = cursor.map(|&cursor| self.narrow_page(cursor));
+        for slot in &mut self.slots {
+            if slot.held.is_some() && slot.is_idle() {
+                slot.request_evidence(session, self.selection.clone());
+            }
+        }
+        self.complete_without_quorum(session);
+        remainder
+    }
+
+    fn complete_without_quorum(&mut self, session: &Session) {
+        let is_fetching = self.slots.iter().any(|slot| matches!(slot.evidence, EvidenceState::Requested { .. }));
+        if self.is_complete || is_fetching && !self.has_waited(session, session.options.quorum_timeout_ms / 4) {
+            return;
+        }
+        let summaries: Vec<_> = (0..)
+            .zip(&self.slots)
+            .filter_map(|(index, slot)| Some((index, slot.held.as_ref()?)))
+            .filter(|(_, held)| !matches!(held.extent, Extent::Short(_)))
+            .map(|(index, held)| (index, &held.summary))
+            .collect();
+        self.evaluation = Some(PageEvaluation::compute(session.get_registry(), &self.selection, &summaries, &self.pool));
+        self.is_complete = true;
+    }
+}

@@ -1,0 +1,227 @@
+//! The exchange with one station about one page. At most one request is pending at a time.
+
+use pastnet_evidence::Excerpt;
+use pastnet_evidence::read::{Request, Response, Selection, Summary, TARGET_RESPONSE_BYTES};
+use pastnet_protocol::{CellId, StationId};
+
+use super::Session;
+use super::evidence_pool::{EvidencePool, get_size_bytes};
+use super::extent::{Extent, get_remainder};
+use crate::operation::{Outcome, UNEXPECTED_RESPONSE};
+use crate::registry::RecordFetch;
+
+/// The most evidence that one station may add to one page, as expanded in memory.
+const MAX_EVIDENCE_BYTES: usize = 128 << 20;
+/// The most responses over which one station may spread the evidence of one page.
+const MAX_EVIDENCE_RESPONSES: u32 = 64;
+
+enum PendingRequest {
+    Summary { nonce: [u8; 16], selection: Selection, sent_at_ms: u64 },
+    Records,
+    Evidence { selection: Selection, response_count: u32 },
+    WriteBack { excerpt_count: usize },
+}
+
+/// A verified summary.
+pub(super) struct HeldSummary {
+    pub(super) summary: Summary,
+    pub(super) extent: Extent,
+    /// The summary shows every record that the station had stored by this time.
+    pub(super) requested_at_ms: u64,
+    /// `None` once the registry holds every listed record.
+    missing_records: Option<RecordFetch>,
+}
+
+/// The progress of fetching the evidence for the held summary from its own station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum EvidenceState {
+    NotRequested,
+    Requested { started_at_ms: u64 },
+    Received,
+}
+
+pub(super) struct Slot {
+    pub(super) station: StationId,
+    pub(super) held: Option<HeldSummary>,
+    pub(super) evidence: EvidenceState,
+    pub(super) failure_count: u32,
+    pub(super) failure_cause: Option<String>,
+    /// When to request a summary, if one is needed.
+    pub(super) summary_due_at_ms: Option<u64>,
+    /// The number of the page's write-back excerpts that the station has stored.
+    written_back_count: usize,
+    evidence_bytes: usize,
+    request: Option<(u64, PendingRequest)>,
+}
+
+impl Slot {
+    pub(super) fn new(station: StationId) -> Self {
+        Self {
+            station,
+            held: None,
+            evidence: EvidenceState::NotRequested,
+            failure_count: 0,
+            failure_cause: None,
+            summary_due_at_ms: Some(0),
+            written_back_count: 0,
+            evidence_bytes: 0,
+            request: None,
+        }
+    }
+
+    pub(super) fn get_request_id(&self) -> Option<u64> {
+        self.request.as_ref().map(|(request_id, _)| *request_id)
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.request.is_none()
+    }
+
+    /// Returns the summary if it covers exactly the page and its records have been delivered.
+    pub(super) fn get_usable_summary(&self) -> Option<&HeldSummary> {
+        self.held.as_ref().filter(|held| held.extent == Extent::Exact && held.missing_records.is_none())
+    }
+
+    /// Discards the summary, so that the slot does not count until it has sent another.
+    pub(super) fn record_failure(&mut self, session: &mut Session, cause: String) {
+        *session.penalties.entry(self.station).or_default() += 1;
+        self.failure_count += 1;
+        self.failure_cause = Some(cause);
+        self.held = None;
+        self.evidence = EvidenceState::NotRequested;
+        self.summary_due_at_ms = Some(session.now_ms + session.options.retry_delay_ms);
+    }
+
+    /// Forgets the pending request, keeping the summary, so that it can be repeated if needed.
+    pub(super) fn abandon_request(&mut self) {
+        match self.request.take() {
+            Some((_, PendingRequest::Summary { .. })) => self.summary_due_at_ms = Some(0),
+            Some((_, PendingRequest::Evidence { .. })) => self.evidence = EvidenceState::NotRequested,
+            _ => {}
+        }
+    }
+
+    /// Updates the extent after the page was narrowed to `page`.
+    pub(super) fn handle_narrowed_page(&mut self, page: &Selection) {
+        self.written_back_count = 0;
+        if let Some(held) = &mut self.held {
+            held.extent = Extent::compute(&held.summary.body, page);
+            if held.extent == Extent::Long {
+                self.summary_due_at_ms = Some(0);
+            }
+        }
+    }
+
+    /// Requests a summary if one is due, or else the records that the held one lists.
+    pub(super) fn send_summary_requests(&mut self, session: &mut Session, page: &Selection) {
+        if !self.is_idle() {
+            return;
+        }
+        if self.summary_due_at_ms.take_if(|due_at_ms| *due_at_ms <= session.now_ms).is_some() {
+            let nonce = session.create_nonce();
+            let pending = PendingRequest::Summary { nonce, selection: page.clone(), sent_at_ms: session.now_ms };
+            self.send_request(session, &Request::Summary { nonce, selection: page.clone() }, pending);
+        } else if let Some(fetch) = self.held.as_ref().and_then(|held| held.missing_records.as_ref()) {
+            let request = fetch.create_request();
+            self.send_request(session, &request, PendingRequest::Records);
+        }
+    }
+
+    /// Returns whether the registry has just received the last record that the summary lists.
+    pub(super) fn update_missing_records(&mut self, session: &Session) -> bool {
+        let missing_records = self.held.as_mut().map(|held| &mut held.missing_records);
+        missing_records.is_some_and(|fetch| fetch.take_if(|fetch| fetch.is_complete(session.get_registry())).is_some())
+    }
+
+    pub(super) fn request_evidence(&mut self, session: &mut Session, selection: Selection) {
+        self.evidence = EvidenceState::Requested { started_at_ms: session.now_ms };
+        self.send_evidence_request(session, selection, 0);
+    }
+
+    /// Sends the next part of `excerpts`, if any. A new summary is requested after the last part.
+    pub(super) fn write_back(&mut self, session: &mut Session, cell: CellId, excerpts: &[Excerpt]) {
+        let mut size_bytes = 0;
+        let has_capacity = |excerpt: &&Excerpt| {
+            let has_capacity = size_bytes < TARGET_RESPONSE_BYTES;
+            size_bytes += get_size_bytes(excerpt);
+            has_capacity
+        };
+        let unsent = excerpts.iter().skip(self.written_back_count);
+        let part: Vec<Excerpt> = unsent.take_while(has_capacity).cloned().collect();
+        if !part.is_empty() {
+            let pending = PendingRequest::WriteBack { excerpt_count: part.len() };
+            self.send_request(session, &Request::WriteBack { cell, excerpts: part }, pending);
+        }
+    }
+
+    /// Completes the pending request, and returns whether the page's evaluation may have changed.
+    pub(super) fn handle_outcome(&mut self, session: &mut Session, page: &Selection, pool: &mut EvidencePool, write_back_count: usize, outcome: Outcome) -> bool {
+        let Some((_, request)) = self.request.take() else { return false };
+        let result = outcome.and_then(|response| match (request, response) {
+            (PendingRequest::Summary { nonce, selection, sent_at_ms }, Response::Summary(summary)) => {
+                if summary.body.nonce != nonce || summary.body.selection != selection || summary.get_station() != self.station {
+                    return Err(UNEXPECTED_RESPONSE.to_owned());
+                }
+                self.accept_summary(session, page, summary, sent_at_ms).map(|()| true)
+            }
+            (PendingRequest::Records, Response::Records(records)) => {
+                match self.held.as_mut().and_then(|held| held.missing_records.as_mut()) {
+                    Some(fetch) => fetch.handle_records(&mut session.view, records).map(|()| false),
+                    None => Ok(false),
+                }
+            }
+            (PendingRequest::Evidence { selection, response_count }, Response::Evidence { excerpts, complete }) => {
+                if self.evidence_bytes > MAX_EVIDENCE_BYTES || response_count >= MAX_EVIDENCE_RESPONSES {
+                    return Err("its evidence exceeds the limits of one page".to_owned());
+                }
+                self.evidence_bytes += pool.insert(session, page, excerpts.into_vec());
+                let remainder = get_remainder(&selection, complete);
+                if remainder == selection {
+                    return Err("its evidence cursor does not advance".to_owned());
+                }
+                if remainder.sensors.is_empty() {
+                    self.evidence = EvidenceState::Received;
+                } else {
+                    self.send_evidence_request(session, remainder, response_count + 1);
+                }
+                Ok(self.evidence == EvidenceState::Received)
+            }
+            (PendingRequest::WriteBack { excerpt_count }, Response::Stored) => {
+                self.written_back_count += excerpt_count;
+                if self.written_back_count >= write_back_count {
+                    self.summary_due_at_ms = Some(0);
+                }
+                Ok(false)
+            }
+            _ => Err(UNEXPECTED_RESPONSE.to_owned()),
+        });
+        result.unwrap_or_else(|cause| {
+            let was_usable = self.get_usable_summary().is_some();
+            self.record_failure(session, cause);
+            was_usable
+        })
+    }
+
+    fn accept_summary(&mut self, session: &mut Session, page: &Selection, summary: Summary, requested_at_ms: u64) -> Result<(), String> {
+        summary.verify(&session.view.0, &mut session.verifier).map_err(|error| error.to_string())?;
+        if summary.body.listings.is_empty() {
+            return Err("its summary cursor does not advance".to_owned());
+        }
+        let extent = Extent::compute(&summary.body, page);
+        let missing_records = Some(RecordFetch::new(session.get_registry(), &summary.body.record_ids));
+        self.summary_due_at_ms = (extent == Extent::Long).then_some(0);
+        self.evidence = EvidenceState::NotRequested;
+        self.held = Some(HeldSummary { summary, extent, requested_at_ms, missing_records });
+        Ok(())
+    }
+
+    fn send_evidence_request(&mut self, session: &mut Session, selection: Selection, response_count: u32) {
+        // A certificate can be sealed after it was listed, so both kinds are always requested.
+        let request = Request::Evidence { selection: selection.clone(), sealed: true, unsealed: true };
+        self.send_request(session, &request, PendingRequest::Evidence { selection, response_count });
+    }
+
+    fn send_request(&mut self, session: &mut Session, request: &Request, pending: PendingRequest) {
+        self.request = Some((session.requests.send(session.now_ms, self.station, request, ()), pending));
+    }
+}

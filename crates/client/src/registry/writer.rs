@@ -1,0 +1,211 @@
+//! Writes records to a quorum of every cell that they affect.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use pastnet_evidence::read::{Request, Response, TARGET_RESPONSE_BYTES};
+use pastnet_evidence::{Record, RecordBody, Registry, Scope};
+use pastnet_protocol::{CellId, StationId};
+
+use super::list_member_stations;
+use crate::operation::{Outcome, RequestTable, UNEXPECTED_RESPONSE, decode_outcome};
+use crate::{ClientError, Operation, OutgoingRequest, ReaderOptions};
+
+/// The records that one station has not yet stored.
+#[derive(Default)]
+struct Upload {
+    /// Each record follows the records that it depends on.
+    records: VecDeque<Record>,
+    /// `None` while a request is pending.
+    send_at_ms: Option<u64>,
+    failure_cause: Option<String>,
+}
+
+/// Sends records to every station that holds their scope, and succeeds once `q` slots of each
+/// affected cell have stored them durably. Gossip brings them to the stations that did not answer.
+pub struct RegistryWriter {
+    registry: Arc<Registry>,
+    options: ReaderOptions,
+    /// The tag is the station and the number of records in the request.
+    requests: RequestTable<(StationId, usize)>,
+    uploads: BTreeMap<StationId, Upload>,
+    /// Each of these member lists needs a quorum.
+    member_lists: BTreeSet<(CellId, Vec<StationId>)>,
+    deadline_ms: Option<u64>,
+    result: Option<Result<(), ClientError>>,
+}
+
+impl RegistryWriter {
+    pub fn new(registry: Arc<Registry>, records: Vec<Record>) -> Self {
+        Self::with_options(registry, records, ReaderOptions::default())
+    }
+
+    /// Nothing is sent unless all of `records` are valid in `registry`.
+    pub fn with_options(registry: Arc<Registry>, records: Vec<Record>, options: ReaderOptions) -> Self {
+        let mut writer = Self {
+            registry: Arc::clone(&registry),
+            options,
+            requests: RequestTable::new(options.request_timeout_ms),
+            uploads: BTreeMap::new(),
+            member_lists: BTreeSet::new(),
+            deadline_ms: None,
+            result: None,
+        };
+        match writer.insert_records(&records) {
+            Ok(()) => writer.plan_uploads(&registry, records),
+            Err(error) => writer.result = Some(Err(error)),
+        }
+        writer
+    }
+
+    /// Returns the result once it is known. After a success the operation may still be driven, to
+    /// reach the remaining stations, until [`Self::is_finished`].
+    pub fn poll_result(&self) -> Option<Result<(), ClientError>> {
+        self.result.clone()
+    }
+
+    /// Returns whether the result is known and no request is pending.
+    pub fn is_finished(&self) -> bool {
+        self.result.is_some() && self.requests.get_next_timeout().is_none()
+    }
+
+    fn insert_records(&mut self, records: &[Record]) -> Result<(), ClientError> {
+        let registry = Arc::make_mut(&mut self.registry);
+        registry.insert_all(records.to_vec()).map_err(|error| ClientError::InvalidRecord(error.to_string()))?;
+        if !records.iter().all(|record| registry.is_record_effective(record)) {
+            return Err(ClientError::InvalidRecord("its signing key is revoked".to_owned()));
+        }
+        Ok(())
+    }
+
+    fn plan_uploads(&mut self, previous_registry: &Registry, records: Vec<Record>) {
+        let registry = &*self.registry;
+        let cells: BTreeSet<CellId> = records.iter().flat_map(|record| list_required_cells(registry, record)).collect();
+        for cell in cells {
+            let members = list_member_stations(registry, cell);
+            // A reader that has not seen a replacement still asks the previous members.
+            let is_replaced = records.iter().any(
+                |record| matches!(record.get_body(), RecordBody::Replacement(replacement) if replacement.cell == cell),
+            );
+            if is_replaced {
+                self.member_lists.insert((cell, list_member_stations(previous_registry, cell)));
+            }
+            if members.is_empty() {
+                self.result = Some(Err(ClientError::UnknownCell(cell)));
+                return;
+            }
+            self.member_lists.insert((cell, members));
+        }
+        for record in add_dependencies(registry, records) {
+            let stations = match record.scope() {
+                Scope::Global => registry.list_stations().map(|station| station.id).collect(),
+                Scope::Cell(cell) => list_member_stations(registry, cell),
+            };
+            for station in stations {
+                let upload = self.uploads.entry(station).or_default();
+                upload.records.push_back(record.clone());
+                upload.send_at_ms = Some(0);
+            }
+        }
+    }
+
+    fn handle_outcome(&mut self, now_ms: u64, (station, record_count): (StationId, usize), outcome: Outcome) {
+        let upload = self.uploads.get_mut(&station).expect("every request belongs to an upload");
+        if let Ok(Response::Stored) = outcome {
+            upload.records.drain(..record_count);
+            upload.send_at_ms = Some(now_ms).filter(|_| !upload.records.is_empty());
+        } else {
+            upload.failure_cause = Some(outcome.err().unwrap_or_else(|| UNEXPECTED_RESPONSE.to_owned()));
+            upload.send_at_ms = Some(now_ms + self.options.retry_delay_ms).filter(|_| self.result.is_none());
+        }
+    }
+
+    fn send_due_requests(&mut self, now_ms: u64) {
+        for (&station, upload) in &mut self.uploads {
+            if upload.send_at_ms.take_if(|send_at_ms| *send_at_ms <= now_ms).is_some() {
+                let mut size_bytes = 0;
+                let has_capacity = |record: &&Record| {
+                    let has_capacity = size_bytes < TARGET_RESPONSE_BYTES;
+                    size_bytes += record.get_content().len();
+                    has_capacity
+                };
+                let records: Vec<Record> = upload.records.iter().take_while(has_capacity).cloned().collect();
+                let tag = (station, records.len());
+                self.requests.send(now_ms, station, &Request::PutRecords { records }, tag);
+            }
+        }
+    }
+
+    fn compute_result(&self, is_expired: bool) -> Option<Result<(), ClientError>> {
+        let quorum_size = self.registry.parameters().quorum.size();
+        for (cell, members) in &self.member_lists {
+            let failures = members.iter().filter_map(|station| {
+                let upload = self.uploads.get(station).filter(|upload| !upload.records.is_empty())?;
+                Some((*station, upload.failure_cause.as_deref()))
+            });
+            if members.len() - failures.clone().count() < quorum_size {
+                return is_expired.then(|| Err(ClientError::new_no_quorum(&self.registry, *cell, failures)));
+            }
+        }
+        Some(Ok(()))
+    }
+}
+
+impl Operation for RegistryWriter {
+    fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
+        if let Some(tag) = self.requests.remove(request_id) {
+            self.handle_outcome(now_ms, tag, decode_outcome(response));
+        }
+        self.handle_timeout(now_ms);
+    }
+
+    fn handle_timeout(&mut self, now_ms: u64) {
+        while let Some((_, tag, outcome)) = self.requests.pop_expired(now_ms) {
+            self.handle_outcome(now_ms, tag, outcome);
+        }
+        let deadline_ms = *self.deadline_ms.get_or_insert(now_ms + self.options.quorum_timeout_ms);
+        self.send_due_requests(now_ms);
+        if self.result.is_none() {
+            self.result = self.compute_result(now_ms >= deadline_ms);
+        }
+    }
+
+    fn get_registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    fn poll_request(&mut self) -> Option<OutgoingRequest> {
+        self.requests.poll_request()
+    }
+
+    fn get_next_timeout(&self) -> Option<u64> {
+        let send_times = self.uploads.values().filter_map(|upload| upload.send_at_ms);
+        let timeouts = send_times.chain(self.deadline_ms).filter(|_| self.result.is_none());
+        timeouts.chain(self.requests.get_next_timeout()).min()
+    }
+}
+
+/// Returns the cells that need a quorum for `record`.
+fn list_required_cells(registry: &Registry, record: &Record) -> Vec<CellId> {
+    // A station definition changes no verdict, and a cell without a quorum may be waiting for it.
+    if matches!(record.get_body(), RecordBody::Stations(_)) {
+        return Vec::new();
+    }
+    let mut cells = registry.list_affected_cells(record);
+    // The declaration of a station without slots must still be stored somewhere.
+    if cells.is_empty() {
+        cells.extend(registry.list_cells().first());
+    }
+    cells
+}
+
+/// Puts each record's dependencies in front of it, since a station rejects a record whose
+/// dependencies gossip has not yet brought.
+fn add_dependencies(registry: &Registry, records: Vec<Record>) -> Vec<Record> {
+    let mut ids = BTreeSet::new();
+    records
+        .into_iter()
+        .flat_map(|record| registry.list_dependencies(&record).into_iter().chain([record]))
+        .filter(|record| ids.insert(record.id()))
+        .collect()
+}
