@@ -75,13 +75,18 @@ impl Sensor {
         self.emit_closing_blocks(now);
     }
 
+    /// Whether the index counter allows no further reading with values.
+    pub fn is_exhausted(&self) -> bool {
+        self.next_index() > LAST_VALUE_INDEX
+    }
+
     /// Whether the sensor still waits for its first ack before it marks readings `clock_unknown`.
     fn is_synchronizing(&self) -> bool {
         !self.clock.is_known && !self.link.is_down()
     }
 
     fn check_can_measure(&self) -> Result<()> {
-        if self.next_index() > LAST_VALUE_INDEX {
+        if self.is_exhausted() {
             Err(Error::Exhausted)
         } else if self.is_synchronizing() {
             Err(Error::Synchronizing)
@@ -121,10 +126,10 @@ impl Sensor {
         }
         let result = self.append_block(now, timestamp_ms, values);
         match result {
-            Ok(reading) => {
+            Ok(_) => {
                 self.skipped_count = 0;
                 self.open_block_count = self.config.window_length - 1;
-                self.is_closing = reading.index == LAST_VALUE_INDEX;
+                self.is_closing = self.is_exhausted();
                 self.emit_closing_blocks(now);
             }
             Err(Error::BufferFull) => self.count_skipped_samples(1),
@@ -147,7 +152,7 @@ impl Sensor {
     }
 
     fn has_closing_blocks(&self) -> bool {
-        self.open_block_count > 0 && (self.is_closing || self.next_index() > LAST_VALUE_INDEX)
+        self.open_block_count > 0 && (self.is_closing || self.is_exhausted())
     }
 
     /// Tags a reading for every slot, erases its index keys and buffers its block.

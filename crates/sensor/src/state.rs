@@ -36,12 +36,17 @@ impl Sensor {
         self.save_count
     }
 
+    /// Clears [`Self::needs_persist`] without saving, for a sensor that is never restarted.
+    pub fn skip_persist(&mut self) {
+        self.is_dirty = false;
+        self.reserved_attempt_count = ATTEMPT_RESERVATION;
+    }
+
     /// Writes the state to `output`, returns its length, and clears [`Self::needs_persist`]. The
     /// caller makes it durable before it sends another frame, and erases the previous copy, which
     /// holds keys that the sensor has erased.
     pub fn save_state(&mut self, output: &mut [u8; MAX_STATE_BYTES]) -> usize {
-        self.is_dirty = false;
-        self.reserved_attempt_count = ATTEMPT_RESERVATION;
+        self.skip_persist();
         self.save_count += 1;
         let (config, front) = (&self.config, &self.buffer.front);
         let fields: [u64; FIELD_COUNT] = [

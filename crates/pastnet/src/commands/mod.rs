@@ -4,7 +4,9 @@
 use std::process::ExitCode;
 
 mod completions;
+mod fleet;
 mod init;
+mod sensor;
 
 macro_rules! define_commands {
     ($($variant:ident => $module:ident,)*) => {
@@ -27,5 +29,7 @@ macro_rules! define_commands {
 
 define_commands! {
     Init => init,
+    Fleet => fleet,
+    Sensor => sensor,
     Completions => completions,
 }

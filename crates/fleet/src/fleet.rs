@@ -1,0 +1,245 @@
+//! Loading a deployment's sensors and running them on worker threads.
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use pastnet_deployment::{Coverage, Deployment, create_sensor_config};
+use pastnet_evidence::Registry;
+use pastnet_protocol::SensorId;
+use pastnet_sensor::{MAX_RELAYS, Sensor, SensorConfig};
+use rayon::prelude::*;
+
+use crate::device::Device;
+use crate::store::{StateWriter, States, Store};
+use crate::worker::{RunContext, Worker, get_wall_ms};
+use crate::{RunOptions, RunReport, SensorInfo, Workload};
+
+const SENSORS_PER_THREAD: usize = 20_000;
+
+/// Sensors that this process has the exclusive right to run.
+pub struct Fleet {
+    /// Sorted by sensor id.
+    devices: Vec<Device>,
+    store: Option<Store>,
+}
+
+impl Fleet {
+    /// Locks and loads the `selection`, or all sensors, and issues the states of those that have
+    /// never run. Fails if another process runs one of them.
+    pub fn open(
+        deployment: &Deployment,
+        registry: &Registry,
+        selection: Option<&[SensorId]>,
+    ) -> Result<Self> {
+        let sensors = list_selected_sensors(registry, selection);
+        let (store, states) = Store::open(
+            deployment.get_sensor_directory(),
+            selection.map(|_| &sensors[..]),
+        )?;
+        Ok(Self {
+            devices: load_devices(deployment, registry, &sensors, states)?,
+            store: Some(store),
+        })
+    }
+
+    /// Issues new states and never stores them, which saves the disk writes of a load generator.
+    /// The sensors must not run before or after this fleet: use it on a temporary deployment.
+    pub fn issue_volatile(
+        deployment: &Deployment,
+        registry: &Registry,
+        selection: Option<&[SensorId]>,
+    ) -> Result<Self> {
+        let sensors = list_selected_sensors(registry, selection);
+        Ok(Self {
+            devices: load_devices(deployment, registry, &sensors, States::new())?,
+            store: None,
+        })
+    }
+
+    /// The sensors in id order. Retired sensors are included only while they have blocks to send.
+    pub fn list_sensors(&self) -> impl ExactSizeIterator<Item = &SensorInfo> {
+        self.devices.iter().map(|device| &device.info)
+    }
+
+    /// The state machine of a sensor.
+    pub fn get_sensor(&self, sensor: SensorId) -> Option<&Sensor> {
+        let position = self
+            .devices
+            .binary_search_by_key(&sensor, |device| device.info.id)
+            .ok()?;
+        Some(&self.devices[position].sensor)
+    }
+
+    /// Changes the sensors' settings until the fleet is opened again.
+    pub fn reconfigure(
+        &mut self,
+        mut change_config: impl FnMut(&SensorInfo, &mut SensorConfig),
+    ) -> Result<()> {
+        self.devices.iter_mut().try_for_each(|device| {
+            let mut config = *device.sensor.config();
+            change_config(&device.info, &mut config);
+            config.relay_count = device.relays.len() as u8;
+            (device.sensor.reconfigure(config))
+                .with_context(|| format!("sensor {:?}", device.info.name))
+        })
+    }
+
+    /// Takes readings until `options` or the workloads end them, closes the windows, and waits for
+    /// the acks. A drain timeout is not an error: see [`RunReport::require_drained`].
+    ///
+    /// `create_workload` is called with each worker's index; the workloads are returned in that
+    /// order. The sensors' real-time clocks are the machine's.
+    pub fn run<W: Workload>(
+        &mut self,
+        options: &RunOptions,
+        create_workload: impl FnMut(usize) -> W,
+    ) -> Result<(RunReport, Vec<W>)> {
+        ensure!(
+            (0.0..=1.0).contains(&options.radio_loss),
+            "radio_loss is {}; expected 0 to 1",
+            options.radio_loss
+        );
+        let sensor_count = self.devices.len();
+        let thread_count = match options.thread_count {
+            0 if sensor_count <= SENSORS_PER_THREAD => 1,
+            0 => sensor_count
+                .div_ceil(SENSORS_PER_THREAD)
+                .min(thread::available_parallelism()?.get()),
+            thread_count => thread_count.min(sensor_count.max(1)),
+        };
+        let mut partitions: Vec<Vec<Device>> = (0..thread_count).map(|_| Vec::new()).collect();
+        for (position, device) in self.devices.drain(..).enumerate() {
+            partitions[position % thread_count].push(device);
+        }
+        let mut workloads: Vec<_> = (0..thread_count).map(create_workload).collect();
+        let result = run_partitions(
+            self.store.as_mut(),
+            &mut partitions,
+            &mut workloads,
+            options,
+        );
+        self.devices.extend(partitions.into_iter().flatten());
+        self.devices.sort_unstable_by_key(|device| device.info.id);
+        Ok((result?, workloads))
+    }
+}
+
+/// Runs the first partition on the calling thread, so a single sensor needs no other.
+fn run_partitions<W: Workload>(
+    store: Option<&mut Store>,
+    partitions: &mut [Vec<Device>],
+    workloads: &mut [W],
+    options: &RunOptions,
+) -> Result<RunReport> {
+    let writers = match store {
+        Some(store) => store.create_writers(partitions)?,
+        None => partitions
+            .iter()
+            .map(|_| StateWriter::new_volatile())
+            .collect(),
+    };
+    let context = &RunContext::new(options, partitions.len());
+    let mut jobs =
+        (partitions.iter_mut().zip(writers).zip(workloads)).map(|((devices, writer), workload)| {
+            move || {
+                let result = Worker::new(devices, writer, workload, context).and_then(Worker::run);
+                context
+                    .has_failed
+                    .fetch_or(result.is_err(), Ordering::Relaxed);
+                result
+            }
+        });
+    thread::scope(|scope| {
+        let first_job = jobs.next();
+        let handles: Vec<_> = jobs.map(|job| scope.spawn(job)).collect();
+        let mut report = first_job.map_or(Ok(RunReport::default()), |job| job())?;
+        for handle in handles {
+            report += handle
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        }
+        Ok(report)
+    })
+}
+
+fn list_selected_sensors(registry: &Registry, selection: Option<&[SensorId]>) -> Vec<SensorId> {
+    let mut sensors = match selection {
+        Some(sensors) => sensors.to_vec(),
+        None => registry.list_sensors().map(|(sensor, _)| sensor).collect(),
+    };
+    sensors.sort_unstable();
+    sensors.dedup();
+    sensors
+}
+
+fn load_devices(
+    deployment: &Deployment,
+    registry: &Registry,
+    sensors: &[SensorId],
+    mut states: States,
+) -> Result<Vec<Device>> {
+    let is_retired = |sensor| registry.get_successor(sensor).is_some();
+    let new_sensors: Vec<_> = (sensors.iter().copied())
+        .filter(|&sensor| !states.contains_key(&sensor) && !is_retired(sensor))
+        .collect();
+    if !new_sensors.is_empty() {
+        let (issuer, wall_ms) = (deployment.load_issuer()?, get_wall_ms());
+        let issue_state = |sensor| {
+            Ok((
+                sensor,
+                Box::new(issuer.issue_state(registry, sensor, wall_ms)?),
+            ))
+        };
+        states.extend(
+            new_sensors
+                .into_par_iter()
+                .map(issue_state)
+                .collect::<Result<Vec<_>>>()?,
+        );
+    }
+    let coverage = deployment.load_coverage()?;
+    let mut devices = Vec::with_capacity(sensors.len());
+    for &id in sensors {
+        let entry = registry
+            .get_sensor(id)
+            .with_context(|| format!("sensor {id} is not in the registry"))?;
+        let Some(mut sensor) = states
+            .remove(&id)
+            .filter(|state| !is_retired(id) || !state.is_drained())
+        else {
+            continue;
+        };
+        let relays = list_relays(registry, &coverage, id);
+        ensure!(
+            !relays.is_empty(),
+            "sensor {:?} hears no station",
+            entry.name
+        );
+        // An earlier run may have changed the frame settings and the sample period.
+        sensor.reconfigure(SensorConfig {
+            relay_count: relays.len() as u8,
+            ..create_sensor_config(registry, id)?
+        })?;
+        let info = SensorInfo {
+            id,
+            name: entry.name.clone(),
+            channel_count: entry.variables.len(),
+        };
+        devices.push(Device {
+            info,
+            relays,
+            is_retired: is_retired(id),
+            sensor,
+        });
+    }
+    Ok(devices)
+}
+
+fn list_relays(registry: &Registry, coverage: &Coverage, sensor: SensorId) -> Box<[SocketAddr]> {
+    (coverage.get_audible_stations(sensor).iter())
+        .filter_map(|&station| Some(registry.get_station(station)?.radio_address))
+        .take(MAX_RELAYS)
+        .collect()
+}

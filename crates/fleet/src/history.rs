@@ -1,0 +1,94 @@
+//! The JSON Lines record of what sensors took and what was acked.
+
+use std::fs::{File, OpenOptions};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use pastnet_protocol::Decimal;
+use pastnet_sensor::TakenReading;
+use serde::{Serialize, Serializer};
+
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum Event<'a> {
+    Taken {
+        sensor: &'a str,
+        index: u32,
+        timestamp_ms: u64,
+        #[serde(serialize_with = "serialize_values")]
+        values: &'a [Option<Decimal>],
+        at_ms: u64,
+    },
+    Acked {
+        sensor: &'a str,
+        index: u32,
+        at_ms: u64,
+    },
+}
+
+fn serialize_values<S: Serializer>(
+    values: &[Option<Decimal>],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(
+        values
+            .iter()
+            .map(|value| value.map(|value| value.to_string())),
+    )
+}
+
+/// Appends whole lines with one write, so several threads and processes can share a file.
+pub(crate) struct History {
+    file: File,
+    path: PathBuf,
+    pending_lines: Vec<u8>,
+}
+
+impl History {
+    pub fn open(path: &Path) -> Result<Self> {
+        let file = (OpenOptions::new().append(true).create(true).open(path))
+            .with_context(|| format!("cannot open the history file {}", path.display()))?;
+        Ok(Self {
+            file,
+            path: path.to_owned(),
+            pending_lines: Vec::new(),
+        })
+    }
+
+    pub fn record_taken(
+        &mut self,
+        sensor: &str,
+        reading: TakenReading,
+        values: &[Option<Decimal>],
+        at_ms: u64,
+    ) {
+        self.record(&Event::Taken {
+            sensor,
+            index: reading.index,
+            timestamp_ms: reading.timestamp_ms,
+            values,
+            at_ms,
+        });
+    }
+
+    pub fn record_acked(&mut self, sensor: &str, index: u32, at_ms: u64) {
+        self.record(&Event::Acked {
+            sensor,
+            index,
+            at_ms,
+        });
+    }
+
+    fn record(&mut self, event: &Event<'_>) {
+        serde_json::to_writer(&mut self.pending_lines, event).expect("events serialize to memory");
+        self.pending_lines.push(b'\n');
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        (self.file.write_all(&self.pending_lines))
+            .with_context(|| format!("cannot write the history file {}", self.path.display()))?;
+        self.pending_lines.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,538 @@
+//! The event loop of one thread: receive, sample, persist as a group, transmit.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, MAX_REPLY_BYTES, Payload, Reply, SensorId};
+use pastnet_sensor::{Error, ReplyOutcome, TakenReading};
+
+use crate::device::Device;
+use crate::history::History;
+use crate::radio::Radio;
+use crate::store::StateWriter;
+use crate::{Pace, RunOptions, RunReport, Workload};
+
+/// Timers fire on multiples of this, which bounds the rate of group commits.
+const TICK_MS: u64 = 10;
+/// Limits on the work of one iteration, so that neither direction starves the other.
+const MAX_RECEIVE_BATCH: usize = 4_096;
+const MAX_SATURATION_BATCH: usize = 256;
+/// The sensors of a fleet close their windows at this rate, or over `MAX_CLOSING_SPREAD_MS`.
+const CLOSINGS_PER_MS: u64 = 10;
+const MAX_CLOSING_SPREAD_MS: u64 = 10_000;
+
+/// The machine's Unix time in milliseconds.
+pub(crate) fn get_wall_ms() -> u64 {
+    u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap_or(0)
+}
+
+/// What the workers of one run share.
+pub(crate) struct RunContext<'a> {
+    options: &'a RunOptions,
+    worker_count: usize,
+    /// Ends all workers after an error in one.
+    pub has_failed: AtomicBool,
+}
+
+impl<'a> RunContext<'a> {
+    pub fn new(options: &'a RunOptions, worker_count: usize) -> Self {
+        Self {
+            options,
+            worker_count,
+            has_failed: AtomicBool::new(false),
+        }
+    }
+}
+
+/// The monotonic clock of all sensors in this process. It continues across runs.
+fn get_now() -> u64 {
+    static START: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
+    START.elapsed().as_millis() as u64
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Phase {
+    Measuring,
+    /// Closes its windows at `Schedule::next_action_at`.
+    Stopping,
+    Closing,
+    Drained,
+}
+
+/// The driver's state of one device.
+struct Schedule {
+    pace: Pace,
+    phase: Phase,
+    /// The time of the next burst, or of closing.
+    next_action_at: u64,
+    /// The time of the device's valid entry in the timer heap.
+    timer_at: u64,
+    /// The device's contribution to `Worker::unacked_block_count`.
+    block_count: u32,
+    is_touched: bool,
+    is_waiting_for_turn: bool,
+}
+
+/// A reading to report once it is persisted.
+struct PendingReading {
+    position: usize,
+    reading: TakenReading,
+    values: Range<usize>,
+}
+
+pub(crate) struct Worker<'a, W> {
+    context: &'a RunContext<'a>,
+    devices: &'a mut [Device],
+    /// The ids of `devices`, sorted, apart from them for a cache-friendly search.
+    sensors: Vec<SensorId>,
+    schedules: Vec<Schedule>,
+    workload: &'a mut W,
+    writer: StateWriter<'a>,
+    radio: Radio,
+    history: Option<History>,
+    timers: BinaryHeap<Reverse<(u64, usize)>>,
+    /// Saturating devices with room in their buffers.
+    turns: VecDeque<usize>,
+    /// Devices that had an input in this iteration.
+    touched: Vec<usize>,
+    pending_readings: Vec<PendingReading>,
+    pending_values: Vec<Option<Decimal>>,
+    values: Vec<Option<Decimal>>,
+    /// When readings end; `u64::MAX` until that is known.
+    end_at: u64,
+    measuring_count: usize,
+    undrained_count: usize,
+    unacked_block_count: usize,
+    report: RunReport,
+}
+
+impl<'a, W: Workload> Worker<'a, W> {
+    pub fn new(
+        devices: &'a mut [Device],
+        writer: StateWriter<'a>,
+        workload: &'a mut W,
+        context: &'a RunContext<'a>,
+    ) -> Result<Self> {
+        let options = context.options;
+        let radio = Radio::bind(
+            devices.iter().flat_map(|device| &device.relays),
+            options.radio_loss,
+        )?;
+        let history = options.history.as_deref().map(History::open).transpose()?;
+        let (now, wall_ms) = (get_now(), get_wall_ms());
+        let start_device = |device: &mut Device| {
+            let tolerance_ms = device.sensor.config().clock_tolerance_ms;
+            device.sensor.set_clock(now, wall_ms, tolerance_ms);
+            let pace = if device.is_retired {
+                Pace::Idle
+            } else {
+                workload.get_pace(&device.info)
+            };
+            let phase_ms = match pace {
+                Pace::Bursts { interval_ms, .. } => {
+                    device.info.id.get_phase_ms() % interval_ms.max(1)
+                }
+                _ => 0,
+            };
+            Schedule {
+                pace,
+                phase: Phase::Measuring,
+                next_action_at: now + phase_ms,
+                timer_at: u64::MAX,
+                block_count: 0,
+                is_touched: true,
+                is_waiting_for_turn: false,
+            }
+        };
+        Ok(Self {
+            context,
+            schedules: devices.iter_mut().map(start_device).collect(),
+            sensors: devices.iter().map(|device| device.info.id).collect(),
+            workload,
+            writer,
+            radio,
+            history,
+            timers: BinaryHeap::new(),
+            turns: VecDeque::new(),
+            touched: (0..devices.len()).collect(),
+            pending_readings: Vec::new(),
+            pending_values: Vec::new(),
+            values: Vec::new(),
+            end_at: options
+                .duration
+                .map_or(u64::MAX, |duration| now.saturating_add(to_ms(duration))),
+            measuring_count: devices.len(),
+            undrained_count: devices.len(),
+            unacked_block_count: 0,
+            report: RunReport {
+                sensor_count: devices.len() as u64,
+                ..RunReport::default()
+            },
+            devices,
+        })
+    }
+
+    pub fn run(mut self) -> Result<RunReport> {
+        self.record_inherited_readings();
+        let mut drain_deadline = u64::MAX;
+        while self.undrained_count > 0 && !self.context.has_failed.load(Ordering::Relaxed) {
+            self.receive_replies()?;
+            let now = get_now();
+            if self.context.options.stop.load(Ordering::Relaxed) {
+                self.end_at = self.end_at.min(now);
+            }
+            self.fire_timers(now)?;
+            if drain_deadline == u64::MAX && (now >= self.end_at || self.measuring_count == 0) {
+                let last_closing_at = self.stop_all(now)?;
+                drain_deadline =
+                    last_closing_at.saturating_add(to_ms(self.context.options.drain_timeout));
+            }
+            self.give_turns(now)?;
+            self.persist_and_transmit()?;
+            if now >= drain_deadline {
+                break;
+            }
+            self.writer.compact(self.devices)?;
+            self.wait(if drain_deadline == u64::MAX {
+                self.end_at
+            } else {
+                drain_deadline
+            })?;
+        }
+        self.report.undrained_sensor_count = self.undrained_count as u64;
+        self.report.unacked_block_count = self.unacked_block_count as u64;
+        self.writer.finish(self.devices)?;
+        Ok(self.report)
+    }
+
+    /// Repeats the `taken` events of buffered readings: a crash between the state write and the
+    /// history write would otherwise leave an acked reading without one.
+    fn record_inherited_readings(&mut self) {
+        let Some(history) = &mut self.history else {
+            return;
+        };
+        let at_ms = get_wall_ms();
+        for device in self.devices.iter() {
+            device.sensor.for_each_buffered_block(|block| {
+                let reading = block.reading;
+                let values: Vec<_> = Payload::decode(reading.payload)
+                    .iter()
+                    .flat_map(Payload::values)
+                    .collect();
+                if !values.is_empty() {
+                    let taken = TakenReading {
+                        index: reading.index,
+                        timestamp_ms: reading.timestamp_ms,
+                    };
+                    history.record_taken(&device.info.name, taken, &values, at_ms);
+                }
+            });
+        }
+    }
+
+    fn wait(&self, deadline: u64) -> Result<()> {
+        if self.undrained_count == 0 || !self.touched.is_empty() || self.has_turn() {
+            return Ok(());
+        }
+        // The stop flag is polled. A process with one sensor is woken by its signal instead.
+        let max_wait_ms = if self.devices.len() == 1 { 1_000 } else { 100 };
+        let timer_at = self
+            .timers
+            .peek()
+            .map_or(u64::MAX, |Reverse((timer_at, _))| *timer_at);
+        let wait_ms = timer_at
+            .min(deadline)
+            .saturating_sub(get_now())
+            .min(max_wait_ms);
+        self.radio.wait(Duration::from_millis(wait_ms))
+    }
+
+    fn touch(&mut self, position: usize) {
+        if !std::mem::replace(&mut self.schedules[position].is_touched, true) {
+            self.touched.push(position);
+        }
+    }
+
+    fn receive_replies(&mut self) -> Result<()> {
+        let mut buffer = [0; MAX_REPLY_BYTES + 1];
+        for _ in 0..MAX_RECEIVE_BATCH {
+            let Some(length) = self.radio.receive(&mut buffer)? else {
+                break;
+            };
+            let datagram = &buffer[..length];
+            let Some(position) = (Reply::parse(datagram).ok())
+                .and_then(|reply| self.sensors.binary_search(&reply.sensor).ok())
+            else {
+                continue;
+            };
+            let (device, at_ms) = (&mut self.devices[position], get_wall_ms());
+            let outcome = device.sensor.handle_datagram(get_now(), datagram, |index| {
+                self.report.acked_count += 1;
+                self.workload.on_acked(&device.info, index, at_ms);
+                if let Some(history) = &mut self.history {
+                    history.record_acked(&device.info.name, index, at_ms);
+                }
+            });
+            self.report.reply_count += 1;
+            self.report.reply_bytes += length as u64;
+            match outcome {
+                ReplyOutcome::InvalidAck => self.report.invalid_ack_count += 1,
+                ReplyOutcome::CustodyReceipt => self.report.custody_receipt_count += 1,
+                ReplyOutcome::Rekeyed => self.report.rekey_count += 1,
+                ReplyOutcome::Acked | ReplyOutcome::Ignored => {}
+            }
+            self.update_block_count(position);
+            self.touch(position);
+        }
+        Ok(())
+    }
+
+    fn update_block_count(&mut self, position: usize) {
+        let block_count = self.devices[position].sensor.buffered_block_count();
+        let previous_count =
+            std::mem::replace(&mut self.schedules[position].block_count, block_count);
+        self.unacked_block_count =
+            self.unacked_block_count + block_count as usize - previous_count as usize;
+    }
+
+    /// The time at which the device at `position` next measures or closes its windows.
+    fn get_next_action_time(&self, position: usize) -> u64 {
+        let schedule = &self.schedules[position];
+        let measure_at = match (schedule.phase, schedule.pace) {
+            (Phase::Stopping, _) => return schedule.next_action_at,
+            (Phase::Measuring, Pace::Grid) => self.devices[position].sensor.get_next_sample_time(),
+            (Phase::Measuring, Pace::Bursts { .. }) => Some(schedule.next_action_at),
+            _ => None,
+        };
+        measure_at
+            .filter(|&time| time < self.end_at)
+            .unwrap_or(u64::MAX)
+    }
+
+    fn fire_timers(&mut self, now: u64) -> Result<()> {
+        while let Some(&Reverse((timer_at, position))) =
+            self.timers.peek().filter(|timer| timer.0.0 <= now)
+        {
+            self.timers.pop();
+            if self.schedules[position].timer_at == timer_at {
+                self.schedules[position].timer_at = u64::MAX;
+                self.perform_due_actions(position, now)?;
+                self.devices[position].sensor.handle_timeout(now);
+                self.touch(position);
+            }
+        }
+        Ok(())
+    }
+
+    fn perform_due_actions(&mut self, position: usize, now: u64) -> Result<()> {
+        while self.get_next_action_time(position) <= now {
+            let schedule = &mut self.schedules[position];
+            match (schedule.phase, schedule.pace) {
+                (Phase::Stopping, _) => {
+                    schedule.phase = Phase::Closing;
+                    self.devices[position].sensor.close_windows(now);
+                }
+                (
+                    _,
+                    Pace::Bursts {
+                        interval_ms,
+                        reading_count,
+                    },
+                ) => {
+                    schedule.next_action_at += interval_ms.max(1);
+                    for _ in 0..reading_count {
+                        self.measure(position, now)?;
+                    }
+                }
+                _ => self.measure(position, now)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn has_turn(&self) -> bool {
+        let max_block_count = self.context.options.max_unacked_blocks / self.context.worker_count;
+        !self.turns.is_empty() && self.unacked_block_count < max_block_count.max(1)
+    }
+
+    fn give_turns(&mut self, now: u64) -> Result<()> {
+        for _ in 0..MAX_SATURATION_BATCH {
+            let Some(position) = self.has_turn().then(|| self.turns.pop_front()).flatten() else {
+                break;
+            };
+            self.schedules[position].is_waiting_for_turn = false;
+            if let Pace::Saturate { readings_per_turn } = self.schedules[position].pace {
+                for _ in 0..readings_per_turn.max(1) {
+                    if !self.can_saturate(position) {
+                        break;
+                    }
+                    self.measure(position, now)?;
+                }
+            }
+            self.update_block_count(position);
+            self.touch(position);
+        }
+        Ok(())
+    }
+
+    fn can_saturate(&self, position: usize) -> bool {
+        let (schedule, device) = (&self.schedules[position], &self.devices[position]);
+        schedule.phase == Phase::Measuring
+            && matches!(schedule.pace, Pace::Saturate { .. })
+            && device.sensor.can_take_reading(device.info.channel_count)
+    }
+
+    /// Takes one reading of the device at `position`, unless its source has ended.
+    fn measure(&mut self, position: usize, now: u64) -> Result<()> {
+        let (schedule, device) = (&self.schedules[position], &mut self.devices[position]);
+        if schedule.phase != Phase::Measuring {
+            return Ok(());
+        }
+        self.values.clear();
+        if !self
+            .workload
+            .read_values(&device.info, device.sensor.next_index(), &mut self.values)
+        {
+            self.stop_device(position, now);
+            return Ok(());
+        }
+        ensure!(
+            self.values.len() == device.info.channel_count,
+            "a reading of sensor {:?} has {} values; expected {}",
+            device.info.name,
+            self.values.len(),
+            device.info.channel_count
+        );
+        let block_count = device.sensor.buffered_block_count();
+        let result = match schedule.pace {
+            Pace::Grid => device.sensor.take_sample(now, &self.values),
+            _ => device.sensor.take_reading(now, &self.values),
+        };
+        match result {
+            Ok(reading) => {
+                self.report.evicted_count += u64::from(
+                    (block_count + 1).saturating_sub(device.sensor.buffered_block_count()),
+                );
+                let start = self.pending_values.len();
+                self.pending_values.extend_from_slice(&self.values);
+                let values = start..self.pending_values.len();
+                self.pending_readings.push(PendingReading {
+                    position,
+                    reading,
+                    values,
+                });
+            }
+            Err(Error::BufferFull) => self.report.skipped_count += 1,
+            Err(Error::Exhausted) => self.stop_device(position, now),
+            Err(error) => {
+                return Err(error).with_context(|| format!("sensor {:?}", device.info.name));
+            }
+        }
+        Ok(())
+    }
+
+    fn stop_device(&mut self, position: usize, closing_at: u64) {
+        let schedule = &mut self.schedules[position];
+        if schedule.phase == Phase::Measuring {
+            (schedule.phase, schedule.next_action_at) = (Phase::Stopping, closing_at);
+            self.measuring_count -= 1;
+            self.touch(position);
+        }
+    }
+
+    /// Ends all readings and returns the time at which the last device closes its windows.
+    fn stop_all(&mut self, now: u64) -> Result<u64> {
+        let device_count = self.devices.len() as u64;
+        let spread_ms = (device_count * self.context.worker_count as u64 / CLOSINGS_PER_MS)
+            .min(MAX_CLOSING_SPREAD_MS);
+        for position in 0..self.devices.len() {
+            // A sample before the end may still wait for its tick.
+            self.perform_due_actions(position, now)?;
+            self.stop_device(position, now + spread_ms * position as u64 / device_count);
+            self.touch(position);
+        }
+        Ok(now + spread_ms)
+    }
+
+    fn persist_and_transmit(&mut self) -> Result<()> {
+        let at_ms = get_wall_ms();
+        let mut touched = std::mem::take(&mut self.touched);
+        for &position in &touched {
+            let sensor = &mut self.devices[position].sensor;
+            if sensor.needs_persist() {
+                self.writer.save(position, sensor)?;
+            }
+        }
+        self.writer.commit()?;
+        self.report.taken_count += self.pending_readings.len() as u64;
+        for pending in self.pending_readings.drain(..) {
+            let (info, values) = (
+                &self.devices[pending.position].info,
+                &self.pending_values[pending.values],
+            );
+            self.workload.on_taken(info, pending.reading, values, at_ms);
+            if let Some(history) = &mut self.history {
+                history.record_taken(&info.name, pending.reading, values, at_ms);
+            }
+        }
+        self.pending_values.clear();
+        self.history.as_mut().map_or(Ok(()), History::flush)?;
+        let mut frame = [0; MAX_FRAME_BYTES];
+        for position in touched.drain(..) {
+            let (device, now) = (&mut self.devices[position], get_now());
+            while let Some(transmission) = device.sensor.poll_transmit(now, &mut frame) {
+                self.radio.send(
+                    &frame[..transmission.length],
+                    device.relays[usize::from(transmission.relay)],
+                );
+                self.report.frame_count += 1;
+                self.report.frame_bytes += transmission.length as u64;
+                self.report.retransmission_count += u64::from(transmission.is_retransmission);
+            }
+            self.schedules[position].is_touched = false;
+            self.reschedule(position, now);
+        }
+        if self.touched.is_empty() {
+            self.touched = touched;
+        }
+        Ok(())
+    }
+
+    fn reschedule(&mut self, position: usize, now: u64) {
+        self.update_block_count(position);
+        let sensor = &self.devices[position].sensor;
+        let (needs_persist, is_exhausted) = (sensor.needs_persist(), sensor.is_exhausted());
+        let schedule = &mut self.schedules[position];
+        if schedule.phase == Phase::Closing && sensor.is_drained() {
+            schedule.phase = Phase::Drained;
+            self.undrained_count -= 1;
+        }
+        if schedule.pace == Pace::Idle || is_exhausted {
+            self.stop_device(position, now);
+        }
+        if needs_persist {
+            self.touch(position);
+        }
+        if !self.schedules[position].is_waiting_for_turn && self.can_saturate(position) {
+            self.schedules[position].is_waiting_for_turn = true;
+            self.turns.push_back(position);
+        }
+        let due_at = self.devices[position]
+            .sensor
+            .get_next_timeout()
+            .min(self.get_next_action_time(position));
+        let timer_at = due_at.checked_next_multiple_of(TICK_MS).unwrap_or(u64::MAX);
+        if timer_at < self.schedules[position].timer_at {
+            self.schedules[position].timer_at = timer_at;
+            self.timers.push(Reverse((timer_at, position)));
+        }
+    }
+}
+
+fn to_ms(duration: Duration) -> u64 {
+    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
+}

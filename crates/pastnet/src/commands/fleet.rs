@@ -1,0 +1,117 @@
+//! `pastnet fleet`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use pastnet_deployment::Deployment;
+use pastnet_fleet::{Fleet, RunOptions, SyntheticWorkload};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::arguments::{DeploymentArgument, parse_duration};
+
+const EXAMPLES: &str = "\
+Examples:
+  pastnet fleet --duration 30s
+  pastnet fleet --duration 5m --history history.jsonl --radio-loss 0.1
+
+The first SIGINT or SIGTERM ends the readings, closes the windows and waits for the acks. The
+second exits at once; unacked readings stay in the sensors' stored state.";
+
+/// Run all sensors in one process, with synthetic values
+///
+/// Exits with 0 once every reading is acked, and with 1 if --drain-timeout passes first.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    #[command(flatten)]
+    run: RunArguments,
+    /// Worker threads [default: one per 20,000 sensors]
+    #[arg(long = "threads", value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    thread_count: Option<u16>,
+}
+
+/// The options that `fleet` and `sensor` share.
+#[derive(clap::Args)]
+pub struct RunArguments {
+    /// How long to take readings [default: until SIGINT or SIGTERM]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    duration: Option<Duration>,
+    /// Append `taken` and `acked` events to FILE as JSON Lines
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// How long to wait for the last acks
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "60s")]
+    drain_timeout: Duration,
+    /// Drop this fraction of datagrams in each direction
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, default_value = "0")]
+    radio_loss: f64,
+    /// Send this many blocks in one frame under one ack, to save airtime
+    #[arg(long, value_name = "N", default_value = "1", value_parser = clap::value_parser!(u8).range(1..))]
+    blocks_per_frame: u8,
+    /// Print the totals as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_fraction(text: &str) -> Result<f64, &'static str> {
+    let fraction = text
+        .parse()
+        .ok()
+        .filter(|fraction| (0.0..=1.0).contains(fraction));
+    fraction.ok_or("expected a number from 0 to 1, such as 0.1")
+}
+
+impl RunArguments {
+    /// Runs the fleet that `open_fleet` returns and prints the totals.
+    pub fn run_fleet(
+        self,
+        thread_count: usize,
+        open_fleet: impl FnOnce() -> Result<Fleet>,
+    ) -> Result<ExitCode> {
+        let options = RunOptions {
+            duration: self.duration,
+            drain_timeout: self.drain_timeout,
+            thread_count,
+            radio_loss: self.radio_loss,
+            history: self.history,
+            ..RunOptions::default()
+        };
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register_conditional_default(signal, Arc::clone(&options.stop))
+                .and_then(|_| signal_hook::flag::register(signal, Arc::clone(&options.stop)))
+                .context("cannot handle signals")?;
+        }
+        let mut fleet = open_fleet()?;
+        fleet.reconfigure(|_, config| config.min_blocks_per_frame = self.blocks_per_frame)?;
+        tracing::info!("running {} sensor(s)", fleet.list_sensors().len());
+        let (report, _) = fleet.run(&options, |_| SyntheticWorkload)?;
+        if self.json {
+            println!("{}", serde_json::to_string(&report)?);
+        } else {
+            println!(
+                "{} readings taken, {} acked, {} samples skipped; {} frames, {} of them retransmissions",
+                report.taken_count,
+                report.acked_count,
+                report.skipped_count,
+                report.frame_count,
+                report.retransmission_count
+            );
+        }
+        report.require_drained()?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    arguments
+        .run
+        .run_fleet(arguments.thread_count.map_or(0, usize::from), || {
+            let deployment = Deployment::open(&arguments.deployment.directory)?;
+            Fleet::open(&deployment, &deployment.load_registry()?, None)
+        })
+}

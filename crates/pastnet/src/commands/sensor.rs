@@ -1,0 +1,52 @@
+//! `pastnet sensor`.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use pastnet_deployment::Deployment;
+use pastnet_fleet::Fleet;
+
+use super::fleet::RunArguments;
+use crate::arguments::DeploymentArgument;
+
+const EXAMPLES: &str = "\
+Examples:
+  pastnet sensor --id sensor-0
+  pastnet sensor --id sensor-0 --duration 1m --history history.jsonl
+
+The first SIGINT or SIGTERM ends the readings, closes the windows and waits for the acks. The
+second exits at once; unacked readings stay in the sensor's stored state.";
+
+/// Run one sensor in the foreground, with synthetic values
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// Sensor identifier
+    #[arg(long, value_name = "ID")]
+    id: String,
+    #[command(flatten)]
+    run: RunArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    // Thousands of these processes share a machine, so none may start a thread per core.
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(1)
+        .use_current_thread()
+        .build_global()?;
+    let name = &arguments.id;
+    arguments.run.run_fleet(1, || {
+        let deployment = Deployment::open(&arguments.deployment.directory)?;
+        let registry = deployment.load_registry()?;
+        let sensor = (registry.find_sensor(name))
+            .with_context(|| format!("the deployment has no sensor {name:?}"))?;
+        let fleet = Fleet::open(&deployment, &registry, Some(&[sensor]))?;
+        ensure!(
+            fleet.get_sensor(sensor).is_some(),
+            "sensor {name:?} has been replaced"
+        );
+        Ok(fleet)
+    })
+}
