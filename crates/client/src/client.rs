@@ -10,7 +10,10 @@ use pastnet_protocol::StationId;
 use pastnet_transport::{Endpoint, RequestClient, TransportKey};
 
 use crate::driver::Driver;
-use crate::{ClientError, Operation, PageStream, Query, ReaderOptions, RegistrySync, RegistryWriter, StationFailure};
+use crate::{
+    ClientError, Operation, PageStream, Query, ReaderOptions, RegistrySync, RegistryWriter,
+    StationFailure,
+};
 
 /// How long an acknowledged write still waits for the stations outside its quorums.
 const WRITE_LINGER: Duration = Duration::from_millis(300);
@@ -28,13 +31,20 @@ impl Client {
     /// Creates a client. `registry` may be old, provided that `q` of the members that it names for
     /// a cell, or one that knows their successors, still answer.
     pub fn new(registry: impl Into<Arc<Registry>>, transport: RequestClient) -> Self {
-        Self { registry: Arc::new(Mutex::new(registry.into())), transport, options: ReaderOptions::default() }
+        Self {
+            registry: Arc::new(Mutex::new(registry.into())),
+            transport,
+            options: ReaderOptions::default(),
+        }
     }
 
     /// Creates a client with the registry and the reader key of `deployment`.
     pub fn open(deployment: &Deployment) -> anyhow::Result<Self> {
         let key = TransportKey::from_seed(&*deployment.load_reader_key()?);
-        Ok(Self::new(deployment.load_registry()?, RequestClient::new(key)))
+        Ok(Self::new(
+            deployment.load_registry()?,
+            RequestClient::new(key),
+        ))
     }
 
     /// Returns this client with other timeouts and limits.
@@ -60,9 +70,14 @@ impl Client {
     /// [`Self::get_registry`] still has all that could be reached.
     pub async fn refresh_registry(&self, scopes: &[Scope]) -> Result<Arc<Registry>, ClientError> {
         let sync = RegistrySync::with_options(self.get_registry(), scopes.to_vec(), self.options);
-        let driver = Driver::start(self.clone(), sync).run_until(|sync| sync.poll_result().is_some()).await;
+        let driver = Driver::start(self.clone(), sync)
+            .run_until(|sync| sync.poll_result().is_some())
+            .await;
         self.merge_registry(driver.operation.get_registry());
-        driver.operation.poll_result().expect("the operation has ended")?;
+        driver
+            .operation
+            .poll_result()
+            .expect("the operation has ended")?;
         Ok(self.get_registry())
     }
 
@@ -71,17 +86,30 @@ impl Client {
     /// call is harmless.
     pub async fn write_records(&self, records: Vec<Record>) -> Result<(), ClientError> {
         let writer = RegistryWriter::with_options(self.get_registry(), records, self.options);
-        let driver = Driver::start(self.clone(), writer).run_until(|writer| writer.poll_result().is_some()).await;
-        driver.operation.poll_result().expect("the operation has ended")?;
+        let driver = Driver::start(self.clone(), writer)
+            .run_until(|writer| writer.poll_result().is_some())
+            .await;
+        driver
+            .operation
+            .poll_result()
+            .expect("the operation has ended")?;
         self.merge_registry(driver.operation.get_registry());
-        drop(tokio::time::timeout(WRITE_LINGER, driver.run_until(RegistryWriter::is_finished)).await);
+        drop(
+            tokio::time::timeout(WRITE_LINGER, driver.run_until(RegistryWriter::is_finished)).await,
+        );
         Ok(())
     }
 
     /// Sends one request to one station. The response, which may be a refusal, is not verified.
-    pub async fn request(&self, station: StationId, request: &Request) -> Result<Response, ClientError> {
+    pub async fn request(
+        &self,
+        station: StationId,
+        request: &Request,
+    ) -> Result<Response, ClientError> {
         let registry = self.get_registry();
-        let response = self.send_message(&registry, station, &request.encode()).await?;
+        let response = self
+            .send_message(&registry, station, &request.encode())
+            .await?;
         Response::decode(&response).map_err(|error| create_request_error(&registry, station, error))
     }
 
@@ -91,7 +119,9 @@ impl Client {
         if Arc::ptr_eq(&registry, other) {
             return;
         }
-        let new_records = other.list_records().filter(|record| registry.get_record(&record.id()).is_none());
+        let new_records = other
+            .list_records()
+            .filter(|record| registry.get_record(&record.id()).is_none());
         let new_records: Vec<Record> = new_records.cloned().collect();
         if registry.len() + new_records.len() == other.len() {
             *registry = Arc::clone(other);
@@ -100,11 +130,24 @@ impl Client {
         }
     }
 
-    pub(crate) async fn send_message(&self, registry: &Registry, station: StationId, message: &[u8]) -> Result<Vec<u8>, ClientError> {
-        let definition = registry.get_station(station).ok_or(ClientError::UnknownStation(station))?;
-        let endpoint = Endpoint { address: definition.backhaul_address, public_key: definition.transport_key };
+    pub(crate) async fn send_message(
+        &self,
+        registry: &Registry,
+        station: StationId,
+        message: &[u8],
+    ) -> Result<Vec<u8>, ClientError> {
+        let definition = registry
+            .get_station(station)
+            .ok_or(ClientError::UnknownStation(station))?;
+        let endpoint = Endpoint {
+            address: definition.backhaul_address,
+            public_key: definition.transport_key,
+        };
         let timeout = Duration::from_millis(self.options.request_timeout_ms);
-        let response = self.transport.send_request(&endpoint, message, timeout).await;
+        let response = self
+            .transport
+            .send_request(&endpoint, message, timeout)
+            .await;
         response.map_err(|error| create_request_error(registry, station, error))
     }
 
@@ -113,6 +156,10 @@ impl Client {
     }
 }
 
-fn create_request_error(registry: &Registry, station: StationId, cause: impl ToString) -> ClientError {
+fn create_request_error(
+    registry: &Registry,
+    station: StationId,
+    cause: impl ToString,
+) -> ClientError {
     ClientError::Request(StationFailure::new(registry, station, &cause.to_string()))
 }

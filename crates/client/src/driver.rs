@@ -25,7 +25,12 @@ pub(crate) struct Driver<O> {
 impl<O: Operation + Send + 'static> Driver<O> {
     pub(crate) fn start(client: Client, mut operation: O) -> Self {
         operation.handle_timeout(0);
-        Self { client, operation, started_at: Instant::now(), requests: JoinSet::new() }
+        Self {
+            client,
+            operation,
+            started_at: Instant::now(),
+            requests: JoinSet::new(),
+        }
     }
 
     pub(crate) fn get_time_ms(&self) -> u64 {
@@ -34,12 +39,23 @@ impl<O: Operation + Send + 'static> Driver<O> {
 
     /// Sends the queued requests and waits for a response, or `None` for a timeout. Cancel-safe.
     pub(crate) async fn wait_for_event(&mut self) -> Option<Completion> {
-        while let Some(OutgoingRequest { request_id, station, message }) = self.operation.poll_request() {
+        while let Some(OutgoingRequest {
+            request_id,
+            station,
+            message,
+        }) = self.operation.poll_request()
+        {
             let (client, registry) = (self.client.clone(), self.operation.get_registry().clone());
-            self.requests.spawn(async move { (request_id, client.send_message(&registry, station, &message).await.ok()) });
+            self.requests.spawn(async move {
+                (
+                    request_id,
+                    client.send_message(&registry, station, &message).await.ok(),
+                )
+            });
         }
         let timeout_ms = self.operation.get_next_timeout();
-        let deadline = timeout_ms.map(|timeout_ms| self.started_at + Duration::from_millis(timeout_ms));
+        let deadline =
+            timeout_ms.map(|timeout_ms| self.started_at + Duration::from_millis(timeout_ms));
         tokio::select! {
             biased;
             Some(completion) = self.requests.join_next() => completion.ok(),
@@ -55,16 +71,22 @@ impl<O: Operation + Send + 'static> Driver<O> {
             self.operation.handle_timeout(now_ms);
             return self;
         };
-        let is_short = response.as_ref().is_none_or(|response| response.len() <= MAX_INLINE_RESPONSE_BYTES);
+        let is_short = response
+            .as_ref()
+            .is_none_or(|response| response.len() <= MAX_INLINE_RESPONSE_BYTES);
         let handle_response = move || {
-            self.operation.handle_response(now_ms, request_id, response.as_deref());
+            self.operation
+                .handle_response(now_ms, request_id, response.as_deref());
             self
         };
         if is_short {
             return handle_response();
         }
         let task = tokio::task::spawn_blocking(handle_response);
-        match task.map(|result| result.map_err(tokio::task::JoinError::try_into_panic)).await {
+        match task
+            .map(|result| result.map_err(tokio::task::JoinError::try_into_panic))
+            .await
+        {
             Ok(driver) => driver,
             Err(Ok(panic)) => std::panic::resume_unwind(panic),
             // The runtime is shutting down and is about to drop this future.

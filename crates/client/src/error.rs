@@ -11,7 +11,11 @@ pub enum ClientError {
     /// Too few of the cell's stations took part. Pages of the cell may lack readings, and a written
     /// record may or may not take effect.
     #[error("cell {} has no quorum of {quorum_size} stations{}", cell.0, FailureList(failures))]
-    NoQuorum { cell: CellId, quorum_size: usize, failures: Vec<StationFailure> },
+    NoQuorum {
+        cell: CellId,
+        quorum_size: usize,
+        failures: Vec<StationFailure>,
+    },
     #[error("cell {} is not in the registry", .0.0)]
     UnknownCell(CellId),
     #[error("station {} is not in the registry", .0.0)]
@@ -28,9 +32,14 @@ impl ClientError {
         cell: CellId,
         failures: impl Iterator<Item = (StationId, Option<&'a str>)>,
     ) -> Self {
-        let create_failure =
-            |(station, cause): (_, Option<&str>)| StationFailure::new(registry, station, cause.unwrap_or("no response"));
-        Self::NoQuorum { cell, quorum_size: registry.parameters().quorum.size(), failures: failures.map(create_failure).collect() }
+        let create_failure = |(station, cause): (_, Option<&str>)| {
+            StationFailure::new(registry, station, cause.unwrap_or("no response"))
+        };
+        Self::NoQuorum {
+            cell,
+            quorum_size: registry.parameters().quorum.size(),
+            failures: failures.map(create_failure).collect(),
+        }
     }
 }
 
@@ -51,7 +60,8 @@ impl StationFailure {
         let printable = cause.chars().filter(|character| !character.is_control());
         Self {
             station,
-            station_name: definition.map_or_else(|| station.0.to_string(), |station| station.name.clone()),
+            station_name: definition
+                .map_or_else(|| station.0.to_string(), |station| station.name.clone()),
             cause: printable.take(Self::MAX_CAUSE_CHARACTERS).collect(),
         }
     }
@@ -67,6 +77,8 @@ struct FailureList<'a>(&'a [StationFailure]);
 
 impl fmt::Display for FailureList<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|failure| write!(formatter, "; {failure}"))
+        self.0
+            .iter()
+            .try_for_each(|failure| write!(formatter, "; {failure}"))
     }
 }

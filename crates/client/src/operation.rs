@@ -84,15 +84,31 @@ pub(crate) struct RequestTable<Tag> {
 
 impl<Tag> RequestTable<Tag> {
     pub(crate) fn new(timeout_ms: u64) -> Self {
-        Self { timeout_ms, next_request_id: 0, outgoing: VecDeque::new(), pending: BTreeMap::new() }
+        Self {
+            timeout_ms,
+            next_request_id: 0,
+            outgoing: VecDeque::new(),
+            pending: BTreeMap::new(),
+        }
     }
 
     /// Queues `request` and returns its identifier.
-    pub(crate) fn send(&mut self, now_ms: u64, station: StationId, request: &Request, tag: Tag) -> u64 {
+    pub(crate) fn send(
+        &mut self,
+        now_ms: u64,
+        station: StationId,
+        request: &Request,
+        tag: Tag,
+    ) -> u64 {
         let request_id = self.next_request_id;
         self.next_request_id += 1;
-        self.outgoing.push_back(OutgoingRequest { request_id, station, message: request.encode() });
-        self.pending.insert(request_id, (now_ms + self.timeout_ms, tag));
+        self.outgoing.push_back(OutgoingRequest {
+            request_id,
+            station,
+            message: request.encode(),
+        });
+        self.pending
+            .insert(request_id, (now_ms + self.timeout_ms, tag));
         request_id
     }
 
@@ -107,13 +123,22 @@ impl<Tag> RequestTable<Tag> {
 
     /// Removes one request whose deadline has passed.
     pub(crate) fn pop_expired(&mut self, now_ms: u64) -> Option<(u64, Tag, Outcome)> {
-        let entry = self.pending.first_entry().filter(|entry| entry.get().0 <= now_ms)?;
+        let entry = self
+            .pending
+            .first_entry()
+            .filter(|entry| entry.get().0 <= now_ms)?;
         let (request_id, (_, tag)) = entry.remove_entry();
-        Some((request_id, tag, Err(format!("no response within {} ms", self.timeout_ms))))
+        Some((
+            request_id,
+            tag,
+            Err(format!("no response within {} ms", self.timeout_ms)),
+        ))
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<u64> {
-        self.pending.first_key_value().map(|(_, (deadline_ms, _))| *deadline_ms)
+        self.pending
+            .first_key_value()
+            .map(|(_, (deadline_ms, _))| *deadline_ms)
     }
 }
 

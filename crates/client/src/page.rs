@@ -20,14 +20,22 @@ pub struct Query {
 
 impl Query {
     pub fn new(sensors: Vec<SensorId>, from_ms: u64, to_ms: u64) -> Self {
-        Self { sensors, from_ms, to_ms, keep_evidence: false }
+        Self {
+            sensors,
+            from_ms,
+            to_ms,
+            keep_evidence: false,
+        }
     }
 
     /// Returns one query for each cell that has a selected sensor.
     pub(crate) fn split_by_cell(&self) -> BTreeMap<CellId, Self> {
         let mut queries = BTreeMap::new();
         for &sensor in &self.sensors {
-            let query = queries.entry(sensor.cell()).or_insert_with(|| Self { sensors: Vec::new(), ..*self });
+            let query = queries.entry(sensor.cell()).or_insert_with(|| Self {
+                sensors: Vec::new(),
+                ..*self
+            });
             query.sensors.push(sensor);
         }
         queries
@@ -37,7 +45,13 @@ impl Query {
     pub(crate) fn list_ranges(&self, cell: CellId) -> Vec<SensorRange> {
         let (from_ms, to_ms) = (self.from_ms, self.to_ms.max(self.from_ms));
         let sensors = self.sensors.iter().filter(|sensor| sensor.cell() == cell);
-        let mut ranges: Vec<_> = sensors.map(|&sensor| SensorRange { sensor, from_ms, to_ms }).collect();
+        let mut ranges: Vec<_> = sensors
+            .map(|&sensor| SensorRange {
+                sensor,
+                from_ms,
+                to_ms,
+            })
+            .collect();
         ranges.sort_unstable();
         ranges.dedup();
         ranges
@@ -98,10 +112,23 @@ impl Page {
         for excerpt in excerpts.filter(|excerpt| excerpt.get_sensor() == Some(sensor)) {
             let statement = &excerpt.statement;
             let mut readings = excerpt.list_readings();
-            let Some((_, received_s)) = readings.find(|(signed, _)| *signed == reading.as_reading_ref()) else { continue };
+            let Some((_, received_s)) =
+                readings.find(|(signed, _)| *signed == reading.as_reading_ref())
+            else {
+                continue;
+            };
             for signature in &excerpt.signatures {
-                if self.registry.get_signer_tenure(self.cell, signature, &statement.root).is_some() {
-                    vouches.push(Vouch { station: signature.station, kind: statement.kind, received_s, key_period: signature.period });
+                if self
+                    .registry
+                    .get_signer_tenure(self.cell, signature, &statement.root)
+                    .is_some()
+                {
+                    vouches.push(Vouch {
+                        station: signature.station,
+                        kind: statement.kind,
+                        received_s,
+                        key_period: signature.period,
+                    });
                 }
             }
         }

@@ -23,8 +23,15 @@ pub struct PageStream(BoxStream<'static, Result<Page, ClientError>>);
 
 impl PageStream {
     pub(crate) fn new(client: Client, query: &Query) -> Self {
-        let state = ReadState { client, queries: query.split_by_cell().into_iter(), cells: VecDeque::new(), error: None };
-        let pages = futures::stream::unfold(state, |mut state| async { Some((state.read_next_page().await?, state)) });
+        let state = ReadState {
+            client,
+            queries: query.split_by_cell().into_iter(),
+            cells: VecDeque::new(),
+            error: None,
+        };
+        let pages = futures::stream::unfold(state, |mut state| async {
+            Some((state.read_next_page().await?, state))
+        });
         Self(pages.fuse().boxed())
     }
 
@@ -57,9 +64,14 @@ impl ReadState {
                 && let Some((cell, query)) = self.queries.next()
             {
                 let (sender, receiver) = mpsc::channel(1);
-                self.cells.push_back((sender, tokio::spawn(read_cell(self.client.clone(), cell, query, receiver))));
+                self.cells.push_back((
+                    sender,
+                    tokio::spawn(read_cell(self.client.clone(), cell, query, receiver)),
+                ));
             }
-            let Some((requests, _)) = self.cells.front() else { return self.error.take().map(Err) };
+            let Some((requests, _)) = self.cells.front() else {
+                return self.error.take().map(Err);
+            };
             let (sender, receiver) = oneshot::channel();
             // If the task has ended, this drops `sender`, which `receiver` reports.
             drop(requests.send(sender).await);
@@ -77,8 +89,19 @@ impl ReadState {
 }
 
 /// Fetches ahead while no page is requested, and takes a page from the reader only on request.
-async fn read_cell(client: Client, cell: CellId, query: Query, mut requests: mpsc::Receiver<PageRequest>) {
-    let reader = CellReader::new(client.get_registry(), cell, query, *client.get_options(), rand::random());
+async fn read_cell(
+    client: Client,
+    cell: CellId,
+    query: Query,
+    mut requests: mpsc::Receiver<PageRequest>,
+) {
+    let reader = CellReader::new(
+        client.get_registry(),
+        cell,
+        query,
+        *client.get_options(),
+        rand::random(),
+    );
     let mut driver = Driver::start(client.clone(), reader);
     let mut request: Option<PageRequest> = None;
     while !driver.operation.is_finished() {

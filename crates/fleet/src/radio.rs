@@ -1,20 +1,20 @@
 //! The simulated radio: a UDP socket with optional loss.
 
-use std::io::ErrorKind;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use pastnet_udp::BatchSocket;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 /// Acks of many sensors arrive in bursts. The kernel may grant less.
-const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
+const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 
 pub(crate) struct Radio {
-    socket: UdpSocket,
+    socket: BatchSocket,
     is_ipv6: bool,
     loss: f64,
     rng: SmallRng,
@@ -35,11 +35,8 @@ impl Radio {
             (true, true) => Ipv6Addr::LOCALHOST.into(),
             (true, false) => Ipv6Addr::UNSPECIFIED.into(),
         };
-        let socket = UdpSocket::bind((ip, 0))
+        let socket = BatchSocket::bind((ip, 0).into(), SOCKET_BUFFER_BYTES)
             .with_context(|| format!("cannot bind a UDP socket on {ip}"))?;
-        socket.set_nonblocking(true)?;
-        // A smaller buffer only causes retransmissions.
-        let _ = rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES);
         Ok(Self {
             socket,
             is_ipv6,
@@ -48,31 +45,32 @@ impl Radio {
         })
     }
 
-    fn is_lost(&mut self) -> bool {
-        self.loss > 0.0 && self.rng.random_bool(self.loss)
-    }
-
-    /// Sends a frame. A send error, such as an unreachable network, is a lost frame.
-    pub fn send(&mut self, frame: &[u8], mut relay: SocketAddr) {
+    /// Queues a frame until [`Self::flush_frames`].
+    pub fn queue_frame(&mut self, frame: &[u8], mut relay: SocketAddr) {
         if let (IpAddr::V4(ip), true) = (relay.ip(), self.is_ipv6) {
             relay.set_ip(ip.to_ipv6_mapped().into());
         }
-        if !self.is_lost() {
-            let _ = self.socket.send_to(frame, relay);
+        if !self.rng.random_bool(self.loss) {
+            self.socket.queue_datagram(relay, frame);
         }
     }
 
-    /// Returns the length of the next datagram, or `None` if there is none.
-    pub fn receive(&mut self, buffer: &mut [u8]) -> Result<Option<usize>> {
-        loop {
-            match self.socket.recv(buffer) {
-                Ok(_) if self.is_lost() => {}
-                Ok(length) => return Ok(Some(length)),
-                Err(error) => match error.kind() {
-                    ErrorKind::WouldBlock => return Ok(None),
-                    ErrorKind::Interrupted | ErrorKind::ConnectionRefused => {}
-                    _ => return Err(error).context("cannot receive from the UDP socket"),
-                },
+    /// Sends the queued frames. A send error, such as an unreachable network, is a lost frame.
+    pub fn flush_frames(&mut self) {
+        self.socket.flush_datagrams();
+    }
+
+    /// Calls `use_reply` for the datagrams that have arrived, up to about `max_count`.
+    pub fn receive_replies(&mut self, max_count: usize, mut use_reply: impl FnMut(&[u8])) {
+        let mut count = 0;
+        self.socket.is_readable = true;
+        while self.socket.is_readable && count < max_count {
+            count += 1;
+            for (_, datagram) in self.socket.receive_datagrams() {
+                count += 1;
+                if !self.rng.random_bool(self.loss) {
+                    use_reply(datagram);
+                }
             }
         }
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, MAX_REPLY_BYTES, Payload, Reply, SensorId};
+use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, Payload, Reply, SensorId};
 use pastnet_sensor::{Error, ReplyOutcome, TakenReading};
 
 use crate::device::Device;
@@ -92,7 +92,6 @@ pub(crate) struct Worker<'a, W> {
     schedules: Vec<Schedule>,
     workload: &'a mut W,
     writer: StateWriter<'a>,
-    radio: Radio,
     history: Option<History>,
     timers: BinaryHeap<Reverse<(u64, usize)>>,
     /// Saturating devices with room in their buffers.
@@ -118,10 +117,6 @@ impl<'a, W: Workload> Worker<'a, W> {
         context: &'a RunContext<'a>,
     ) -> Result<Self> {
         let options = context.options;
-        let radio = Radio::bind(
-            devices.iter().flat_map(|device| &device.relays),
-            options.radio_loss,
-        )?;
         let history = options.history.as_deref().map(History::open).transpose()?;
         let (now, wall_ms) = (get_now(), get_wall_ms());
         let start_device = |device: &mut Device| {
@@ -154,7 +149,6 @@ impl<'a, W: Workload> Worker<'a, W> {
             sensors: devices.iter().map(|device| device.info.id).collect(),
             workload,
             writer,
-            radio,
             history,
             timers: BinaryHeap::new(),
             turns: VecDeque::new(),
@@ -177,10 +171,12 @@ impl<'a, W: Workload> Worker<'a, W> {
     }
 
     pub fn run(mut self) -> Result<RunReport> {
+        let relays = self.devices.iter().flat_map(|device| &device.relays);
+        let mut radio = Radio::bind(relays, self.context.options.radio_loss)?;
         self.record_inherited_readings();
         let mut drain_deadline = u64::MAX;
         while self.undrained_count > 0 && !self.context.has_failed.load(Ordering::Relaxed) {
-            self.receive_replies()?;
+            radio.receive_replies(MAX_RECEIVE_BATCH, |datagram| self.handle_reply(datagram));
             let now = get_now();
             if self.context.options.stop.load(Ordering::Relaxed) {
                 self.end_at = self.end_at.min(now);
@@ -192,16 +188,17 @@ impl<'a, W: Workload> Worker<'a, W> {
                     last_closing_at.saturating_add(to_ms(self.context.options.drain_timeout));
             }
             self.give_turns(now)?;
-            self.persist_and_transmit()?;
+            self.persist()?;
+            self.transmit(&mut radio);
             if now >= drain_deadline {
                 break;
             }
             self.writer.compact(self.devices)?;
-            self.wait(if drain_deadline == u64::MAX {
+            radio.wait(self.get_wait_time(if drain_deadline == u64::MAX {
                 self.end_at
             } else {
                 drain_deadline
-            })?;
+            }))?;
         }
         self.report.undrained_sensor_count = self.undrained_count as u64;
         self.report.unacked_block_count = self.unacked_block_count as u64;
@@ -234,9 +231,9 @@ impl<'a, W: Workload> Worker<'a, W> {
         }
     }
 
-    fn wait(&self, deadline: u64) -> Result<()> {
+    fn get_wait_time(&self, deadline: u64) -> Duration {
         if self.undrained_count == 0 || !self.touched.is_empty() || self.has_turn() {
-            return Ok(());
+            return Duration::ZERO;
         }
         // The stop flag is polled. A process with one sensor is woken by its signal instead.
         let max_wait_ms = if self.devices.len() == 1 { 1_000 } else { 100 };
@@ -248,7 +245,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             .min(deadline)
             .saturating_sub(get_now())
             .min(max_wait_ms);
-        self.radio.wait(Duration::from_millis(wait_ms))
+        Duration::from_millis(wait_ms)
     }
 
     fn touch(&mut self, position: usize) {
@@ -257,38 +254,30 @@ impl<'a, W: Workload> Worker<'a, W> {
         }
     }
 
-    fn receive_replies(&mut self) -> Result<()> {
-        let mut buffer = [0; MAX_REPLY_BYTES + 1];
-        for _ in 0..MAX_RECEIVE_BATCH {
-            let Some(length) = self.radio.receive(&mut buffer)? else {
-                break;
-            };
-            let datagram = &buffer[..length];
-            let Some(position) = (Reply::parse(datagram).ok())
-                .and_then(|reply| self.sensors.binary_search(&reply.sensor).ok())
-            else {
-                continue;
-            };
-            let (device, at_ms) = (&mut self.devices[position], get_wall_ms());
-            let outcome = device.sensor.handle_datagram(get_now(), datagram, |index| {
-                self.report.acked_count += 1;
-                self.workload.on_acked(&device.info, index, at_ms);
-                if let Some(history) = &mut self.history {
-                    history.record_acked(&device.info.name, index, at_ms);
-                }
-            });
-            self.report.reply_count += 1;
-            self.report.reply_bytes += length as u64;
-            match outcome {
-                ReplyOutcome::InvalidAck => self.report.invalid_ack_count += 1,
-                ReplyOutcome::CustodyReceipt => self.report.custody_receipt_count += 1,
-                ReplyOutcome::Rekeyed => self.report.rekey_count += 1,
-                ReplyOutcome::Acked | ReplyOutcome::Ignored => {}
+    fn handle_reply(&mut self, datagram: &[u8]) {
+        let Some(position) = (Reply::parse(datagram).ok())
+            .and_then(|reply| self.sensors.binary_search(&reply.sensor).ok())
+        else {
+            return;
+        };
+        let (device, at_ms) = (&mut self.devices[position], get_wall_ms());
+        let outcome = device.sensor.handle_datagram(get_now(), datagram, |index| {
+            self.report.acked_count += 1;
+            self.workload.on_acked(&device.info, index, at_ms);
+            if let Some(history) = &mut self.history {
+                history.record_acked(&device.info.name, index, at_ms);
             }
-            self.update_block_count(position);
-            self.touch(position);
+        });
+        self.report.reply_count += 1;
+        self.report.reply_bytes += datagram.len() as u64;
+        match outcome {
+            ReplyOutcome::InvalidAck => self.report.invalid_ack_count += 1,
+            ReplyOutcome::CustodyReceipt => self.report.custody_receipt_count += 1,
+            ReplyOutcome::Rekeyed => self.report.rekey_count += 1,
+            ReplyOutcome::Acked | ReplyOutcome::Ignored => {}
         }
-        Ok(())
+        self.update_block_count(position);
+        self.touch(position);
     }
 
     fn update_block_count(&mut self, position: usize) {
@@ -458,10 +447,9 @@ impl<'a, W: Workload> Worker<'a, W> {
         Ok(now + spread_ms)
     }
 
-    fn persist_and_transmit(&mut self) -> Result<()> {
+    fn persist(&mut self) -> Result<()> {
         let at_ms = get_wall_ms();
-        let mut touched = std::mem::take(&mut self.touched);
-        for &position in &touched {
+        for &position in &self.touched {
             let sensor = &mut self.devices[position].sensor;
             if sensor.needs_persist() {
                 self.writer.save(position, sensor)?;
@@ -480,12 +468,16 @@ impl<'a, W: Workload> Worker<'a, W> {
             }
         }
         self.pending_values.clear();
-        self.history.as_mut().map_or(Ok(()), History::flush)?;
+        self.history.as_mut().map_or(Ok(()), History::flush)
+    }
+
+    fn transmit(&mut self, radio: &mut Radio) {
+        let mut touched = std::mem::take(&mut self.touched);
         let mut frame = [0; MAX_FRAME_BYTES];
         for position in touched.drain(..) {
             let (device, now) = (&mut self.devices[position], get_now());
             while let Some(transmission) = device.sensor.poll_transmit(now, &mut frame) {
-                self.radio.send(
+                radio.queue_frame(
                     &frame[..transmission.length],
                     device.relays[usize::from(transmission.relay)],
                 );
@@ -499,7 +491,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         if self.touched.is_empty() {
             self.touched = touched;
         }
-        Ok(())
+        radio.flush_frames();
     }
 
     fn reschedule(&mut self, position: usize, now: u64) {

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::read::{Listing, Selection, SensorRange};
-use pastnet_evidence::{Excerpt, Hash, LeafRef, Statement, VerifiedExcerpt, is_certified, verify_excerpts};
+use pastnet_evidence::{
+    Excerpt, Hash, LeafRef, Statement, VerifiedExcerpt, is_certified, verify_excerpts,
+};
 use pastnet_protocol::{SensorId, StationId};
 
 use super::Session;
@@ -12,14 +14,23 @@ use super::Session;
 type ExcerptKey = (Statement, u32, Vec<(StationId, u32)>);
 
 fn get_key(excerpt: &Excerpt) -> ExcerptKey {
-    let signers = excerpt.signatures.iter().map(|signature| (signature.station, signature.period));
+    let signers = excerpt
+        .signatures
+        .iter()
+        .map(|signature| (signature.station, signature.period));
     (excerpt.statement, excerpt.leaf_index, signers.collect())
 }
 
 /// Returns the approximate size of `excerpt`, in memory and in a request.
 pub(super) fn get_size_bytes(excerpt: &Excerpt) -> usize {
-    let signatures = excerpt.signatures.iter().map(|signature| size_of_val(signature) + signature.key_proof.len());
-    size_of_val(excerpt) + excerpt.leaf.len() + size_of_val(&excerpt.proof[..]) + signatures.sum::<usize>()
+    let signatures = excerpt
+        .signatures
+        .iter()
+        .map(|signature| size_of_val(signature) + signature.key_proof.len());
+    size_of_val(excerpt)
+        + excerpt.leaf.len()
+        + size_of_val(&excerpt.proof[..])
+        + signatures.sum::<usize>()
 }
 
 #[derive(Default)]
@@ -32,11 +43,26 @@ pub(super) struct EvidencePool {
 impl EvidencePool {
     /// Verifies and adds the new excerpts for sensors of `selection`, and returns their size.
     /// Invalid ones are dropped: whatever they should have proved stays undelivered.
-    pub(super) fn insert(&mut self, session: &mut Session, selection: &Selection, mut excerpts: Vec<Excerpt>) -> usize {
-        let is_selected = |sensor| selection.sensors.binary_search_by_key(&sensor, |range| range.sensor).is_ok();
-        excerpts.retain(|excerpt| excerpt.get_sensor().is_some_and(is_selected) && !self.keys.contains(&get_key(excerpt)));
+    pub(super) fn insert(
+        &mut self,
+        session: &mut Session,
+        selection: &Selection,
+        mut excerpts: Vec<Excerpt>,
+    ) -> usize {
+        let is_selected = |sensor| {
+            selection
+                .sensors
+                .binary_search_by_key(&sensor, |range| range.sensor)
+                .is_ok()
+        };
+        excerpts.retain(|excerpt| {
+            excerpt.get_sensor().is_some_and(is_selected) && !self.keys.contains(&get_key(excerpt))
+        });
         let mut size_bytes = 0;
-        for excerpt in verify_excerpts(&session.view.0, &mut session.verifier, excerpts).into_iter().flatten() {
+        for excerpt in verify_excerpts(&session.view.0, &mut session.verifier, excerpts)
+            .into_iter()
+            .flatten()
+        {
             if let Some(sensor) = excerpt.get_sensor()
                 && self.keys.insert(get_key(&excerpt))
             {
@@ -54,15 +80,29 @@ impl EvidencePool {
 
     /// Returns the part of `range` that holds all the evidence that `listing` may still need.
     pub(super) fn narrow_range(&self, range: SensorRange, listing: &Listing) -> SensorRange {
-        if !listing.sealed.iter().all(|hash| self.leaf_hashes.contains(hash)) {
+        if !listing
+            .sealed
+            .iter()
+            .all(|hash| self.leaf_hashes.contains(hash))
+        {
             return range;
         }
-        let first_ms = list_certified_timestamps(listing).filter(|&timestamp_ms| range.contains(timestamp_ms)).min();
-        SensorRange { from_ms: first_ms.unwrap_or(range.from_ms), ..range }
+        let first_ms = list_certified_timestamps(listing)
+            .filter(|&timestamp_ms| range.contains(timestamp_ms))
+            .min();
+        SensorRange {
+            from_ms: first_ms.unwrap_or(range.from_ms),
+            ..range
+        }
     }
 
     pub(super) fn into_excerpts(mut self, selection: &Selection) -> Vec<VerifiedExcerpt> {
-        selection.sensors.iter().filter_map(|range| self.excerpts.remove(&range.sensor)).flatten().collect()
+        selection
+            .sensors
+            .iter()
+            .filter_map(|range| self.excerpts.remove(&range.sensor))
+            .flatten()
+            .collect()
     }
 }
 
@@ -72,6 +112,10 @@ pub(super) fn needs_evidence(listing: &Listing) -> bool {
 }
 
 fn list_certified_timestamps(listing: &Listing) -> impl Iterator<Item = u64> {
-    let readings = LeafRef::parse(&listing.unsealed).into_iter().flat_map(|leaf| leaf.iter());
-    readings.filter(|(_, received_s)| is_certified(*received_s)).map(|(reading, _)| reading.timestamp_ms)
+    let readings = LeafRef::parse(&listing.unsealed)
+        .into_iter()
+        .flat_map(|leaf| leaf.iter());
+    readings
+        .filter(|(_, received_s)| is_certified(*received_s))
+        .map(|(reading, _)| reading.timestamp_ms)
 }

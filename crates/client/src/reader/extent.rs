@@ -24,7 +24,10 @@ impl Extent {
                 Ordering::Equal => complete_count += 1,
                 Ordering::Greater => return Self::Long,
                 Ordering::Less if complete_count == 0 => {
-                    return Self::Short(Cursor { sensor_position: 0, until_ms: range.to_ms });
+                    return Self::Short(Cursor {
+                        sensor_position: 0,
+                        until_ms: range.to_ms,
+                    });
                 }
                 Ordering::Less => break,
             }
@@ -32,7 +35,10 @@ impl Extent {
         if complete_count == page.sensors.len() {
             return Self::Exact;
         }
-        Self::Short(Cursor { sensor_position: complete_count as u32, until_ms: 0 })
+        Self::Short(Cursor {
+            sensor_position: complete_count as u32,
+            until_ms: 0,
+        })
     }
 
     /// Returns the end of the covered part of `page`.
@@ -48,11 +54,17 @@ impl Extent {
 pub(super) fn get_remainder(selection: &Selection, complete: Cursor) -> Selection {
     let position = (complete.sensor_position as usize).min(selection.sensors.len());
     let mut sensors = selection.sensors[position..].to_vec();
-    if let Some(first) = sensors.first_mut().filter(|first| first.from_ms < complete.until_ms) {
+    if let Some(first) = sensors
+        .first_mut()
+        .filter(|first| first.from_ms < complete.until_ms)
+    {
         first.from_ms = complete.until_ms;
         if first.from_ms >= first.to_ms {
             sensors.remove(0);
         }
     }
-    Selection { cell: selection.cell, sensors }
+    Selection {
+        cell: selection.cell,
+        sensors,
+    }
 }

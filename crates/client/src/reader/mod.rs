@@ -78,10 +78,28 @@ pub struct CellReader {
 impl CellReader {
     /// Starts a read of those sensors of `query` that belong to `cell`. `nonce_seed` must be secret
     /// and never reused.
-    pub fn new(registry: Arc<Registry>, cell: CellId, query: Query, options: ReaderOptions, nonce_seed: [u8; 32]) -> Self {
-        let error = registry.get_members(cell).is_none().then_some(ClientError::UnknownCell(cell));
-        let ranges = if error.is_none() { query.list_ranges(cell) } else { Vec::new() };
-        let create_fetch = |ranges: &[SensorRange]| PageFetch::new(Selection { cell, sensors: ranges.to_vec() });
+    pub fn new(
+        registry: Arc<Registry>,
+        cell: CellId,
+        query: Query,
+        options: ReaderOptions,
+        nonce_seed: [u8; 32],
+    ) -> Self {
+        let error = registry
+            .get_members(cell)
+            .is_none()
+            .then_some(ClientError::UnknownCell(cell));
+        let ranges = if error.is_none() {
+            query.list_ranges(cell)
+        } else {
+            Vec::new()
+        };
+        let create_fetch = |ranges: &[SensorRange]| {
+            PageFetch::new(Selection {
+                cell,
+                sensors: ranges.to_vec(),
+            })
+        };
         Self {
             session: Session {
                 now_ms: 0,
@@ -95,7 +113,10 @@ impl CellReader {
                 short_page_count: 0,
                 has_lost_quorum: false,
             },
-            fetches: ranges.chunks(MAX_SELECTION_SENSORS).map(create_fetch).collect(),
+            fetches: ranges
+                .chunks(MAX_SELECTION_SENSORS)
+                .map(create_fetch)
+                .collect(),
             registry_check: None,
             registry_check_count: 0,
             pages_without_quorum: 0,
@@ -111,7 +132,8 @@ impl CellReader {
             return self.error.take().map(Err);
         };
         let checked_at_ms = fetch.get_registry_check_time()?;
-        let is_stale = self.session.now_ms > checked_at_ms + self.session.options.max_summary_age_ms;
+        let is_stale =
+            self.session.now_ms > checked_at_ms + self.session.options.max_summary_age_ms;
         if is_stale && fetch.get_error().is_none() {
             if self.registry_check.is_some() {
                 return None;
@@ -122,7 +144,9 @@ impl CellReader {
                 self.advance_fetches();
                 return None;
             }
-            fetch.set_error(fetch.create_error(&self.session, "its responses are too slow to be fresh"));
+            fetch.set_error(
+                fetch.create_error(&self.session, "its responses are too slow to be fresh"),
+            );
         }
         let page = self.take_front_page()?;
         self.advance_fetches();
@@ -144,12 +168,16 @@ impl CellReader {
                 self.fetches.clear();
             }
         }
-        if !fetch.has_uncorroborated_end() || fetch.count_decided_readings() >= SHORT_PAGE_READINGS {
+        if !fetch.has_uncorroborated_end() || fetch.count_decided_readings() >= SHORT_PAGE_READINGS
+        {
             self.session.short_page_count = 0;
         } else if self.session.short_page_count < MAX_SHORT_PAGES {
             self.session.short_page_count += 1;
         } else {
-            self.error = Some(fetch.create_error(&self.session, "it is needed for a quorum of full-size pages"));
+            self.error = Some(fetch.create_error(
+                &self.session,
+                "it is needed for a quorum of full-size pages",
+            ));
             self.fetches.clear();
         }
         Some(fetch.into_page(&self.session))
@@ -168,7 +196,9 @@ impl CellReader {
             // Empty ranges fit any response, so a remainder can only come from hostile stations.
             let is_incomplete = check.advance(&mut self.session).is_some();
             if let Some(front) = self.fetches.front_mut()
-                && let Some(checked_at_ms) = check.get_registry_check_time().or(is_incomplete.then_some(0))
+                && let Some(checked_at_ms) = check
+                    .get_registry_check_time()
+                    .or(is_incomplete.then_some(0))
             {
                 match check.get_error() {
                     Some(error) => front.set_error(error.clone()),
@@ -217,7 +247,9 @@ impl Operation for CellReader {
 
     fn get_next_timeout(&self) -> Option<u64> {
         let fetches = self.fetches.iter().chain(&self.registry_check);
-        let timeouts = fetches.filter_map(PageFetch::get_next_timeout).chain(self.session.requests.get_next_timeout());
+        let timeouts = fetches
+            .filter_map(PageFetch::get_next_timeout)
+            .chain(self.session.requests.get_next_timeout());
         timeouts.min().filter(|_| !self.fetches.is_empty())
     }
 }

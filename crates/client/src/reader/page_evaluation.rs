@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::read::{Selection, Summary};
-use pastnet_evidence::{Evaluation, Excerpt, Reading, Registry, SlotListing, Verdict, evaluate_sensor};
+use pastnet_evidence::{
+    Evaluation, Excerpt, Reading, Registry, SlotListing, Verdict, evaluate_sensor,
+};
 use pastnet_protocol::SensorId;
 
 use super::evidence_pool::EvidencePool;
@@ -27,19 +29,31 @@ pub(super) struct PageEvaluation {
 
 impl PageEvaluation {
     /// Evaluates `summaries`, each with its slot. Each must cover `selection`.
-    pub(super) fn compute(registry: &Registry, selection: &Selection, summaries: &[(u8, &Summary)], pool: &EvidencePool) -> Self {
+    pub(super) fn compute(
+        registry: &Registry,
+        selection: &Selection,
+        summaries: &[(u8, &Summary)],
+        pool: &EvidencePool,
+    ) -> Self {
         let mut sensors = evaluate_sensors(registry, selection, summaries, pool);
         let mut undelivered_positions = BTreeMap::<u8, Vec<usize>>::new();
         for (position, evaluation) in sensors.iter().enumerate() {
             for &slot in &evaluation.undelivered_slots {
-                undelivered_positions.entry(slot).or_default().push(position);
+                undelivered_positions
+                    .entry(slot)
+                    .or_default()
+                    .push(position);
             }
         }
         let mut counted = summaries.to_vec();
         counted.retain(|(slot, _)| !undelivered_positions.contains_key(slot));
         let has_quorum = counted.len() >= registry.parameters().quorum.size();
         // The verdicts must follow from the counted summaries alone, for every sensor.
-        if has_quorum && undelivered_positions.values().any(|positions| positions.len() < sensors.len()) {
+        if has_quorum
+            && undelivered_positions
+                .values()
+                .any(|positions| positions.len() < sensors.len())
+        {
             sensors = evaluate_sensors(registry, selection, &counted, pool);
         }
         let (mut unstable_readings, mut lacks_undeclared_signers) = (BTreeSet::new(), false);
@@ -52,16 +66,30 @@ impl PageEvaluation {
             }
         }
         let counted_slots = counted.iter().map(|(slot, _)| *slot).collect();
-        Self { sensors, counted_slots, undelivered_positions, has_quorum, lacks_undeclared_signers, unstable_readings }
+        Self {
+            sensors,
+            counted_slots,
+            undelivered_positions,
+            has_quorum,
+            lacks_undeclared_signers,
+            unstable_readings,
+        }
     }
 
     /// Returns the certificates of [`Self::unstable_readings`].
-    pub(super) fn list_write_back_excerpts(&self, selection: &Selection, pool: &EvidencePool) -> Vec<Excerpt> {
+    pub(super) fn list_write_back_excerpts(
+        &self,
+        selection: &Selection,
+        pool: &EvidencePool,
+    ) -> Vec<Excerpt> {
         let sensors = selection.sensors.iter().zip(&self.sensors);
         sensors
             .flat_map(|(range, evaluation)| {
                 let excerpts = pool.get_excerpts(range.sensor);
-                evaluation.write_back.iter().map(|&position| Excerpt::clone(&excerpts[position]))
+                evaluation
+                    .write_back
+                    .iter()
+                    .map(|&position| Excerpt::clone(&excerpts[position]))
             })
             .collect()
     }
@@ -71,13 +99,22 @@ fn is_unstable(reading: &Reading) -> bool {
     reading.verdict == Verdict::AwaitingWitnesses && reading.received_at_s.is_some()
 }
 
-fn evaluate_sensors(registry: &Registry, selection: &Selection, summaries: &[(u8, &Summary)], pool: &EvidencePool) -> Vec<Evaluation> {
+fn evaluate_sensors(
+    registry: &Registry,
+    selection: &Selection,
+    summaries: &[(u8, &Summary)],
+    pool: &EvidencePool,
+) -> Vec<Evaluation> {
     let ranges = selection.sensors.iter().enumerate();
     ranges
         .map(|(position, &range)| {
             let listings: Vec<SlotListing<'_>> = summaries
                 .iter()
-                .map(|&(slot, summary)| SlotListing { slot, as_of_ms: summary.body.as_of_ms, listing: &summary.body.listings[position] })
+                .map(|&(slot, summary)| SlotListing {
+                    slot,
+                    as_of_ms: summary.body.as_of_ms,
+                    listing: &summary.body.listings[position],
+                })
                 .collect();
             let excerpts: Vec<_> = pool.get_excerpts(range.sensor).iter().collect();
             evaluate_sensor(registry, range, &listings, &excerpts)

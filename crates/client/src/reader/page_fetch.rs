@@ -74,8 +74,16 @@ impl PageFetch {
     /// Returns a fetch that lists no readings, but the same registry records as this one.
     pub(super) fn create_registry_check(&self) -> Self {
         let ranges = self.selection.sensors.iter();
-        let sensors = ranges.map(|range| SensorRange { to_ms: range.from_ms, ..*range }).collect();
-        Self::new(Selection { cell: self.selection.cell, sensors })
+        let sensors = ranges
+            .map(|range| SensorRange {
+                to_ms: range.from_ms,
+                ..*range
+            })
+            .collect();
+        Self::new(Selection {
+            cell: self.selection.cell,
+            sensors,
+        })
     }
 
     pub(super) fn is_started(&self) -> bool {
@@ -92,8 +100,14 @@ impl PageFetch {
     }
 
     pub(super) fn count_decided_readings(&self) -> usize {
-        let sensors = self.evaluation.iter().flat_map(|evaluation| &evaluation.sensors);
-        sensors.flat_map(|sensor| &sensor.readings).filter(|reading| !reading.verdict.is_pending()).count()
+        let sensors = self
+            .evaluation
+            .iter()
+            .flat_map(|evaluation| &evaluation.sensors);
+        sensors
+            .flat_map(|sensor| &sensor.readings)
+            .filter(|reading| !reading.verdict.is_pending())
+            .count()
     }
 
     /// If the page is complete, returns a time before which no acknowledged record was missed.
@@ -116,8 +130,16 @@ impl PageFetch {
 
     /// Describes each slot's last failure, and the slots without one by `default_cause`.
     pub(super) fn create_error(&self, session: &Session, default_cause: &str) -> ClientError {
-        let failed_slots = self.slots.iter().filter(|slot| slot.failure_count > 0 || slot.get_usable_summary().is_none());
-        let failures = failed_slots.map(|slot| (slot.station, slot.failure_cause.as_deref().or(Some(default_cause))));
+        let failed_slots = self
+            .slots
+            .iter()
+            .filter(|slot| slot.failure_count > 0 || slot.get_usable_summary().is_none());
+        let failures = failed_slots.map(|slot| {
+            (
+                slot.station,
+                slot.failure_cause.as_deref().or(Some(default_cause)),
+            )
+        });
         ClientError::new_no_quorum(session.get_registry(), self.selection.cell, failures)
     }
 
@@ -126,18 +148,34 @@ impl PageFetch {
     }
 
     pub(super) fn find_request(&self, request_id: u64) -> Option<usize> {
-        self.slots.iter().position(|slot| slot.get_request_id() == Some(request_id))
+        self.slots
+            .iter()
+            .position(|slot| slot.get_request_id() == Some(request_id))
     }
 
-    pub(super) fn handle_outcome(&mut self, session: &mut Session, slot_index: usize, outcome: Outcome) {
+    pub(super) fn handle_outcome(
+        &mut self,
+        session: &mut Session,
+        slot_index: usize,
+        outcome: Outcome,
+    ) {
         let slot = &mut self.slots[slot_index];
         if self.is_complete {
             // The evaluation must keep its inputs. If the page reopens, the slot starts again.
             slot.abandon_request();
             return;
         }
-        let write_back_count = self.write_back.as_ref().map_or(0, |write_back| write_back.excerpts.len());
-        if slot.handle_outcome(session, &self.selection, &mut self.pool, write_back_count, outcome) {
+        let write_back_count = self
+            .write_back
+            .as_ref()
+            .map_or(0, |write_back| write_back.excerpts.len());
+        if slot.handle_outcome(
+            session,
+            &self.selection,
+            &mut self.pool,
+            write_back_count,
+            outcome,
+        ) {
             self.has_evidence |= slot.evidence == EvidenceState::Received;
             self.evaluation = None;
         }
@@ -161,11 +199,18 @@ impl PageFetch {
             }
         }
         self.evaluate_page(session);
-        let has_quorum = self.evaluation.as_ref().is_some_and(|evaluation| evaluation.has_quorum);
+        let has_quorum = self
+            .evaluation
+            .as_ref()
+            .is_some_and(|evaluation| evaluation.has_quorum);
         if !has_quorum && self.is_quorum_lost(session) {
             return self.give_up_quorum(session);
         }
-        let remainder = if has_quorum { None } else { self.narrow_to_quorum(session) };
+        let remainder = if has_quorum {
+            None
+        } else {
+            self.narrow_to_quorum(session)
+        };
         if remainder.is_some() {
             self.evaluate_page(session);
         }
@@ -181,35 +226,67 @@ impl PageFetch {
 
     pub(super) fn into_page(self, session: &Session) -> Page {
         let has_quorum = self.error.is_none();
-        let (sensors, counted_slots) =
-            self.evaluation.map(|evaluation| (evaluation.sensors, evaluation.counted_slots)).unwrap_or_default();
-        let as_of_ms = sensors.iter().map(|sensor| sensor.as_of_ms).min().filter(|_| has_quorum).unwrap_or(0);
+        let (sensors, counted_slots) = self
+            .evaluation
+            .map(|evaluation| (evaluation.sensors, evaluation.counted_slots))
+            .unwrap_or_default();
+        let as_of_ms = sensors
+            .iter()
+            .map(|sensor| sensor.as_of_ms)
+            .min()
+            .filter(|_| has_quorum)
+            .unwrap_or(0);
         let mut series: Vec<Series> = (self.selection.sensors.iter().zip(sensors))
-            .map(|(range, evaluation)| Series { sensor: range.sensor, from_ms: range.from_ms, to_ms: range.to_ms, readings: evaluation.readings })
+            .map(|(range, evaluation)| Series {
+                sensor: range.sensor,
+                from_ms: range.from_ms,
+                to_ms: range.to_ms,
+                readings: evaluation.readings,
+            })
             .collect();
         if !has_quorum {
-            series.iter_mut().flat_map(|series| &mut series.readings).for_each(|reading| reading.verdict = Verdict::NoQuorum);
+            series
+                .iter_mut()
+                .flat_map(|series| &mut series.readings)
+                .for_each(|reading| reading.verdict = Verdict::NoQuorum);
         }
         let evidence = (session.keep_evidence && has_quorum).then(|| {
-            let counted = (0..).zip(self.slots).filter(|(slot_index, _)| counted_slots.contains(slot_index));
+            let counted = (0..)
+                .zip(self.slots)
+                .filter(|(slot_index, _)| counted_slots.contains(slot_index));
             PageEvidence {
-                summaries: counted.filter_map(|(_, slot)| Some(slot.held?.summary)).collect(),
+                summaries: counted
+                    .filter_map(|(_, slot)| Some(slot.held?.summary))
+                    .collect(),
                 excerpts: self.pool.into_excerpts(&self.selection),
             }
         });
-        Page { cell: self.selection.cell, registry: Arc::clone(&session.view.0), has_quorum, as_of_ms, series, evidence }
+        Page {
+            cell: self.selection.cell,
+            registry: Arc::clone(&session.view.0),
+            has_quorum,
+            as_of_ms,
+            series,
+            evidence,
+        }
     }
 
     /// Returns whether `time_ms` has been reached, and otherwise schedules a timeout for it.
     fn is_due(&mut self, session: &Session, time_ms: u64) -> bool {
         if session.now_ms < time_ms {
-            self.next_timeout_ms = Some(self.next_timeout_ms.map_or(time_ms, |next_ms| next_ms.min(time_ms)));
+            self.next_timeout_ms = Some(
+                self.next_timeout_ms
+                    .map_or(time_ms, |next_ms| next_ms.min(time_ms)),
+            );
         }
         session.now_ms >= time_ms
     }
 
     fn has_waited(&mut self, session: &Session, duration_ms: u64) -> bool {
-        self.is_due(session, self.waiting_since_ms.unwrap_or(session.now_ms) + duration_ms)
+        self.is_due(
+            session,
+            self.waiting_since_ms.unwrap_or(session.now_ms) + duration_ms,
+        )
     }
 
     /// After a registry change, restarts the slots that have a new holder and reopens the page.
@@ -221,7 +298,8 @@ impl PageFetch {
         let mut previous_slots = std::mem::take(&mut self.slots).into_iter();
         for station in list_member_stations(registry, self.selection.cell) {
             let previous = previous_slots.next().filter(|slot| slot.station == station);
-            self.slots.push(previous.unwrap_or_else(|| Slot::new(station)));
+            self.slots
+                .push(previous.unwrap_or_else(|| Slot::new(station)));
         }
         (self.evaluation, self.is_complete) = (None, false);
     }
@@ -231,55 +309,98 @@ impl PageFetch {
             return;
         }
         let slots = (0..).zip(&self.slots);
-        let summaries: Vec<_> = slots.filter_map(|(index, slot)| Some((index, &slot.get_usable_summary()?.summary))).collect();
+        let summaries: Vec<_> = slots
+            .filter_map(|(index, slot)| Some((index, &slot.get_usable_summary()?.summary)))
+            .collect();
         if summaries.len() < session.get_registry().parameters().quorum.size() {
             return;
         }
-        let mut listings = summaries.iter().flat_map(|(_, summary)| &summary.body.listings[..self.selection.sensors.len()]);
+        let mut listings = summaries
+            .iter()
+            .flat_map(|(_, summary)| &summary.body.listings[..self.selection.sensors.len()]);
         if !self.has_evidence && listings.any(needs_evidence) {
             return;
         }
-        let evaluation = PageEvaluation::compute(session.get_registry(), &self.selection, &summaries, &self.pool);
+        let evaluation = PageEvaluation::compute(
+            session.get_registry(),
+            &self.selection,
+            &summaries,
+            &self.pool,
+        );
         for &slot_index in evaluation.undelivered_positions.keys() {
             let slot = &mut self.slots[usize::from(slot_index)];
             if slot.evidence == EvidenceState::Received && slot.is_idle() {
-                slot.record_failure(session, "it did not deliver the evidence that it listed".to_owned());
+                slot.record_failure(
+                    session,
+                    "it did not deliver the evidence that it listed".to_owned(),
+                );
             }
         }
         if evaluation.has_quorum && self.write_back.is_none() {
             let excerpts = evaluation.list_write_back_excerpts(&self.selection, &self.pool);
-            self.write_back = Some(WriteBack { readings: evaluation.unstable_readings.clone(), excerpts });
+            self.write_back = Some(WriteBack {
+                readings: evaluation.unstable_readings.clone(),
+                excerpts,
+            });
         }
         self.evaluation = Some(evaluation);
     }
 
     /// Returns whether there is a quorum and no further response could improve a verdict.
     fn is_evaluation_final(&self, session: &Session) -> bool {
-        let (Some(evaluation), Some(write_back)) = (&self.evaluation, &self.write_back) else { return false };
+        let (Some(evaluation), Some(write_back)) = (&self.evaluation, &self.write_back) else {
+            return false;
+        };
         let registry = session.get_registry();
-        let counted = evaluation.counted_slots.iter().filter_map(|&index| self.slots[usize::from(index)].held.as_ref());
-        let undeclared_count = counted.filter(|held| !registry.is_signature_declared(&held.summary.signature)).count();
+        let counted = evaluation
+            .counted_slots
+            .iter()
+            .filter_map(|&index| self.slots[usize::from(index)].held.as_ref());
+        let undeclared_count = counted
+            .filter(|held| !registry.is_signature_declared(&held.summary.signature))
+            .count();
         evaluation.has_quorum
-            && evaluation.unstable_readings.is_disjoint(&write_back.readings)
+            && evaluation
+                .unstable_readings
+                .is_disjoint(&write_back.readings)
             && !evaluation.lacks_undeclared_signers
-            && (!session.keep_evidence || undeclared_count > usize::from(registry.parameters().quorum.k))
+            && (!session.keep_evidence
+                || undeclared_count > usize::from(registry.parameters().quorum.k))
     }
 
     /// Returns whether there is a quorum and nothing more can be expected from the other slots.
     fn has_exhausted_slots(&mut self, session: &Session) -> bool {
-        let is_awaited = |slot: &Slot| (!slot.is_idle() || slot.held.is_none()) && slot.failure_count < MAX_AWAITED_FAILURES;
-        self.evaluation.as_ref().is_some_and(|evaluation| evaluation.has_quorum)
-            && (!self.slots.iter().any(is_awaited) || self.has_waited(session, session.options.quorum_timeout_ms))
+        let is_awaited = |slot: &Slot| {
+            (!slot.is_idle() || slot.held.is_none()) && slot.failure_count < MAX_AWAITED_FAILURES
+        };
+        self.evaluation
+            .as_ref()
+            .is_some_and(|evaluation| evaluation.has_quorum)
+            && (!self.slots.iter().any(is_awaited)
+                || self.has_waited(session, session.options.quorum_timeout_ms))
     }
 
     fn mark_complete(&mut self, session: &Session) {
-        let counted_slots = self.evaluation.iter().flat_map(|evaluation| &evaluation.counted_slots);
-        let counted = counted_slots.filter_map(|&index| self.slots[usize::from(index)].held.as_ref());
+        let counted_slots = self
+            .evaluation
+            .iter()
+            .flat_map(|evaluation| &evaluation.counted_slots);
+        let counted =
+            counted_slots.filter_map(|&index| self.slots[usize::from(index)].held.as_ref());
         let mut request_times: Vec<u64> = counted.map(|held| held.requested_at_ms).collect();
         request_times.sort_unstable();
         let quorum_size = session.get_registry().parameters().quorum.size();
-        self.set_registry_check_time(request_times.into_iter().nth_back(quorum_size - 1).unwrap_or(0));
-        (self.is_complete, self.waiting_since_ms, self.next_timeout_ms) = (true, None, None);
+        self.set_registry_check_time(
+            request_times
+                .into_iter()
+                .nth_back(quorum_size - 1)
+                .unwrap_or(0),
+        );
+        (
+            self.is_complete,
+            self.waiting_since_ms,
+            self.next_timeout_ms,
+        ) = (true, None, None);
     }
 
     fn send_requests(&mut self, session: &mut Session) {
@@ -294,16 +415,27 @@ impl PageFetch {
             return;
         };
         for (slot_index, slot) in (0..).zip(&mut self.slots) {
-            let Some(held) = slot.get_usable_summary().filter(|_| slot.is_idle()) else { continue };
+            let Some(held) = slot.get_usable_summary().filter(|_| slot.is_idle()) else {
+                continue;
+            };
             let undelivered_positions = evaluation.undelivered_positions.get(&slot_index);
             if slot.evidence == EvidenceState::NotRequested && evaluation.lacks_undeclared_signers {
                 slot.request_evidence(session, self.selection.clone());
             } else if let Some(positions) = undelivered_positions {
                 let narrow_range = |&position: &usize| {
-                    self.pool.narrow_range(self.selection.sensors[position], &held.summary.body.listings[position])
+                    self.pool.narrow_range(
+                        self.selection.sensors[position],
+                        &held.summary.body.listings[position],
+                    )
                 };
                 let sensors = positions.iter().map(narrow_range).collect();
-                slot.request_evidence(session, Selection { cell: self.selection.cell, sensors });
+                slot.request_evidence(
+                    session,
+                    Selection {
+                        cell: self.selection.cell,
+                        sensors,
+                    },
+                );
             } else if let Some(write_back) = &self.write_back {
                 slot.write_back(session, self.selection.cell, &write_back.excerpts);
             }
@@ -312,7 +444,11 @@ impl PageFetch {
 
     /// Asks one slot for the evidence of the whole page, and one more after each hedge delay.
     fn request_first_evidence(&mut self, session: &mut Session) {
-        let usable_count = self.slots.iter().filter(|slot| slot.get_usable_summary().is_some()).count();
+        let usable_count = self
+            .slots
+            .iter()
+            .filter(|slot| slot.get_usable_summary().is_some())
+            .count();
         if usable_count < session.get_registry().parameters().quorum.size() {
             return;
         }
@@ -322,11 +458,21 @@ impl PageFetch {
             _ => None,
         });
         let latest_source = sources.max();
-        if latest_source.is_some_and(|(started_at_ms, _)| !self.is_due(session, started_at_ms + hedge_delay_ms)) {
+        if latest_source
+            .is_some_and(|(started_at_ms, _)| !self.is_due(session, started_at_ms + hedge_delay_ms))
+        {
             return;
         }
-        let candidates = self.slots.iter_mut().filter(|slot| slot.is_idle() && slot.get_usable_summary().is_some());
-        let rank_slot = |slot: &&mut Slot| (session.penalties.get(&slot.station).copied(), session.random.random::<u32>());
+        let candidates = self
+            .slots
+            .iter_mut()
+            .filter(|slot| slot.is_idle() && slot.get_usable_summary().is_some());
+        let rank_slot = |slot: &&mut Slot| {
+            (
+                session.penalties.get(&slot.station).copied(),
+                session.random.random::<u32>(),
+            )
+        };
         if let Some(slot) = candidates.min_by_key(rank_slot) {
             slot.request_evidence(session, self.selection.clone());
             if let Some((_, overtaken_station)) = latest_source {
@@ -340,7 +486,9 @@ impl PageFetch {
     fn get_hedge_delay_ms(&self, session: &Session) -> u64 {
         let estimate_ms = |slot: &Slot| {
             let listings = slot.get_usable_summary()?.summary.body.listings.iter();
-            let weight: usize = listings.map(|listing| listing.sealed.len() * 128 + listing.unsealed.len()).sum();
+            let weight: usize = listings
+                .map(|listing| listing.sealed.len() * 128 + listing.unsealed.len())
+                .sum();
             Some(weight as u64 / 512)
         };
         // The minimum, so that a hostile listing cannot delay the hedge.
@@ -351,8 +499,14 @@ impl PageFetch {
 
     /// Returns, descending, how far the summaries of the slots that `is_included` accepts reach.
     fn list_cursors(&self, is_included: impl Fn(&Slot) -> bool) -> Vec<Cursor> {
-        let summaries = self.slots.iter().filter(|slot| is_included(slot)).filter_map(|slot| slot.held.as_ref());
-        let mut cursors: Vec<Cursor> = summaries.map(|held| held.extent.get_cursor(&self.selection)).collect();
+        let summaries = self
+            .slots
+            .iter()
+            .filter(|slot| is_included(slot))
+            .filter_map(|slot| slot.held.as_ref());
+        let mut cursors: Vec<Cursor> = summaries
+            .map(|held| held.extent.get_cursor(&self.selection))
+            .collect();
         cursors.sort_unstable_by(|first, second| second.cmp(first));
         cursors
     }
@@ -363,7 +517,9 @@ impl PageFetch {
         let quorum = session.get_registry().parameters().quorum;
         self.list_cursors(|_| true).get(quorum.size() - 1)?;
         let latency_ms = session.now_ms - self.waiting_since_ms.unwrap_or(session.now_ms);
-        let (quorum_at_ms, _) = *self.first_quorum.get_or_insert((session.now_ms, latency_ms));
+        let (quorum_at_ms, _) = *self
+            .first_quorum
+            .get_or_insert((session.now_ms, latency_ms));
         let delay_ms = self.get_hedge_delay_ms(session);
         // A slot that lists much and then withholds it must not keep the page too large for others.
         let mut stalled_stations = Vec::new();
@@ -376,14 +532,20 @@ impl PageFetch {
             }
         }
         let cursors = self.list_cursors(|slot| !stalled_stations.contains(&slot.station));
-        let cursor = *cursors.get(quorum.size() - 1).filter(|&&cursor| cursor < self.selection.get_end_cursor())?;
-        let is_corroborated = cursors.iter().filter(|&&other| other <= cursor).count() > usize::from(quorum.k);
-        let wait_ms = (delay_ms << session.short_page_count).min(session.options.quorum_timeout_ms / 2);
+        let cursor = *cursors
+            .get(quorum.size() - 1)
+            .filter(|&&cursor| cursor < self.selection.get_end_cursor())?;
+        let is_corroborated =
+            cursors.iter().filter(|&&other| other <= cursor).count() > usize::from(quorum.k);
+        let wait_ms =
+            (delay_ms << session.short_page_count).min(session.options.quorum_timeout_ms / 2);
         if !is_corroborated && !self.is_due(session, quorum_at_ms + wait_ms) {
             return None;
         }
         self.has_uncorroborated_end = !is_corroborated;
-        self.first_quorum = self.first_quorum.map(|(_, latency_ms)| (session.now_ms, latency_ms));
+        self.first_quorum = self
+            .first_quorum
+            .map(|(_, latency_ms)| (session.now_ms, latency_ms));
         Some(self.narrow_page(cursor))
     }
 
@@ -391,16 +553,29 @@ impl PageFetch {
     fn narrow_page(&mut self, cursor: Cursor) -> Selection {
         let remainder = get_remainder(&self.selection, cursor);
         self.selection.sensors = self.selection.list_covered_ranges(cursor).collect();
-        self.slots.iter_mut().for_each(|slot| slot.handle_narrowed_page(&self.selection));
+        self.slots
+            .iter_mut()
+            .for_each(|slot| slot.handle_narrowed_page(&self.selection));
         (self.evaluation, self.write_back) = (None, None);
         remainder
     }
 
     fn is_quorum_lost(&mut self, session: &Session) -> bool {
-        let (options, quorum_size) = (&session.options, session.get_registry().parameters().quorum.size());
-        let divisor = if session.has_lost_quorum { REPEATED_TIMEOUT_DIVISOR } else { 1 };
-        let is_below_quorum = |is_viable: &dyn Fn(&Slot) -> bool| self.slots.iter().filter(|slot| is_viable(slot)).count() < quorum_size;
-        let has_failed = is_below_quorum(&|slot| slot.failure_count < MAX_FAILURES / divisor as u32 || slot.held.is_some());
+        let (options, quorum_size) = (
+            &session.options,
+            session.get_registry().parameters().quorum.size(),
+        );
+        let divisor = if session.has_lost_quorum {
+            REPEATED_TIMEOUT_DIVISOR
+        } else {
+            1
+        };
+        let is_below_quorum = |is_viable: &dyn Fn(&Slot) -> bool| {
+            self.slots.iter().filter(|slot| is_viable(slot)).count() < quorum_size
+        };
+        let has_failed = is_below_quorum(&|slot| {
+            slot.failure_count < MAX_FAILURES / divisor as u32 || slot.held.is_some()
+        });
         let is_unanswered = is_below_quorum(&|slot| slot.held.is_some());
         has_failed
             || is_unanswered && self.has_waited(session, options.quorum_timeout_ms / divisor)
@@ -410,9 +585,15 @@ impl PageFetch {
     /// Narrows the page to what the reachable slots list, and asks them all for the evidence.
     fn give_up_quorum(&mut self, session: &mut Session) -> Option<Selection> {
         self.error = Some(self.create_error(session, "no response"));
-        (session.has_lost_quorum, self.waiting_since_ms, self.next_timeout_ms) = (true, Some(session.now_ms), None);
+        (
+            session.has_lost_quorum,
+            self.waiting_since_ms,
+            self.next_timeout_ms,
+        ) = (true, Some(session.now_ms), None);
         let cursors = self.list_cursors(|_| true);
-        let cursor = cursors.get(usize::from(session.get_registry().parameters().quorum.k)).or(cursors.last());
+        let cursor = cursors
+            .get(usize::from(session.get_registry().parameters().quorum.k))
+            .or(cursors.last());
         let cursor = cursor.filter(|&&cursor| cursor < self.selection.get_end_cursor());
         let remainder = cursor.map(|&cursor| self.narrow_page(cursor));
         for slot in &mut self.slots {
@@ -425,8 +606,13 @@ impl PageFetch {
     }
 
     fn complete_without_quorum(&mut self, session: &Session) {
-        let is_fetching = self.slots.iter().any(|slot| matches!(slot.evidence, EvidenceState::Requested { .. }));
-        if self.is_complete || is_fetching && !self.has_waited(session, session.options.quorum_timeout_ms / 4) {
+        let is_fetching = self
+            .slots
+            .iter()
+            .any(|slot| matches!(slot.evidence, EvidenceState::Requested { .. }));
+        if self.is_complete
+            || is_fetching && !self.has_waited(session, session.options.quorum_timeout_ms / 4)
+        {
             return;
         }
         let summaries: Vec<_> = (0..)
@@ -435,7 +621,12 @@ impl PageFetch {
             .filter(|(_, held)| !matches!(held.extent, Extent::Short(_)))
             .map(|(index, held)| (index, &held.summary))
             .collect();
-        self.evaluation = Some(PageEvaluation::compute(session.get_registry(), &self.selection, &summaries, &self.pool));
+        self.evaluation = Some(PageEvaluation::compute(
+            session.get_registry(),
+            &self.selection,
+            &summaries,
+            &self.pool,
+        ));
         self.is_complete = true;
     }
 }

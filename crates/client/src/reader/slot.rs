@@ -16,10 +16,19 @@ const MAX_EVIDENCE_BYTES: usize = 128 << 20;
 const MAX_EVIDENCE_RESPONSES: u32 = 64;
 
 enum PendingRequest {
-    Summary { nonce: [u8; 16], selection: Selection, sent_at_ms: u64 },
+    Summary {
+        nonce: [u8; 16],
+        selection: Selection,
+        sent_at_ms: u64,
+    },
     Records,
-    Evidence { selection: Selection, response_count: u32 },
-    WriteBack { excerpt_count: usize },
+    Evidence {
+        selection: Selection,
+        response_count: u32,
+    },
+    WriteBack {
+        excerpt_count: usize,
+    },
 }
 
 /// A verified summary.
@@ -79,7 +88,9 @@ impl Slot {
 
     /// Returns the summary if it covers exactly the page and its records have been delivered.
     pub(super) fn get_usable_summary(&self) -> Option<&HeldSummary> {
-        self.held.as_ref().filter(|held| held.extent == Extent::Exact && held.missing_records.is_none())
+        self.held
+            .as_ref()
+            .filter(|held| held.extent == Extent::Exact && held.missing_records.is_none())
     }
 
     /// Discards the summary, so that the slot does not count until it has sent another.
@@ -96,7 +107,9 @@ impl Slot {
     pub(super) fn abandon_request(&mut self) {
         match self.request.take() {
             Some((_, PendingRequest::Summary { .. })) => self.summary_due_at_ms = Some(0),
-            Some((_, PendingRequest::Evidence { .. })) => self.evidence = EvidenceState::NotRequested,
+            Some((_, PendingRequest::Evidence { .. })) => {
+                self.evidence = EvidenceState::NotRequested
+            }
             _ => {}
         }
     }
@@ -117,11 +130,30 @@ impl Slot {
         if !self.is_idle() {
             return;
         }
-        if self.summary_due_at_ms.take_if(|due_at_ms| *due_at_ms <= session.now_ms).is_some() {
+        if self
+            .summary_due_at_ms
+            .take_if(|due_at_ms| *due_at_ms <= session.now_ms)
+            .is_some()
+        {
             let nonce = session.create_nonce();
-            let pending = PendingRequest::Summary { nonce, selection: page.clone(), sent_at_ms: session.now_ms };
-            self.send_request(session, &Request::Summary { nonce, selection: page.clone() }, pending);
-        } else if let Some(fetch) = self.held.as_ref().and_then(|held| held.missing_records.as_ref()) {
+            let pending = PendingRequest::Summary {
+                nonce,
+                selection: page.clone(),
+                sent_at_ms: session.now_ms,
+            };
+            self.send_request(
+                session,
+                &Request::Summary {
+                    nonce,
+                    selection: page.clone(),
+                },
+                pending,
+            );
+        } else if let Some(fetch) = self
+            .held
+            .as_ref()
+            .and_then(|held| held.missing_records.as_ref())
+        {
             let request = fetch.create_request();
             self.send_request(session, &request, PendingRequest::Records);
         }
@@ -130,11 +162,17 @@ impl Slot {
     /// Returns whether the registry has just received the last record that the summary lists.
     pub(super) fn update_missing_records(&mut self, session: &Session) -> bool {
         let missing_records = self.held.as_mut().map(|held| &mut held.missing_records);
-        missing_records.is_some_and(|fetch| fetch.take_if(|fetch| fetch.is_complete(session.get_registry())).is_some())
+        missing_records.is_some_and(|fetch| {
+            fetch
+                .take_if(|fetch| fetch.is_complete(session.get_registry()))
+                .is_some()
+        })
     }
 
     pub(super) fn request_evidence(&mut self, session: &mut Session, selection: Selection) {
-        self.evidence = EvidenceState::Requested { started_at_ms: session.now_ms };
+        self.evidence = EvidenceState::Requested {
+            started_at_ms: session.now_ms,
+        };
         self.send_evidence_request(session, selection, 0);
     }
 
@@ -149,29 +187,72 @@ impl Slot {
         let unsent = excerpts.iter().skip(self.written_back_count);
         let part: Vec<Excerpt> = unsent.take_while(has_capacity).cloned().collect();
         if !part.is_empty() {
-            let pending = PendingRequest::WriteBack { excerpt_count: part.len() };
-            self.send_request(session, &Request::WriteBack { cell, excerpts: part }, pending);
+            let pending = PendingRequest::WriteBack {
+                excerpt_count: part.len(),
+            };
+            self.send_request(
+                session,
+                &Request::WriteBack {
+                    cell,
+                    excerpts: part,
+                },
+                pending,
+            );
         }
     }
 
     /// Completes the pending request, and returns whether the page's evaluation may have changed.
-    pub(super) fn handle_outcome(&mut self, session: &mut Session, page: &Selection, pool: &mut EvidencePool, write_back_count: usize, outcome: Outcome) -> bool {
-        let Some((_, request)) = self.request.take() else { return false };
+    pub(super) fn handle_outcome(
+        &mut self,
+        session: &mut Session,
+        page: &Selection,
+        pool: &mut EvidencePool,
+        write_back_count: usize,
+        outcome: Outcome,
+    ) -> bool {
+        let Some((_, request)) = self.request.take() else {
+            return false;
+        };
         let result = outcome.and_then(|response| match (request, response) {
-            (PendingRequest::Summary { nonce, selection, sent_at_ms }, Response::Summary(summary)) => {
-                if summary.body.nonce != nonce || summary.body.selection != selection || summary.get_station() != self.station {
+            (
+                PendingRequest::Summary {
+                    nonce,
+                    selection,
+                    sent_at_ms,
+                },
+                Response::Summary(summary),
+            ) => {
+                if summary.body.nonce != nonce
+                    || summary.body.selection != selection
+                    || summary.get_station() != self.station
+                {
                     return Err(UNEXPECTED_RESPONSE.to_owned());
                 }
-                self.accept_summary(session, page, summary, sent_at_ms).map(|()| true)
+                self.accept_summary(session, page, summary, sent_at_ms)
+                    .map(|()| true)
             }
             (PendingRequest::Records, Response::Records(records)) => {
-                match self.held.as_mut().and_then(|held| held.missing_records.as_mut()) {
-                    Some(fetch) => fetch.handle_records(&mut session.view, records).map(|()| false),
+                match self
+                    .held
+                    .as_mut()
+                    .and_then(|held| held.missing_records.as_mut())
+                {
+                    Some(fetch) => fetch
+                        .handle_records(&mut session.view, records)
+                        .map(|()| false),
                     None => Ok(false),
                 }
             }
-            (PendingRequest::Evidence { selection, response_count }, Response::Evidence { excerpts, complete }) => {
-                if self.evidence_bytes > MAX_EVIDENCE_BYTES || response_count >= MAX_EVIDENCE_RESPONSES {
+            (
+                PendingRequest::Evidence {
+                    selection,
+                    response_count,
+                },
+                Response::Evidence { excerpts, complete },
+            ) => {
+                if self.evidence_bytes > MAX_EVIDENCE_BYTES
+                    || response_count >= MAX_EVIDENCE_RESPONSES
+                {
                     return Err("its evidence exceeds the limits of one page".to_owned());
                 }
                 self.evidence_bytes += pool.insert(session, page, excerpts.into_vec());
@@ -202,26 +283,63 @@ impl Slot {
         })
     }
 
-    fn accept_summary(&mut self, session: &mut Session, page: &Selection, summary: Summary, requested_at_ms: u64) -> Result<(), String> {
-        summary.verify(&session.view.0, &mut session.verifier).map_err(|error| error.to_string())?;
+    fn accept_summary(
+        &mut self,
+        session: &mut Session,
+        page: &Selection,
+        summary: Summary,
+        requested_at_ms: u64,
+    ) -> Result<(), String> {
+        summary
+            .verify(&session.view.0, &mut session.verifier)
+            .map_err(|error| error.to_string())?;
         if summary.body.listings.is_empty() {
             return Err("its summary cursor does not advance".to_owned());
         }
         let extent = Extent::compute(&summary.body, page);
-        let missing_records = Some(RecordFetch::new(session.get_registry(), &summary.body.record_ids));
+        let missing_records = Some(RecordFetch::new(
+            session.get_registry(),
+            &summary.body.record_ids,
+        ));
         self.summary_due_at_ms = (extent == Extent::Long).then_some(0);
         self.evidence = EvidenceState::NotRequested;
-        self.held = Some(HeldSummary { summary, extent, requested_at_ms, missing_records });
+        self.held = Some(HeldSummary {
+            summary,
+            extent,
+            requested_at_ms,
+            missing_records,
+        });
         Ok(())
     }
 
-    fn send_evidence_request(&mut self, session: &mut Session, selection: Selection, response_count: u32) {
+    fn send_evidence_request(
+        &mut self,
+        session: &mut Session,
+        selection: Selection,
+        response_count: u32,
+    ) {
         // A certificate can be sealed after it was listed, so both kinds are always requested.
-        let request = Request::Evidence { selection: selection.clone(), sealed: true, unsealed: true };
-        self.send_request(session, &request, PendingRequest::Evidence { selection, response_count });
+        let request = Request::Evidence {
+            selection: selection.clone(),
+            sealed: true,
+            unsealed: true,
+        };
+        self.send_request(
+            session,
+            &request,
+            PendingRequest::Evidence {
+                selection,
+                response_count,
+            },
+        );
     }
 
     fn send_request(&mut self, session: &mut Session, request: &Request, pending: PendingRequest) {
-        self.request = Some((session.requests.send(session.now_ms, self.station, request, ()), pending));
+        self.request = Some((
+            session
+                .requests
+                .send(session.now_ms, self.station, request, ()),
+            pending,
+        ));
     }
 }

@@ -34,29 +34,55 @@ pub(crate) struct RecordFetch {
 
 impl RecordFetch {
     pub(crate) fn new(registry: &Registry, listed_ids: &[Hash]) -> Self {
-        let missing_ids = listed_ids.iter().filter(|id| registry.get_record(id).is_none());
-        Self { missing_ids: missing_ids.copied().collect(), held_records: Vec::new() }
+        let missing_ids = listed_ids
+            .iter()
+            .filter(|id| registry.get_record(id).is_none());
+        Self {
+            missing_ids: missing_ids.copied().collect(),
+            held_records: Vec::new(),
+        }
     }
 
     /// Returns whether the registry holds every listed record, from any source.
     pub(crate) fn is_complete(&mut self, registry: &Registry) -> bool {
-        self.missing_ids.retain(|id| registry.get_record(id).is_none());
-        self.held_records.retain(|record| registry.get_record(&record.id()).is_none());
+        self.missing_ids
+            .retain(|id| registry.get_record(id).is_none());
+        self.held_records
+            .retain(|record| registry.get_record(&record.id()).is_none());
         self.missing_ids.is_empty() && self.held_records.is_empty()
     }
 
     pub(crate) fn create_request(&self) -> Request {
-        Request::GetRecords { ids: self.missing_ids.iter().take(MAX_REQUESTED_IDS).copied().collect() }
+        Request::GetRecords {
+            ids: self
+                .missing_ids
+                .iter()
+                .take(MAX_REQUESTED_IDS)
+                .copied()
+                .collect(),
+        }
     }
 
     /// Inserts the requested records. Fails if the station cannot complete the fetch.
-    pub(crate) fn handle_records(&mut self, view: &mut RegistryView, mut records: Vec<Record>) -> Result<(), String> {
-        let has_progress = records.iter().any(|record| self.missing_ids.contains(&record.id()));
+    pub(crate) fn handle_records(
+        &mut self,
+        view: &mut RegistryView,
+        mut records: Vec<Record>,
+    ) -> Result<(), String> {
+        let has_progress = records
+            .iter()
+            .any(|record| self.missing_ids.contains(&record.id()));
         records.retain(|record| self.missing_ids.remove(&record.id()));
         self.held_records.append(&mut records);
         view.insert_records(&mut self.held_records);
-        let held_bytes: usize = self.held_records.iter().map(|record| record.get_content().len()).sum();
-        if self.is_complete(&view.0) || has_progress && !self.missing_ids.is_empty() && held_bytes <= MAX_HELD_BYTES {
+        let held_bytes: usize = self
+            .held_records
+            .iter()
+            .map(|record| record.get_content().len())
+            .sum();
+        if self.is_complete(&view.0)
+            || has_progress && !self.missing_ids.is_empty() && held_bytes <= MAX_HELD_BYTES
+        {
             return Ok(());
         }
         Err("it did not deliver the registry records that it listed".to_owned())

@@ -13,5 +13,10 @@ use pastnet_protocol::{CellId, StationId};
 
 /// Returns the current holders of the slots of `cell`, by slot; none for an unknown cell.
 pub(crate) fn list_member_stations(registry: &Registry, cell: CellId) -> Vec<StationId> {
-    registry.get_members(cell).unwrap_or_default().iter().map(|member| member.station).collect()
+    registry
+        .get_members(cell)
+        .unwrap_or_default()
+        .iter()
+        .map(|member| member.station)
+        .collect()
 }

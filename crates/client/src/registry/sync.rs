@@ -43,7 +43,11 @@ impl RegistrySync {
         Self::with_options(registry, scopes, ReaderOptions::default())
     }
 
-    pub fn with_options(registry: Arc<Registry>, scopes: Vec<Scope>, options: ReaderOptions) -> Self {
+    pub fn with_options(
+        registry: Arc<Registry>,
+        scopes: Vec<Scope>,
+        options: ReaderOptions,
+    ) -> Self {
         Self {
             view: RegistryView(registry),
             scopes: scopes.into_iter().collect(),
@@ -64,12 +68,17 @@ impl RegistrySync {
 
     fn list_cells(&self) -> Vec<CellId> {
         let mut cells = self.view.0.list_cells();
-        cells.retain(|&cell| self.scopes.contains(&Scope::Global) || self.scopes.contains(&Scope::Cell(cell)));
+        cells.retain(|&cell| {
+            self.scopes.contains(&Scope::Global) || self.scopes.contains(&Scope::Cell(cell))
+        });
         cells
     }
 
     fn list_keys(&self, cell: CellId, station: StationId) -> impl Iterator<Item = ListKey> + use<> {
-        let cell_key = self.scopes.contains(&Scope::Cell(cell)).then_some((station, Scope::Cell(cell)));
+        let cell_key = self
+            .scopes
+            .contains(&Scope::Cell(cell))
+            .then_some((station, Scope::Cell(cell)));
         cell_key.into_iter().chain([(station, Scope::Global)])
     }
 
@@ -83,10 +92,12 @@ impl RegistrySync {
     fn handle_outcome(&mut self, now_ms: u64, key: ListKey, outcome: Outcome) {
         let state = self.lists.remove(&key);
         let fetch = outcome.and_then(|response| match (state, response) {
-            (Some(ListState::Requested), Response::RecordIds(ids)) => Ok(RecordFetch::new(&self.view.0, &ids)),
-            (Some(ListState::Fetching(mut fetch)), Response::Records(records)) => {
-                fetch.handle_records(&mut self.view, records).map(|()| fetch)
+            (Some(ListState::Requested), Response::RecordIds(ids)) => {
+                Ok(RecordFetch::new(&self.view.0, &ids))
             }
+            (Some(ListState::Fetching(mut fetch)), Response::Records(records)) => fetch
+                .handle_records(&mut self.view, records)
+                .map(|()| fetch),
             _ => Err(UNEXPECTED_RESPONSE.to_owned()),
         });
         let state = match fetch {
@@ -94,13 +105,16 @@ impl RegistrySync {
                 if fetch.is_complete(&self.view.0) {
                     ListState::Complete
                 } else {
-                    self.requests.send(now_ms, key.0, &fetch.create_request(), key);
+                    self.requests
+                        .send(now_ms, key.0, &fetch.create_request(), key);
                     ListState::Fetching(fetch)
                 }
             }
             Err(cause) => {
                 self.failure_causes.insert(key.0, cause);
-                ListState::Failed { retry_at_ms: now_ms + self.options.retry_delay_ms }
+                ListState::Failed {
+                    retry_at_ms: now_ms + self.options.retry_delay_ms,
+                }
             }
         };
         self.lists.insert(key, state);
@@ -111,14 +125,17 @@ impl RegistrySync {
             for cell in self.list_cells() {
                 for station in list_member_stations(&self.view.0, cell) {
                     for key in self.list_keys(cell, station) {
-                        self.lists.entry(key).or_insert(ListState::Failed { retry_at_ms: now_ms });
+                        self.lists.entry(key).or_insert(ListState::Failed {
+                            retry_at_ms: now_ms,
+                        });
                     }
                 }
             }
         }
         for (&key, state) in &mut self.lists {
             if matches!(state, ListState::Failed { retry_at_ms } if *retry_at_ms <= now_ms) {
-                self.requests.send(now_ms, key.0, &Request::ListRecords { scope: key.1 }, key);
+                self.requests
+                    .send(now_ms, key.0, &Request::ListRecords { scope: key.1 }, key);
                 *state = ListState::Requested;
             }
         }
@@ -140,7 +157,9 @@ impl Operation for RegistrySync {
         while let Some((_, key, outcome)) = self.requests.pop_expired(now_ms) {
             self.handle_outcome(now_ms, key, outcome);
         }
-        let deadline_ms = *self.deadline_ms.get_or_insert(now_ms + self.options.quorum_timeout_ms);
+        let deadline_ms = *self
+            .deadline_ms
+            .get_or_insert(now_ms + self.options.quorum_timeout_ms);
         let quorum = self.view.0.parameters().quorum;
         let incomplete_cell = self
             .list_cells()
@@ -150,8 +169,17 @@ impl Operation for RegistrySync {
         match incomplete_cell {
             None => self.result = Some(Ok(())),
             Some((cell, stations)) if now_ms >= deadline_ms => {
-                let failures = stations.iter().map(|station| (*station, self.failure_causes.get(station).map(String::as_str)));
-                self.result = Some(Err(ClientError::new_no_quorum(&self.view.0, cell, failures)));
+                let failures = stations.iter().map(|station| {
+                    (
+                        *station,
+                        self.failure_causes.get(station).map(String::as_str),
+                    )
+                });
+                self.result = Some(Err(ClientError::new_no_quorum(
+                    &self.view.0,
+                    cell,
+                    failures,
+                )));
             }
             Some(_) => self.send_due_requests(now_ms),
         }
@@ -170,7 +198,9 @@ impl Operation for RegistrySync {
             ListState::Failed { retry_at_ms } => Some(*retry_at_ms),
             _ => None,
         });
-        let timeouts = retry_times.chain(self.deadline_ms).chain(self.requests.get_next_timeout());
+        let timeouts = retry_times
+            .chain(self.deadline_ms)
+            .chain(self.requests.get_next_timeout());
         timeouts.min().filter(|_| self.result.is_none())
     }
 }

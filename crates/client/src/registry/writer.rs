@@ -41,7 +41,11 @@ impl RegistryWriter {
     }
 
     /// Nothing is sent unless all of `records` are valid in `registry`.
-    pub fn with_options(registry: Arc<Registry>, records: Vec<Record>, options: ReaderOptions) -> Self {
+    pub fn with_options(
+        registry: Arc<Registry>,
+        records: Vec<Record>,
+        options: ReaderOptions,
+    ) -> Self {
         let mut writer = Self {
             registry: Arc::clone(&registry),
             options,
@@ -71,16 +75,26 @@ impl RegistryWriter {
 
     fn insert_records(&mut self, records: &[Record]) -> Result<(), ClientError> {
         let registry = Arc::make_mut(&mut self.registry);
-        registry.insert_all(records.to_vec()).map_err(|error| ClientError::InvalidRecord(error.to_string()))?;
-        if !records.iter().all(|record| registry.is_record_effective(record)) {
-            return Err(ClientError::InvalidRecord("its signing key is revoked".to_owned()));
+        registry
+            .insert_all(records.to_vec())
+            .map_err(|error| ClientError::InvalidRecord(error.to_string()))?;
+        if !records
+            .iter()
+            .all(|record| registry.is_record_effective(record))
+        {
+            return Err(ClientError::InvalidRecord(
+                "its signing key is revoked".to_owned(),
+            ));
         }
         Ok(())
     }
 
     fn plan_uploads(&mut self, previous_registry: &Registry, records: Vec<Record>) {
         let registry = &*self.registry;
-        let cells: BTreeSet<CellId> = records.iter().flat_map(|record| list_required_cells(registry, record)).collect();
+        let cells: BTreeSet<CellId> = records
+            .iter()
+            .flat_map(|record| list_required_cells(registry, record))
+            .collect();
         for cell in cells {
             let members = list_member_stations(registry, cell);
             // A reader that has not seen a replacement still asks the previous members.
@@ -88,7 +102,8 @@ impl RegistryWriter {
                 |record| matches!(record.get_body(), RecordBody::Replacement(replacement) if replacement.cell == cell),
             );
             if is_replaced {
-                self.member_lists.insert((cell, list_member_stations(previous_registry, cell)));
+                self.member_lists
+                    .insert((cell, list_member_stations(previous_registry, cell)));
             }
             if members.is_empty() {
                 self.result = Some(Err(ClientError::UnknownCell(cell)));
@@ -109,29 +124,52 @@ impl RegistryWriter {
         }
     }
 
-    fn handle_outcome(&mut self, now_ms: u64, (station, record_count): (StationId, usize), outcome: Outcome) {
-        let upload = self.uploads.get_mut(&station).expect("every request belongs to an upload");
+    fn handle_outcome(
+        &mut self,
+        now_ms: u64,
+        (station, record_count): (StationId, usize),
+        outcome: Outcome,
+    ) {
+        let upload = self
+            .uploads
+            .get_mut(&station)
+            .expect("every request belongs to an upload");
         if let Ok(Response::Stored) = outcome {
             upload.records.drain(..record_count);
             upload.send_at_ms = Some(now_ms).filter(|_| !upload.records.is_empty());
         } else {
-            upload.failure_cause = Some(outcome.err().unwrap_or_else(|| UNEXPECTED_RESPONSE.to_owned()));
-            upload.send_at_ms = Some(now_ms + self.options.retry_delay_ms).filter(|_| self.result.is_none());
+            upload.failure_cause = Some(
+                outcome
+                    .err()
+                    .unwrap_or_else(|| UNEXPECTED_RESPONSE.to_owned()),
+            );
+            upload.send_at_ms =
+                Some(now_ms + self.options.retry_delay_ms).filter(|_| self.result.is_none());
         }
     }
 
     fn send_due_requests(&mut self, now_ms: u64) {
         for (&station, upload) in &mut self.uploads {
-            if upload.send_at_ms.take_if(|send_at_ms| *send_at_ms <= now_ms).is_some() {
+            if upload
+                .send_at_ms
+                .take_if(|send_at_ms| *send_at_ms <= now_ms)
+                .is_some()
+            {
                 let mut size_bytes = 0;
                 let has_capacity = |record: &&Record| {
                     let has_capacity = size_bytes < TARGET_RESPONSE_BYTES;
                     size_bytes += record.get_content().len();
                     has_capacity
                 };
-                let records: Vec<Record> = upload.records.iter().take_while(has_capacity).cloned().collect();
+                let records: Vec<Record> = upload
+                    .records
+                    .iter()
+                    .take_while(has_capacity)
+                    .cloned()
+                    .collect();
                 let tag = (station, records.len());
-                self.requests.send(now_ms, station, &Request::PutRecords { records }, tag);
+                self.requests
+                    .send(now_ms, station, &Request::PutRecords { records }, tag);
             }
         }
     }
@@ -140,11 +178,15 @@ impl RegistryWriter {
         let quorum_size = self.registry.parameters().quorum.size();
         for (cell, members) in &self.member_lists {
             let failures = members.iter().filter_map(|station| {
-                let upload = self.uploads.get(station).filter(|upload| !upload.records.is_empty())?;
+                let upload = self
+                    .uploads
+                    .get(station)
+                    .filter(|upload| !upload.records.is_empty())?;
                 Some((*station, upload.failure_cause.as_deref()))
             });
             if members.len() - failures.clone().count() < quorum_size {
-                return is_expired.then(|| Err(ClientError::new_no_quorum(&self.registry, *cell, failures)));
+                return is_expired
+                    .then(|| Err(ClientError::new_no_quorum(&self.registry, *cell, failures)));
             }
         }
         Some(Ok(()))
@@ -163,7 +205,9 @@ impl Operation for RegistryWriter {
         while let Some((_, tag, outcome)) = self.requests.pop_expired(now_ms) {
             self.handle_outcome(now_ms, tag, outcome);
         }
-        let deadline_ms = *self.deadline_ms.get_or_insert(now_ms + self.options.quorum_timeout_ms);
+        let deadline_ms = *self
+            .deadline_ms
+            .get_or_insert(now_ms + self.options.quorum_timeout_ms);
         self.send_due_requests(now_ms);
         if self.result.is_none() {
             self.result = self.compute_result(now_ms >= deadline_ms);
@@ -180,7 +224,9 @@ impl Operation for RegistryWriter {
 
     fn get_next_timeout(&self) -> Option<u64> {
         let send_times = self.uploads.values().filter_map(|upload| upload.send_at_ms);
-        let timeouts = send_times.chain(self.deadline_ms).filter(|_| self.result.is_none());
+        let timeouts = send_times
+            .chain(self.deadline_ms)
+            .filter(|_| self.result.is_none());
         timeouts.chain(self.requests.get_next_timeout()).min()
     }
 }
@@ -205,7 +251,12 @@ fn add_dependencies(registry: &Registry, records: Vec<Record>) -> Vec<Record> {
     let mut ids = BTreeSet::new();
     records
         .into_iter()
-        .flat_map(|record| registry.list_dependencies(&record).into_iter().chain([record]))
+        .flat_map(|record| {
+            registry
+                .list_dependencies(&record)
+                .into_iter()
+                .chain([record])
+        })
         .filter(|record| ids.insert(record.id()))
         .collect()
 }

@@ -18,8 +18,17 @@ pub use timestamp::format_timestamp;
 
 /// The CSV header, the JSON keys and the Parquet column names.
 pub const COLUMN_NAMES: [&str; 11] = [
-    "site", "sensor", "index", "timestamp", "variable", "value", "unit", "verdict", "reason",
-    "received_at", "clock_error_ms",
+    "site",
+    "sensor",
+    "index",
+    "timestamp",
+    "variable",
+    "value",
+    "unit",
+    "verdict",
+    "reason",
+    "received_at",
+    "clock_error_ms",
 ];
 
 /// An output format for rows.
@@ -39,7 +48,9 @@ impl FromStr for Format {
             "csv" => Ok(Self::Csv),
             "jsonl" => Ok(Self::JsonLines),
             "parquet" => Ok(Self::Parquet),
-            _ => Err(format!("format is {text:?}; expected csv, jsonl or parquet")),
+            _ => Err(format!(
+                "format is {text:?}; expected csv, jsonl or parquet"
+            )),
         }
     }
 }
@@ -57,14 +68,17 @@ impl ChannelLabels {
     /// Looks up the labels. A channel that the registry does not list is named `channel_N`, counted
     /// from 1, so that no value is dropped.
     pub fn new(registry: &Registry, sensor: SensorId, channel_index: usize) -> io::Result<Self> {
-        let record = registry
-            .get_sensor(sensor)
-            .ok_or_else(|| io::Error::other(format!("sensor {} is not in the registry", sensor.0)))?;
+        let record = registry.get_sensor(sensor).ok_or_else(|| {
+            io::Error::other(format!("sensor {} is not in the registry", sensor.0))
+        })?;
         let variable = record.variables.get(channel_index);
         Ok(Self {
             site: record.site.clone(),
             sensor: record.name.clone(),
-            variable: variable.map_or_else(|| format!("channel_{}", channel_index + 1), |variable| variable.name.clone()),
+            variable: variable.map_or_else(
+                || format!("channel_{}", channel_index + 1),
+                |variable| variable.name.clone(),
+            ),
             unit: variable.map_or_else(String::new, |variable| variable.unit.clone()),
         })
     }
@@ -104,7 +118,11 @@ impl<W: Write + Send> RowWriter<W> {
             Format::JsonLines => Encoder::Text(TextEncoder::new_json_lines(output)),
             Format::Parquet => Encoder::Parquet(Box::new(ParquetEncoder::new(output)?)),
         };
-        Ok(Self { encoder, variable: None, row_count: 0 })
+        Ok(Self {
+            encoder,
+            variable: None,
+            row_count: 0,
+        })
     }
 
     /// Restricts the rows to the variable called `name`.
@@ -150,14 +168,20 @@ impl<W: Write + Send> RowWriter<W> {
     }
 }
 
-fn encode_page<E: RowEncoder>(encoder: &mut E, page: &Page, variable: Option<&str>) -> io::Result<u64> {
+fn encode_page<E: RowEncoder>(
+    encoder: &mut E,
+    page: &Page,
+    variable: Option<&str>,
+) -> io::Result<u64> {
     let mut row_count = 0;
     for series in &page.series {
         // `None` marks a channel that the variable filter excludes.
         let mut channels: Vec<Option<E::Labels>> = Vec::new();
         for reading in &series.readings {
             // Stations store only valid payloads, so an invalid one comes from a hostile listing.
-            let Ok(payload) = Payload::decode(&reading.payload) else { continue };
+            let Ok(payload) = Payload::decode(&reading.payload) else {
+                continue;
+            };
             let clock_error_ms = payload.clock_error().to_ms();
             for (channel_index, value) in payload.values().enumerate() {
                 if channel_index == channels.len() {
@@ -166,7 +190,14 @@ fn encode_page<E: RowEncoder>(encoder: &mut E, page: &Page, variable: Option<&st
                     channels.push(is_selected.then(|| encoder.encode_labels(&labels)));
                 }
                 if let Some(labels) = &channels[channel_index] {
-                    encoder.write_row(labels, Row { reading, value, clock_error_ms })?;
+                    encoder.write_row(
+                        labels,
+                        Row {
+                            reading,
+                            value,
+                            clock_error_ms,
+                        },
+                    )?;
                     row_count += 1;
                 }
             }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding};
-use parquet::data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type};
+use parquet::data_type::{
+    ByteArray, ByteArrayType, DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type,
+};
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
@@ -63,12 +65,17 @@ impl<W: Write + Send> ParquetEncoder<W> {
                 .set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
         }
         let schema = parse_message_type(SCHEMA).map_err(convert_error)?;
-        let writer = SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties.build()));
-        Ok(Self { writer: writer.map_err(convert_error)?, rows: Vec::new() })
+        let writer =
+            SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties.build()));
+        Ok(Self {
+            writer: writer.map_err(convert_error)?,
+            rows: Vec::new(),
+        })
     }
 
     pub(super) fn add_metadata(&mut self, key: String, value: String) {
-        self.writer.append_key_value_metadata(KeyValue::new(key, value));
+        self.writer
+            .append_key_value_metadata(KeyValue::new(key, value));
     }
 
     pub(super) fn finish(mut self) -> io::Result<W> {
@@ -81,20 +88,28 @@ impl<W: Write + Send> ParquetEncoder<W> {
     }
 
     fn write_row_group(&mut self) -> ParquetResult<()> {
-        let mut group = RowGroup { writer: self.writer.next_row_group()?, rows: &self.rows };
-        let convert_text = |text: &'static str| ByteArray::from(Bytes::from_static(text.as_bytes()));
+        let mut group = RowGroup {
+            writer: self.writer.next_row_group()?,
+            rows: &self.rows,
+        };
+        let convert_text =
+            |text: &'static str| ByteArray::from(Bytes::from_static(text.as_bytes()));
         let convert_value = |value: i128| FixedLenByteArray::from(value.to_be_bytes().to_vec());
         group.write_column::<ByteArrayType>(|row| Some(row.labels[0].clone()))?;
         group.write_column::<ByteArrayType>(|row| Some(row.labels[1].clone()))?;
         group.write_column::<Int64Type>(|row| Some(row.index.into()))?;
-        group.write_column::<Int64Type>(|row| Some(row.timestamp_ms.min(MAX_TIMESTAMP_MS) as i64))?;
+        group
+            .write_column::<Int64Type>(|row| Some(row.timestamp_ms.min(MAX_TIMESTAMP_MS) as i64))?;
         group.write_column::<ByteArrayType>(|row| Some(row.labels[2].clone()))?;
         group.write_column::<FixedLenByteArrayType>(|row| row.value.map(convert_value))?;
         group.write_column::<ByteArrayType>(|row| Some(row.labels[3].clone()))?;
         group.write_column::<ByteArrayType>(|row| Some(convert_text(row.verdict.name())))?;
         group.write_column::<ByteArrayType>(|row| row.verdict.reason().map(convert_text))?;
-        group.write_column::<Int64Type>(|row| row.received_at_s.map(|seconds| i64::from(seconds) * 1000))?;
-        group.write_column::<Int64Type>(|row| row.clock_error_ms.map(|error_ms| error_ms as i64))?;
+        group.write_column::<Int64Type>(|row| {
+            row.received_at_s.map(|seconds| i64::from(seconds) * 1000)
+        })?;
+        group
+            .write_column::<Int64Type>(|row| row.clock_error_ms.map(|error_ms| error_ms as i64))?;
         group.writer.close()?;
         Ok(())
     }
@@ -104,7 +119,10 @@ impl<W: Write + Send> RowEncoder for ParquetEncoder<W> {
     type Labels = Labels;
 
     fn encode_labels(&self, labels: &ChannelLabels) -> Labels {
-        Arc::new([&labels.site, &labels.sensor, &labels.variable, &labels.unit].map(|text| text.as_str().into()))
+        Arc::new(
+            [&labels.site, &labels.sensor, &labels.variable, &labels.unit]
+                .map(|text| text.as_str().into()),
+        )
     }
 
     fn write_row(&mut self, labels: &Labels, row: Row<'_>) -> io::Result<()> {
@@ -132,8 +150,14 @@ struct RowGroup<'a, W: Write + Send> {
 
 impl<W: Write + Send> RowGroup<'_, W> {
     /// Writes the next column of the schema. `None` is null.
-    fn write_column<T: DataType>(&mut self, get_value: impl Fn(&BufferedRow) -> Option<T::T>) -> ParquetResult<()> {
-        let mut column = self.writer.next_column()?.expect("SCHEMA has one column per call");
+    fn write_column<T: DataType>(
+        &mut self,
+        get_value: impl Fn(&BufferedRow) -> Option<T::T>,
+    ) -> ParquetResult<()> {
+        let mut column = self
+            .writer
+            .next_column()?
+            .expect("SCHEMA has one column per call");
         let (mut values, mut definition_levels) = (Vec::new(), Vec::new());
         for batch in self.rows.chunks(BATCH_ROWS) {
             values.clear();
@@ -142,7 +166,9 @@ impl<W: Write + Send> RowGroup<'_, W> {
                 definition_levels.push(i16::from(value.is_some()));
                 values.extend(value);
             }
-            column.typed::<T>().write_batch(&values, Some(&definition_levels), None)?;
+            column
+                .typed::<T>()
+                .write_batch(&values, Some(&definition_levels), None)?;
         }
         column.close()
     }
@@ -166,7 +192,9 @@ fn rescale_value(value: Decimal) -> io::Result<i128> {
 /// Preserves the kind of an output error, so that callers can recognize a closed pipe.
 fn convert_error(error: ParquetError) -> io::Error {
     match error {
-        ParquetError::External(cause) => cause.downcast().map_or_else(io::Error::other, |cause| *cause),
+        ParquetError::External(cause) => cause
+            .downcast()
+            .map_or_else(io::Error::other, |cause| *cause),
         error => io::Error::other(error),
     }
 }

@@ -28,7 +28,11 @@ pub(super) struct TextEncoder<W> {
 
 impl<W: Write> TextEncoder<W> {
     pub(super) fn new_csv(output: W) -> Self {
-        Self::new(output, false, format!("{}\n", COLUMN_NAMES.join(",")).into_bytes())
+        Self::new(
+            output,
+            false,
+            format!("{}\n", COLUMN_NAMES.join(",")).into_bytes(),
+        )
     }
 
     pub(super) fn new_json_lines(output: W) -> Self {
@@ -36,7 +40,13 @@ impl<W: Write> TextEncoder<W> {
     }
 
     fn new(output: W, is_json: bool, buffer: Vec<u8>) -> Self {
-        Self { output, buffer, is_json, timestamps: Default::default(), receive_times: Default::default() }
+        Self {
+            output,
+            buffer,
+            is_json,
+            timestamps: Default::default(),
+            receive_times: Default::default(),
+        }
     }
 
     pub(super) fn flush(&mut self) -> io::Result<()> {
@@ -78,10 +88,15 @@ impl<W: Write> TextEncoder<W> {
         buffer.extend_from_slice(select(b",\"reason\":", b","));
         append_string(buffer, reading.verdict.reason().map(str::as_bytes));
         buffer.extend_from_slice(select(b",\"received_at\":", b","));
-        let received_at = reading.received_at_s.map(|seconds| &self.receive_times.format(u64::from(seconds) * 1000)[..]);
+        let received_at = reading
+            .received_at_s
+            .map(|seconds| &self.receive_times.format(u64::from(seconds) * 1000)[..]);
         append_string(buffer, received_at);
         buffer.extend_from_slice(select(b",\"clock_error_ms\":", b","));
-        buffer.extend_from_slice(row.clock_error_ms.map_or(null, |error_ms| integers.format(error_ms).as_bytes()));
+        buffer.extend_from_slice(
+            row.clock_error_ms
+                .map_or(null, |error_ms| integers.format(error_ms).as_bytes()),
+        );
         buffer.extend_from_slice(select(b"}\n", b"\n"));
     }
 }
@@ -90,7 +105,11 @@ impl<W: Write> RowEncoder for TextEncoder<W> {
     type Labels = Fragments;
 
     fn encode_labels(&self, labels: &ChannelLabels) -> Fragments {
-        let escape = if self.is_json { escape_json } else { escape_csv };
+        let escape = if self.is_json {
+            escape_json
+        } else {
+            escape_csv
+        };
         let [site, sensor, variable, unit] =
             [&labels.site, &labels.sensor, &labels.variable, &labels.unit].map(|text| escape(text));
         let [before_index, before_value, before_verdict] = if self.is_json {
@@ -100,10 +119,18 @@ impl<W: Write> RowEncoder for TextEncoder<W> {
                 format!(",\"unit\":{unit},\"verdict\":"),
             ]
         } else {
-            [format!("{site},{sensor},"), format!(",{variable},"), format!(",{unit},")]
+            [
+                format!("{site},{sensor},"),
+                format!(",{variable},"),
+                format!(",{unit},"),
+            ]
         }
         .map(String::into_bytes);
-        Fragments { before_index, before_value, before_verdict }
+        Fragments {
+            before_index,
+            before_value,
+            before_verdict,
+        }
     }
 
     fn write_row(&mut self, fragments: &Fragments, row: Row<'_>) -> io::Result<()> {
@@ -134,9 +161,17 @@ pub fn escape_csv(text: &str) -> String {
         return String::new();
     }
     let is_formula = text.len() > 1 && text.starts_with(['=', '+', '-', '@', '\t', '\r']);
-    let text = if is_formula { Cow::Owned(format!("'{text}")) } else { Cow::Borrowed(text) };
-    let mut writer = csv::WriterBuilder::new().buffer_capacity(256).from_writer(Vec::new());
-    writer.write_record([text.as_bytes()]).expect("writing to a Vec cannot fail");
+    let text = if is_formula {
+        Cow::Owned(format!("'{text}"))
+    } else {
+        Cow::Borrowed(text)
+    };
+    let mut writer = csv::WriterBuilder::new()
+        .buffer_capacity(256)
+        .from_writer(Vec::new());
+    writer
+        .write_record([text.as_bytes()])
+        .expect("writing to a Vec cannot fail");
     let mut field = writer.into_inner().expect("writing to a Vec cannot fail");
     field.pop();
     String::from_utf8_lossy(&field).into_owned()

@@ -24,7 +24,8 @@ impl TimestampFormatter {
         let (day, time_ms) = (timestamp_ms / DAY_MS, (timestamp_ms % DAY_MS) as u32);
         if self.day != Some(day) {
             self.day = Some(day);
-            self.text.copy_from_slice(format_timestamp(day * DAY_MS).as_bytes());
+            self.text
+                .copy_from_slice(format_timestamp(day * DAY_MS).as_bytes());
         }
         let digit_pairs = [
             (11, time_ms / 3_600_000),
