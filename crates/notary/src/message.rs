@@ -250,3 +250,56 @@ pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
         .ok()
         .and_then(|(value, remainder)| remainder.is_empty().then_some(value))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn documented_examples_have_their_documented_bytes() {
+        let cell = CellId(2);
+        let save = CellMessage::Save {
+            batch: 7,
+            stated_time_ms: 1_800_000_000_000,
+            frames: &[2, 0xaa, 0xbb, 1, 0xcc],
+        };
+        let shares = CellMessage::Shares {
+            batch: 7,
+            refused: vec![1],
+            shares: &[1, 2, 3, 4, 5, 6, 7, 8],
+        };
+        let manual = include_str!("../../../docs/protocol.md").replace(' ', "");
+        for message in [
+            PeerMessage::Forward {
+                token: 300,
+                frame: &[0xaa, 0xbb],
+            },
+            PeerMessage::Cell {
+                cell,
+                message: save,
+            },
+            PeerMessage::Cell {
+                cell,
+                message: shares,
+            },
+        ] {
+            let bytes = message.encode();
+            let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+            assert!(
+                manual.contains(&format!("`{hex}`")),
+                "docs/protocol.md lacks {hex}"
+            );
+            assert_eq!(
+                PeerMessage::decode(&bytes).map(|decoded| decoded.encode()),
+                Some(bytes)
+            );
+        }
+    }
+
+    #[test]
+    fn other_versions_and_trailing_bytes_are_rejected() {
+        assert!(PeerMessage::decode(&[1, 2, 5]).is_some());
+        assert!(PeerMessage::decode(&[2, 2, 5]).is_none());
+        assert!(PeerMessage::decode(&[1, 2, 5, 0]).is_none());
+    }
+}

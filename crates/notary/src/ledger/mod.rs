@@ -13,6 +13,8 @@ mod row;
 mod search;
 mod series;
 mod testimony;
+#[cfg(test)]
+mod tests;
 mod vouch;
 
 use pastnet_evidence::Registry;

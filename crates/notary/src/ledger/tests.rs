@@ -1,0 +1,305 @@
+//! The vouching rules of one slot, driven with blocks that a sensor or its thief can produce.
+
+use pastnet_evidence::{LeafRef, LeafWriter, Registry, RootFingerprint};
+use pastnet_protocol::{ClockError, Decimal, Payload, ReadingRef};
+
+use super::*;
+use crate::packed::iterate_items;
+
+const START_MS: u64 = 1_800_000_000_000;
+const PERIOD_MS: u64 = 10_000;
+const SENSOR: SensorId = SensorId::new(CellId(0), 0);
+/// Slot 0's windows are the indices 0, 1..=3, 4..=6 and so on.
+const LAYOUT: WindowLayout = WindowLayout {
+    slot_count: 7,
+    window_length: 3,
+    witness_length: 8,
+};
+const SECRET: [u8; 32] = [7; 32];
+
+/// An index, a timestamp and a value.
+type Sample = (u32, u64, i64);
+
+fn get_sample(index: u32) -> Sample {
+    (index, START_MS + u64::from(index) * PERIOD_MS, 1)
+}
+
+fn create_ledger() -> Ledger {
+    let rules = Rules {
+        cell: CellId(0),
+        slot: 0,
+        quorum: Quorum { f: 3, k: 2 },
+        clock_tolerance_ms: 2000,
+        witness_retention_ms: 86_400_000,
+        tenure_start_ms: 0,
+    };
+    let mut ledger = Ledger::new(
+        rules,
+        SlotSecret(SECRET),
+        &Registry::new(RootFingerprint([0; 32])),
+    );
+    ledger.series.push(Series::new(
+        SENSOR,
+        LAYOUT,
+        SlotSecret(SECRET).derive_link_key(SENSOR),
+    ));
+    ledger
+}
+
+/// Returns the blocks of one window of slot 0, with its valid witness in the last.
+fn create_window(samples: &[Sample], origin: u8) -> Vec<Row> {
+    let mut sum = 0;
+    let create_block = |&(index, timestamp_ms, mantissa): &Sample| {
+        let payload = Payload::encode(
+            ClockError::from_ms(4000),
+            0,
+            &[Some(Decimal { mantissa, scale: 0 })],
+        )
+        .unwrap();
+        let reading = ReadingRef {
+            index,
+            timestamp_ms,
+            payload: &payload,
+        };
+        sum ^= SlotSecret(SECRET)
+            .derive_cursor(SENSOR)
+            .compute_tag(0, SENSOR, &reading)
+            .unwrap();
+        let mut witnesses = vec![0; LAYOUT.get_witness_bytes(index)];
+        if LAYOUT.get_due_slots(index).contains(&0) {
+            witnesses[..8].copy_from_slice(&sum.to_le_bytes()[..8]);
+        }
+        Row::new(reading, Some(&witnesses), Supplier::Origin(origin), 0)
+    };
+    samples.iter().map(create_block).collect()
+}
+
+fn deliver(ledger: &mut Ledger, blocks: &[Row], wall_ms: u64) -> Admission {
+    let mut blocks: Vec<Row> = blocks.to_vec();
+    blocks
+        .iter_mut()
+        .for_each(|block| block.stored_s = (wall_ms / 1000) as u32);
+    let admission = ledger.admit_blocks(SENSOR, &mut blocks, 1, 0);
+    ledger.vouch_changed_windows(wall_ms);
+    admission
+}
+
+/// Delivers each block of the window at its own timestamp.
+fn deliver_promptly(ledger: &mut Ledger, indices: std::ops::RangeInclusive<u32>) {
+    for block in create_window(&indices.map(get_sample).collect::<Vec<_>>(), 1) {
+        assert_eq!(
+            deliver(ledger, std::slice::from_ref(&block), block.timestamp_ms),
+            Admission::Stored
+        );
+    }
+}
+
+/// Returns the index and receive time, in seconds after the start, of each new vouch.
+fn take_vouches(ledger: &mut Ledger) -> Vec<(u32, u64)> {
+    let leaves = ledger.take_vouches();
+    let entries = iterate_items(&leaves).flat_map(|leaf| LeafRef::parse(leaf).unwrap().iter());
+    entries
+        .map(|(reading, received_s)| (reading.index, u64::from(received_s) - START_MS / 1000))
+        .collect()
+}
+
+fn create_started_ledger() -> Ledger {
+    let mut ledger = create_ledger();
+    deliver_promptly(&mut ledger, 0..=0);
+    assert_eq!(take_vouches(&mut ledger), [(0, 0)]);
+    ledger
+}
+
+fn encode_leaf(blocks: &[Row], received_s: u32) -> Vec<u8> {
+    let mut leaf = LeafWriter::new(SENSOR);
+    blocks
+        .iter()
+        .for_each(|block| leaf.push(block.reading(), received_s));
+    leaf.finish()
+}
+
+#[test]
+fn live_sensor_gets_the_storage_time_of_each_reading() {
+    let mut ledger = create_started_ledger();
+    deliver_promptly(&mut ledger, 1..=3);
+    assert_eq!(take_vouches(&mut ledger), [(1, 10), (2, 20), (3, 30)]);
+}
+
+#[test]
+fn planted_reading_gets_the_time_of_its_late_witness() {
+    let mut ledger = create_started_ledger();
+    let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
+    deliver(&mut ledger, &blocks[..2], START_MS + 20_000);
+    deliver(&mut ledger, &blocks[2..], START_MS + 500_000);
+    assert_eq!(take_vouches(&mut ledger), [(1, 500), (2, 500), (3, 500)]);
+}
+
+#[test]
+fn reading_planted_for_a_silent_sensor_gets_the_time_of_its_witness() {
+    let mut ledger = create_started_ledger();
+    let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
+    deliver(&mut ledger, &blocks[..2], START_MS + 480_000);
+    deliver(&mut ledger, &blocks[2..], START_MS + 500_000);
+    assert_eq!(take_vouches(&mut ledger), [(1, 500), (2, 500), (3, 500)]);
+}
+
+#[test]
+fn altered_reading_is_never_vouched_for_and_does_not_block_the_true_one() {
+    let mut ledger = create_started_ledger();
+    let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
+    let altered = create_window(&[(2, get_sample(2).1, 99)], 2);
+    deliver(
+        &mut ledger,
+        &[blocks[0].clone(), blocks[2].clone()],
+        START_MS + 30_000,
+    );
+    deliver(&mut ledger, &altered, START_MS + 30_000);
+    assert_eq!(take_vouches(&mut ledger), []);
+    deliver(&mut ledger, &blocks[1..2], START_MS + 31_000);
+    let leaves = ledger.take_vouches();
+    let leaf = LeafRef::parse(iterate_items(&leaves).next().unwrap()).unwrap();
+    assert!(
+        leaf.iter()
+            .map(|(reading, _)| reading)
+            .eq(blocks.iter().map(Row::reading))
+    );
+}
+
+#[test]
+fn second_valid_fork_of_a_window_is_not_vouched_for() {
+    let mut ledger = create_started_ledger();
+    deliver_promptly(&mut ledger, 1..=3);
+    take_vouches(&mut ledger);
+    let fork = create_window(&[1, 2, 3].map(|index| (index, get_sample(index).1, 2)), 2);
+    assert_eq!(
+        deliver(&mut ledger, &fork, START_MS + 40_000),
+        Admission::Stored
+    );
+    assert_eq!(take_vouches(&mut ledger), []);
+}
+
+#[test]
+fn valid_window_is_refused_if_its_timestamps_break_the_order() {
+    let mut ledger = create_started_ledger();
+    deliver_promptly(&mut ledger, 4..=6);
+    take_vouches(&mut ledger);
+    let later_than_successor =
+        create_window(&[1, 2, 3].map(|index| (index, get_sample(5).1, 1)), 1);
+    let earlier_than_predecessor =
+        create_window(&[7, 8, 9].map(|index| (index, get_sample(5).1, 1)), 1);
+    deliver(&mut ledger, &later_than_successor, START_MS + 100_000);
+    deliver(&mut ledger, &earlier_than_predecessor, START_MS + 100_000);
+    assert_eq!(take_vouches(&mut ledger), []);
+}
+
+#[test]
+fn window_waits_for_the_clock_but_not_for_a_far_future_timestamp() {
+    for (ahead_ms, expected_count) in [(3000, 3), (60_000, 0)] {
+        let mut ledger = create_started_ledger();
+        deliver(
+            &mut ledger,
+            &create_window(&[1, 2, 3].map(get_sample), 1),
+            get_sample(3).1 - ahead_ms,
+        );
+        assert_eq!(take_vouches(&mut ledger), []);
+        ledger.collect_repairs(0, 0);
+        ledger.vouch_changed_windows(get_sample(3).1);
+        assert_eq!(take_vouches(&mut ledger).len(), expected_count);
+    }
+}
+
+#[test]
+fn junk_exhausts_only_its_own_origins_allowance() {
+    let mut ledger = create_started_ledger();
+    let mut admit_junk = |index: u32| {
+        let reading = ReadingRef {
+            index: 1000 + 3 * index,
+            timestamp_ms: START_MS,
+            payload: &[0],
+        };
+        deliver(
+            &mut ledger,
+            &[Row::new(reading, Some(&[]), Supplier::Origin(2), 0)],
+            START_MS,
+        )
+    };
+    assert_eq!(
+        (0..2000)
+            .filter(|index| admit_junk(*index) == Admission::Stored)
+            .count(),
+        1024
+    );
+    assert_eq!(admit_junk(0), Admission::Duplicate);
+    deliver_promptly(&mut ledger, 1..=3);
+    assert_eq!(take_vouches(&mut ledger).len(), 3);
+}
+
+#[test]
+fn pruned_readings_still_exclude_forks_and_backdating() {
+    let mut ledger = create_started_ledger();
+    let sealed = create_window(&(0..=9).map(get_sample).collect::<Vec<_>>(), 1);
+    ledger.mark_sealed(&LeafRef::parse(&encode_leaf(&sealed, 5)).unwrap());
+    ledger.prune_sealed();
+    assert_eq!(ledger.row_count(), 2);
+    let fork = create_window(&[4, 5, 6].map(|index| (index, get_sample(index).1, 2)), 2);
+    let backdated = create_window(&[13, 14, 15].map(|index| (index, get_sample(8).1, 1)), 2);
+    deliver(&mut ledger, &fork, START_MS + 200_000);
+    deliver(&mut ledger, &backdated, START_MS + 200_000);
+    assert_eq!(take_vouches(&mut ledger), []);
+    deliver(
+        &mut ledger,
+        &create_window(&[10, 11, 12].map(get_sample), 1),
+        START_MS + 200_000,
+    );
+    assert_eq!(take_vouches(&mut ledger).len(), 3);
+}
+
+#[test]
+fn certificate_with_an_earlier_time_outlives_a_seal() {
+    let mut ledger = create_ledger();
+    let blocks = create_window(&[get_sample(0)], 1);
+    let testimony = encode_leaf(&blocks, 100);
+    for slot in 1..=5 {
+        let attester = Attester {
+            slot,
+            timestamps: 0..u64::MAX,
+            is_own: false,
+            is_trusted: true,
+        };
+        let arrival = Arrival {
+            monotonic_ms: 0,
+            stored_s: 0,
+        };
+        ledger.apply_leaf(
+            &LeafRef::parse(&testimony).unwrap(),
+            &attester,
+            slot.into(),
+            true,
+            arrival,
+        );
+    }
+    for (sealed_s, expected_count) in [(101, 1), (100, 0)] {
+        ledger.mark_sealed(&LeafRef::parse(&encode_leaf(&blocks, sealed_s)).unwrap());
+        ledger.prune_sealed();
+        assert_eq!(ledger.certified_count(), expected_count);
+        assert_eq!(ledger.list_needed_evidence().len(), 5 * expected_count);
+    }
+}
+
+#[test]
+fn short_form_testimony_rebuilds_the_same_leaves() {
+    let mut ledger = create_started_ledger();
+    deliver_promptly(&mut ledger, 1..=3);
+    deliver(
+        &mut ledger,
+        &create_window(&[7, 8, 9].map(get_sample), 1),
+        START_MS + 300_000,
+    );
+    let leaves = ledger.take_vouches();
+    let parsed: Vec<_> = iterate_items(&leaves)
+        .map(|leaf| LeafRef::parse(leaf).unwrap())
+        .collect();
+    let compact = encode_compact_leaves(&parsed);
+    assert_eq!(ledger.rebuild_leaves(&compact), Some(leaves));
+    assert_eq!(create_ledger().rebuild_leaves(&compact), None);
+}
