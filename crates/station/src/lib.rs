@@ -1,1 +1,16 @@
-//! The pastnet station crate.
+//! The station runtime: sockets, timers and metrics around a [`pastnet_notary::StationLogic`], and
+//! the management of the station processes of one machine.
+
+mod clock;
+mod event_loop;
+mod http;
+mod launch;
+mod lock;
+pub mod process;
+mod prometheus;
+mod radio;
+pub mod report;
+
+pub use clock::{Clock, SystemClock};
+pub use event_loop::{Runtime, RuntimeConfig};
+pub use launch::{NodeEnvironment, TUNING_FILE_NAME, run_station, run_station_with};

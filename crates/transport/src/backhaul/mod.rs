@@ -38,7 +38,8 @@ pub struct ReaderRequest {
 }
 
 /// Totals since the start, and the present connection counts.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
 pub struct BackhaulCounters {
     /// Bytes of the messages for peers, before framing and encryption.
     pub peer_message_bytes: u64,
@@ -199,6 +200,11 @@ impl Backhaul {
                 Err(error) => self.close_link(id, &error),
             }
         }
+    }
+
+    /// Returns whether [`Self::receive_messages`] left input unread.
+    pub fn has_unread_messages(&self) -> bool {
+        !self.read_queue.is_empty()
     }
 
     /// Returns the next request, taking readers in turn. A reader that does not take its
