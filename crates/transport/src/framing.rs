@@ -99,3 +99,35 @@ pub(crate) fn build_data_error(
 ) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_survive_any_fragmentation() {
+        let expected = [vec![], vec![1; 127], vec![2; 128], vec![3; 20_000]];
+        let mut encoded = FrameBuffer::default();
+        expected.iter().for_each(|frame| encoded.push_frame(&[frame]));
+        for chunk_length in [1, 2, 3, 127, 4096] {
+            let mut buffer = FrameBuffer::default();
+            let mut decoded = Vec::new();
+            for chunk in encoded.as_slice().chunks(chunk_length) {
+                buffer.push_bytes(chunk);
+                while let Some(frame) = buffer.pop_frame().unwrap() {
+                    decoded.push(frame.to_vec());
+                }
+            }
+            assert_eq!(decoded, expected);
+        }
+    }
+
+    #[test]
+    fn invalid_headers_fail_before_the_body_arrives() {
+        for header in [&[0xff; 5][..], &[0x85, 0x80, 0x80, 0x08], &[3, 0, 0, 0]] {
+            let mut buffer = FrameBuffer::default();
+            buffer.push_bytes(header);
+            assert!(buffer.pop_numbered_frame().is_err(), "{header:?}");
+        }
+    }
+}
