@@ -22,6 +22,7 @@ const STATION_METRICS: &[Metric<StationReport>] = &[
     ("process_open_fds", "Open file descriptors.", |report| convert_count(report.process.open_descriptors)),
     ("pastnet_uptime_seconds", "Time since the start.", |report| convert_milliseconds(Some(report.uptime_ms))),
     ("pastnet_key_period", "Unix hour of the signing key.", |report| convert_count(report.status.key_period)),
+    ("pastnet_disk_available_bytes", "Free space for the data directory.", |report| convert_count(report.status.disk_available_bytes?)),
     ("pastnet_fsyncs_total", "File and directory synchronizations.", |report| convert_count(report.process.fsyncs)),
     ("pastnet_loop_iterations_total", "Event loop iterations.", |report| convert_count(report.loop_iterations)),
     ("pastnet_radio_received_datagrams_total", "Datagrams received.", |report| convert_count(report.radio.received_datagrams)),

@@ -1,0 +1,74 @@
+//! Asks the stations for their reports, and samples verdicts.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use futures::future::join_all;
+use pastnet_client::{Client, Query};
+use pastnet_evidence::read::{Request, Response};
+use pastnet_evidence::{Registry, Verdict};
+use pastnet_protocol::{CellId, Payload, SensorId, StationId};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Health, Observation, assess_health};
+
+/// The most sensors of one cell that [`sample_verdicts`] reads.
+const SAMPLED_SENSORS_PER_CELL: usize = 16;
+
+/// Asks every station whose key is not revoked, all at once, and returns within about `timeout`.
+pub async fn collect_health(client: &Client, timeout: Duration) -> Health {
+    let registry = client.get_registry();
+    let deadline = Instant::now() + timeout;
+    let stations = registry.list_stations().filter(|station| !registry.is_key_revoked(&station.transport_key));
+    let requests = stations.map(|station| async move {
+        let result = timeout_at(deadline, observe_station(client, station.id)).await;
+        (station.id, result.unwrap_or_else(|_| Err(format!("no response within {timeout:?}"))))
+    });
+    let observations = join_all(requests).await.into_iter().collect();
+    assess_health(&registry, &observations, get_wall_time_ms())
+}
+
+async fn observe_station(client: &Client, station: StationId) -> Result<Observation, String> {
+    let sent_at_ms = get_wall_time_ms();
+    let response = client.request(station, &Request::Status).await.map_err(|error| error.to_string())?;
+    let received_at_ms = get_wall_time_ms();
+    let status = match response {
+        Response::Status(json) => serde_json::from_str(&json).ok(),
+        _ => None,
+    };
+    Ok(Observation { status: status.ok_or("the response is not a status report")?, sent_at_ms, received_at_ms })
+}
+
+/// Counts, by verdict, the readings of evenly spaced sensors of every cell that are between one and
+/// two minutes old, through quorum reads. Cells that take longer than `timeout` are left out.
+pub async fn sample_verdicts(client: &Client, timeout: Duration) -> BTreeMap<&'static str, u64> {
+    let registry = client.get_registry();
+    let deadline = Instant::now() + timeout;
+    let to_ms = get_wall_time_ms().saturating_sub(60_000);
+    let reads = registry.list_cells().into_iter().map(|cell| {
+        let mut pages = client.read(Query::new(select_sensors(&registry, cell), to_ms.saturating_sub(60_000), to_ms));
+        async move {
+            let mut verdicts = Vec::new();
+            while let Ok(Some(Ok(page))) = timeout_at(deadline, pages.next()).await {
+                let readings = page.series.iter().flat_map(|series| &series.readings);
+                let with_values = readings.filter(|reading| Payload::decode(&reading.payload).is_ok_and(|payload| !payload.is_closing()));
+                verdicts.extend(with_values.map(|reading| reading.verdict));
+            }
+            verdicts
+        }
+    });
+    let mut counts = BTreeMap::from(Verdict::NAMES.map(|name| (name, 0)));
+    for verdict in join_all(reads).await.into_iter().flatten() {
+        *counts.entry(verdict.name()).or_default() += 1;
+    }
+    counts
+}
+
+fn select_sensors(registry: &Registry, cell: CellId) -> Vec<SensorId> {
+    let step = (registry.get_sensor_count(cell) as usize).div_ceil(SAMPLED_SENSORS_PER_CELL);
+    registry.list_cell_sensors(cell).map(|(id, _)| id).step_by(step.max(1)).collect()
+}
+
+fn get_wall_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,142 @@
+//! The health of a deployment, from what its stations report about themselves and each other.
+//!
+//! Reports are not evidence. Figures of a cell are medians over its stations, and a peer counts as
+//! faulty only if `k + 1` stations say so, so captured stations cannot decide the outcome.
+
+mod assessment;
+mod collection;
+
+use std::collections::BTreeMap;
+
+pub use assessment::{Observation, assess_health};
+pub use collection::{collect_health, sample_verdicts};
+use pastnet_protocol::{SensorId, StationId};
+use serde::{Deserialize, Serialize};
+
+/// One observation of every station, cell and sensor.
+#[derive(Clone, Debug, Serialize)]
+pub struct Health {
+    pub state: DeploymentState,
+    pub as_of_ms: u64,
+    /// Every station that is not retired, in registry order.
+    pub stations: Vec<StationHealth>,
+    pub cells: Vec<CellHealth>,
+    /// The affected stations or cells by cause, most severe cause first.
+    pub problems: BTreeMap<Cause, Vec<String>>,
+    /// Sensors that are not retired.
+    pub sensor_count: usize,
+    /// Sensors whose readings are overdue. They do not affect `state`.
+    pub silent_sensors: Vec<SilentSensor>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeploymentState {
+    Healthy,
+    /// There is a problem, and every cell has a quorum.
+    Degraded,
+    /// A cell has no quorum.
+    Unavailable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StationState {
+    Serving,
+    /// It answers, and one of its slots does not count towards a quorum.
+    CatchingUp,
+    /// It does not answer.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StationHealth {
+    #[serde(skip)]
+    pub station: StationId,
+    /// The station's name.
+    pub id: String,
+    pub state: StationState,
+    /// Why the state is unknown.
+    pub error: Option<String>,
+    /// The least distance of the station's clock from this machine's that the round trip allows.
+    pub clock_offset_ms: Option<i64>,
+    /// Free disk space divided by the expected growth of the station's sealed segments.
+    pub disk_days_left: Option<u64>,
+    pub spooled_frames: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct CellHealth {
+    pub id: u16,
+    /// Station names by slot.
+    pub stations: Vec<String>,
+    pub serving_count: usize,
+    pub quorum_size: usize,
+    pub unsealed_readings: Option<u64>,
+    pub pending_readings: Option<u64>,
+    pub oldest_pending_ms: Option<u64>,
+    /// Since the stations started.
+    pub skipped_samples: Option<u64>,
+    pub last_seal_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SilentSensor {
+    #[serde(skip)]
+    pub sensor: SensorId,
+    /// The sensor's name.
+    pub id: String,
+    /// `None` if no reading is known.
+    pub last_reading_ms: Option<u64>,
+}
+
+/// Why a station or a cell needs attention, in order of severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    CellWithoutQuorum,
+    CellAtRisk,
+    StationUnknown,
+    StationDeclared,
+    StationMisbehaving,
+    StationIsolated,
+    DiskDamaged,
+    StationCatchingUp,
+    ClockOffset,
+    DiskLow,
+    SealOverdue,
+    RelaySpooling,
+}
+
+impl Cause {
+    /// Returns a heading for the affected stations or cells.
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::CellWithoutQuorum => "Cells without a quorum",
+            Self::CellAtRisk => "Cells that one more failure would stop",
+            Self::StationUnknown => "Stations that do not answer",
+            Self::StationDeclared => "Declared stations that still hold a slot",
+            Self::StationMisbehaving => "Stations that send invalid messages",
+            Self::StationIsolated => "Stations that their peers do not hear",
+            Self::DiskDamaged => "Stations with a stale, empty or damaged disk",
+            Self::StationCatchingUp => "Stations that are catching up",
+            Self::ClockOffset => "Stations with a wrong or unconfirmed clock",
+            Self::DiskLow => "Stations with under 30 days of disk left",
+            Self::SealOverdue => "Cells without a seal for three intervals",
+            Self::RelaySpooling => "Relays with undelivered frames",
+        }
+    }
+}
+
+/// What the gateway has last done, which it keeps in its directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ArchiveProgress {
+    pub last_archived_ms: Option<u64>,
+    pub last_anchor_ms: Option<u64>,
+}
+
+impl ArchiveProgress {
+    /// The JSON file in the gateway's directory.
+    pub const FILE_NAME: &str = "progress.json";
+}

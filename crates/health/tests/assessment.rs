@@ -1,0 +1,96 @@
+//! The assessment of constructed station reports.
+
+use std::collections::BTreeMap;
+
+use pastnet_deployment::{DeploymentSpec, StationAddresses, provision};
+use pastnet_evidence::Registry;
+use pastnet_health::{Cause, DeploymentState, Health, Observation, StationState, assess_health};
+use pastnet_notary::{PeerStatus, SlotStatus, Status};
+use pastnet_protocol::StationId;
+
+const NOW_MS: u64 = 1_800_000_000_000;
+
+fn create_registry() -> Registry {
+    let mut spec = DeploymentSpec::generate(7, 2);
+    for (index, station) in spec.stations.iter_mut().enumerate() {
+        let build_address = |port: u16| ([127, 0, 0, 1], port + index as u16).into();
+        station.addresses = Some(StationAddresses { radio: build_address(100), backhaul: build_address(200), metrics: build_address(300) });
+    }
+    provision(&spec, &mut rand::rng(), NOW_MS - 3_600_000).unwrap().registry
+}
+
+/// Assesses seven healthy reports after `edit`, which returns false for an unreachable station.
+fn assess_reports(edit: impl Fn(u16, &mut Status) -> bool) -> Health {
+    let observe_station = |station| {
+        let slot = SlotStatus {
+            is_caught_up: true,
+            is_disk_intact: true,
+            is_clock_confirmed: true,
+            last_reading_s: vec![(NOW_MS / 1000) as u32; 2],
+            ..SlotStatus::default()
+        };
+        let mut status = Status { wall_ms: NOW_MS, slots: vec![slot], ..Status::default() };
+        let is_reachable = edit(station, &mut status);
+        let observation = Observation { status, sent_at_ms: NOW_MS - 100, received_at_ms: NOW_MS + 100 };
+        (StationId(station), is_reachable.then_some(observation).ok_or("refused".to_owned()))
+    };
+    assess_health(&create_registry(), &(0..7).map(observe_station).collect(), NOW_MS)
+}
+
+#[test]
+fn unreachable_stations_are_unknown_and_reduce_the_quorum() {
+    use Cause::*;
+    for (unreachable_count, state, causes) in [
+        (0, DeploymentState::Healthy, &[][..]),
+        (1, DeploymentState::Degraded, &[StationUnknown]),
+        (2, DeploymentState::Degraded, &[CellAtRisk, StationUnknown]),
+        (3, DeploymentState::Unavailable, &[CellWithoutQuorum, StationUnknown]),
+    ] {
+        let health = assess_reports(|station, _| station >= unreachable_count);
+        assert_eq!(health.state, state);
+        assert!(health.problems.keys().eq(causes), "{:?}", health.problems);
+        let unknown = health.stations.iter().filter(|station| station.state == StationState::Unknown);
+        assert_eq!(unknown.count(), usize::from(unreachable_count));
+    }
+}
+
+#[test]
+fn two_stations_can_neither_accuse_a_peer_nor_hide_a_silent_sensor() {
+    for (reporter_count, is_believed) in [(2, false), (4, true)] {
+        let health = assess_reports(|station, status| {
+            let slot = &mut status.slots[0];
+            if station < reporter_count {
+                slot.peers.push(PeerStatus { station: 6, invalid_messages: 1, ..PeerStatus::default() });
+            } else {
+                slot.last_reading_s[1] -= 600;
+            }
+            true
+        });
+        assert_eq!(health.problems.contains_key(&Cause::StationMisbehaving), is_believed);
+        assert_eq!(health.silent_sensors.is_empty(), is_believed);
+    }
+}
+
+#[test]
+fn station_problems_are_grouped_by_cause() {
+    let health = assess_reports(|station, status| {
+        match station {
+            0 => status.wall_ms += 5_100,
+            1 => status.wall_ms = u64::MAX,
+            // Two sensors at 10 s grow by 34,560 bytes a day.
+            2 => status.disk_available_bytes = Some(345_600),
+            3 => status.slots.clear(),
+            _ => status.disk_available_bytes = Some(1 << 30),
+        }
+        true
+    });
+    let list_names = |names: &[&str]| names.iter().map(|name| name.to_string()).collect::<Vec<_>>();
+    let expected = BTreeMap::from([
+        (Cause::StationCatchingUp, list_names(&["station-3"])),
+        (Cause::ClockOffset, list_names(&["station-0", "station-1"])),
+        (Cause::DiskLow, list_names(&["station-2"])),
+    ]);
+    assert_eq!(health.problems, expected);
+    assert_eq!(health.stations[0].clock_offset_ms, Some(5_000));
+    assert_eq!(health.stations[2].disk_days_left, Some(10));
+}

@@ -1,0 +1,189 @@
+//! `pastnet status`
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use pastnet_client::Client;
+use pastnet_deployment::Deployment;
+use pastnet_evidence::Registry;
+use pastnet_health::{
+    ArchiveProgress, Cause, CellHealth, DeploymentState, Health, SilentSensor, StationHealth,
+    StationState, collect_health, sample_verdicts,
+};
+use pastnet_station::process::{Service, raise_descriptor_limit};
+use serde::Serialize;
+
+use crate::arguments::{DeploymentArgument, parse_duration};
+
+/// A line of the text form names at most this many stations, cells or relays.
+const MAX_LISTED_NAMES: usize = 6;
+
+/// Show the health of stations, cells and sensors
+///
+/// Exits with 0 if healthy, 3 if degraded and 4 if a cell has no quorum. Silent sensors are listed
+/// and do not change the exit code.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  pastnet status
+  pastnet status --json | jq '.problems'")]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// Print every station, cell and silent sensor as JSON
+    #[arg(long)]
+    json: bool,
+    /// A station that takes longer to answer is unknown
+    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = parse_duration)]
+    timeout: Duration,
+}
+
+#[derive(Serialize)]
+struct StatusReport<'a> {
+    state: DeploymentState,
+    as_of_ms: u64,
+    root_fingerprint: String,
+    gateway_url: String,
+    gateway_pid: Option<u32>,
+    problems: &'a BTreeMap<Cause, Vec<String>>,
+    stations: Vec<StationEntry<'a>>,
+    cells: &'a [CellHealth],
+    sensor_count: usize,
+    silent_sensors: &'a [SilentSensor],
+    /// Silent sensors by the name of their nearest audible station.
+    silent_sensors_by_relay: BTreeMap<String, usize>,
+    sampled_verdicts: BTreeMap<&'static str, u64>,
+    #[serde(flatten)]
+    archive: ArchiveProgress,
+}
+
+#[derive(Serialize)]
+struct StationEntry<'a> {
+    #[serde(flatten)]
+    health: &'a StationHealth,
+    pid: Option<u32>,
+    data_directory: Option<PathBuf>,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    raise_descriptor_limit();
+    let deployment = Deployment::open(&arguments.deployment.directory)?;
+    let client = Client::open(&deployment)?;
+    let (health, sampled_verdicts) = tokio::runtime::Runtime::new()?.block_on(async {
+        tokio::join!(collect_health(&client, arguments.timeout), sample_verdicts(&client, arguments.timeout))
+    });
+    let progress = std::fs::read(deployment.get_gateway_directory().join(ArchiveProgress::FILE_NAME));
+    let report = StatusReport {
+        state: health.state,
+        as_of_ms: health.as_of_ms,
+        root_fingerprint: deployment.get_root_fingerprint().to_string(),
+        gateway_url: deployment.get_gateway_url(),
+        gateway_pid: Service::for_gateway(&deployment).find_pid()?,
+        problems: &health.problems,
+        stations: list_stations(&deployment, &health)?,
+        cells: &health.cells,
+        sensor_count: health.sensor_count,
+        silent_sensors: &health.silent_sensors,
+        silent_sensors_by_relay: count_by_relay(&deployment, &client.get_registry(), &health)?,
+        sampled_verdicts,
+        archive: progress.ok().and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default(),
+    };
+    if arguments.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        print!("{}", format_report(&report));
+    }
+    Ok(ExitCode::from(match health.state {
+        DeploymentState::Healthy => 0,
+        DeploymentState::Degraded => 3,
+        DeploymentState::Unavailable => 4,
+    }))
+}
+
+fn list_stations<'a>(deployment: &Deployment, health: &'a Health) -> Result<Vec<StationEntry<'a>>> {
+    let local_stations = deployment.list_local_stations()?;
+    let build_entry = |health: &'a StationHealth| {
+        let local = local_stations.iter().find(|local| local.station == health.station);
+        let pid = local.map(|local| Service::for_station(deployment, local, None).find_pid());
+        let data_directory = local.map(|local| local.get_data_directory());
+        Ok(StationEntry { health, pid: pid.transpose()?.flatten(), data_directory })
+    };
+    health.stations.iter().map(build_entry).collect()
+}
+
+fn count_by_relay(deployment: &Deployment, registry: &Registry, health: &Health) -> Result<BTreeMap<String, usize>> {
+    let mut counts = BTreeMap::new();
+    if !health.silent_sensors.is_empty() {
+        let coverage = deployment.load_coverage()?;
+        for silent in &health.silent_sensors {
+            let relay = coverage.get_audible_stations(silent.sensor).first();
+            let relay = relay.and_then(|relay| registry.get_station(*relay));
+            *counts.entry(relay.map_or("unknown", |relay| &relay.name).to_owned()).or_default() += 1;
+        }
+    }
+    Ok(counts)
+}
+
+fn format_report(report: &StatusReport<'_>) -> String {
+    let (cells, stations) = (report.cells.iter(), report.stations.iter().map(|entry| entry.health));
+    let format_age = |time_ms: Option<u64>| match time_ms {
+        None => "none".to_owned(),
+        Some(time_ms) => {
+            let age = Duration::from_secs(report.as_of_ms.saturating_sub(time_ms) / 1000);
+            format!("{} ago", jiff::fmt::friendly::SpanPrinter::new().unsigned_duration_to_string(&age))
+        }
+    };
+    let format_figure = |figure: Option<u64>, unit: &str| figure.map_or("unknown".to_owned(), |figure| format!("{figure} {unit}"));
+    let sum_cells = |get_count: fn(&CellHealth) -> Option<u64>| cells.clone().filter_map(get_count).fold(0, u64::saturating_add);
+    let serving_count = stations.clone().filter(|station| station.state == StationState::Serving).count();
+    let quorate_count = cells.clone().filter(|cell| cell.serving_count >= cell.quorum_size).count();
+    let clock_offset_ms = stations.clone().filter_map(|station| station.clock_offset_ms).map(i64::unsigned_abs).max();
+    let gateway_process = report.gateway_pid.map_or("not running here".to_owned(), |pid| format!("pid {pid}"));
+    let lines = [
+        ("State", format!("{:?}", report.state).to_lowercase()),
+        ("Root fingerprint", report.root_fingerprint.clone()),
+        ("Gateway", format!("{} ({gateway_process})", report.gateway_url)),
+        ("Stations", format!("{serving_count} of {} serving", report.stations.len())),
+        ("Cells", format!("{quorate_count} of {} with a quorum", report.cells.len())),
+        ("Sensors", format!("{} of {} silent", report.silent_sensors.len(), report.sensor_count)),
+        ("Verdicts", format_verdicts(&report.sampled_verdicts)),
+        ("Pending readings", sum_cells(|cell| cell.pending_readings).to_string()),
+        ("Oldest pending", format_age(cells.clone().filter_map(|cell| cell.oldest_pending_ms).min())),
+        ("Skipped samples", sum_cells(|cell| cell.skipped_samples).to_string()),
+        ("Largest clock offset", format_figure(clock_offset_ms, "ms")),
+        ("Least disk left", format_figure(stations.filter_map(|station| station.disk_days_left).min(), "days")),
+        ("Last seal", format_age(cells.clone().filter_map(|cell| cell.last_seal_ms).max())),
+        ("Last anchor", format_age(report.archive.last_anchor_ms)),
+    ];
+    let mut text: String = lines.iter().map(|(label, value)| format!("{label:<22}{value}\n")).collect();
+    for (cause, names) in report.problems {
+        text += &format_list(cause.get_description(), names);
+    }
+    let mut relays: Vec<_> = report.silent_sensors_by_relay.iter().collect();
+    relays.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
+    let relays: Vec<String> = relays.iter().map(|(relay, count)| format!("{relay} ({count})")).collect();
+    text + &format_list("Relays with silent sensors", &relays)
+}
+
+fn format_verdicts(counts: &BTreeMap<&str, u64>) -> String {
+    let total: u64 = counts.values().sum();
+    if total == 0 {
+        return "no sampled reading is 1 to 2 minutes old".to_owned();
+    }
+    let shares: Vec<String> = (counts.iter().rev().filter(|(_, count)| **count > 0))
+        .map(|(verdict, count)| format!("{:.1}% {verdict}", *count as f64 * 100.0 / total as f64))
+        .collect();
+    format!("{} ({total} sampled readings, 1 to 2 minutes old)", shares.join(", "))
+}
+
+fn format_list(heading: &str, names: &[String]) -> String {
+    if names.is_empty() {
+        return String::new();
+    }
+    let ellipsis = if names.len() > MAX_LISTED_NAMES { ", ..." } else { "" };
+    let listed = names[..names.len().min(MAX_LISTED_NAMES)].join(", ");
+    format!("\n{heading} ({}): {listed}{ellipsis}\n", names.len())
+}

@@ -1,0 +1,79 @@
+# Prometheus alert rules. Scrape each station's metrics address under the job name `pastnet`.
+# The thresholds assume the default parameters: a quorum of 5, hourly seals, 2 s of clock tolerance.
+groups:
+  - name: pastnet
+    rules:
+      - record: cell:pastnet_serving_slots:sum
+        expr: >-
+          sum by (cell) (pastnet_slot_caught_up * pastnet_slot_clock_confirmed)
+          or 0 * count by (cell) (last_over_time(pastnet_slot_caught_up[1d]))
+      - alert: PastnetCellWithoutQuorum
+        expr: cell:pastnet_serving_slots:sum < 5
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cell {{ $labels.cell }} has no quorum: readings are neither acked nor verified."
+      - alert: PastnetCellAtRisk
+        expr: cell:pastnet_serving_slots:sum == 5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One more failure would stop cell {{ $labels.cell }}."
+      - alert: PastnetStationDown
+        expr: up{job="pastnet"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Station {{ $labels.instance }} does not answer."
+      - alert: PastnetStationRestarting
+        expr: resets(pastnet_uptime_seconds[30m]) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: "Station {{ $labels.instance }} keeps restarting; check its log and its disk."
+      - alert: PastnetStationCatchingUp
+        expr: pastnet_slot_caught_up == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Station {{ $labels.instance }} has not caught up with cell {{ $labels.cell }}."
+      - alert: PastnetClockOffset
+        expr: abs(quantile by (peer) (0.5, pastnet_peer_clock_offset_seconds)) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of station number {{ $labels.peer }} is more than 1 s off."
+      - alert: PastnetPeerMisbehaving
+        expr: count by (peer) (increase(pastnet_peer_invalid_messages_total[15m]) > 0) > 2
+        labels: { severity: critical }
+        annotations:
+          summary: "Station number {{ $labels.peer }} sends invalid messages; it may be captured."
+      - alert: PastnetVerificationStalled
+        expr: >-
+          sum by (cell) (rate(pastnet_slot_certified_readings_total[10m]))
+          < 0.9 * sum by (cell) (rate(pastnet_slot_stored_blocks_total[10m]))
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cell {{ $labels.cell }} certifies under 90% of what it stores."
+      - alert: PastnetSealOverdue
+        expr: time() - max by (cell) (pastnet_slot_last_seal_timestamp_seconds) > 3 * 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "Cell {{ $labels.cell }} has not sealed for three hours."
+      - alert: PastnetSamplesSkipped
+        expr: max by (cell) (increase(pastnet_slot_skipped_samples_total[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Sensors of cell {{ $labels.cell }} skipped samples because their buffers were full."
+      - alert: PastnetRelaySpooling
+        expr: pastnet_relay_spooled_frames > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Relay {{ $labels.instance }} cannot deliver frames."
+      - alert: PastnetDiskFilling
+        expr: predict_linear(pastnet_disk_available_bytes[2d], 30 * 86400) < 0
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of station {{ $labels.instance }} will be full within 30 days."
