@@ -299,6 +299,7 @@ impl StationLogic for Node {
         Status {
             wall_ms: now.wall_ms,
             key_period: self.shared.keys.signer.period(),
+            disk_available_bytes: self.shared.data.get_available_bytes(),
             relay: self.relay.get_status(),
             slots: self
                 .notaries

@@ -10,6 +10,8 @@ pub struct Status {
     pub wall_ms: u64,
     /// The key period (Unix hour) of the current signing key.
     pub key_period: u32,
+    /// The free space for the data directory, if it is known.
+    pub disk_available_bytes: Option<u64>,
     pub relay: RelayStatus,
     pub slots: Vec<SlotStatus>,
 }

@@ -4,6 +4,7 @@ pub mod arguments;
 mod commands;
 pub mod confirmation;
 pub mod inventory;
+mod services;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;

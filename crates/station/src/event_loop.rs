@@ -108,18 +108,18 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             self.iteration_count += 1;
             for event in &events {
                 match event.token() {
-                    RADIO_TOKEN => self.radio.is_readable = true,
+                    RADIO_TOKEN => self.radio.socket.is_readable = true,
                     token if token >= FIRST_BACKHAUL_TOKEN => self.backhaul.handle_event(event),
                     token => self.serve_http(token),
                 }
             }
-            self.radio.is_readable &= stop_deadline.is_none();
+            self.radio.socket.is_readable &= stop_deadline.is_none();
             self.process_inputs()?;
         }
     }
 
     fn get_poll_timeout(&self, now: Instant) -> Duration {
-        if self.radio.is_readable {
+        if self.radio.socket.is_readable {
             return Duration::ZERO;
         }
         let logic_timeout_ms =
@@ -148,7 +148,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
 
     fn process_datagrams(&mut self) -> Result<(), FatalError> {
         let start = self.radio.counters;
-        while self.radio.is_readable
+        while self.radio.socket.is_readable
             && self.radio.counters.received_datagrams - start.received_datagrams < RADIO_QUANTUM_DATAGRAMS
             && self.radio.counters.received_bytes - start.received_bytes < RADIO_QUANTUM_BYTES
         {
@@ -167,7 +167,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     /// Serves readers for one quantum. Under an ingest backlog they get at most half of the time.
     fn process_requests(&mut self) -> Result<(), FatalError> {
         let started_at = Instant::now();
-        let has_backlog = self.radio.is_readable || self.backhaul.has_unread_messages();
+        let has_backlog = self.radio.socket.is_readable || self.backhaul.has_unread_messages();
         if has_backlog && started_at < self.readers_resume_at {
             return Ok(());
         }
@@ -188,7 +188,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     fn perform_outputs(&mut self) {
         while let Some(output) = self.logic.poll_output() {
             match output {
-                Output::Radio { destination, datagram } => self.radio.queue_datagram(destination, datagram),
+                Output::Radio { destination, datagram } => self.radio.socket.queue_datagram(destination, &datagram),
                 Output::Peer { station, message } => self.backhaul.send_message(station.0, &message),
                 Output::Response { request_id, message } => self.backhaul.send_response(request_id, &message),
             }

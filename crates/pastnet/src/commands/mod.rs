@@ -6,6 +6,10 @@ use std::process::ExitCode;
 mod completions;
 mod fleet;
 mod init;
+mod down;
+mod station;
+mod status;
+mod up;
 mod sensor;
 
 macro_rules! define_commands {
@@ -29,6 +33,10 @@ macro_rules! define_commands {
 
 define_commands! {
     Init => init,
+    Up => up,
+    Down => down,
+    Status => status,
+    Station => station,
     Fleet => fleet,
     Sensor => sensor,
     Completions => completions,

@@ -52,6 +52,11 @@ pub trait FileSystem: Send + Sync {
     /// Returns a value that a remote party cannot predict; seeded in a simulation.
     fn generate_salt(&self) -> io::Result<u32>;
 
+    /// Returns the free space in bytes, if it is known.
+    fn get_available_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// Returns a file's contents, or `None` if there is no such file.
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         self.open_file(name)?

@@ -65,6 +65,11 @@ impl OsFileSystem {
 }
 
 impl FileSystem for OsFileSystem {
+    fn get_available_bytes(&self) -> Option<u64> {
+        let usage = rustix::fs::statvfs(&self.root).ok()?;
+        usage.f_bavail.checked_mul(usage.f_frsize)
+    }
+
     fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
         let path = self.root.join(name);
         let result = match OpenOptions::new().read(true).write(true).open(&path) {
