@@ -94,6 +94,8 @@ pub struct SensorFacts {
     pub window_length: u32,
     /// Whether one of the sensor's audible stations has no fault during the run.
     pub has_healthy_relay: bool,
+    /// Whether faults without an end may keep the sensor from reaching any station.
+    pub is_isolated: bool,
     pub at_ms: u64,
 }
 

@@ -121,9 +121,11 @@ impl Checker {
         Ok(())
     }
 
-    /// Returns the number of violations so far.
-    pub fn get_violation_count(&self) -> u64 {
-        self.violations.counts.values().sum()
+    /// Returns whether every reading of `sensor` that can reach a verdict has been seen with one.
+    pub fn is_settled(&self, sensor: &str) -> bool {
+        self.sensors.get(sensor).is_none_or(|log| {
+            (0..log.taken.len()).rev().all(|position| log.taken[position].has_verdict || log.is_stranded(position))
+        })
     }
 
     /// Ends the check. A sensor without a final query is a violation, so a truncated history cannot pass.

@@ -113,6 +113,9 @@ impl QueryCheck<'_> {
                 &format!("is {:?} without a quorum", row.verdict),
             );
         }
+        if row.verdict != Verdict::Pending {
+            self.log.record_verdict(key);
+        }
         match row.verdict {
             Verdict::Verified => {
                 self.check_authenticity(key);
@@ -370,7 +373,7 @@ impl QueryCheck<'_> {
         for position in 0..self.log.taken.len() {
             let key = self.log.taken[position].key;
             let problem = match find_row(rows, key) {
-                _ if self.is_stranded(position) => continue,
+                _ if self.log.is_stranded(position) => continue,
                 Some(row) if row.verdict == Verdict::Pending => {
                     format!("is still pending ({})", row.reason)
                 }
@@ -381,35 +384,7 @@ impl QueryCheck<'_> {
         }
     }
 
-    /// Whether a window of the reading at `position` may be incomplete through no fault of the stations.
-    ///
-    /// A sensor may evict an unacked block that has a custody receipt, but only once later readings fill
-    /// its buffer. A destroyed sensor loses its buffer, and a thief can fork a stolen sensor's windows.
-    fn is_stranded(&self, position: usize) -> bool {
-        let log = &*self.log;
-        let reach = log.facts.window_length.saturating_sub(1) as usize;
-        let last_needed = position + reach;
-        let is_forked = log.theft.as_ref().is_some_and(|theft| {
-            log.taken.get(last_needed).is_none_or(|taken| {
-                taken
-                    .acked_ms
-                    .is_none_or(|acked_ms| acked_ms >= theft.at_ms)
-            })
-        });
-        let is_truncated = log.is_destroyed && last_needed >= log.taken.len();
-        let has_hole = (position.saturating_sub(reach)..log.taken.len().min(last_needed + 1)).any(
-            |neighbour| {
-                let taken = &log.taken[neighbour];
-                let may_be_evicted = log.taken.len() - neighbour > MIN_BUFFERED_READINGS;
-                taken.acked_ms.is_none() && (log.is_destroyed || may_be_evicted)
-            },
-        );
-        is_forked || is_truncated || has_hole
-    }
 }
-
-/// The number of readings that a sensor buffers at least, whatever its channels and window length.
-const MIN_BUFFERED_READINGS: usize = 12;
 
 fn get_latest_time_ms(row: &Row) -> u64 {
     row.timestamp_ms.max(row.received_at_ms.unwrap_or(0))

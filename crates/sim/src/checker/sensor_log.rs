@@ -7,6 +7,9 @@ use anyhow::{Context, Result};
 
 use crate::history::{Reading, Row, SensorFacts, Values};
 
+/// The number of readings that a sensor buffers at least, whatever its channels and window length.
+const MIN_BUFFERED_READINGS: usize = 12;
+
 /// The identity of a reading within its sensor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ReadingKey {
@@ -41,6 +44,8 @@ pub(super) struct TakenReading {
     pub acked_ms: Option<u64>,
     /// Whether the final query returned the reading.
     pub is_stored: bool,
+    /// Whether a query returned the reading with a verdict other than `pending`.
+    pub has_verdict: bool,
 }
 
 pub(super) struct VerifiedReading {
@@ -102,7 +107,7 @@ impl SensorLog {
             key,
             taken_ms: reading.at_ms,
             acked_ms: None,
-            is_stored: false,
+            is_stored: false, has_verdict: false,
         });
         Ok(())
     }
@@ -128,6 +133,31 @@ impl SensorLog {
         self.forged
             .entry(ReadingKey::from_reading(reading))
             .or_insert(reading.at_ms);
+    }
+
+    pub fn record_verdict(&mut self, key: ReadingKey) {
+        if let Some(position) = self.find_taken(key.index).filter(|position| self.taken[*position].key == key) {
+            self.taken[position].has_verdict = true;
+        }
+    }
+
+    /// Returns whether a window of the reading at `position` may stay incomplete through no fault of
+    /// the stations.
+    ///
+    /// A sensor may evict an unacked block that has a custody receipt, but only once later readings fill
+    /// its buffer. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, the
+    /// last windows of the index range never close, and a thief can fork a stolen sensor's windows.
+    pub fn is_stranded(&self, position: usize) -> bool {
+        let reach = self.facts.window_length.saturating_sub(1);
+        let last_needed = position + reach as usize;
+        let neighbours = position.saturating_sub(reach as usize)..self.taken.len().min(last_needed + 1);
+        let is_silenced = self.is_destroyed || self.facts.is_isolated;
+        let is_truncated = (is_silenced || self.theft.is_some()) && last_needed >= self.taken.len();
+        let has_hole = neighbours.into_iter().any(|neighbour| match self.taken[neighbour].acked_ms {
+            Some(acked_ms) => self.theft.as_ref().is_some_and(|theft| acked_ms >= theft.at_ms),
+            None => is_silenced || self.theft.is_some() || self.taken.len() - neighbour > MIN_BUFFERED_READINGS,
+        });
+        is_truncated || has_hole
     }
 
     /// Returns the position of `index` in `taken`.

@@ -18,6 +18,9 @@ pub struct Expectations {
     /// The least number of queries by a reader that was cut off from a quorum.
     pub min_cut_off_queries: Option<u64>,
     pub backlog: Option<Backlog>,
+    /// Whether every honest station must have sealed and pruned its certified readings before the
+    /// final queries.
+    pub is_sealed: bool,
 }
 
 /// Every honest reading taken before `at` is verified at most `within` after `at`.

@@ -1,0 +1,237 @@
+//! One simulated machine: its disks, its station process, and the faults that stop or suspend it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pastnet_notary::{FatalError, Input, NodeConfig, Now, Output, StationLogic, Status, Tuning};
+use pastnet_protocol::StationId;
+use pastnet_storage::{MemoryFileSystem, MemorySnapshot, PowerLoss};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::history::Rule;
+use crate::scenario::FaultKind;
+use crate::station::FaultyStation;
+use crate::timeline::Transition;
+use crate::workload::RunContext;
+
+/// The delay before a station that stopped by itself is started again.
+const RESTART_DELAY_MS: u64 = 1_000;
+/// A suspended process's sockets hold this many packets.
+const MAX_QUEUED_PACKETS: usize = 2_000;
+/// A station whose timeout stays due for this many consecutive calls is in a busy loop.
+const MAX_IMMEDIATE_TIMEOUTS: u32 = 10_000;
+/// The address of the sensors.
+const RADIO_SOURCE: SocketAddr = SocketAddr::V4(std::net::SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, 1));
+
+/// An input on its way to a station.
+pub enum Packet {
+    Radio(Vec<u8>),
+    Peer(StationId, Vec<u8>),
+    Request(u64, Vec<u8>),
+}
+
+pub struct Host {
+    context: RunContext,
+    pub station: StationId,
+    pub keys: MemoryFileSystem,
+    data: MemoryFileSystem,
+    random: ChaCha8Rng,
+    process: Option<FaultyStation>,
+    /// The true time at which the process's monotonic clock was 0.
+    boot_ms: u64,
+    /// When to start the process if it is down; `u64::MAX` while a fault keeps it down.
+    restart_ms: u64,
+    is_paused: bool,
+    /// Whether a corrupted byte excuses a fatal error.
+    is_corrupted: bool,
+    /// The data directories that `old_disk` faults restore, by fault position.
+    snapshots: BTreeMap<usize, MemorySnapshot>,
+    inbox: VecDeque<Packet>,
+    next_timeout_ms: u64,
+}
+
+impl Host {
+    /// Creates a host with the provisioned `keys` directory, whose process starts at `start_ms`.
+    pub fn new(context: RunContext, station: StationId, keys: &MemorySnapshot, start_ms: u64) -> Self {
+        let mut random = context.timeline.create_random("host", station.0.into());
+        let host = Self {
+            context,
+            station,
+            keys: MemoryFileSystem::new(random.random()),
+            data: MemoryFileSystem::new(random.random()),
+            random,
+            process: None,
+            boot_ms: 0,
+            restart_ms: start_ms,
+            is_paused: false,
+            is_corrupted: false,
+            snapshots: BTreeMap::new(),
+            inbox: VecDeque::new(),
+            next_timeout_ms: start_ms,
+        };
+        host.keys.restore_snapshot(keys);
+        host
+    }
+
+    /// Returns the true time at which to call [`Self::run`].
+    pub fn get_next_timeout(&self) -> u64 {
+        self.next_timeout_ms
+    }
+
+    /// Returns the status of the process, if it is running.
+    pub fn get_status(&self, now_ms: u64) -> Option<Status> {
+        Some(self.process.as_ref()?.get_status(self.read_clocks(now_ms)))
+    }
+
+    /// Queues `packet`, or returns it if the process is down or its sockets are full.
+    pub fn receive_packet(&mut self, now_ms: u64, packet: Packet) -> Option<Packet> {
+        if self.process.is_none() || (self.is_paused && self.inbox.len() >= MAX_QUEUED_PACKETS) {
+            return Some(packet);
+        }
+        self.inbox.push_back(packet);
+        if !self.is_paused {
+            self.next_timeout_ms = now_ms;
+        }
+        None
+    }
+
+    /// Starts the process if that is due, feeds it its input and timeouts, and appends its outputs.
+    pub fn run(&mut self, now_ms: u64, outputs: &mut Vec<Output>) {
+        let _span = tracing::error_span!("station", id = self.station.0).entered();
+        if let Err(error) = self.run_process(now_ms, outputs) {
+            self.handle_fatal_error(now_ms, &error);
+        }
+        self.next_timeout_ms = match &self.process {
+            _ if self.is_paused => u64::MAX,
+            Some(process) => self.boot_ms.saturating_add(process.get_next_timeout()).max(now_ms + 1),
+            None => self.restart_ms,
+        };
+    }
+
+    fn run_process(&mut self, now_ms: u64, outputs: &mut Vec<Output>) -> Result<(), FatalError> {
+        if self.is_paused {
+            return Ok(());
+        }
+        if self.process.is_none() && self.restart_ms <= now_ms {
+            self.start_process(now_ms)?;
+        }
+        let now = self.read_clocks(now_ms);
+        let Some(process) = &mut self.process else { return Ok(()) };
+        for packet in self.inbox.drain(..) {
+            let input = match &packet {
+                Packet::Radio(datagram) => Input::Radio { source: RADIO_SOURCE, datagram },
+                Packet::Peer(station, message) => Input::Peer { station: *station, message },
+                Packet::Request(request_id, message) => Input::Request { request_id: *request_id, message },
+            };
+            process.handle_input(now, input)?;
+        }
+        for _ in 0..MAX_IMMEDIATE_TIMEOUTS {
+            if process.get_next_timeout() <= now.monotonic_ms {
+                process.handle_input(now, Input::Timeout)?;
+            }
+            outputs.extend(std::iter::from_fn(|| process.poll_output()));
+            if process.get_next_timeout() > now.monotonic_ms {
+                return Ok(());
+            }
+        }
+        Err(FatalError::Format("the timeout stays due: busy loop".to_owned()))
+    }
+
+    fn start_process(&mut self, now_ms: u64) -> Result<(), FatalError> {
+        self.boot_ms = now_ms - self.random.random_range(0..1_000_000);
+        let root = self.context.topology.registry.fingerprint();
+        let config = NodeConfig { station: self.station, root, tuning: Tuning::default(), seed: self.random.random() };
+        let (keys, data) = (Arc::new(self.keys.clone()), Arc::new(self.data.clone()));
+        self.process = Some(FaultyStation::open(config, keys, data, self.read_clocks(now_ms), self.context.timeline.clone())?);
+        Ok(())
+    }
+
+    fn handle_fatal_error(&mut self, now_ms: u64, error: &FatalError) {
+        tracing::debug!("stopped: {error}");
+        self.stop_process();
+        let RunContext { topology, timeline, recorder, .. } = &self.context;
+        let is_disk_error = matches!(error, FatalError::Disk(_));
+        if is_disk_error && timeline.list_station_faults(self.station, now_ms).any(FaultKind::fails_disk) {
+            return;
+        }
+        if is_disk_error && std::mem::take(&mut self.is_corrupted) {
+            self.restart_ms = now_ms + RESTART_DELAY_MS;
+        } else {
+            let detail = format!("{} stopped without a fault: {error}", topology.get_station_name(self.station));
+            recorder.record_violation(Rule::Liveness, detail, now_ms);
+        }
+    }
+
+    fn stop_process(&mut self) {
+        self.process = None;
+        self.inbox.clear();
+        self.restart_ms = u64::MAX;
+    }
+
+    fn read_clocks(&self, now_ms: u64) -> Now {
+        Now { monotonic_ms: now_ms - self.boot_ms, wall_ms: now_ms }
+    }
+
+    /// Copies the data directory for the `old_disk` fault at `position`.
+    pub fn take_snapshot(&mut self, position: usize) {
+        self.snapshots.insert(position, self.data.take_snapshot());
+    }
+
+    /// Starts or ends a fault of this host.
+    pub fn apply_transition(&mut self, now_ms: u64, transition: Transition) {
+        let timeline = self.context.timeline.clone();
+        let kind = &timeline.faults[transition.position].kind;
+        if transition.is_end {
+            self.end_fault(kind);
+        } else {
+            self.start_fault(kind, transition.position);
+        }
+        let has_fault = |predicate: fn(&FaultKind) -> bool| timeline.list_station_faults(self.station, now_ms).any(predicate);
+        self.is_paused = has_fault(|kind| matches!(kind, FaultKind::Pause {}));
+        if has_fault(FaultKind::stops_station) {
+            self.restart_ms = u64::MAX;
+        } else if !has_fault(FaultKind::fails_disk) {
+            self.keys.clear_faults();
+            self.data.clear_faults();
+            self.restart_ms = now_ms;
+        }
+        self.next_timeout_ms = now_ms;
+    }
+
+    fn start_fault(&mut self, kind: &FaultKind, position: usize) {
+        if kind.stops_station() {
+            self.stop_process();
+        }
+        let failing_disk = if self.random.random_ratio(1, 4) { &self.keys } else { &self.data };
+        match *kind {
+            FaultKind::PowerLoss { torn, after_disk_calls: None } => self.lose_power(torn),
+            FaultKind::PowerLoss { after_disk_calls: Some(call_count), .. } => failing_disk.fail_calls_after(call_count),
+            FaultKind::FailedFsync {} => failing_disk.fail_next_sync(),
+            FaultKind::FullDisk {} => self.data.set_capacity(Some(self.data.get_used_bytes())),
+            FaultKind::CorruptDisk { .. } => {
+                let corrupted = self.data.corrupt_random_byte("");
+                tracing::debug!("station {} corrupted {corrupted:?}", self.station.0);
+                self.is_corrupted = true;
+            }
+            FaultKind::EmptyDisk {} => self.data.erase(),
+            FaultKind::OldDisk { .. } => self.data.restore_snapshot(&self.snapshots.remove(&position).unwrap_or_default()),
+            _ => {}
+        }
+    }
+
+    /// Power that was to fail inside a disk call fails now at the latest.
+    fn end_fault(&mut self, kind: &FaultKind) {
+        if let FaultKind::PowerLoss { torn, after_disk_calls: Some(_) } = *kind {
+            self.stop_process();
+            self.lose_power(torn);
+        }
+    }
+
+    fn lose_power(&self, is_torn: bool) {
+        let mode = if is_torn { PowerLoss::Tear } else { PowerLoss::DropUnsynced };
+        self.keys.lose_power(mode);
+        self.data.lose_power(mode);
+    }
+}

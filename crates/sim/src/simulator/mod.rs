@@ -1,0 +1,229 @@
+//! Runs a scenario on a virtual clock, network and disks, with the production sensor, station and
+//! reader code. A run is a function of its scenario alone.
+
+mod host;
+mod probes;
+mod provisioning;
+pub mod trace;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Result;
+use pastnet_client::Operation;
+use pastnet_notary::Output;
+use pastnet_protocol::StationId;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::checker::Report;
+use crate::history::{HistoryWriter, Rule};
+use crate::recorder::Recorder;
+use crate::scenario::{FaultKind, Scenario};
+use crate::schedule::Schedule;
+use crate::timeline::{Timeline, Transition};
+use crate::topology::Topology;
+use crate::workload::{CellReaders, Field, RunContext, issue_sensors};
+use host::{Host, Packet};
+use provisioning::{PROVISIONING_TIME_MS, get_deployment};
+
+/// Stations start this long before the workload.
+const WARM_UP_MS: u64 = 3_000;
+/// Each packet takes from 1 ms to this, in addition to the scenario's delays.
+const MAX_LATENCY_MS: u64 = 3;
+/// How often the end of the workload is tested for.
+const COMPLETION_CHECK_INTERVAL_MS: u64 = 1_000;
+/// The workload starts this long after a key period's start at most, so some runs cross into the next.
+const START_OFFSET_RANGE_MS: std::ops::Range<u64> = 3_100_000..3_600_000;
+
+enum Event {
+    Deliver(StationId, Packet),
+    /// A response, or a refused connection, for the request with this simulator-wide id.
+    Respond(u64, Option<Vec<u8>>),
+    Reply(Vec<u8>),
+    Transition(Transition),
+    /// Copies the data directories for the `old_disk` fault at this position.
+    Snapshot(usize),
+    CheckCompletion,
+}
+
+struct World {
+    context: RunContext,
+    now_ms: u64,
+    random: ChaCha8Rng,
+    events: Schedule<Event>,
+    /// By station id.
+    hosts: Vec<Host>,
+    /// The arrival time of the last message on each link, which later ones do not overtake.
+    link_arrivals_ms: BTreeMap<(StationId, StationId), u64>,
+    field: Field,
+    readers: Vec<CellReaders>,
+    /// The position in `readers` and the request id of each request in progress.
+    requests: BTreeMap<u64, (usize, u64)>,
+    next_request_id: u64,
+    may_finish: Arc<AtomicBool>,
+}
+
+/// Simulates `scenario` and checks its history, which is also written to `writer`.
+pub fn simulate_scenario(scenario: &Scenario, writer: Option<HistoryWriter>) -> Result<Report> {
+    let mut world = World::new(scenario, writer)?;
+    while !world.readers.iter().all(CellReaders::is_finished) {
+        world.step()?;
+    }
+    world.check_hosts();
+    world.context.recorder.finish()
+}
+
+impl World {
+    fn new(scenario: &Scenario, writer: Option<HistoryWriter>) -> Result<Self> {
+        let deployment = get_deployment(scenario)?;
+        let provisioned = &deployment.provisioned;
+        let topology = Arc::new(Topology::new(scenario, deployment.registry.clone(), &provisioned.coverage)?);
+        let mut random = crate::create_random(scenario.seed, "network", 0);
+        let start_ms = PROVISIONING_TIME_MS + random.random_range(START_OFFSET_RANGE_MS);
+        let timeline = Arc::new(Timeline::new(scenario, &topology, start_ms)?);
+        trace::set_time_ms(-(WARM_UP_MS as i64));
+        let recorder = Recorder::start(&topology, &timeline, writer, Some(0));
+        let sensors = issue_sensors(&topology, &provisioned.issuer, start_ms)?;
+        let context = RunContext { scenario: Arc::new(scenario.clone()), topology, timeline: timeline.clone(), recorder };
+
+        let mut events = Schedule::default();
+        for (position, fault) in timeline.faults.iter().enumerate() {
+            if let FaultKind::OldDisk { age } = fault.kind {
+                events.push(fault.start_ms - age.ms, Event::Snapshot(position));
+            }
+        }
+        for transition in timeline.list_transitions().into_iter().rev() {
+            events.push(transition.at_ms, Event::Transition(transition));
+        }
+        events.push(timeline.end_ms, Event::CheckCompletion);
+        let may_finish = Arc::new(AtomicBool::new(false));
+        let hosts = (0..).zip(&deployment.key_directories);
+        Ok(Self {
+            now_ms: start_ms - WARM_UP_MS,
+            random,
+            events,
+            hosts: hosts.map(|(id, keys)| Host::new(context.clone(), StationId(id), keys, start_ms - WARM_UP_MS)).collect(),
+            link_arrivals_ms: BTreeMap::new(),
+            field: Field::new(context.clone(), sensors)?,
+            readers: CellReaders::create_all(&context, &provisioned.operator_key, &may_finish)?,
+            requests: BTreeMap::new(),
+            next_request_id: 0,
+            may_finish,
+            context,
+        })
+    }
+
+    /// Advances the clock to the next due time and performs everything that is due.
+    fn step(&mut self) -> Result<()> {
+        let timeouts = (self.hosts.iter().map(Host::get_next_timeout))
+            .chain(self.readers.iter().filter_map(Operation::get_next_timeout))
+            .chain([self.field.get_next_timeout(), self.events.get_next_due_ms()]);
+        self.now_ms = timeouts.min().unwrap_or(u64::MAX).max(self.now_ms + 1);
+        let now_ms = self.now_ms;
+        trace::set_time_ms(now_ms as i64 - self.context.timeline.start_ms as i64);
+        while let Some(event) = self.events.pop_due(now_ms) {
+            self.handle_event(event);
+        }
+        let mut outputs = Vec::new();
+        for position in 0..self.hosts.len() {
+            if self.hosts[position].get_next_timeout() <= now_ms {
+                self.hosts[position].run(now_ms, &mut outputs);
+                let sender = self.hosts[position].station;
+                outputs.drain(..).for_each(|output| self.send_output(sender, output));
+            }
+        }
+        self.field.handle_timeout(now_ms)?;
+        while let Some((station, datagram)) = self.field.poll_frame() {
+            self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
+        }
+        (0..self.readers.len()).for_each(|position| self.run_readers(position));
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let (now_ms, timeline) = (self.now_ms, &self.context.timeline);
+        match event {
+            Event::Deliver(station, packet) => {
+                trace::log_packet(station, &packet);
+                let Some(host) = self.hosts.get_mut(usize::from(station.0)) else { return };
+                if let Some(Packet::Request(id, _)) = host.receive_packet(now_ms, packet) {
+                    self.send_event(Event::Respond(id, None));
+                }
+            }
+            Event::Respond(id, response) => {
+                if let Some((position, request_id)) = self.requests.remove(&id) {
+                    self.readers[position].handle_response(now_ms, request_id, response.as_deref());
+                }
+            }
+            Event::Reply(datagram) => self.field.handle_reply(now_ms, &datagram),
+            Event::Transition(transition) => {
+                for station in &timeline.faults[transition.position].stations {
+                    self.hosts[usize::from(station.0)].apply_transition(now_ms, transition);
+                }
+            }
+            Event::Snapshot(position) => {
+                for station in &timeline.faults[position].stations {
+                    self.hosts[usize::from(station.0)].take_snapshot(position);
+                }
+            }
+            Event::CheckCompletion if self.field.is_finished() && self.are_hosts_settled() => {
+                self.may_finish.store(true, Ordering::Release);
+            }
+            Event::CheckCompletion => self.events.push(now_ms + COMPLETION_CHECK_INTERVAL_MS, Event::CheckCompletion),
+        }
+    }
+
+    fn run_readers(&mut self, position: usize) {
+        if self.readers[position].get_next_timeout().is_some_and(|due_ms| due_ms <= self.now_ms) {
+            self.readers[position].handle_timeout(self.now_ms);
+        }
+        while let Some(request) = self.readers[position].poll_request() {
+            self.next_request_id += 1;
+            self.requests.insert(self.next_request_id, (position, request.request_id));
+            self.send_event(Event::Deliver(request.station, Packet::Request(self.next_request_id, request.message)));
+        }
+    }
+
+    fn send_output(&mut self, sender: StationId, output: Output) {
+        match output {
+            Output::Radio { datagram, .. } => self.send_event(Event::Reply(datagram)),
+            Output::Response { request_id, message } => {
+                trace::log_response(sender, request_id, &message);
+                self.send_event(Event::Respond(request_id, Some(message)));
+            }
+            Output::Peer { station, message } => {
+                let earliest_ms = self.now_ms + self.random.random_range(1..=MAX_LATENCY_MS);
+                let arrival_ms = self.link_arrivals_ms.entry((sender, station)).or_default();
+                *arrival_ms = earliest_ms.max(*arrival_ms);
+                self.events.push(*arrival_ms, Event::Deliver(station, Packet::Peer(sender, message)));
+            }
+        }
+    }
+
+    fn send_event(&mut self, event: Event) {
+        self.events.push(self.now_ms + self.random.random_range(1..=MAX_LATENCY_MS), event);
+    }
+
+    fn count_unsealed_readings(&self, host: &Host) -> u64 {
+        if self.context.scenario.expect.is_sealed { probes::count_unsealed_readings(&self.context, host, self.now_ms) } else { 0 }
+    }
+
+    fn are_hosts_settled(&self) -> bool {
+        self.hosts.iter().all(|host| probes::is_caught_up(host, self.now_ms) && self.count_unsealed_readings(host) == 0)
+    }
+
+    fn check_hosts(&self) {
+        for host in &self.hosts {
+            probes::check_signing_keys(&self.context, host, self.now_ms);
+            probes::check_caught_up(&self.context, host, self.now_ms);
+            let unsealed_count = self.count_unsealed_readings(host);
+            if unsealed_count > 0 && !self.may_finish.load(Ordering::Acquire) {
+                let name = self.context.topology.get_station_name(host.station);
+                let detail = format!("{name} still holds {unsealed_count} certified readings outside seals");
+                self.context.recorder.record_violation(Rule::Boundedness, detail, self.now_ms);
+            }
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! One sensor device: the production state machine with a drifting clock, a flash and a power supply.
+
+use anyhow::Result;
+use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, StationId};
+use pastnet_sensor::{Error, MAX_STATE_BYTES, Sensor, TakenReading};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::history::{Event, Reading, Rule};
+use crate::recorder::Recorder;
+use crate::topology::SensorPlan;
+
+const PARTS_PER_MILLION: i128 = 1_000_000;
+/// The error of the real-time clock from which a device boots, unless that clock was reset.
+const BOOT_CLOCK_UNCERTAINTY_MS: u32 = 500;
+/// A sensor keeps a time key this long for a sample that is due.
+const MAX_KEY_ERASURE_DELAY_MS: u64 = 1_100;
+
+/// The means by which a device acts on the world.
+pub struct Surroundings<'a> {
+    pub recorder: &'a Recorder,
+    pub random: &'a mut ChaCha8Rng,
+    /// The frames to transmit, with their relays.
+    pub frames: &'a mut Vec<(StationId, Vec<u8>)>,
+}
+
+pub struct Device {
+    pub plan: SensorPlan,
+    /// `None` while the power is off.
+    sensor: Option<Box<Sensor>>,
+    flash: Vec<u8>,
+    /// The true time at which the local monotonic clock was 0.
+    boot_ms: u64,
+    /// Local milliseconds per million true ones.
+    clock_rate: i128,
+    /// Sampling stops and the windows close at this true time.
+    end_ms: u64,
+    is_closed: bool,
+    /// Power fails instead of the write or transmission after this many more.
+    pub steps_until_power_loss: Option<u32>,
+    pub is_destroyed: bool,
+    /// Readings that are lost if power fails before the next write.
+    unpersisted: Vec<Reading>,
+    level: i64,
+    /// The timestamp of the last persisted reading.
+    pub last_timestamp_ms: u64,
+    /// The time, by the sensor's own clock, before whose key period all time keys must be erased.
+    pub erased_until_ms: u64,
+}
+
+impl Device {
+    /// Creates a device whose power is off.
+    pub fn new(plan: SensorPlan, mut sensor: Sensor, end_ms: u64, random: &mut ChaCha8Rng) -> Self {
+        let max_drift_ppm = i128::from(plan.class.max_drift_ppm);
+        Self {
+            plan,
+            sensor: None,
+            flash: save_state(&mut sensor),
+            boot_ms: 0,
+            clock_rate: PARTS_PER_MILLION + random.random_range(-max_drift_ppm..=max_drift_ppm),
+            end_ms,
+            is_closed: false,
+            steps_until_power_loss: None,
+            is_destroyed: false,
+            unpersisted: Vec::new(),
+            level: random.random_range(0..5000),
+            last_timestamp_ms: 0,
+            erased_until_ms: 0,
+        }
+    }
+
+    /// Returns the state that a thief finds in the flash.
+    pub fn read_flash(&self) -> Result<Sensor, Error> {
+        Sensor::load_state(&self.flash)
+    }
+
+    /// Boots from the flash, unless the device is running or destroyed.
+    pub fn power_on(&mut self, now_ms: u64, has_clock: bool) -> Result<()> {
+        self.steps_until_power_loss = None;
+        if self.sensor.is_none() && !self.is_destroyed {
+            let mut sensor = Box::new(self.read_flash()?);
+            if has_clock {
+                sensor.set_clock(0, now_ms, BOOT_CLOCK_UNCERTAINTY_MS);
+            }
+            (self.sensor, self.boot_ms, self.is_closed) = (Some(sensor), now_ms, false);
+        }
+        Ok(())
+    }
+
+    pub fn power_off(&mut self) {
+        self.sensor = None;
+        self.unpersisted.clear();
+    }
+
+    /// Returns whether the device has nothing more to deliver.
+    pub fn is_drained(&self) -> bool {
+        self.is_destroyed || self.sensor.as_ref().is_some_and(|sensor| self.is_closed && sensor.is_drained())
+    }
+
+    /// Returns the true time at which to call [`Self::handle_timeout`].
+    pub fn get_next_timeout(&self) -> u64 {
+        let Some(sensor) = &self.sensor else { return u64::MAX };
+        let timeout_ms = self.to_true_time(sensor.get_next_timeout());
+        if self.is_closed {
+            return timeout_ms;
+        }
+        let sample_ms = sensor.get_next_sample_time().map_or(u64::MAX, |local_ms| self.to_true_time(local_ms));
+        timeout_ms.min(sample_ms).min(self.end_ms)
+    }
+
+    pub fn handle_timeout(&mut self, now_ms: u64, surroundings: &mut Surroundings<'_>) {
+        let local_ms = self.to_local_time(now_ms);
+        let is_sample_due = |sensor: &Sensor| sensor.get_next_sample_time().is_some_and(|due_ms| due_ms <= local_ms);
+        if now_ms < self.end_ms && self.sensor.as_deref().is_some_and(is_sample_due) {
+            self.measure(now_ms, Sensor::take_sample, surroundings);
+        }
+        let Some(sensor) = &mut self.sensor else { return };
+        if now_ms >= self.end_ms && !std::mem::replace(&mut self.is_closed, true) {
+            sensor.close_windows(local_ms);
+        }
+        sensor.handle_timeout(local_ms);
+        let clock_ms = sensor.get_wall_ms(local_ms).unwrap_or(0);
+        self.flush(now_ms, surroundings);
+        if self.sensor.is_some() {
+            self.erased_until_ms = self.erased_until_ms.max(clock_ms.saturating_sub(MAX_KEY_ERASURE_DELAY_MS));
+        }
+    }
+
+    pub fn handle_reply(&mut self, now_ms: u64, datagram: &[u8], surroundings: &mut Surroundings<'_>) {
+        let local_ms = self.to_local_time(now_ms);
+        let Some(sensor) = &mut self.sensor else { return };
+        sensor.handle_datagram(local_ms, datagram, |index| {
+            surroundings.recorder.record_event(Event::Acked { sensor: self.plan.name.clone(), index, at_ms: now_ms });
+        });
+        self.flush(now_ms, surroundings);
+    }
+
+    /// Takes up to `count` readings off the grid, as many as the buffer holds.
+    pub fn take_burst(&mut self, now_ms: u64, count: u32, surroundings: &mut Surroundings<'_>) {
+        for _ in 0..count {
+            if !self.is_closed && self.sensor.as_ref().is_some_and(|sensor| sensor.can_take_reading(self.plan.class.channels)) {
+                self.measure(now_ms, Sensor::take_reading, surroundings);
+            }
+        }
+        self.flush(now_ms, surroundings);
+    }
+
+    fn measure(
+        &mut self,
+        now_ms: u64,
+        take: fn(&mut Sensor, u64, &[Option<Decimal>]) -> Result<TakenReading, Error>,
+        Surroundings { recorder, random, .. }: &mut Surroundings<'_>,
+    ) {
+        let local_ms = self.to_local_time(now_ms);
+        let Some(sensor) = &mut self.sensor else { return };
+        self.level += random.random_range(-3..=3);
+        let values: Vec<_> = (0..self.plan.class.channels as i64)
+            .map(|channel| (!random.random_ratio(1, 50)).then(|| Decimal::new(self.level - 700 * channel, 2)))
+            .collect();
+        let name = self.plan.name.clone();
+        match take(sensor, local_ms, &values) {
+            Ok(TakenReading { index, timestamp_ms }) => {
+                let values = values.iter().map(|value| value.map(|value| value.to_string())).collect();
+                self.unpersisted.push(Reading { sensor: name, index, timestamp_ms, values, at_ms: now_ms });
+            }
+            Err(Error::BufferFull) => recorder.record_event(Event::Skipped { sensor: name, at_ms: now_ms }),
+            Err(error) => recorder.record_violation(Rule::Liveness, format!("{name} refused a due sample: {error}"), now_ms),
+        }
+    }
+
+    /// Persists and transmits until the sensor is idle or its power fails.
+    fn flush(&mut self, now_ms: u64, surroundings: &mut Surroundings<'_>) {
+        let local_ms = self.to_local_time(now_ms);
+        let mut frame = [0; MAX_FRAME_BYTES];
+        while let Some(sensor) = &mut self.sensor {
+            let transmission = sensor.poll_transmit(local_ms, &mut frame);
+            if transmission.is_none() && !sensor.needs_persist() {
+                return;
+            }
+            match &mut self.steps_until_power_loss {
+                Some(0) => return self.power_off(),
+                Some(step_count) => *step_count -= 1,
+                None => {}
+            }
+            if let Some(transmission) = transmission {
+                let relay = self.plan.audible_stations[usize::from(transmission.relay)];
+                surroundings.frames.push((relay, frame[..transmission.length].to_vec()));
+                continue;
+            }
+            self.flash = save_state(sensor);
+            for reading in self.unpersisted.drain(..) {
+                self.last_timestamp_ms = reading.timestamp_ms;
+                surroundings.recorder.record_event(Event::Taken(reading));
+            }
+        }
+    }
+
+    fn to_local_time(&self, true_ms: u64) -> u64 {
+        (i128::from(true_ms.saturating_sub(self.boot_ms)) * self.clock_rate / PARTS_PER_MILLION) as u64
+    }
+
+    fn to_true_time(&self, local_ms: u64) -> u64 {
+        let elapsed_ms = (i128::from(local_ms) * PARTS_PER_MILLION + self.clock_rate - 1) / self.clock_rate;
+        self.boot_ms.saturating_add(u64::try_from(elapsed_ms).unwrap_or(u64::MAX))
+    }
+}
+
+fn save_state(sensor: &mut Sensor) -> Vec<u8> {
+    let mut bytes = [0; MAX_STATE_BYTES];
+    let length = sensor.save_state(&mut bytes);
+    bytes[..length].to_vec()
+}
