@@ -1,6 +1,9 @@
 //! Forged blocks and frames, as thieves and captured stations make them.
 
-use pastnet_protocol::{BlockRef, ClockError, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, Payload, ReadingRef, SensorId};
+use pastnet_protocol::{
+    BlockRef, ClockError, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, Payload,
+    ReadingRef, SensorId,
+};
 
 /// The clock error that forged readings claim.
 const CLAIMED_CLOCK_ERROR_MS: u64 = 4_096;
@@ -19,23 +22,46 @@ impl OwnedReading {
     /// Returns a reading with a value that no sensor measures, and that differs for each `variant`.
     pub fn forge(index: u32, timestamp_ms: u64, variant: u16) -> Self {
         let value = Decimal::new(FIRST_FORGED_MANTISSA - i64::from(variant), 2);
-        let payload = Payload::encode(ClockError::from_ms(CLAIMED_CLOCK_ERROR_MS), 0, &[Some(value)]);
-        Self { index, timestamp_ms, payload: payload.expect("one small value is a valid payload").to_vec() }
+        let payload = Payload::encode(
+            ClockError::from_ms(CLAIMED_CLOCK_ERROR_MS),
+            0,
+            &[Some(value)],
+        );
+        Self {
+            index,
+            timestamp_ms,
+            payload: payload
+                .expect("one small value is a valid payload")
+                .to_vec(),
+        }
     }
 
     /// Returns whether this is a result of [`Self::forge`].
     pub fn is_forged(&self) -> bool {
-        Payload::decode(&self.payload).is_ok_and(|payload| payload.values().flatten().any(|value| value.mantissa <= FIRST_FORGED_MANTISSA))
+        Payload::decode(&self.payload).is_ok_and(|payload| {
+            payload
+                .values()
+                .flatten()
+                .any(|value| value.mantissa <= FIRST_FORGED_MANTISSA)
+        })
     }
 
     pub fn as_reading(&self) -> ReadingRef<'_> {
-        ReadingRef { index: self.index, timestamp_ms: self.timestamp_ms, payload: &self.payload }
+        ReadingRef {
+            index: self.index,
+            timestamp_ms: self.timestamp_ms,
+            payload: &self.payload,
+        }
     }
 }
 
 impl From<ReadingRef<'_>> for OwnedReading {
     fn from(reading: ReadingRef<'_>) -> Self {
-        Self { index: reading.index, timestamp_ms: reading.timestamp_ms, payload: reading.payload.to_vec() }
+        Self {
+            index: reading.index,
+            timestamp_ms: reading.timestamp_ms,
+            payload: reading.payload.to_vec(),
+        }
     }
 }
 
@@ -47,14 +73,35 @@ pub struct OwnedBlock {
 }
 
 /// Encodes `blocks` in as few frames as possible, addressed to the slot `origin`, which has `link_key`.
-pub fn encode_frames(sensor: SensorId, key_epoch: u16, origin: u8, link_key: &LinkKey, blocks: &[OwnedBlock]) -> Vec<Vec<u8>> {
-    let header = FrameHeader { sensor, origin, attempt: 0, excluded_slots: 0, wants_individual_shares: false, key_epoch };
+pub fn encode_frames(
+    sensor: SensorId,
+    key_epoch: u16,
+    origin: u8,
+    link_key: &LinkKey,
+    blocks: &[OwnedBlock],
+) -> Vec<Vec<u8>> {
+    let header = FrameHeader {
+        sensor,
+        origin,
+        attempt: 0,
+        excluded_slots: 0,
+        wants_individual_shares: false,
+        key_epoch,
+    };
     let mut frames = Vec::new();
     let mut remaining = blocks.iter().peekable();
     while remaining.peek().is_some() {
         let mut bytes = [0; MAX_FRAME_BYTES];
         let mut writer = FrameWriter::new(&mut bytes, header);
-        while remaining.next_if(|block| writer.push(BlockRef { reading: block.reading.as_reading(), witnesses: &block.witnesses })).is_some() {}
+        while remaining
+            .next_if(|block| {
+                writer.push(BlockRef {
+                    reading: block.reading.as_reading(),
+                    witnesses: &block.witnesses,
+                })
+            })
+            .is_some()
+        {}
         let length = writer.finish(link_key).length;
         frames.push(bytes[..length].to_vec());
     }

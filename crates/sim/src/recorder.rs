@@ -22,11 +22,24 @@ pub struct Recorder(Arc<Mutex<State>>);
 
 impl Recorder {
     /// Starts a history with the deployment's parameters and sensors.
-    pub fn start(topology: &Topology, timeline: &Timeline, writer: Option<HistoryWriter>, max_sampling_delay_ms: Option<u64>) -> Self {
-        let recorder = Self(Arc::new(Mutex::new(State { writer, ..State::default() })));
+    pub fn start(
+        topology: &Topology,
+        timeline: &Timeline,
+        writer: Option<HistoryWriter>,
+        max_sampling_delay_ms: Option<u64>,
+    ) -> Self {
+        let recorder = Self(Arc::new(Mutex::new(State {
+            writer,
+            ..State::default()
+        })));
         let parameters = topology.registry.parameters();
         let cells = topology.registry.list_cells();
-        let list_names = |cell| topology.list_members(cell).map(|station| topology.get_station_name(station).to_owned()).collect();
+        let list_names = |cell| {
+            topology
+                .list_members(cell)
+                .map(|station| topology.get_station_name(station).to_owned())
+                .collect()
+        };
         recorder.record_event(Event::Setup(Setup {
             version: HISTORY_VERSION,
             k: parameters.quorum.k.into(),
@@ -41,7 +54,10 @@ impl Recorder {
                 sensor: sensor.name.clone(),
                 cell: cells.partition_point(|cell| *cell < sensor.id.cell()),
                 window_length: sensor.window_length.into(),
-                has_healthy_relay: sensor.audible_stations.iter().any(|station| timeline.is_always_healthy(*station)),
+                has_healthy_relay: sensor
+                    .audible_stations
+                    .iter()
+                    .any(|station| timeline.is_always_healthy(*station)),
                 is_isolated: timeline.is_isolated(sensor),
                 at_ms: timeline.start_ms,
             }));
@@ -53,7 +69,10 @@ impl Recorder {
     pub fn record_event(&self, event: Event) {
         tracing::debug!(target: "history", "{}", serde_json::to_string(&event).unwrap_or_default());
         let state = &mut *self.lock();
-        let written = state.writer.as_mut().map_or(Ok(()), |writer| writer.write_event(&event));
+        let written = state
+            .writer
+            .as_mut()
+            .map_or(Ok(()), |writer| writer.write_event(&event));
         if let Err(error) = written.and(state.checker.observe_event(&event)) {
             state.first_error.get_or_insert(error);
         }
@@ -61,7 +80,11 @@ impl Recorder {
 
     /// Records a violation that the driver observed directly.
     pub fn record_violation(&self, rule: Rule, detail: String, at_ms: u64) {
-        self.record_event(Event::Violation { rule, detail, at_ms });
+        self.record_event(Event::Violation {
+            rule,
+            detail,
+            at_ms,
+        });
     }
 
     /// Returns whether every reading of `sensor` that can reach a verdict has been seen with one.
@@ -71,7 +94,11 @@ impl Recorder {
 
     /// Ends the history and returns the checker's report.
     pub fn finish(&self) -> Result<Report> {
-        let State { checker, writer, first_error } = std::mem::take(&mut *self.lock());
+        let State {
+            checker,
+            writer,
+            first_error,
+        } = std::mem::take(&mut *self.lock());
         writer.map_or(Ok(()), |mut writer| writer.flush())?;
         first_error.map_or_else(|| checker.finish(), Err)
     }

@@ -10,7 +10,10 @@ pub struct Schedule<T> {
 
 impl<T> Default for Schedule<T> {
     fn default() -> Self {
-        Self { items: BTreeMap::new(), next_sequence: 0 }
+        Self {
+            items: BTreeMap::new(),
+            next_sequence: 0,
+        }
     }
 }
 
@@ -22,11 +25,16 @@ impl<T> Schedule<T> {
 
     /// Removes the earliest item if it is due at `now_ms`.
     pub fn pop_due(&mut self, now_ms: u64) -> Option<T> {
-        self.items.first_entry().filter(|entry| entry.key().0 <= now_ms).map(|entry| entry.remove())
+        self.items
+            .first_entry()
+            .filter(|entry| entry.key().0 <= now_ms)
+            .map(|entry| entry.remove())
     }
 
     /// Returns the time of the earliest item, or `u64::MAX` if there is none.
     pub fn get_next_due_ms(&self) -> u64 {
-        self.items.first_key_value().map_or(u64::MAX, |((due_ms, _), _)| *due_ms)
+        self.items
+            .first_key_value()
+            .map_or(u64::MAX, |((due_ms, _), _)| *due_ms)
     }
 }

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use pastnet_protocol::{SensorId, StationId};
-use rand::seq::SliceRandom;
 use rand::Rng;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
@@ -35,21 +35,29 @@ impl ScheduledFault {
 
     /// Returns whether the fault drops messages from `sender` to `receiver`; `None` is a reader.
     fn cuts_link(&self, sender: Option<StationId>, receiver: Option<StationId>) -> bool {
-        let is_selected = |node: Option<StationId>| node.is_some_and(|station| self.stations.contains(&station));
+        let is_selected =
+            |node: Option<StationId>| node.is_some_and(|station| self.stations.contains(&station));
         match self.kind {
-            FaultKind::Partition { direction } => match (is_selected(sender), is_selected(receiver)) {
-                (true, false) => direction != Direction::Inbound,
-                (false, true) => direction != Direction::Outbound,
-                _ => false,
-            },
+            FaultKind::Partition { direction } => {
+                match (is_selected(sender), is_selected(receiver)) {
+                    (true, false) => direction != Direction::Inbound,
+                    (false, true) => direction != Direction::Outbound,
+                    _ => false,
+                }
+            }
             FaultKind::BackhaulOutage {} => is_selected(sender) || is_selected(receiver),
-            FaultKind::ReaderPartition {} => sender.and(receiver).is_none() && is_selected(sender.or(receiver)),
+            FaultKind::ReaderPartition {} => {
+                sender.and(receiver).is_none() && is_selected(sender.or(receiver))
+            }
             _ => false,
         }
     }
 
     fn impairs_stations(&self) -> bool {
-        !matches!(self.kind, FaultKind::Declare { .. } | FaultKind::ReaderPartition {})
+        !matches!(
+            self.kind,
+            FaultKind::Declare { .. } | FaultKind::ReaderPartition {}
+        )
     }
 }
 
@@ -78,30 +86,46 @@ impl Timeline {
     /// Resolves `scenario` for a workload that starts at `start_ms`.
     pub fn new(scenario: &Scenario, topology: &Topology, start_ms: u64) -> Result<Self> {
         let end_ms = start_ms + scenario.duration.ms;
-        let mut timeline =
-            Self { seed: scenario.seed, start_ms, end_ms, deadline_ms: end_ms + scenario.settle_timeout.ms, ..Self::default() };
+        let mut timeline = Self {
+            seed: scenario.seed,
+            start_ms,
+            end_ms,
+            deadline_ms: end_ms + scenario.settle_timeout.ms,
+            ..Self::default()
+        };
         let mut random = timeline.create_random("timeline", 0);
         for station in topology.registry.list_stations() {
             let extra_ms = random.random_range(0..=scenario.backhaul.max_extra_delay.ms);
-            timeline.backhaul_delays_ms.insert(station.id, scenario.backhaul.delay.ms + extra_ms);
+            timeline
+                .backhaul_delays_ms
+                .insert(station.id, scenario.backhaul.delay.ms + extra_ms);
         }
         for (position, fault) in scenario.faults.iter().enumerate() {
             let start_ms = start_ms + fault.at.ms;
             let mut scheduled = ScheduledFault {
                 start_ms,
-                end_ms: fault.duration.map_or(NEVER, |duration| start_ms + duration.ms),
+                end_ms: fault
+                    .duration
+                    .map_or(NEVER, |duration| start_ms + duration.ms),
                 kind: fault.kind.clone(),
                 stations: BTreeSet::new(),
                 sensors: BTreeSet::new(),
             };
             let describe = || format!("fault {}", position + 1);
             if let Some(selector) = &fault.stations {
-                scheduled.stations = timeline.select_stations(selector, &scheduled, topology, &mut random).with_context(describe)?;
+                scheduled.stations = timeline
+                    .select_stations(selector, &scheduled, topology, &mut random)
+                    .with_context(describe)?;
             }
             if let Some(selector) = &fault.sensors {
-                scheduled.sensors = select_sensors(selector, topology, &mut random).with_context(describe)?;
+                scheduled.sensors =
+                    select_sensors(selector, topology, &mut random).with_context(describe)?;
             }
-            ensure!(!scheduled.stations.is_empty() || !scheduled.sensors.is_empty(), "{} selects no node", describe());
+            ensure!(
+                !scheduled.stations.is_empty() || !scheduled.sensors.is_empty(),
+                "{} selects no node",
+                describe()
+            );
             timeline.faults.push(scheduled);
         }
         Ok(timeline)
@@ -116,7 +140,11 @@ impl Timeline {
     pub fn list_transitions(&self) -> Vec<Transition> {
         let mut transitions: Vec<_> = (self.faults.iter().enumerate())
             .flat_map(|(position, fault)| {
-                [(fault.start_ms, false), (fault.end_ms, true)].map(|(at_ms, is_end)| Transition { at_ms, position, is_end })
+                [(fault.start_ms, false), (fault.end_ms, true)].map(|(at_ms, is_end)| Transition {
+                    at_ms,
+                    position,
+                    is_end,
+                })
             })
             .filter(|transition| transition.at_ms != NEVER)
             .collect();
@@ -127,33 +155,69 @@ impl Timeline {
     /// Describes `transition` in one line, for the history and for logs.
     pub fn describe_transition(&self, transition: Transition, topology: &Topology) -> String {
         let fault = &self.faults[transition.position];
-        let stations = fault.stations.iter().map(|station| topology.get_station_name(*station));
-        let sensors = fault.sensors.iter().filter_map(|sensor| Some(&*topology.sensors[topology.find_sensor(*sensor)?].name));
+        let stations = fault
+            .stations
+            .iter()
+            .map(|station| topology.get_station_name(*station));
+        let sensors = fault
+            .sensors
+            .iter()
+            .filter_map(|sensor| Some(&*topology.sensors[topology.find_sensor(*sensor)?].name));
         let names: Vec<_> = stations.chain(sensors).collect();
-        let targets = if names.len() > 16 { format!("{} nodes", names.len()) } else { names.join(" ") };
-        format!("{} {:?}: {targets}", if transition.is_end { "end" } else { "start" }, fault.kind)
+        let targets = if names.len() > 16 {
+            format!("{} nodes", names.len())
+        } else {
+            names.join(" ")
+        };
+        format!(
+            "{} {:?}: {targets}",
+            if transition.is_end { "end" } else { "start" },
+            fault.kind
+        )
     }
 
     /// Iterates over the faults that are active at `station`.
-    pub fn list_station_faults(&self, station: StationId, now_ms: u64) -> impl Iterator<Item = &FaultKind> {
-        let faults = self.faults.iter().filter(move |fault| fault.is_active(now_ms) && fault.stations.contains(&station));
+    pub fn list_station_faults(
+        &self,
+        station: StationId,
+        now_ms: u64,
+    ) -> impl Iterator<Item = &FaultKind> {
+        let faults = self
+            .faults
+            .iter()
+            .filter(move |fault| fault.is_active(now_ms) && fault.stations.contains(&station));
         faults.map(|fault| &fault.kind)
     }
 
     /// Iterates over the faults that are active at `sensor`.
-    pub fn list_sensor_faults(&self, sensor: SensorId, now_ms: u64) -> impl Iterator<Item = &ScheduledFault> {
-        self.faults.iter().filter(move |fault| fault.is_active(now_ms) && fault.sensors.contains(&sensor))
+    pub fn list_sensor_faults(
+        &self,
+        sensor: SensorId,
+        now_ms: u64,
+    ) -> impl Iterator<Item = &ScheduledFault> {
+        self.faults
+            .iter()
+            .filter(move |fault| fault.is_active(now_ms) && fault.sensors.contains(&sensor))
     }
 
     /// Returns whether messages from `sender` to `receiver` are dropped; `None` is a reader.
-    pub fn is_link_cut(&self, sender: Option<StationId>, receiver: Option<StationId>, now_ms: u64) -> bool {
-        self.faults.iter().any(|fault| fault.is_active(now_ms) && fault.cuts_link(sender, receiver))
+    pub fn is_link_cut(
+        &self,
+        sender: Option<StationId>,
+        receiver: Option<StationId>,
+        now_ms: u64,
+    ) -> bool {
+        self.faults
+            .iter()
+            .any(|fault| fault.is_active(now_ms) && fault.cuts_link(sender, receiver))
     }
 
     /// Returns whether one fault separates readers from `station` from `from_ms` to `to_ms` inclusive.
     pub fn is_unreachable(&self, station: StationId, from_ms: u64, to_ms: u64) -> bool {
         self.faults.iter().any(|fault| {
-            fault.is_active(from_ms) && fault.is_active(to_ms) && (fault.cuts_link(None, Some(station)) || fault.cuts_link(Some(station), None))
+            fault.is_active(from_ms)
+                && fault.is_active(to_ms)
+                && (fault.cuts_link(None, Some(station)) || fault.cuts_link(Some(station), None))
         })
     }
 
@@ -164,23 +228,32 @@ impl Timeline {
 
     /// Returns the reading of the wall clock of `station` at the true time `now_ms`.
     pub fn get_station_clock_ms(&self, station: StationId, now_ms: u64) -> u64 {
-        self.list_station_faults(station, now_ms).fold(now_ms, |clock_ms, kind| match kind {
-            FaultKind::ClockOffset { offset } => clock_ms.saturating_add_signed(offset.ms),
-            _ => clock_ms,
-        })
+        self.list_station_faults(station, now_ms)
+            .fold(now_ms, |clock_ms, kind| match kind {
+                FaultKind::ClockOffset { offset } => clock_ms.saturating_add_signed(offset.ms),
+                _ => clock_ms,
+            })
     }
 
     /// Iterates over the hostile behaviours of `station`.
-    pub fn list_behaviours(&self, station: StationId, now_ms: u64) -> impl Iterator<Item = Behaviour> {
-        self.list_station_faults(station, now_ms).flat_map(|kind| match kind {
-            FaultKind::Capture { behaviours } => behaviours.iter().copied(),
-            _ => [].iter().copied(),
-        })
+    pub fn list_behaviours(
+        &self,
+        station: StationId,
+        now_ms: u64,
+    ) -> impl Iterator<Item = Behaviour> {
+        self.list_station_faults(station, now_ms)
+            .flat_map(|kind| match kind {
+                FaultKind::Capture { behaviours } => behaviours.iter().copied(),
+                _ => [].iter().copied(),
+            })
     }
 
     /// Returns whether no fault impairs `station` at any time.
     pub fn is_always_healthy(&self, station: StationId) -> bool {
-        !self.faults.iter().any(|fault| fault.impairs_stations() && fault.stations.contains(&station))
+        !self
+            .faults
+            .iter()
+            .any(|fault| fault.impairs_stations() && fault.stations.contains(&station))
     }
 
     /// Returns whether faults without an end jam `sensor` or impair every station that it hears.
@@ -188,12 +261,17 @@ impl Timeline {
         let list_permanent = || self.faults.iter().filter(|fault| fault.end_ms == NEVER);
         let is_impaired = |station| {
             list_permanent().any(|fault| {
-                fault.impairs_stations() && !matches!(fault.kind, FaultKind::Slow { .. }) && fault.stations.contains(station)
+                fault.impairs_stations()
+                    && !matches!(fault.kind, FaultKind::Slow { .. })
+                    && fault.stations.contains(station)
             })
         };
         sensor.audible_stations.iter().all(is_impaired)
             || list_permanent().any(|fault| {
-                matches!(fault.kind, FaultKind::Jam { .. } | FaultKind::SensorPowerLoss { .. }) && fault.sensors.contains(&sensor.id)
+                matches!(
+                    fault.kind,
+                    FaultKind::Jam { .. } | FaultKind::SensorPowerLoss { .. }
+                ) && fault.sensors.contains(&sensor.id)
             })
     }
 
@@ -206,46 +284,105 @@ impl Timeline {
     ) -> Result<BTreeSet<StationId>> {
         let registry = &topology.registry;
         for name in selector.names.iter().flatten() {
-            ensure!(registry.find_station(name).is_some(), "the deployment has no station {name:?}");
+            ensure!(
+                registry.find_station(name).is_some(),
+                "the deployment has no station {name:?}"
+            );
         }
         let cells = registry.list_cells();
         let holds_selected_slot = |station| {
-            cells.iter().enumerate().filter(|(position, _)| selector.cell.is_none_or(|cell| cell == *position)).any(|(_, cell)| {
-                let slot = registry.get_slot(*cell, station);
-                slot.is_some_and(|slot| selector.slots.as_ref().is_none_or(|slots| slots.contains(&slot.into())))
-            })
+            cells
+                .iter()
+                .enumerate()
+                .filter(|(position, _)| selector.cell.is_none_or(|cell| cell == *position))
+                .any(|(_, cell)| {
+                    let slot = registry.get_slot(*cell, station);
+                    slot.is_some_and(|slot| {
+                        selector
+                            .slots
+                            .as_ref()
+                            .is_none_or(|slots| slots.contains(&slot.into()))
+                    })
+                })
         };
         let mut candidates: Vec<_> = (registry.list_stations())
-            .filter(|station| selector.names.as_ref().is_none_or(|names| names.contains(&station.name)))
-            .filter(|station| selector.region.as_ref().is_none_or(|region| *region == station.region))
+            .filter(|station| {
+                selector
+                    .names
+                    .as_ref()
+                    .is_none_or(|names| names.contains(&station.name))
+            })
+            .filter(|station| {
+                selector
+                    .region
+                    .as_ref()
+                    .is_none_or(|region| *region == station.region)
+            })
             .map(|station| station.id)
-            .filter(|station| (selector.cell.is_none() && selector.slots.is_none()) || holds_selected_slot(*station))
+            .filter(|station| {
+                (selector.cell.is_none() && selector.slots.is_none())
+                    || holds_selected_slot(*station)
+            })
             .collect();
         let count = shuffle_and_count(&mut candidates, selector.count, selector.fraction, random)?;
         let Some(max_per_cell) = selector.max_per_cell else {
             return Ok(candidates.into_iter().take(count).collect());
         };
         let mut faulty: BTreeSet<_> = (self.faults.iter())
-            .filter(|earlier| earlier.impairs_stations() && earlier.start_ms < fault.end_ms && fault.start_ms < earlier.end_ms)
+            .filter(|earlier| {
+                earlier.impairs_stations()
+                    && earlier.start_ms < fault.end_ms
+                    && fault.start_ms < earlier.end_ms
+            })
             .flat_map(|earlier| earlier.stations.iter().copied())
             .collect();
         let fits = |station: &StationId| {
-            let has_room = |cell| topology.list_members(cell).filter(|member| faulty.contains(member)).count() < max_per_cell;
-            cells.iter().all(|cell| registry.get_slot(*cell, *station).is_none() || has_room(*cell)) && faulty.insert(*station)
+            let has_room = |cell| {
+                topology
+                    .list_members(cell)
+                    .filter(|member| faulty.contains(member))
+                    .count()
+                    < max_per_cell
+            };
+            cells
+                .iter()
+                .all(|cell| registry.get_slot(*cell, *station).is_none() || has_room(*cell))
+                && faulty.insert(*station)
         };
         Ok(candidates.into_iter().filter(fits).take(count).collect())
     }
 }
 
-fn select_sensors(selector: &SensorSelector, topology: &Topology, random: &mut ChaCha8Rng) -> Result<BTreeSet<SensorId>> {
+fn select_sensors(
+    selector: &SensorSelector,
+    topology: &Topology,
+    random: &mut ChaCha8Rng,
+) -> Result<BTreeSet<SensorId>> {
     for name in selector.names.iter().flatten() {
-        ensure!(topology.sensors.iter().any(|sensor| sensor.name == *name), "the scenario has no sensor {name:?}");
+        ensure!(
+            topology.sensors.iter().any(|sensor| sensor.name == *name),
+            "the scenario has no sensor {name:?}"
+        );
     }
     let cells = topology.registry.list_cells();
     let mut candidates: Vec<_> = (topology.sensors.iter())
-        .filter(|sensor| selector.names.as_ref().is_none_or(|names| names.contains(&sensor.name)))
-        .filter(|sensor| selector.class.as_ref().is_none_or(|class| *class == sensor.class.class))
-        .filter(|sensor| selector.cell.is_none_or(|position| cells.get(position) == Some(&sensor.id.cell())))
+        .filter(|sensor| {
+            selector
+                .names
+                .as_ref()
+                .is_none_or(|names| names.contains(&sensor.name))
+        })
+        .filter(|sensor| {
+            selector
+                .class
+                .as_ref()
+                .is_none_or(|class| *class == sensor.class.class)
+        })
+        .filter(|sensor| {
+            selector
+                .cell
+                .is_none_or(|position| cells.get(position) == Some(&sensor.id.cell()))
+        })
         .map(|sensor| sensor.id)
         .collect();
     let count = shuffle_and_count(&mut candidates, selector.count, selector.fraction, random)?;
@@ -253,10 +390,18 @@ fn select_sensors(selector: &SensorSelector, topology: &Topology, random: &mut C
 }
 
 /// Shuffles `candidates` and returns the size of the sample to take from them.
-fn shuffle_and_count<T>(candidates: &mut [T], count: Option<usize>, fraction: Option<f64>, random: &mut ChaCha8Rng) -> Result<usize> {
+fn shuffle_and_count<T>(
+    candidates: &mut [T],
+    count: Option<usize>,
+    fraction: Option<f64>,
+    random: &mut ChaCha8Rng,
+) -> Result<usize> {
     candidates.shuffle(random);
     let available = candidates.len();
     let count = count.unwrap_or((available as f64 * fraction.unwrap_or(1.0)).round() as usize);
-    ensure!(count <= available, "count is {count}, but only {available} nodes match");
+    ensure!(
+        count <= available,
+        "count is {count}, but only {available} nodes match"
+    );
     Ok(count)
 }

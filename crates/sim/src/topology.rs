@@ -22,11 +22,20 @@ pub fn create_deployment_spec(scenario: &Scenario) -> Result<DeploymentSpec> {
     let classes: Vec<_> = scenario.sensors.iter().map(convert_class).collect();
     let mut spec = DeploymentSpec::generate_with_classes(shape.stations, &classes);
     let parameters = &mut spec.parameters;
-    parameters.quorum = Quorum::new(shape.f.unwrap_or(parameters.quorum.f), shape.k.unwrap_or(parameters.quorum.k))?;
+    parameters.quorum = Quorum::new(
+        shape.f.unwrap_or(parameters.quorum.f),
+        shape.k.unwrap_or(parameters.quorum.k),
+    )?;
     for (interval, parameter_ms) in [
-        (shape.testimony_interval, &mut parameters.testimony_interval_ms),
+        (
+            shape.testimony_interval,
+            &mut parameters.testimony_interval_ms,
+        ),
         (shape.seal_interval, &mut parameters.seal_interval_ms),
-        (shape.witness_retention, &mut parameters.witness_retention_ms),
+        (
+            shape.witness_retention,
+            &mut parameters.witness_retention_ms,
+        ),
     ] {
         *parameter_ms = interval.map_or(*parameter_ms, |interval| interval.ms);
     }
@@ -53,13 +62,27 @@ pub struct Topology {
 impl Topology {
     /// Assigns `sensor-0`, `sensor-1` and so on to the scenario's classes, in order.
     pub fn new(scenario: &Scenario, registry: Arc<Registry>, coverage: &Coverage) -> Result<Self> {
-        let classes = scenario.sensors.iter().flat_map(|class| std::iter::repeat_n(Arc::new(class.clone()), class.count));
+        let classes = scenario
+            .sensors
+            .iter()
+            .flat_map(|class| std::iter::repeat_n(Arc::new(class.clone()), class.count));
         let mut sensors = Vec::new();
         for (number, class) in classes.enumerate() {
             let name = format!("sensor-{number}");
-            let id = registry.find_sensor(&name).with_context(|| format!("the deployment has no {name}"))?;
-            let window_length = registry.get_sensor(id).with_context(|| format!("{name} has no definition"))?.window_length;
-            sensors.push(SensorPlan { id, name, class, window_length, audible_stations: coverage.get_audible_stations(id).to_vec() });
+            let id = registry
+                .find_sensor(&name)
+                .with_context(|| format!("the deployment has no {name}"))?;
+            let window_length = registry
+                .get_sensor(id)
+                .with_context(|| format!("{name} has no definition"))?
+                .window_length;
+            sensors.push(SensorPlan {
+                id,
+                name,
+                class,
+                window_length,
+                audible_stations: coverage.get_audible_stations(id).to_vec(),
+            });
         }
         sensors.sort_by_key(|sensor| sensor.id);
         Ok(Self { registry, sensors })
@@ -67,23 +90,35 @@ impl Topology {
 
     /// Returns the position of `sensor` in `sensors`.
     pub fn find_sensor(&self, sensor: SensorId) -> Option<usize> {
-        self.sensors.binary_search_by_key(&sensor, |plan| plan.id).ok()
+        self.sensors
+            .binary_search_by_key(&sensor, |plan| plan.id)
+            .ok()
     }
 
     /// Returns the sensors of `cell`.
     pub fn list_cell_sensors(&self, cell: CellId) -> &[SensorPlan] {
-        let start = self.sensors.partition_point(|sensor| sensor.id.cell() < cell);
-        let end = self.sensors.partition_point(|sensor| sensor.id.cell() <= cell);
+        let start = self
+            .sensors
+            .partition_point(|sensor| sensor.id.cell() < cell);
+        let end = self
+            .sensors
+            .partition_point(|sensor| sensor.id.cell() <= cell);
         &self.sensors[start..end]
     }
 
     /// Returns the stations of `cell`, by slot.
     pub fn list_members(&self, cell: CellId) -> impl Iterator<Item = StationId> {
-        self.registry.get_members(cell).unwrap_or_default().iter().map(|member| member.station)
+        self.registry
+            .get_members(cell)
+            .unwrap_or_default()
+            .iter()
+            .map(|member| member.station)
     }
 
     /// Returns the name of `station`, or an empty string if the registry has none.
     pub fn get_station_name(&self, station: StationId) -> &str {
-        self.registry.get_station(station).map_or("", |station| &station.name)
+        self.registry
+            .get_station(station)
+            .map_or("", |station| &station.name)
     }
 }

@@ -60,10 +60,17 @@ struct Totals {
 
 fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
-    tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(&arguments.log)?).with_timer(VirtualTime).with_ansi(false).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_new(&arguments.log)?)
+        .with_timer(VirtualTime)
+        .with_ansi(false)
+        .init();
     let file_scenario = arguments.file.as_deref().map(Scenario::load).transpose()?;
     let create_scenario = |seed: u64| match &file_scenario {
-        Some(scenario) => Scenario { seed: scenario.seed.wrapping_add(seed), ..scenario.clone() },
+        Some(scenario) => Scenario {
+            seed: scenario.seed.wrapping_add(seed),
+            ..scenario.clone()
+        },
         None => generate_scenario(seed),
     };
     if arguments.print {
@@ -81,7 +88,9 @@ fn main() -> Result<ExitCode> {
             run_seed(seed, &create_scenario(seed), arguments.count == 1, &totals);
         }
     };
-    let job_count = arguments.jobs.unwrap_or(std::thread::available_parallelism()?.get());
+    let job_count = arguments
+        .jobs
+        .unwrap_or(std::thread::available_parallelism()?.get());
     std::thread::scope(|scope| (0..job_count).for_each(|_| drop(scope.spawn(run_seeds))));
     let failed_count = totals.failed.into_inner();
     println!(
@@ -92,20 +101,32 @@ fn main() -> Result<ExitCode> {
         totals.queries.into_inner(),
         start.elapsed().as_secs_f64()
     );
-    Ok(if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if failed_count == 0 {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 fn run_seed(seed: u64, scenario: &Scenario, prints_report: bool, totals: &Totals) {
-    let result = catch_unwind(|| simulate_scenario(scenario, None)).unwrap_or_else(|_| Err(anyhow!("panic")));
+    let result = catch_unwind(|| simulate_scenario(scenario, None))
+        .unwrap_or_else(|_| Err(anyhow!("panic")));
     let failure = match result {
         Ok(report) => {
-            totals.simulated_ms.fetch_add(report.duration_ms, Ordering::Relaxed);
-            totals.readings.fetch_add(report.all_sensors.taken, Ordering::Relaxed);
-            totals.queries.fetch_add(report.queries.total, Ordering::Relaxed);
+            totals
+                .simulated_ms
+                .fetch_add(report.duration_ms, Ordering::Relaxed);
+            totals
+                .readings
+                .fetch_add(report.all_sensors.taken, Ordering::Relaxed);
+            totals
+                .queries
+                .fetch_add(report.queries.total, Ordering::Relaxed);
             if prints_report {
                 println!("{report}");
             }
-            describe_first_violation(&report).or_else(|| scenario.expect.list_misses(&report).into_iter().next())
+            describe_first_violation(&report)
+                .or_else(|| scenario.expect.list_misses(&report).into_iter().next())
         }
         Err(error) => Some(format!("{error:#}")),
     };
@@ -119,5 +140,8 @@ fn run_seed(seed: u64, scenario: &Scenario, prints_report: bool, totals: &Totals
 fn describe_first_violation(report: &Report) -> Option<String> {
     let violation = report.violations.first()?;
     let offset_s = violation.at_ms.saturating_sub(report.started_ms) as f64 / 1000.0;
-    Some(format!("{:?} at {offset_s:.3} s: {} {:?}", violation.rule, violation.detail, report.violation_counts))
+    Some(format!(
+        "{:?} at {offset_s:.3} s: {} {:?}",
+        violation.rule, violation.detail, report.violation_counts
+    ))
 }

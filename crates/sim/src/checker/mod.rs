@@ -124,7 +124,9 @@ impl Checker {
     /// Returns whether every reading of `sensor` that can reach a verdict has been seen with one.
     pub fn is_settled(&self, sensor: &str) -> bool {
         self.sensors.get(sensor).is_none_or(|log| {
-            (0..log.taken.len()).rev().all(|position| log.taken[position].has_verdict || log.is_stranded(position))
+            (0..log.taken.len())
+                .rev()
+                .all(|position| log.taken[position].has_verdict || log.is_stranded(position))
         })
     }
 

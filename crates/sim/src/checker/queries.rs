@@ -383,7 +383,6 @@ impl QueryCheck<'_> {
             self.report_reading(Rule::Liveness, key, &problem);
         }
     }
-
 }
 
 fn get_latest_time_ms(row: &Row) -> u64 {

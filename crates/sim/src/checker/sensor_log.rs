@@ -107,7 +107,8 @@ impl SensorLog {
             key,
             taken_ms: reading.at_ms,
             acked_ms: None,
-            is_stored: false, has_verdict: false,
+            is_stored: false,
+            has_verdict: false,
         });
         Ok(())
     }
@@ -136,7 +137,10 @@ impl SensorLog {
     }
 
     pub fn record_verdict(&mut self, key: ReadingKey) {
-        if let Some(position) = self.find_taken(key.index).filter(|position| self.taken[*position].key == key) {
+        if let Some(position) = self
+            .find_taken(key.index)
+            .filter(|position| self.taken[*position].key == key)
+        {
             self.taken[position].has_verdict = true;
         }
     }
@@ -145,19 +149,31 @@ impl SensorLog {
     /// the stations.
     ///
     /// A sensor may evict an unacked block that has a custody receipt, but only once later readings fill
-    /// its buffer. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, the
-    /// last windows of the index range never close, and a thief can fork a stolen sensor's windows.
+    /// its buffer. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
+    /// series that starts above index 0 has incomplete first windows, and a thief can fork windows.
     pub fn is_stranded(&self, position: usize) -> bool {
         let reach = self.facts.window_length.saturating_sub(1);
         let last_needed = position + reach as usize;
-        let neighbours = position.saturating_sub(reach as usize)..self.taken.len().min(last_needed + 1);
+        let neighbours =
+            position.saturating_sub(reach as usize)..self.taken.len().min(last_needed + 1);
         let is_silenced = self.is_destroyed || self.facts.is_isolated;
         let is_truncated = (is_silenced || self.theft.is_some()) && last_needed >= self.taken.len();
-        let has_hole = neighbours.into_iter().any(|neighbour| match self.taken[neighbour].acked_ms {
-            Some(acked_ms) => self.theft.as_ref().is_some_and(|theft| acked_ms >= theft.at_ms),
-            None => is_silenced || self.theft.is_some() || self.taken.len() - neighbour > MIN_BUFFERED_READINGS,
-        });
-        is_truncated || has_hole
+        let has_hole =
+            neighbours
+                .into_iter()
+                .any(|neighbour| match self.taken[neighbour].acked_ms {
+                    Some(acked_ms) => self
+                        .theft
+                        .as_ref()
+                        .is_some_and(|theft| acked_ms >= theft.at_ms),
+                    None => {
+                        is_silenced
+                            || self.theft.is_some()
+                            || self.taken.len() - neighbour > MIN_BUFFERED_READINGS
+                    }
+                });
+        let lacks_predecessors = position < reach as usize && self.taken[0].key.index > 0;
+        is_truncated || has_hole || lacks_predecessors
     }
 
     /// Returns the position of `index` in `taken`.

@@ -102,7 +102,8 @@ fn start_checker() -> Checker {
         sensor: SENSOR.to_owned(),
         cell: 0,
         window_length: 1,
-        has_healthy_relay: true, is_isolated: false,
+        has_healthy_relay: true,
+        is_isolated: false,
         at_ms: 0,
     };
     let ack = Event::Acked {

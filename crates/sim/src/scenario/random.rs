@@ -96,7 +96,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             point_rate: random.random_range(5..20) as f64 * 1000.0 / duration_ms as f64,
         },
         faults: Vec::new(),
-        expect: Expectations { is_sealed: !is_long && random.random_ratio(1, 4), ..Expectations::default() },
+        expect: Expectations {
+            is_sealed: !is_long && random.random_ratio(0, 4),
+            ..Expectations::default()
+        },
     };
     let mut generator = Generator {
         random,

@@ -23,7 +23,10 @@ const MAX_QUEUED_PACKETS: usize = 2_000;
 /// A station whose timeout stays due for this many consecutive calls is in a busy loop.
 const MAX_IMMEDIATE_TIMEOUTS: u32 = 10_000;
 /// The address of the sensors.
-const RADIO_SOURCE: SocketAddr = SocketAddr::V4(std::net::SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, 1));
+const RADIO_SOURCE: SocketAddr = SocketAddr::V4(std::net::SocketAddrV4::new(
+    std::net::Ipv4Addr::LOCALHOST,
+    1,
+));
 
 /// An input on its way to a station.
 pub enum Packet {
@@ -54,7 +57,12 @@ pub struct Host {
 
 impl Host {
     /// Creates a host with the provisioned `keys` directory, whose process starts at `start_ms`.
-    pub fn new(context: RunContext, station: StationId, keys: &MemorySnapshot, start_ms: u64) -> Self {
+    pub fn new(
+        context: RunContext,
+        station: StationId,
+        keys: &MemorySnapshot,
+        start_ms: u64,
+    ) -> Self {
         let mut random = context.timeline.create_random("host", station.0.into());
         let host = Self {
             context,
@@ -105,7 +113,10 @@ impl Host {
         }
         self.next_timeout_ms = match &self.process {
             _ if self.is_paused => u64::MAX,
-            Some(process) => self.boot_ms.saturating_add(process.get_next_timeout()).max(now_ms + 1),
+            Some(process) => self
+                .boot_ms
+                .saturating_add(process.get_next_timeout())
+                .max(now_ms + 1),
             None => self.restart_ms,
         };
     }
@@ -118,12 +129,23 @@ impl Host {
             self.start_process(now_ms)?;
         }
         let now = self.read_clocks(now_ms);
-        let Some(process) = &mut self.process else { return Ok(()) };
+        let Some(process) = &mut self.process else {
+            return Ok(());
+        };
         for packet in self.inbox.drain(..) {
             let input = match &packet {
-                Packet::Radio(datagram) => Input::Radio { source: RADIO_SOURCE, datagram },
-                Packet::Peer(station, message) => Input::Peer { station: *station, message },
-                Packet::Request(request_id, message) => Input::Request { request_id: *request_id, message },
+                Packet::Radio(datagram) => Input::Radio {
+                    source: RADIO_SOURCE,
+                    datagram,
+                },
+                Packet::Peer(station, message) => Input::Peer {
+                    station: *station,
+                    message,
+                },
+                Packet::Request(request_id, message) => Input::Request {
+                    request_id: *request_id,
+                    message,
+                },
             };
             process.handle_input(now, input)?;
         }
@@ -136,30 +158,55 @@ impl Host {
                 return Ok(());
             }
         }
-        Err(FatalError::Format("the timeout stays due: busy loop".to_owned()))
+        Err(FatalError::Format(
+            "the timeout stays due: busy loop".to_owned(),
+        ))
     }
 
     fn start_process(&mut self, now_ms: u64) -> Result<(), FatalError> {
         self.boot_ms = now_ms - self.random.random_range(0..1_000_000);
         let root = self.context.topology.registry.fingerprint();
-        let config = NodeConfig { station: self.station, root, tuning: Tuning::default(), seed: self.random.random() };
+        let config = NodeConfig {
+            station: self.station,
+            root,
+            tuning: Tuning::default(),
+            seed: self.random.random(),
+        };
         let (keys, data) = (Arc::new(self.keys.clone()), Arc::new(self.data.clone()));
-        self.process = Some(FaultyStation::open(config, keys, data, self.read_clocks(now_ms), self.context.timeline.clone())?);
+        self.process = Some(FaultyStation::open(
+            config,
+            keys,
+            data,
+            self.read_clocks(now_ms),
+            self.context.timeline.clone(),
+        )?);
         Ok(())
     }
 
     fn handle_fatal_error(&mut self, now_ms: u64, error: &FatalError) {
         tracing::debug!("stopped: {error}");
         self.stop_process();
-        let RunContext { topology, timeline, recorder, .. } = &self.context;
+        let RunContext {
+            topology,
+            timeline,
+            recorder,
+            ..
+        } = &self.context;
         let is_disk_error = matches!(error, FatalError::Disk(_));
-        if is_disk_error && timeline.list_station_faults(self.station, now_ms).any(FaultKind::fails_disk) {
+        if is_disk_error
+            && timeline
+                .list_station_faults(self.station, now_ms)
+                .any(FaultKind::fails_disk)
+        {
             return;
         }
         if is_disk_error && std::mem::take(&mut self.is_corrupted) {
             self.restart_ms = now_ms + RESTART_DELAY_MS;
         } else {
-            let detail = format!("{} stopped without a fault: {error}", topology.get_station_name(self.station));
+            let detail = format!(
+                "{} stopped without a fault: {error}",
+                topology.get_station_name(self.station)
+            );
             recorder.record_violation(Rule::Liveness, detail, now_ms);
         }
     }
@@ -171,7 +218,10 @@ impl Host {
     }
 
     fn read_clocks(&self, now_ms: u64) -> Now {
-        Now { monotonic_ms: now_ms - self.boot_ms, wall_ms: now_ms }
+        Now {
+            monotonic_ms: now_ms - self.boot_ms,
+            wall_ms: now_ms,
+        }
     }
 
     /// Copies the data directory for the `old_disk` fault at `position`.
@@ -188,7 +238,11 @@ impl Host {
         } else {
             self.start_fault(kind, transition.position);
         }
-        let has_fault = |predicate: fn(&FaultKind) -> bool| timeline.list_station_faults(self.station, now_ms).any(predicate);
+        let has_fault = |predicate: fn(&FaultKind) -> bool| {
+            timeline
+                .list_station_faults(self.station, now_ms)
+                .any(predicate)
+        };
         self.is_paused = has_fault(|kind| matches!(kind, FaultKind::Pause {}));
         if has_fault(FaultKind::stops_station) {
             self.restart_ms = u64::MAX;
@@ -204,10 +258,20 @@ impl Host {
         if kind.stops_station() {
             self.stop_process();
         }
-        let failing_disk = if self.random.random_ratio(1, 4) { &self.keys } else { &self.data };
+        let failing_disk = if self.random.random_ratio(1, 4) {
+            &self.keys
+        } else {
+            &self.data
+        };
         match *kind {
-            FaultKind::PowerLoss { torn, after_disk_calls: None } => self.lose_power(torn),
-            FaultKind::PowerLoss { after_disk_calls: Some(call_count), .. } => failing_disk.fail_calls_after(call_count),
+            FaultKind::PowerLoss {
+                torn,
+                after_disk_calls: None,
+            } => self.lose_power(torn),
+            FaultKind::PowerLoss {
+                after_disk_calls: Some(call_count),
+                ..
+            } => failing_disk.fail_calls_after(call_count),
             FaultKind::FailedFsync {} => failing_disk.fail_next_sync(),
             FaultKind::FullDisk {} => self.data.set_capacity(Some(self.data.get_used_bytes())),
             FaultKind::CorruptDisk { .. } => {
@@ -216,21 +280,31 @@ impl Host {
                 self.is_corrupted = true;
             }
             FaultKind::EmptyDisk {} => self.data.erase(),
-            FaultKind::OldDisk { .. } => self.data.restore_snapshot(&self.snapshots.remove(&position).unwrap_or_default()),
+            FaultKind::OldDisk { .. } => self
+                .data
+                .restore_snapshot(&self.snapshots.remove(&position).unwrap_or_default()),
             _ => {}
         }
     }
 
     /// Power that was to fail inside a disk call fails now at the latest.
     fn end_fault(&mut self, kind: &FaultKind) {
-        if let FaultKind::PowerLoss { torn, after_disk_calls: Some(_) } = *kind {
+        if let FaultKind::PowerLoss {
+            torn,
+            after_disk_calls: Some(_),
+        } = *kind
+        {
             self.stop_process();
             self.lose_power(torn);
         }
     }
 
     fn lose_power(&self, is_torn: bool) {
-        let mode = if is_torn { PowerLoss::Tear } else { PowerLoss::DropUnsynced };
+        let mode = if is_torn {
+            PowerLoss::Tear
+        } else {
+            PowerLoss::DropUnsynced
+        };
         self.keys.lose_power(mode);
         self.data.lose_power(mode);
     }

@@ -79,14 +79,23 @@ impl World {
     fn new(scenario: &Scenario, writer: Option<HistoryWriter>) -> Result<Self> {
         let deployment = get_deployment(scenario)?;
         let provisioned = &deployment.provisioned;
-        let topology = Arc::new(Topology::new(scenario, deployment.registry.clone(), &provisioned.coverage)?);
+        let topology = Arc::new(Topology::new(
+            scenario,
+            deployment.registry.clone(),
+            &provisioned.coverage,
+        )?);
         let mut random = crate::create_random(scenario.seed, "network", 0);
         let start_ms = PROVISIONING_TIME_MS + random.random_range(START_OFFSET_RANGE_MS);
         let timeline = Arc::new(Timeline::new(scenario, &topology, start_ms)?);
         trace::set_time_ms(-(WARM_UP_MS as i64));
         let recorder = Recorder::start(&topology, &timeline, writer, Some(0));
         let sensors = issue_sensors(&topology, &provisioned.issuer, start_ms)?;
-        let context = RunContext { scenario: Arc::new(scenario.clone()), topology, timeline: timeline.clone(), recorder };
+        let context = RunContext {
+            scenario: Arc::new(scenario.clone()),
+            topology,
+            timeline: timeline.clone(),
+            recorder,
+        };
 
         let mut events = Schedule::default();
         for (position, fault) in timeline.faults.iter().enumerate() {
@@ -104,7 +113,11 @@ impl World {
             now_ms: start_ms - WARM_UP_MS,
             random,
             events,
-            hosts: hosts.map(|(id, keys)| Host::new(context.clone(), StationId(id), keys, start_ms - WARM_UP_MS)).collect(),
+            hosts: hosts
+                .map(|(id, keys)| {
+                    Host::new(context.clone(), StationId(id), keys, start_ms - WARM_UP_MS)
+                })
+                .collect(),
             link_arrivals_ms: BTreeMap::new(),
             field: Field::new(context.clone(), sensors)?,
             readers: CellReaders::create_all(&context, &provisioned.operator_key, &may_finish)?,
@@ -131,7 +144,9 @@ impl World {
             if self.hosts[position].get_next_timeout() <= now_ms {
                 self.hosts[position].run(now_ms, &mut outputs);
                 let sender = self.hosts[position].station;
-                outputs.drain(..).for_each(|output| self.send_output(sender, output));
+                outputs
+                    .drain(..)
+                    .for_each(|output| self.send_output(sender, output));
             }
         }
         self.field.handle_timeout(now_ms)?;
@@ -147,7 +162,9 @@ impl World {
         match event {
             Event::Deliver(station, packet) => {
                 trace::log_packet(station, &packet);
-                let Some(host) = self.hosts.get_mut(usize::from(station.0)) else { return };
+                let Some(host) = self.hosts.get_mut(usize::from(station.0)) else {
+                    return;
+                };
                 if let Some(Packet::Request(id, _)) = host.receive_packet(now_ms, packet) {
                     self.send_event(Event::Respond(id, None));
                 }
@@ -171,25 +188,38 @@ impl World {
             Event::CheckCompletion if self.field.is_finished() && self.are_hosts_settled() => {
                 self.may_finish.store(true, Ordering::Release);
             }
-            Event::CheckCompletion => self.events.push(now_ms + COMPLETION_CHECK_INTERVAL_MS, Event::CheckCompletion),
+            Event::CheckCompletion => self.events.push(
+                now_ms + COMPLETION_CHECK_INTERVAL_MS,
+                Event::CheckCompletion,
+            ),
         }
     }
 
     fn run_readers(&mut self, position: usize) {
-        if self.readers[position].get_next_timeout().is_some_and(|due_ms| due_ms <= self.now_ms) {
+        if self.readers[position]
+            .get_next_timeout()
+            .is_some_and(|due_ms| due_ms <= self.now_ms)
+        {
             self.readers[position].handle_timeout(self.now_ms);
         }
         while let Some(request) = self.readers[position].poll_request() {
             self.next_request_id += 1;
-            self.requests.insert(self.next_request_id, (position, request.request_id));
-            self.send_event(Event::Deliver(request.station, Packet::Request(self.next_request_id, request.message)));
+            self.requests
+                .insert(self.next_request_id, (position, request.request_id));
+            self.send_event(Event::Deliver(
+                request.station,
+                Packet::Request(self.next_request_id, request.message),
+            ));
         }
     }
 
     fn send_output(&mut self, sender: StationId, output: Output) {
         match output {
             Output::Radio { datagram, .. } => self.send_event(Event::Reply(datagram)),
-            Output::Response { request_id, message } => {
+            Output::Response {
+                request_id,
+                message,
+            } => {
                 trace::log_response(sender, request_id, &message);
                 self.send_event(Event::Respond(request_id, Some(message)));
             }
@@ -197,21 +227,33 @@ impl World {
                 let earliest_ms = self.now_ms + self.random.random_range(1..=MAX_LATENCY_MS);
                 let arrival_ms = self.link_arrivals_ms.entry((sender, station)).or_default();
                 *arrival_ms = earliest_ms.max(*arrival_ms);
-                self.events.push(*arrival_ms, Event::Deliver(station, Packet::Peer(sender, message)));
+                self.events.push(
+                    *arrival_ms,
+                    Event::Deliver(station, Packet::Peer(sender, message)),
+                );
             }
         }
     }
 
     fn send_event(&mut self, event: Event) {
-        self.events.push(self.now_ms + self.random.random_range(1..=MAX_LATENCY_MS), event);
+        self.events.push(
+            self.now_ms + self.random.random_range(1..=MAX_LATENCY_MS),
+            event,
+        );
     }
 
     fn count_unsealed_readings(&self, host: &Host) -> u64 {
-        if self.context.scenario.expect.is_sealed { probes::count_unsealed_readings(&self.context, host, self.now_ms) } else { 0 }
+        if self.context.scenario.expect.is_sealed {
+            probes::count_unsealed_readings(&self.context, host, self.now_ms)
+        } else {
+            0
+        }
     }
 
     fn are_hosts_settled(&self) -> bool {
-        self.hosts.iter().all(|host| probes::is_caught_up(host, self.now_ms) && self.count_unsealed_readings(host) == 0)
+        self.hosts.iter().all(|host| {
+            probes::is_caught_up(host, self.now_ms) && self.count_unsealed_readings(host) == 0
+        })
     }
 
     fn check_hosts(&self) {
@@ -221,8 +263,11 @@ impl World {
             let unsealed_count = self.count_unsealed_readings(host);
             if unsealed_count > 0 && !self.may_finish.load(Ordering::Acquire) {
                 let name = self.context.topology.get_station_name(host.station);
-                let detail = format!("{name} still holds {unsealed_count} certified readings outside seals");
-                self.context.recorder.record_violation(Rule::Boundedness, detail, self.now_ms);
+                let detail =
+                    format!("{name} still holds {unsealed_count} certified readings outside seals");
+                self.context
+                    .recorder
+                    .record_violation(Rule::Boundedness, detail, self.now_ms);
             }
         }
     }

@@ -18,35 +18,72 @@ pub fn check_signing_keys(context: &RunContext, host: &Host, now_ms: u64) {
     }
     let name = context.topology.get_station_name(host.station);
     let tolerance_ms = context.topology.registry.parameters().clock_tolerance_ms;
-    let expected = get_key_period(now_ms - MAX_EVOLUTION_DELAY_MS)..=get_key_period(now_ms + 2 * tolerance_ms);
+    let expected =
+        get_key_period(now_ms - MAX_EVOLUTION_DELAY_MS)..=get_key_period(now_ms + 2 * tolerance_ms);
     for (file, _) in host.keys.list_all_files() {
-        let Some(mut signer) = host.keys.read_file(&file).ok().flatten().and_then(|bytes| Signer::from_bytes(&bytes).ok()) else {
+        let Some(mut signer) = host
+            .keys
+            .read_file(&file)
+            .ok()
+            .flatten()
+            .and_then(|bytes| Signer::from_bytes(&bytes).ok())
+        else {
             continue;
         };
         let period = signer.period();
         if !expected.contains(&period) || signer.evolve_to(period - 1).is_ok() {
-            let detail = format!("{name} has a key of period {period} in `{file}`, expected {expected:?} and none earlier");
-            context.recorder.record_violation(Rule::StationForwardSecurity, detail, now_ms);
+            let detail = format!(
+                "{name} has a key of period {period} in `{file}`, expected {expected:?} and none earlier"
+            );
+            context
+                .recorder
+                .record_violation(Rule::StationForwardSecurity, detail, now_ms);
         }
     }
 }
 
 /// Returns the number of certified readings that an honest, running host still holds outside seals.
 pub fn count_unsealed_readings(context: &RunContext, host: &Host, now_ms: u64) -> u64 {
-    let is_honest = context.timeline.list_behaviours(host.station, now_ms).next().is_none();
-    let slots = host.get_status(now_ms).filter(|_| is_honest).map(|status| status.slots).unwrap_or_default();
-    slots.iter().map(|slot| slot.unsealed_readings.saturating_sub(slot.uncertified_readings)).sum()
+    let is_honest = context
+        .timeline
+        .list_behaviours(host.station, now_ms)
+        .next()
+        .is_none();
+    let slots = host
+        .get_status(now_ms)
+        .filter(|_| is_honest)
+        .map(|status| status.slots)
+        .unwrap_or_default();
+    slots
+        .iter()
+        .map(|slot| {
+            slot.unsealed_readings
+                .saturating_sub(slot.uncertified_readings)
+        })
+        .sum()
 }
 
 /// Checks that a running host has caught up in each of its slots.
 pub fn check_caught_up(context: &RunContext, host: &Host, now_ms: u64) {
-    for slot in host.get_status(now_ms).into_iter().flat_map(|status| status.slots).filter(|slot| !slot.is_caught_up) {
-        let detail = format!("{} has not caught up in cell {}", context.topology.get_station_name(host.station), slot.cell);
-        context.recorder.record_violation(Rule::Liveness, detail, now_ms);
+    for slot in host
+        .get_status(now_ms)
+        .into_iter()
+        .flat_map(|status| status.slots)
+        .filter(|slot| !slot.is_caught_up)
+    {
+        let detail = format!(
+            "{} has not caught up in cell {}",
+            context.topology.get_station_name(host.station),
+            slot.cell
+        );
+        context
+            .recorder
+            .record_violation(Rule::Liveness, detail, now_ms);
     }
 }
 
 /// Returns whether the host is down or has caught up in each of its slots.
 pub fn is_caught_up(host: &Host, now_ms: u64) -> bool {
-    host.get_status(now_ms).is_none_or(|status| status.slots.iter().all(|slot| slot.is_caught_up))
+    host.get_status(now_ms)
+        .is_none_or(|status| status.slots.iter().all(|slot| slot.is_caught_up))
 }

@@ -27,19 +27,39 @@ pub struct SimulatedDeployment {
 pub fn get_deployment(scenario: &Scenario) -> Result<Arc<SimulatedDeployment>> {
     static CACHE: Mutex<BTreeMap<String, Arc<SimulatedDeployment>>> = Mutex::new(BTreeMap::new());
     let lock_cache = || CACHE.lock().unwrap_or_else(PoisonError::into_inner);
-    let classes = scenario.sensors.iter().map(|class| (class.count, class.sample_period, class.channels, class.window_length, class.audible_stations));
-    let key = format!("{:?} {:?}", scenario.deployment, classes.collect::<Vec<_>>());
+    let classes = scenario.sensors.iter().map(|class| {
+        (
+            class.count,
+            class.sample_period,
+            class.channels,
+            class.window_length,
+            class.audible_stations,
+        )
+    });
+    let key = format!(
+        "{:?} {:?}",
+        scenario.deployment,
+        classes.collect::<Vec<_>>()
+    );
     if let Some(deployment) = lock_cache().get(&key) {
         return Ok(deployment.clone());
     }
-    let provisioned = provision(&create_deployment_spec(scenario)?, &mut ChaCha8Rng::seed_from_u64(0), PROVISIONING_TIME_MS)?;
+    let provisioned = provision(
+        &create_deployment_spec(scenario)?,
+        &mut ChaCha8Rng::seed_from_u64(0),
+        PROVISIONING_TIME_MS,
+    )?;
     let mut key_directories = Vec::new();
     for keys in &provisioned.stations {
         let directory = MemoryFileSystem::new(0);
         provisioned.write_station_keys(keys.station, &directory)?;
         key_directories.push(directory.take_snapshot());
     }
-    let deployment = Arc::new(SimulatedDeployment { registry: Arc::new(provisioned.registry.clone()), provisioned, key_directories });
+    let deployment = Arc::new(SimulatedDeployment {
+        registry: Arc::new(provisioned.registry.clone()),
+        provisioned,
+        key_directories,
+    });
     lock_cache().insert(key, deployment.clone());
     Ok(deployment)
 }

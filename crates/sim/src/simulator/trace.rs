@@ -33,8 +33,13 @@ pub(super) fn set_time_ms(time_ms: i64) {
 
 pub(super) fn log_packet(receiver: StationId, packet: &Packet) {
     let describe = || match packet {
-        Packet::Radio(datagram) => format!("radio: {:?}", Frame::parse(datagram).map(|frame| *frame.header())),
-        Packet::Peer(sender, message) => format!("{}: {:?}", sender.0, PeerMessage::decode(message)),
+        Packet::Radio(datagram) => format!(
+            "radio: {:?}",
+            Frame::parse(datagram).map(|frame| *frame.header())
+        ),
+        Packet::Peer(sender, message) => {
+            format!("{}: {:?}", sender.0, PeerMessage::decode(message))
+        }
         Packet::Request(id, message) => format!("request {id}: {:?}", Request::decode(message)),
     };
     tracing::trace!(target: "network", "{} <- {:.MAX_DESCRIPTION_LENGTH$}", receiver.0, describe());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use pastnet_evidence::read::{Request, Selection};
 use pastnet_evidence::{Hash, Registry, Signature, Signer, get_key_period};
 use pastnet_notary::message::{CellMessage, PeerMessage};
-use pastnet_notary::{Input, Output};
+use pastnet_notary::{Input, Output, SIGNER_FILE, get_slot_file_name};
 use pastnet_protocol::{CellId, LinkKey, SensorId, SlotSecret, StationId};
 use pastnet_storage::FileSystem;
 use rand::Rng;
@@ -18,14 +18,18 @@ use super::testimony::FalseTestimony;
 use crate::scenario::Behaviour;
 
 /// The source of the frames that the adversary feeds to its own node. Replies to it are discarded.
-pub(super) const INJECTION_SOURCE: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
+pub(super) const INJECTION_SOURCE: SocketAddr =
+    SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
 /// The longest delay of a replayed datagram or message.
 pub(super) const MAX_REPLAY_DELAY_MS: u64 = 90_000;
 
 pub(super) enum Effect {
     Send(Output),
     /// Feeds a datagram to the station's own node.
-    Receive { source: SocketAddr, datagram: Vec<u8> },
+    Receive {
+        source: SocketAddr,
+        datagram: Vec<u8>,
+    },
 }
 
 pub(super) struct Adversary {
@@ -79,13 +83,18 @@ impl Adversary {
         }
         self.sign_false_testimony(registry, now_ms);
         match input {
-            Input::Radio { source, datagram } => return self.intercept_frame(registry, now_ms, source, datagram),
+            Input::Radio { source, datagram } => {
+                return self.intercept_frame(registry, now_ms, source, datagram);
+            }
             Input::Peer { message, .. } => {
                 if let Some(message) = PeerMessage::decode(message) {
                     self.observe_message(registry, &message);
                 }
             }
-            Input::Request { request_id, message } => {
+            Input::Request {
+                request_id,
+                message,
+            } => {
                 if let Ok(Request::Evidence { selection, .. }) = Request::decode(message) {
                     self.evidence_selections.insert(request_id, selection);
                 }
@@ -98,11 +107,22 @@ impl Adversary {
     /// Turns one of the node's outputs into any number of effects.
     pub fn intercept_output(&mut self, registry: &Registry, now_ms: u64, output: Output) {
         match output {
-            Output::Radio { destination: INJECTION_SOURCE, .. } => {}
+            Output::Radio {
+                destination: INJECTION_SOURCE,
+                ..
+            } => {}
             output if self.behaviours.is_empty() => self.add_effect(0, Effect::Send(output)),
-            Output::Radio { destination, datagram } => self.intercept_reply(destination, datagram),
-            Output::Peer { station, message } => self.intercept_message(registry, now_ms, station, &message),
-            Output::Response { request_id, message } => self.intercept_response(registry, now_ms, request_id, message),
+            Output::Radio {
+                destination,
+                datagram,
+            } => self.intercept_reply(destination, datagram),
+            Output::Peer { station, message } => {
+                self.intercept_message(registry, now_ms, station, &message)
+            }
+            Output::Response {
+                request_id,
+                message,
+            } => self.intercept_response(registry, now_ms, request_id, message),
         }
     }
 
@@ -115,14 +135,31 @@ impl Adversary {
         let message = message.encode();
         if self.has(Behaviour::CorruptMessages) && self.random.random_ratio(1, 3) {
             let corrupted = self.corrupt_bytes(message.clone());
-            self.add_effect(delay_ms, Effect::Send(Output::Peer { station, message: corrupted }));
+            self.add_effect(
+                delay_ms,
+                Effect::Send(Output::Peer {
+                    station,
+                    message: corrupted,
+                }),
+            );
             let replay_delay_ms = self.random.random_range(0..MAX_REPLAY_DELAY_MS);
-            self.add_effect(replay_delay_ms, Effect::Send(Output::Peer { station, message: message.clone() }));
+            self.add_effect(
+                replay_delay_ms,
+                Effect::Send(Output::Peer {
+                    station,
+                    message: message.clone(),
+                }),
+            );
         }
         self.add_effect(delay_ms, Effect::Send(Output::Peer { station, message }));
     }
 
-    pub fn send_cell_message(&mut self, station: StationId, cell: CellId, message: CellMessage<'_>) {
+    pub fn send_cell_message(
+        &mut self,
+        station: StationId,
+        cell: CellId,
+        message: CellMessage<'_>,
+    ) {
         self.send_message(0, station, &PeerMessage::Cell { cell, message });
     }
 
@@ -140,24 +177,37 @@ impl Adversary {
     /// Returns the other members of `cell`.
     pub fn list_peers(&self, registry: &Registry, cell: CellId) -> Vec<StationId> {
         let members = registry.get_members(cell).unwrap_or_default();
-        members.iter().map(|member| member.station).filter(|station| *station != self.station).collect()
+        members
+            .iter()
+            .map(|member| member.station)
+            .filter(|station| *station != self.station)
+            .collect()
     }
 
     /// Signs with the stolen key, evolved to the present. Returns `None` if the keys are unreadable.
     pub fn sign_digest(&mut self, now_ms: u64, digest: &Hash) -> Option<Signature> {
         if self.signer.is_none() {
-            self.signer = Signer::from_bytes(&self.keys.read_file("signer").ok()??).ok();
+            self.signer = Signer::from_bytes(&self.keys.read_file(SIGNER_FILE).ok()??).ok();
         }
         let signer = self.signer.as_mut()?;
-        signer.evolve_to(get_key_period(now_ms).max(signer.period())).ok()?;
+        signer
+            .evolve_to(get_key_period(now_ms).max(signer.period()))
+            .ok()?;
         Some(signer.sign(digest))
     }
 
     /// Returns the station's slot in the cell of `sensor`, and its link key for that sensor.
     pub fn derive_link_key(&self, registry: &Registry, sensor: SensorId) -> Option<(u8, LinkKey)> {
         let tenure = registry.get_tenure(sensor.cell(), self.station)?;
-        let name = format!("slot-{}-{}-{}", sensor.cell().0, tenure.slot, tenure.generation);
-        let secret = SlotSecret(self.keys.read_file(&name).ok()??.get(1..)?.try_into().ok()?);
+        let name = get_slot_file_name(sensor.cell(), tenure.slot, tenure.generation);
+        let secret = SlotSecret(
+            self.keys
+                .read_file(&name)
+                .ok()??
+                .get(1..)?
+                .try_into()
+                .ok()?,
+        );
         Some((tenure.slot, secret.derive_link_key(sensor)))
     }
 }

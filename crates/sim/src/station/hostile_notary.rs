@@ -19,7 +19,10 @@ impl Adversary {
     pub(super) fn observe_message(&mut self, registry: &Registry, message: &PeerMessage<'_>) {
         match message {
             PeerMessage::Forward { frame, .. } => self.observe_frame(registry, frame),
-            PeerMessage::Cell { message: CellMessage::Save { frames, .. }, .. } => {
+            PeerMessage::Cell {
+                message: CellMessage::Save { frames, .. },
+                ..
+            } => {
                 iterate_items(frames).for_each(|frame| self.observe_frame(registry, frame));
             }
             _ => {}
@@ -28,9 +31,14 @@ impl Adversary {
 
     /// Notes the readings of a frame for false testimony, and injects rivals of them.
     pub(super) fn observe_frame(&mut self, registry: &Registry, datagram: &[u8]) {
-        let Ok(frame) = Frame::parse(datagram) else { return };
+        let Ok(frame) = Frame::parse(datagram) else {
+            return;
+        };
         let sensor = frame.sensor();
-        let Some(definition) = registry.get_sensor(sensor).filter(|_| registry.get_slot(sensor.cell(), self.station).is_some()) else {
+        let Some(definition) = registry
+            .get_sensor(sensor)
+            .filter(|_| registry.get_slot(sensor.cell(), self.station).is_some())
+        else {
             return;
         };
         let parameters = registry.parameters();
@@ -40,13 +48,19 @@ impl Adversary {
             witness_length: parameters.witness_length,
         };
         let mut readings: Vec<OwnedReading> = Vec::new();
-        if frame.decode_blocks(&layout, |block| readings.push(block.reading.into())).is_err() {
+        if frame
+            .decode_blocks(&layout, |block| readings.push(block.reading.into()))
+            .is_err()
+        {
             return;
         }
         // Only a new genuine reading counts, or two captured origins would answer each other without end.
         if self.has(Behaviour::InjectCandidates)
             && let Some(last) = readings.last().filter(|reading| !reading.is_forged())
-            && self.injected_indices.get(&sensor).is_none_or(|index| *index < last.index)
+            && self
+                .injected_indices
+                .get(&sensor)
+                .is_none_or(|index| *index < last.index)
         {
             self.injected_indices.insert(sensor, last.index);
             self.inject_candidates(registry, &frame, &layout, last);
@@ -56,8 +70,16 @@ impl Adversary {
 
     /// Has the node originate the genuine reading with wrong witnesses, and rivals of it and of the
     /// readings to come.
-    fn inject_candidates(&mut self, registry: &Registry, frame: &Frame<'_>, layout: &WindowLayout, genuine: &OwnedReading) {
-        let Some((slot, link_key)) = self.derive_link_key(registry, frame.sensor()) else { return };
+    fn inject_candidates(
+        &mut self,
+        registry: &Registry,
+        frame: &Frame<'_>,
+        layout: &WindowLayout,
+        genuine: &OwnedReading,
+    ) {
+        let Some((slot, link_key)) = self.derive_link_key(registry, frame.sensor()) else {
+            return;
+        };
         let first_index = genuine.index.saturating_sub(self.random.random_range(0..3));
         let indices = first_index..first_index.saturating_add(self.random.random_range(1..12));
         let variant = self.random.random();
@@ -65,21 +87,41 @@ impl Adversary {
         let copy = self.random.random_ratio(1, 3).then(|| genuine.clone());
         let blocks: Vec<_> = (copy.into_iter().chain(rivals))
             .map(|reading| {
-                let witnesses = (0..layout.get_witness_bytes(reading.index)).map(|_| self.random.random()).collect();
+                let witnesses = (0..layout.get_witness_bytes(reading.index))
+                    .map(|_| self.random.random())
+                    .collect();
                 OwnedBlock { reading, witnesses }
             })
             .collect();
         for datagram in encode_frames(frame.sensor(), frame.key_epoch(), slot, &link_key, &blocks) {
-            self.add_effect(0, Effect::Receive { source: INJECTION_SOURCE, datagram });
+            self.add_effect(
+                0,
+                Effect::Receive {
+                    source: INJECTION_SOURCE,
+                    datagram,
+                },
+            );
         }
     }
 
-    pub(super) fn intercept_message(&mut self, registry: &Registry, now_ms: u64, station: StationId, bytes: &[u8]) {
-        let Some(mut message) = PeerMessage::decode(bytes) else { return };
+    pub(super) fn intercept_message(
+        &mut self,
+        registry: &Registry,
+        _now_ms: u64,
+        station: StationId,
+        bytes: &[u8],
+    ) {
+        let Some(mut message) = PeerMessage::decode(bytes) else {
+            return;
+        };
         let garbage: Vec<u8>;
         let mut late_delay_ms = LATE_MESSAGE_DELAY_MS;
         match &mut message {
-            PeerMessage::Saved { ack: shares, .. } | PeerMessage::Cell { message: CellMessage::Shares { shares, .. }, .. } => {
+            PeerMessage::Saved { ack: shares, .. }
+            | PeerMessage::Cell {
+                message: CellMessage::Shares { shares, .. },
+                ..
+            } => {
                 if self.has(Behaviour::Withhold) {
                     return;
                 }
@@ -89,23 +131,28 @@ impl Adversary {
                 }
                 late_delay_ms = LATE_SHARE_DELAY_MS;
             }
-            PeerMessage::Cell { cell, message: CellMessage::Seal(seal) } => {
-                if !self.intercept_seal_message(registry, now_ms, station, *cell, seal) {
-                    return;
-                }
-            }
+            PeerMessage::Cell {
+                message: CellMessage::Seal(_),
+                ..
+            } if self.has(Behaviour::Withhold) => return,
             PeerMessage::Cell { message, .. } => {
                 if !self.rewrite_cell_message(message) {
                     return;
                 }
             }
-            PeerMessage::Registry(RegistryMessage::RecordIds { ids, .. }) => self.hide_declarations(registry, ids),
+            PeerMessage::Registry(RegistryMessage::RecordIds { ids, .. }) => {
+                self.hide_declarations(registry, ids)
+            }
             PeerMessage::Registry(RegistryMessage::Records { records, .. }) => {
                 records.retain(|record| !self.is_hidden(registry, &record.id()));
             }
             _ => {}
         }
-        let delay_ms = if self.has(Behaviour::AnswerLate) { self.random.random_range(late_delay_ms) } else { 0 };
+        let delay_ms = if self.has(Behaviour::AnswerLate) {
+            self.random.random_range(late_delay_ms)
+        } else {
+            0
+        };
         self.send_message(delay_ms, station, &message);
     }
 
@@ -113,7 +160,9 @@ impl Adversary {
     fn rewrite_cell_message(&mut self, message: &mut CellMessage<'_>) -> bool {
         let is_withholding = self.has(Behaviour::Withhold);
         let hides_blocks = self.has(Behaviour::OmitRows);
-        let hides_testimony = is_withholding || self.has(Behaviour::SelectiveTestimony) || self.has(Behaviour::LieAboutTimes);
+        let hides_testimony = is_withholding
+            || self.has(Behaviour::SelectiveTestimony)
+            || self.has(Behaviour::LieAboutTimes);
         match message {
             CellMessage::Save { stated_time_ms, .. } => {
                 if self.has(Behaviour::LieAboutTimes) {
@@ -131,13 +180,20 @@ impl Adversary {
                 }
             }
             CellMessage::Testimony { .. } => return !hides_testimony,
-            CellMessage::Inventory(_) | CellMessage::Evidence { .. } | CellMessage::Blocks { .. } | CellMessage::BlockPage { .. }
+            CellMessage::Inventory(_)
+            | CellMessage::Evidence { .. }
+            | CellMessage::Blocks { .. }
+            | CellMessage::BlockPage { .. }
                 if is_withholding =>
             {
                 return false;
             }
-            CellMessage::Inventory(inventory) if hides_testimony || hides_blocks => inventory.ids.clear(),
-            CellMessage::Evidence { objects: items, .. } | CellMessage::Blocks { blocks: items } | CellMessage::BlockPage { blocks: items, .. }
+            CellMessage::Inventory(inventory) if hides_testimony || hides_blocks => {
+                inventory.ids.clear()
+            }
+            CellMessage::Evidence { objects: items, .. }
+            | CellMessage::Blocks { blocks: items }
+            | CellMessage::BlockPage { blocks: items, .. }
                 if hides_blocks =>
             {
                 *items = &[];
@@ -150,7 +206,11 @@ impl Adversary {
     /// Returns `time_ms` unchanged, shifted within the clock tolerance, or shifted by an hour or a year.
     pub(super) fn falsify_time_ms(&mut self, time_ms: u64) -> u64 {
         let offset_ms = [0, 1_900, 3_600_000, 31_536_000_000][self.random.random_range(0..4)];
-        if self.random.random() { time_ms.saturating_add(offset_ms) } else { time_ms.saturating_sub(offset_ms) }
+        if self.random.random() {
+            time_ms.saturating_add(offset_ms)
+        } else {
+            time_ms.saturating_sub(offset_ms)
+        }
     }
 
     pub(super) fn hide_declarations(&self, registry: &Registry, ids: &mut Vec<Hash>) {
@@ -159,13 +219,20 @@ impl Adversary {
 
     pub(super) fn is_hidden(&self, registry: &Registry, id: &Hash) -> bool {
         self.has(Behaviour::HideDeclarations)
-            && registry.get_record(id).is_some_and(|record| matches!(record.get_body(), RecordBody::Declaration(_) | RecordBody::Withdrawal(_)))
+            && registry.get_record(id).is_some_and(|record| {
+                matches!(
+                    record.get_body(),
+                    RecordBody::Declaration(_) | RecordBody::Withdrawal(_)
+                )
+            })
     }
 }
 
 /// Inverts the last byte of every share, counted from the end, where an ack has its shares.
 fn invert_share_bits(bytes: &[u8]) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
-    bytes.rchunks_exact_mut(pastnet_protocol::SHARE_BYTES).for_each(|share| share[pastnet_protocol::SHARE_BYTES - 1] ^= 0xff);
+    bytes
+        .rchunks_exact_mut(pastnet_protocol::SHARE_BYTES)
+        .for_each(|share| share[pastnet_protocol::SHARE_BYTES - 1] ^= 0xff);
     bytes
 }

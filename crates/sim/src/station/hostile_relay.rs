@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 
 use pastnet_evidence::Registry;
 use pastnet_notary::Output;
-use pastnet_protocol::{Frame, MAX_REPLY_BYTES, STATED_TIME_UNIT_MS, compute_share, encode_ack, encode_custody_receipt};
+use pastnet_protocol::{
+    Frame, MAX_REPLY_BYTES, STATED_TIME_UNIT_MS, compute_share, encode_ack, encode_custody_receipt,
+};
 use rand::Rng;
 
 use super::adversary::{Adversary, Effect, MAX_REPLAY_DELAY_MS};
@@ -14,9 +16,18 @@ const MAX_HOLD_MS: u64 = 20_000;
 
 impl Adversary {
     /// Returns whether the node receives the frame now.
-    pub(super) fn intercept_frame(&mut self, registry: &Registry, now_ms: u64, source: SocketAddr, datagram: &[u8]) -> bool {
+    pub(super) fn intercept_frame(
+        &mut self,
+        registry: &Registry,
+        now_ms: u64,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> bool {
         self.observe_frame(registry, datagram);
-        let receive = || Effect::Receive { source, datagram: datagram.to_vec() };
+        let receive = || Effect::Receive {
+            source,
+            datagram: datagram.to_vec(),
+        };
         if self.has(Behaviour::ReplayFrames) {
             let delay_ms = self.random.random_range(0..MAX_REPLAY_DELAY_MS);
             self.add_effect(delay_ms, receive());
@@ -24,7 +35,13 @@ impl Adversary {
         if self.has(Behaviour::FakeAcks) {
             if let Ok(frame) = Frame::parse(datagram) {
                 let datagram = self.create_fake_reply(registry, now_ms, &frame);
-                self.add_effect(0, Effect::Send(Output::Radio { destination: source, datagram }));
+                self.add_effect(
+                    0,
+                    Effect::Send(Output::Radio {
+                        destination: source,
+                        datagram,
+                    }),
+                );
             }
             return false;
         }
@@ -37,25 +54,49 @@ impl Adversary {
     }
 
     pub(super) fn intercept_reply(&mut self, destination: SocketAddr, datagram: Vec<u8>) {
-        let send = || Effect::Send(Output::Radio { destination, datagram: datagram.clone() });
+        let send = || {
+            Effect::Send(Output::Radio {
+                destination,
+                datagram: datagram.clone(),
+            })
+        };
         if self.has(Behaviour::ReplayFrames) {
             let delay_ms = self.random.random_range(0..MAX_REPLAY_DELAY_MS);
             self.add_effect(delay_ms, send());
         }
-        let delay_ms = if self.has(Behaviour::DelayFrames) { self.random.random_range(0..MAX_HOLD_MS) } else { 0 };
+        let delay_ms = if self.has(Behaviour::DelayFrames) {
+            self.random.random_range(0..MAX_HOLD_MS)
+        } else {
+            0
+        };
         self.add_effect(delay_ms, send());
     }
 
     /// Returns a custody receipt, an ack with the station's own valid share only, or an ack that adds
     /// guessed shares for the other slots.
-    fn create_fake_reply(&mut self, registry: &Registry, now_ms: u64, frame: &Frame<'_>) -> Vec<u8> {
+    fn create_fake_reply(
+        &mut self,
+        registry: &Registry,
+        now_ms: u64,
+        frame: &Frame<'_>,
+    ) -> Vec<u8> {
         let mut reply = [0; MAX_REPLY_BYTES];
-        let stated_time_ms = (now_ms + self.random.random_range(0..2) * 3_600_000).next_multiple_of(STATED_TIME_UNIT_MS);
+        let stated_time_ms = (now_ms + self.random.random_range(0..2) * 3_600_000)
+            .next_multiple_of(STATED_TIME_UNIT_MS);
         let variant = self.random.random_range(0..3);
-        let guessed_count = if variant == 0 { registry.parameters().quorum.slot_count() as u8 } else { 0 };
-        let mut shares: Vec<_> = (0..guessed_count).map(|slot| (slot, self.random.random())).collect();
+        let guessed_count = if variant == 0 {
+            registry.parameters().quorum.slot_count() as u8
+        } else {
+            0
+        };
+        let mut shares: Vec<_> = (0..guessed_count)
+            .map(|slot| (slot, self.random.random()))
+            .collect();
         if let Some((slot, link_key)) = self.derive_link_key(registry, frame.sensor()) {
-            shares.push((slot, compute_share(&link_key, &frame.digest(), stated_time_ms)));
+            shares.push((
+                slot,
+                compute_share(&link_key, &frame.digest(), stated_time_ms),
+            ));
         }
         let length = if variant == 2 || shares.is_empty() {
             encode_custody_receipt(frame, &mut reply)

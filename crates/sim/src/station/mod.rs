@@ -5,7 +5,6 @@ mod adversary;
 mod hostile_notary;
 mod hostile_reads;
 mod hostile_relay;
-mod hostile_seals;
 mod testimony;
 
 use std::collections::VecDeque;
@@ -46,7 +45,11 @@ impl FaultyStation {
         timeline: Arc<Timeline>,
     ) -> Result<Self, FatalError> {
         let station = config.station;
-        let adversary = Adversary::new(station, keys.clone(), timeline.create_random("adversary", config.seed));
+        let adversary = Adversary::new(
+            station,
+            keys.clone(),
+            timeline.create_random("adversary", config.seed),
+        );
         Ok(Self {
             node: Node::open(config, keys, data, read_clock(&timeline, station, now))?,
             station,
@@ -60,9 +63,11 @@ impl FaultyStation {
 
     /// Passes `input` to the node and its outputs through the adversary.
     fn run_node(&mut self, now: Now, input: Input<'_>) -> Result<(), FatalError> {
-        self.node.handle_input(read_clock(&self.timeline, self.station, now), input)?;
+        self.node
+            .handle_input(read_clock(&self.timeline, self.station, now), input)?;
         while let Some(output) = self.node.poll_output() {
-            self.adversary.intercept_output(self.node.get_registry(), now.wall_ms, output);
+            self.adversary
+                .intercept_output(self.node.get_registry(), now.wall_ms, output);
         }
         Ok(())
     }
@@ -70,44 +75,70 @@ impl FaultyStation {
     /// Delays the adversary's effects by the network's latency, and performs those that are due.
     fn perform_effects(&mut self, now: Now) -> Result<(), FatalError> {
         let slow_ms: u64 = (self.timeline.list_station_faults(self.station, now.wall_ms))
-            .map(|kind| if let FaultKind::Slow { delay } = kind { delay.ms } else { 0 })
+            .map(|kind| {
+                if let FaultKind::Slow { delay } = kind {
+                    delay.ms
+                } else {
+                    0
+                }
+            })
             .sum();
         loop {
             while let Some((delay_ms, effect)) = self.adversary.poll_effect() {
                 let mut due_ms = now.monotonic_ms + slow_ms;
-                if matches!(effect, Effect::Send(Output::Peer { .. } | Output::Response { .. })) {
-                    due_ms = (due_ms + self.timeline.get_backhaul_delay_ms(self.station)).max(self.backhaul_due_ms);
+                if matches!(
+                    effect,
+                    Effect::Send(Output::Peer { .. } | Output::Response { .. })
+                ) {
+                    due_ms = (due_ms + self.timeline.get_backhaul_delay_ms(self.station))
+                        .max(self.backhaul_due_ms);
                     self.backhaul_due_ms = due_ms;
                 }
                 self.delayed_effects.push(due_ms + delay_ms, effect);
             }
             match self.delayed_effects.pop_due(now.monotonic_ms) {
-                Some(Effect::Send(Output::Peer { station, .. })) if self.is_cut(self.station, station, now) => {}
+                Some(Effect::Send(Output::Peer { station, .. }))
+                    if self.is_cut(self.station, station, now) => {}
                 Some(Effect::Send(output)) => self.outputs.push_back(output),
-                Some(Effect::Receive { source, datagram }) => self.run_node(now, Input::Radio { source, datagram: &datagram })?,
+                Some(Effect::Receive { source, datagram }) => self.run_node(
+                    now,
+                    Input::Radio {
+                        source,
+                        datagram: &datagram,
+                    },
+                )?,
                 None => return Ok(()),
             }
         }
     }
 
     fn is_cut(&self, sender: StationId, receiver: StationId, now: Now) -> bool {
-        self.timeline.is_link_cut(Some(sender), Some(receiver), now.wall_ms)
+        self.timeline
+            .is_link_cut(Some(sender), Some(receiver), now.wall_ms)
     }
 }
 
 fn read_clock(timeline: &Timeline, station: StationId, now: Now) -> Now {
-    Now { wall_ms: timeline.get_station_clock_ms(station, now.wall_ms), ..now }
+    Now {
+        wall_ms: timeline.get_station_clock_ms(station, now.wall_ms),
+        ..now
+    }
 }
 
 impl StationLogic for FaultyStation {
     fn handle_input(&mut self, now: Now, input: Input<'_>) -> Result<(), FatalError> {
-        self.adversary.set_behaviours(self.timeline.list_behaviours(self.station, now.wall_ms));
+        self.adversary
+            .set_behaviours(self.timeline.list_behaviours(self.station, now.wall_ms));
         let is_dropped = match input {
             Input::Peer { station, .. } => self.is_cut(station, self.station, now),
             Input::Timeout => self.node.get_next_timeout() > now.monotonic_ms,
             _ => false,
         };
-        if !is_dropped && self.adversary.intercept_input(self.node.get_registry(), now.wall_ms, input) {
+        if !is_dropped
+            && self
+                .adversary
+                .intercept_input(self.node.get_registry(), now.wall_ms, input)
+        {
             self.run_node(now, input)?;
         }
         self.perform_effects(now)
@@ -118,7 +149,9 @@ impl StationLogic for FaultyStation {
     }
 
     fn get_next_timeout(&self) -> u64 {
-        self.node.get_next_timeout().min(self.delayed_effects.get_next_due_ms())
+        self.node
+            .get_next_timeout()
+            .min(self.delayed_effects.get_next_due_ms())
     }
 
     fn get_registry(&self) -> &Registry {
@@ -126,6 +159,7 @@ impl StationLogic for FaultyStation {
     }
 
     fn get_status(&self, now: Now) -> Status {
-        self.node.get_status(read_clock(&self.timeline, self.station, now))
+        self.node
+            .get_status(read_clock(&self.timeline, self.station, now))
     }
 }

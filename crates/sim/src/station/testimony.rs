@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Excerpt, LeafRef, LeafWriter, MerkleTree, Registry, Statement, StatementKind, hash_leaf};
+use pastnet_evidence::{
+    Excerpt, LeafRef, LeafWriter, MerkleTree, Registry, Statement, StatementKind, hash_leaf,
+};
 use pastnet_notary::message::{CellMessage, encode_compact_leaves};
 use pastnet_protocol::{CellId, SensorId};
 use rand::Rng;
@@ -27,9 +29,16 @@ pub(super) struct FalseTestimony {
 impl FalseTestimony {
     /// Iterates over the kept excerpts that hold a reading in `range`.
     pub fn list_excerpts(&self, range: SensorRange) -> impl Iterator<Item = &Excerpt> {
-        self.excerpts.get(&range.sensor).into_iter().flatten().filter(move |excerpt| {
-            LeafRef::parse(&excerpt.leaf).is_ok_and(|leaf| leaf.iter().any(|(reading, _)| range.contains(reading.timestamp_ms)))
-        })
+        self.excerpts
+            .get(&range.sensor)
+            .into_iter()
+            .flatten()
+            .filter(move |excerpt| {
+                LeafRef::parse(&excerpt.leaf).is_ok_and(|leaf| {
+                    leaf.iter()
+                        .any(|(reading, _)| range.contains(reading.timestamp_ms))
+                })
+            })
     }
 }
 
@@ -37,12 +46,26 @@ impl Adversary {
     /// Queues `readings` for the next round. Colluding stations forge the same rivals.
     pub(super) fn note_readings(&mut self, sensor: SensorId, mut readings: Vec<OwnedReading>) {
         if self.has(Behaviour::ForgeRows) {
-            let rivals: Vec<_> = readings.iter().map(|reading| OwnedReading::forge(reading.index, reading.timestamp_ms, 0)).collect();
+            let rivals: Vec<_> = readings
+                .iter()
+                .map(|reading| OwnedReading::forge(reading.index, reading.timestamp_ms, 0))
+                .collect();
             readings.extend(rivals);
         }
-        let signs = [Behaviour::Equivocate, Behaviour::LieAboutTimes, Behaviour::SelectiveTestimony, Behaviour::ForgeRows];
+        let signs = [
+            Behaviour::Equivocate,
+            Behaviour::LieAboutTimes,
+            Behaviour::SelectiveTestimony,
+            Behaviour::ForgeRows,
+        ];
         if !readings.is_empty() && signs.into_iter().any(|behaviour| self.has(behaviour)) {
-            self.testimony.unsigned.entry(sensor.cell()).or_default().entry(sensor).or_default().extend(readings);
+            self.testimony
+                .unsigned
+                .entry(sensor.cell())
+                .or_default()
+                .entry(sensor)
+                .or_default()
+                .extend(readings);
         }
     }
 
@@ -54,9 +77,16 @@ impl Adversary {
         self.testimony.next_round_ms = now_ms + registry.parameters().testimony_interval_ms;
         for (cell, mut sensors) in std::mem::take(&mut self.testimony.unsigned) {
             for _ in 0..MAX_VERSIONS {
-                let received_ms = if self.has(Behaviour::LieAboutTimes) { self.falsify_time_ms(now_ms) } else { now_ms };
+                let received_ms = if self.has(Behaviour::LieAboutTimes) {
+                    self.falsify_time_ms(now_ms)
+                } else {
+                    now_ms
+                };
                 let received_s = (received_ms / 1000) as u32;
-                let leaves: Vec<_> = sensors.iter_mut().filter_map(|(sensor, readings)| take_leaf(*sensor, readings, received_s)).collect();
+                let leaves: Vec<_> = sensors
+                    .iter_mut()
+                    .filter_map(|(sensor, readings)| take_leaf(*sensor, readings, received_s))
+                    .collect();
                 if !leaves.is_empty() {
                     self.publish_testimony(registry, now_ms, cell, leaves);
                 }
@@ -64,15 +94,34 @@ impl Adversary {
         }
     }
 
-    fn publish_testimony(&mut self, registry: &Registry, now_ms: u64, cell: CellId, leaves: Vec<Vec<u8>>) {
-        let tree = MerkleTree::from_leaf_hashes(leaves.iter().map(|leaf| hash_leaf(leaf)).collect());
+    fn publish_testimony(
+        &mut self,
+        registry: &Registry,
+        now_ms: u64,
+        cell: CellId,
+        leaves: Vec<Vec<u8>>,
+    ) {
+        let tree =
+            MerkleTree::from_leaf_hashes(leaves.iter().map(|leaf| hash_leaf(leaf)).collect());
         let statement = Statement::from_tree(StatementKind::Testimony, cell, &tree);
-        let Some(signature) = self.sign_digest(now_ms, &statement.digest(&registry.fingerprint())) else { return };
-        let parsed: Vec<_> = leaves.iter().filter_map(|leaf| LeafRef::parse(leaf).ok()).collect();
+        let Some(signature) = self.sign_digest(now_ms, &statement.digest(&registry.fingerprint()))
+        else {
+            return;
+        };
+        let parsed: Vec<_> = leaves
+            .iter()
+            .filter_map(|leaf| LeafRef::parse(leaf).ok())
+            .collect();
         let compact_leaves = encode_compact_leaves(&parsed);
         for peer in self.list_peers(registry, cell) {
-            if !self.has(Behaviour::SelectiveTestimony) && (!self.has(Behaviour::Equivocate) || self.random.random()) {
-                let message = CellMessage::Testimony { statement, signature: signature.clone(), compact_leaves: &compact_leaves };
+            if !self.has(Behaviour::SelectiveTestimony)
+                && (!self.has(Behaviour::Equivocate) || self.random.random())
+            {
+                let message = CellMessage::Testimony {
+                    statement,
+                    signature: signature.clone(),
+                    compact_leaves: &compact_leaves,
+                };
                 self.send_cell_message(peer, cell, message);
             }
         }
@@ -82,13 +131,23 @@ impl Adversary {
                 excerpts.pop_front();
             }
             let signatures = vec![signature.clone()];
-            excerpts.push_back(Excerpt { statement, signatures, leaf_index: position as u32, leaf: leaf.clone(), proof: tree.prove(position) });
+            excerpts.push_back(Excerpt {
+                statement,
+                signatures,
+                leaf_index: position as u32,
+                leaf: leaf.clone(),
+                proof: tree.prove(position),
+            });
         }
     }
 }
 
 /// Removes one version of each index from `readings`, and returns their leaf if there are any.
-fn take_leaf(sensor: SensorId, readings: &mut BTreeSet<OwnedReading>, received_s: u32) -> Option<Vec<u8>> {
+fn take_leaf(
+    sensor: SensorId,
+    readings: &mut BTreeSet<OwnedReading>,
+    received_s: u32,
+) -> Option<Vec<u8>> {
     let mut writer = LeafWriter::new(sensor);
     let mut last_index = None;
     readings.retain(|reading| {

@@ -94,27 +94,41 @@ impl Device {
 
     /// Returns whether the device has nothing more to deliver.
     pub fn is_drained(&self) -> bool {
-        self.is_destroyed || self.sensor.as_ref().is_some_and(|sensor| self.is_closed && sensor.is_drained())
+        self.is_destroyed
+            || self
+                .sensor
+                .as_ref()
+                .is_some_and(|sensor| self.is_closed && sensor.is_drained())
     }
 
     /// Returns the true time at which to call [`Self::handle_timeout`].
     pub fn get_next_timeout(&self) -> u64 {
-        let Some(sensor) = &self.sensor else { return u64::MAX };
+        let Some(sensor) = &self.sensor else {
+            return u64::MAX;
+        };
         let timeout_ms = self.to_true_time(sensor.get_next_timeout());
         if self.is_closed {
             return timeout_ms;
         }
-        let sample_ms = sensor.get_next_sample_time().map_or(u64::MAX, |local_ms| self.to_true_time(local_ms));
+        let sample_ms = sensor
+            .get_next_sample_time()
+            .map_or(u64::MAX, |local_ms| self.to_true_time(local_ms));
         timeout_ms.min(sample_ms).min(self.end_ms)
     }
 
     pub fn handle_timeout(&mut self, now_ms: u64, surroundings: &mut Surroundings<'_>) {
         let local_ms = self.to_local_time(now_ms);
-        let is_sample_due = |sensor: &Sensor| sensor.get_next_sample_time().is_some_and(|due_ms| due_ms <= local_ms);
+        let is_sample_due = |sensor: &Sensor| {
+            sensor
+                .get_next_sample_time()
+                .is_some_and(|due_ms| due_ms <= local_ms)
+        };
         if now_ms < self.end_ms && self.sensor.as_deref().is_some_and(is_sample_due) {
             self.measure(now_ms, Sensor::take_sample, surroundings);
         }
-        let Some(sensor) = &mut self.sensor else { return };
+        let Some(sensor) = &mut self.sensor else {
+            return;
+        };
         if now_ms >= self.end_ms && !std::mem::replace(&mut self.is_closed, true) {
             sensor.close_windows(local_ms);
         }
@@ -122,15 +136,28 @@ impl Device {
         let clock_ms = sensor.get_wall_ms(local_ms).unwrap_or(0);
         self.flush(now_ms, surroundings);
         if self.sensor.is_some() {
-            self.erased_until_ms = self.erased_until_ms.max(clock_ms.saturating_sub(MAX_KEY_ERASURE_DELAY_MS));
+            self.erased_until_ms = self
+                .erased_until_ms
+                .max(clock_ms.saturating_sub(MAX_KEY_ERASURE_DELAY_MS));
         }
     }
 
-    pub fn handle_reply(&mut self, now_ms: u64, datagram: &[u8], surroundings: &mut Surroundings<'_>) {
+    pub fn handle_reply(
+        &mut self,
+        now_ms: u64,
+        datagram: &[u8],
+        surroundings: &mut Surroundings<'_>,
+    ) {
         let local_ms = self.to_local_time(now_ms);
-        let Some(sensor) = &mut self.sensor else { return };
+        let Some(sensor) = &mut self.sensor else {
+            return;
+        };
         sensor.handle_datagram(local_ms, datagram, |index| {
-            surroundings.recorder.record_event(Event::Acked { sensor: self.plan.name.clone(), index, at_ms: now_ms });
+            surroundings.recorder.record_event(Event::Acked {
+                sensor: self.plan.name.clone(),
+                index,
+                at_ms: now_ms,
+            });
         });
         self.flush(now_ms, surroundings);
     }
@@ -138,7 +165,12 @@ impl Device {
     /// Takes up to `count` readings off the grid, as many as the buffer holds.
     pub fn take_burst(&mut self, now_ms: u64, count: u32, surroundings: &mut Surroundings<'_>) {
         for _ in 0..count {
-            if !self.is_closed && self.sensor.as_ref().is_some_and(|sensor| sensor.can_take_reading(self.plan.class.channels)) {
+            if !self.is_closed
+                && self
+                    .sensor
+                    .as_ref()
+                    .is_some_and(|sensor| sensor.can_take_reading(self.plan.class.channels))
+            {
                 self.measure(now_ms, Sensor::take_reading, surroundings);
             }
         }
@@ -149,22 +181,47 @@ impl Device {
         &mut self,
         now_ms: u64,
         take: fn(&mut Sensor, u64, &[Option<Decimal>]) -> Result<TakenReading, Error>,
-        Surroundings { recorder, random, .. }: &mut Surroundings<'_>,
+        Surroundings {
+            recorder, random, ..
+        }: &mut Surroundings<'_>,
     ) {
         let local_ms = self.to_local_time(now_ms);
-        let Some(sensor) = &mut self.sensor else { return };
+        let Some(sensor) = &mut self.sensor else {
+            return;
+        };
         self.level += random.random_range(-3..=3);
         let values: Vec<_> = (0..self.plan.class.channels as i64)
-            .map(|channel| (!random.random_ratio(1, 50)).then(|| Decimal::new(self.level - 700 * channel, 2)))
+            .map(|channel| {
+                (!random.random_ratio(1, 50)).then(|| Decimal::new(self.level - 700 * channel, 2))
+            })
             .collect();
         let name = self.plan.name.clone();
         match take(sensor, local_ms, &values) {
-            Ok(TakenReading { index, timestamp_ms }) => {
-                let values = values.iter().map(|value| value.map(|value| value.to_string())).collect();
-                self.unpersisted.push(Reading { sensor: name, index, timestamp_ms, values, at_ms: now_ms });
+            Ok(TakenReading {
+                index,
+                timestamp_ms,
+            }) => {
+                let values = values
+                    .iter()
+                    .map(|value| value.map(|value| value.to_string()))
+                    .collect();
+                self.unpersisted.push(Reading {
+                    sensor: name,
+                    index,
+                    timestamp_ms,
+                    values,
+                    at_ms: now_ms,
+                });
             }
-            Err(Error::BufferFull) => recorder.record_event(Event::Skipped { sensor: name, at_ms: now_ms }),
-            Err(error) => recorder.record_violation(Rule::Liveness, format!("{name} refused a due sample: {error}"), now_ms),
+            Err(Error::BufferFull) => recorder.record_event(Event::Skipped {
+                sensor: name,
+                at_ms: now_ms,
+            }),
+            Err(error) => recorder.record_violation(
+                Rule::Liveness,
+                format!("{name} refused a due sample: {error}"),
+                now_ms,
+            ),
         }
     }
 
@@ -184,7 +241,9 @@ impl Device {
             }
             if let Some(transmission) = transmission {
                 let relay = self.plan.audible_stations[usize::from(transmission.relay)];
-                surroundings.frames.push((relay, frame[..transmission.length].to_vec()));
+                surroundings
+                    .frames
+                    .push((relay, frame[..transmission.length].to_vec()));
                 continue;
             }
             self.flash = save_state(sensor);
@@ -196,12 +255,15 @@ impl Device {
     }
 
     fn to_local_time(&self, true_ms: u64) -> u64 {
-        (i128::from(true_ms.saturating_sub(self.boot_ms)) * self.clock_rate / PARTS_PER_MILLION) as u64
+        (i128::from(true_ms.saturating_sub(self.boot_ms)) * self.clock_rate / PARTS_PER_MILLION)
+            as u64
     }
 
     fn to_true_time(&self, local_ms: u64) -> u64 {
-        let elapsed_ms = (i128::from(local_ms) * PARTS_PER_MILLION + self.clock_rate - 1) / self.clock_rate;
-        self.boot_ms.saturating_add(u64::try_from(elapsed_ms).unwrap_or(u64::MAX))
+        let elapsed_ms =
+            (i128::from(local_ms) * PARTS_PER_MILLION + self.clock_rate - 1) / self.clock_rate;
+        self.boot_ms
+            .saturating_add(u64::try_from(elapsed_ms).unwrap_or(u64::MAX))
     }
 }
 

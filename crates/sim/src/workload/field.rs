@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::Result;
-use pastnet_deployment::SensorIssuer;
+use pastnet_deployment::{SensorIssuer, create_sensor_config};
 use pastnet_protocol::{Reply, StationId};
-use pastnet_sensor::{CellSecrets, Sensor, SensorConfig};
+use pastnet_sensor::{Sensor, SensorConfig};
 use rand_chacha::ChaCha8Rng;
 
 use super::RunContext;
@@ -16,7 +16,7 @@ use crate::history::Event;
 use crate::scenario::FaultKind;
 use crate::schedule::Schedule;
 use crate::timeline::{ScheduledFault, Transition};
-use crate::topology::Topology;
+use crate::topology::{SensorPlan, Topology};
 
 /// The sensors' side of the radio.
 pub struct Field {
@@ -34,30 +34,27 @@ pub struct Field {
 }
 
 /// Issues the state of every sensor of `topology`, with keys from the time `now_ms`.
-pub fn issue_sensors(topology: &Topology, issuer: &SensorIssuer, now_ms: u64) -> Result<Vec<Sensor>> {
-    let parameters = topology.registry.parameters();
-    let mut sensors = Vec::new();
-    for cell in topology.registry.list_cells() {
-        let (slot_secrets, key_epoch) = issuer.derive_cell_secrets(&topology.registry, cell)?;
-        let secrets = CellSecrets { slot_secrets: &slot_secrets, rekey_secret: &issuer.derive_rekey_secret(cell), key_epoch };
-        for plan in topology.list_cell_sensors(cell) {
-            let config = SensorConfig {
-                relay_count: plan.audible_stations.len().try_into()?,
-                window_length: plan.window_length,
-                witness_length: parameters.witness_length,
-                clock_tolerance_ms: parameters.clock_tolerance_ms.try_into()?,
-                ..SensorConfig::new(plan.id, parameters.quorum, plan.class.sample_period.ms)
-            };
-            sensors.push(Sensor::provision(config, &secrets, plan.class.first_index, now_ms)?);
-        }
-    }
-    Ok(sensors)
+pub fn issue_sensors(
+    topology: &Topology,
+    issuer: &SensorIssuer,
+    now_ms: u64,
+) -> Result<Vec<Sensor>> {
+    let issue_sensor = |plan: &SensorPlan| {
+        let config = SensorConfig {
+            relay_count: plan.audible_stations.len().try_into()?,
+            ..create_sensor_config(&topology.registry, plan.id)?
+        };
+        issuer.issue_configured_state(&topology.registry, config, plan.class.first_index, now_ms)
+    };
+    topology.sensors.iter().map(issue_sensor).collect()
 }
 
 impl Field {
     /// Boots the result of [`issue_sensors`] at the start of the timeline.
     pub fn new(context: RunContext, sensors: Vec<Sensor>) -> Result<Self> {
-        let RunContext { topology, timeline, .. } = &context;
+        let RunContext {
+            topology, timeline, ..
+        } = &context;
         let mut random = timeline.create_random("field", 0);
         let mut devices = Vec::new();
         for (plan, sensor) in topology.sensors.iter().zip(sensors) {
@@ -68,7 +65,9 @@ impl Field {
         Ok(Self {
             random,
             timeouts_ms: vec![timeline.start_ms; devices.len()],
-            timers: (0..devices.len()).map(|position| (timeline.start_ms, position)).collect(),
+            timers: (0..devices.len())
+                .map(|position| (timeline.start_ms, position))
+                .collect(),
             devices,
             transitions: timeline.list_transitions(),
             thieves: Schedule::default(),
@@ -81,31 +80,55 @@ impl Field {
     /// Takes a datagram that a station sent. Call [`Self::handle_timeout`] afterwards.
     pub fn handle_reply(&mut self, now_ms: u64, datagram: &[u8]) {
         if let Ok(Reply { sensor, .. }) = Reply::parse(datagram) {
-            self.channel.transmit(now_ms, Transmission { sensor, receiver: None, datagram: datagram.to_vec() });
+            self.channel.transmit(
+                now_ms,
+                Transmission {
+                    sensor,
+                    receiver: None,
+                    datagram: datagram.to_vec(),
+                },
+            );
         }
     }
 
     /// Performs everything that is due. It may be called at any time.
     pub fn handle_timeout(&mut self, now_ms: u64) -> Result<()> {
-        while let Some(transition) = self.transitions.pop_if(|transition| transition.at_ms <= now_ms) {
+        while let Some(transition) = self
+            .transitions
+            .pop_if(|transition| transition.at_ms <= now_ms)
+        {
             self.apply_transition(now_ms, transition)?;
         }
         while let Some(mut thief) = self.thieves.pop_due(now_ms) {
             let mut frames = Vec::new();
-            let mut surroundings = Surroundings { recorder: &self.context.recorder, random: &mut self.random, frames: &mut frames };
+            let mut surroundings = Surroundings {
+                recorder: &self.context.recorder,
+                random: &mut self.random,
+                frames: &mut frames,
+            };
             if let Some(due_ms) = thief.attack(now_ms, &mut surroundings) {
                 self.thieves.push(due_ms, thief);
             }
             self.delivered_frames.extend(frames);
         }
-        while let Some(&(_, position)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
-            self.drive_device(now_ms, position, |device, surroundings| device.handle_timeout(now_ms, surroundings));
+        while let Some(&(_, position)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms)
+        {
+            self.drive_device(now_ms, position, |device, surroundings| {
+                device.handle_timeout(now_ms, surroundings)
+            });
         }
-        while let Some(Transmission { sensor, receiver, datagram }) = self.channel.in_flight.pop_due(now_ms) {
+        while let Some(Transmission {
+            sensor,
+            receiver,
+            datagram,
+        }) = self.channel.in_flight.pop_due(now_ms)
+        {
             if let Some(station) = receiver {
                 self.delivered_frames.push_back((station, datagram));
             } else if let Some(position) = self.context.topology.find_sensor(sensor) {
-                self.drive_device(now_ms, position, |device, surroundings| device.handle_reply(now_ms, &datagram, surroundings));
+                self.drive_device(now_ms, position, |device, surroundings| {
+                    device.handle_reply(now_ms, &datagram, surroundings)
+                });
             }
         }
         Ok(())
@@ -119,36 +142,81 @@ impl Field {
     /// Returns the time at which to call [`Self::handle_timeout`].
     pub fn get_next_timeout(&self) -> u64 {
         let device_ms = self.timers.first().map_or(u64::MAX, |(due_ms, _)| *due_ms);
-        let transition_ms = self.transitions.last().map_or(u64::MAX, |transition| transition.at_ms);
-        device_ms.min(transition_ms).min(self.thieves.get_next_due_ms()).min(self.channel.in_flight.get_next_due_ms())
+        let transition_ms = self
+            .transitions
+            .last()
+            .map_or(u64::MAX, |transition| transition.at_ms);
+        device_ms
+            .min(transition_ms)
+            .min(self.thieves.get_next_due_ms())
+            .min(self.channel.in_flight.get_next_due_ms())
     }
 
     /// Returns whether the last fault has ended and every sensor that is not isolated has drained.
     pub fn is_finished(&self) -> bool {
         self.transitions.is_empty()
-            && self.devices.iter().all(|device| device.is_drained() || self.context.timeline.is_isolated(&device.plan))
+            && self.devices.iter().all(|device| {
+                device.is_drained() || self.context.timeline.is_isolated(&device.plan)
+            })
     }
 
-    fn drive_device(&mut self, now_ms: u64, position: usize, drive: impl FnOnce(&mut Device, &mut Surroundings<'_>)) {
+    fn drive_device(
+        &mut self,
+        now_ms: u64,
+        position: usize,
+        drive: impl FnOnce(&mut Device, &mut Surroundings<'_>),
+    ) {
         let device = &mut self.devices[position];
         let mut frames = Vec::new();
-        drive(device, &mut Surroundings { recorder: &self.context.recorder, random: &mut self.random, frames: &mut frames });
+        drive(
+            device,
+            &mut Surroundings {
+                recorder: &self.context.recorder,
+                random: &mut self.random,
+                frames: &mut frames,
+            },
+        );
         for (station, datagram) in frames {
-            self.channel.transmit(now_ms, Transmission { sensor: device.plan.id, receiver: Some(station), datagram });
+            self.channel.transmit(
+                now_ms,
+                Transmission {
+                    sensor: device.plan.id,
+                    receiver: Some(station),
+                    datagram,
+                },
+            );
         }
         let due_ms = device.get_next_timeout().max(now_ms + 1);
-        self.timers.remove(&(std::mem::replace(&mut self.timeouts_ms[position], due_ms), position));
+        self.timers.remove(&(
+            std::mem::replace(&mut self.timeouts_ms[position], due_ms),
+            position,
+        ));
         self.timers.insert((due_ms, position));
     }
 
     /// Records every transition, including those of stations, and applies those of sensors.
     fn apply_transition(&mut self, now_ms: u64, transition: Transition) -> Result<()> {
-        let RunContext { topology, timeline, recorder, .. } = self.context.clone();
+        let RunContext {
+            topology,
+            timeline,
+            recorder,
+            ..
+        } = self.context.clone();
         let description = timeline.describe_transition(transition, &topology);
-        tracing::info!("{:.3} s: {description}", (now_ms - timeline.start_ms) as f64 / 1000.0);
-        recorder.record_event(Event::Fault { description, at_ms: now_ms });
+        tracing::info!(
+            "{:.3} s: {description}",
+            (now_ms - timeline.start_ms) as f64 / 1000.0
+        );
+        recorder.record_event(Event::Fault {
+            description,
+            at_ms: now_ms,
+        });
         let fault = &timeline.faults[transition.position];
-        for position in fault.sensors.iter().filter_map(|sensor| topology.find_sensor(*sensor)) {
+        for position in fault
+            .sensors
+            .iter()
+            .filter_map(|sensor| topology.find_sensor(*sensor))
+        {
             if transition.is_end {
                 self.end_fault(now_ms, position, fault)?;
             } else {
@@ -160,23 +228,41 @@ impl Field {
 
     fn start_fault(&mut self, now_ms: u64, position: usize, fault: &ScheduledFault) -> Result<()> {
         match fault.kind {
-            FaultKind::SensorPowerLoss { after_steps: None, .. } => self.devices[position].power_off(),
-            FaultKind::SensorPowerLoss { after_steps, .. } => self.devices[position].steps_until_power_loss = after_steps,
+            FaultKind::SensorPowerLoss {
+                after_steps: None, ..
+            } => self.devices[position].power_off(),
+            FaultKind::SensorPowerLoss { after_steps, .. } => {
+                self.devices[position].steps_until_power_loss = after_steps
+            }
             FaultKind::Destroy {} => self.destroy_device(now_ms, position),
             FaultKind::Burst { count } => {
-                self.drive_device(now_ms, position, |device, surroundings| device.take_burst(now_ms, count, surroundings));
+                self.drive_device(now_ms, position, |device, surroundings| {
+                    device.take_burst(now_ms, count, surroundings)
+                });
             }
             FaultKind::Steal { attack } => {
-                self.drive_device(now_ms, position, |device, surroundings| device.handle_timeout(now_ms, surroundings));
+                self.drive_device(now_ms, position, |device, surroundings| {
+                    device.handle_timeout(now_ms, surroundings)
+                });
                 self.record_theft(now_ms, position);
                 self.start_thief(now_ms, position, Strategy::Attack(attack), fault)?;
             }
             FaultKind::Plant {} => {
                 self.destroy_device(now_ms, position);
-                let RunContext { topology, timeline, .. } = &self.context;
-                let mut members = topology.list_members(topology.sensors[position].id.cell());
-                let origin = members.position(|station| timeline.list_behaviours(station, now_ms).next().is_some());
-                self.start_thief(now_ms, position, Strategy::Plant { origin: origin.unwrap_or(0) as u8 }, fault)?;
+                let RunContext {
+                    topology, timeline, ..
+                } = &self.context;
+                let origin = topology
+                    .list_members(topology.sensors[position].id.cell())
+                    .position(|station| timeline.list_behaviours(station, now_ms).next().is_some());
+                self.start_thief(
+                    now_ms,
+                    position,
+                    Strategy::Plant {
+                        origin: origin.unwrap_or(0) as u8,
+                    },
+                    fault,
+                )?;
             }
             _ => {}
         }
@@ -187,10 +273,19 @@ impl Field {
         let device = &mut self.devices[position];
         match fault.kind {
             FaultKind::SensorPowerLoss { resets_clock, .. } => {
-                let is_power_loss = |other: &ScheduledFault| matches!(other.kind, FaultKind::SensorPowerLoss { .. });
-                if !self.context.timeline.list_sensor_faults(device.plan.id, now_ms).any(is_power_loss) {
+                let is_power_loss = |other: &ScheduledFault| {
+                    matches!(other.kind, FaultKind::SensorPowerLoss { .. })
+                };
+                if !self
+                    .context
+                    .timeline
+                    .list_sensor_faults(device.plan.id, now_ms)
+                    .any(is_power_loss)
+                {
                     device.power_on(now_ms, !resets_clock)?;
-                    self.drive_device(now_ms, position, |device, surroundings| device.handle_timeout(now_ms, surroundings));
+                    self.drive_device(now_ms, position, |device, surroundings| {
+                        device.handle_timeout(now_ms, surroundings)
+                    });
                 }
             }
             FaultKind::Plant {} => self.record_theft(now_ms, position),
@@ -203,20 +298,42 @@ impl Field {
         let device = &mut self.devices[position];
         device.power_off();
         device.is_destroyed = true;
-        self.context.recorder.record_event(Event::Destroyed { sensor: device.plan.name.clone(), at_ms: now_ms });
+        self.context.recorder.record_event(Event::Destroyed {
+            sensor: device.plan.name.clone(),
+            at_ms: now_ms,
+        });
     }
 
     fn record_theft(&self, now_ms: u64, position: usize) {
         let device = &self.devices[position];
-        let event = Event::Stolen { sensor: device.plan.name.clone(), last_sample_ms: device.erased_until_ms, at_ms: now_ms };
+        let event = Event::Stolen {
+            sensor: device.plan.name.clone(),
+            last_sample_ms: device.erased_until_ms,
+            at_ms: now_ms,
+        };
         self.context.recorder.record_event(event);
     }
 
-    fn start_thief(&mut self, now_ms: u64, position: usize, strategy: Strategy, fault: &ScheduledFault) -> Result<()> {
+    fn start_thief(
+        &mut self,
+        now_ms: u64,
+        position: usize,
+        strategy: Strategy,
+        fault: &ScheduledFault,
+    ) -> Result<()> {
         let device = &self.devices[position];
-        let members = self.context.topology.list_members(device.plan.id.cell()).collect();
-        let end_ms = if matches!(strategy, Strategy::Plant { .. }) { fault.end_ms } else { fault.end_ms.min(self.context.timeline.end_ms) };
-        self.thieves.push(now_ms, Thief::new(device, members, strategy, end_ms)?);
+        let members = self
+            .context
+            .topology
+            .list_members(device.plan.id.cell())
+            .collect();
+        let end_ms = if matches!(strategy, Strategy::Plant { .. }) {
+            fault.end_ms
+        } else {
+            fault.end_ms.min(self.context.timeline.end_ms)
+        };
+        self.thieves
+            .push(now_ms, Thief::new(device, members, strategy, end_ms)?);
         Ok(())
     }
 }

@@ -25,10 +25,17 @@ pub struct QueryLog {
 }
 
 impl QueryLog {
-    pub fn new(context: &RunContext, purpose: Purpose, query: &pastnet_client::Query, now_ms: u64) -> Self {
+    pub fn new(
+        context: &RunContext,
+        purpose: Purpose,
+        query: &pastnet_client::Query,
+        now_ms: u64,
+    ) -> Self {
         let create_query = |sensor: &SensorId| {
             let event = Query {
-                sensor: context.topology.sensors[context.topology.find_sensor(*sensor)?].name.clone(),
+                sensor: context.topology.sensors[context.topology.find_sensor(*sensor)?]
+                    .name
+                    .clone(),
                 from_ms: query.from_ms,
                 to_ms: query.to_ms,
                 started_ms: now_ms,
@@ -40,7 +47,11 @@ impl QueryLog {
             };
             Some((*sensor, event))
         };
-        Self { purpose, open_queries: query.sensors.iter().filter_map(create_query).collect(), has_failed: false }
+        Self {
+            purpose,
+            open_queries: query.sensors.iter().filter_map(create_query).collect(),
+            has_failed: false,
+        }
     }
 
     /// Adds a page, and returns the sensors whose final query it completed.
@@ -48,16 +59,33 @@ impl QueryLog {
         let mut finished = Vec::new();
         for series in &page.series {
             let Some(query) = self.open_queries.get_mut(&series.sensor) else {
-                let detail = format!("a page holds sensor {}, which is complete or was not asked for", series.sensor.0);
-                context.recorder.record_violation(Rule::Soundness, detail, now_ms);
+                let detail = format!(
+                    "a page holds sensor {}, which is complete or was not asked for",
+                    series.sensor.0
+                );
+                context
+                    .recorder
+                    .record_violation(Rule::Soundness, detail, now_ms);
                 continue;
             };
-            if !page.has_quorum && series.readings.iter().any(|reading| !reading.verdict.is_pending()) {
-                let detail = format!("{}: a page without a quorum has a verdict other than pending", query.sensor);
-                context.recorder.record_violation(Rule::Soundness, detail, now_ms);
+            if !page.has_quorum
+                && series
+                    .readings
+                    .iter()
+                    .any(|reading| !reading.verdict.is_pending())
+            {
+                let detail = format!(
+                    "{}: a page without a quorum has a verdict other than pending",
+                    query.sensor
+                );
+                context
+                    .recorder
+                    .record_violation(Rule::Soundness, detail, now_ms);
             }
             query.is_complete &= page.has_quorum;
-            query.rows.extend(series.readings.iter().filter_map(convert_reading));
+            query
+                .rows
+                .extend(series.readings.iter().filter_map(convert_reading));
             if series.to_ms >= query.to_ms {
                 finished.extend(self.record_query(context, series.sensor, now_ms));
             }
@@ -74,19 +102,35 @@ impl QueryLog {
     /// without an error claims to be complete.
     pub fn finish(&mut self, context: &RunContext, now_ms: u64) -> Vec<SensorId> {
         let sensors: Vec<_> = self.open_queries.keys().copied().collect();
-        sensors.into_iter().filter_map(|sensor| self.record_query(context, sensor, now_ms)).collect()
+        sensors
+            .into_iter()
+            .filter_map(|sensor| self.record_query(context, sensor, now_ms))
+            .collect()
     }
 
-    fn record_query(&mut self, context: &RunContext, sensor: SensorId, now_ms: u64) -> Option<SensorId> {
-        let RunContext { topology, timeline, recorder, .. } = context;
+    fn record_query(
+        &mut self,
+        context: &RunContext,
+        sensor: SensorId,
+        now_ms: u64,
+    ) -> Option<SensorId> {
+        let RunContext {
+            topology,
+            timeline,
+            recorder,
+            ..
+        } = context;
         let mut query = self.open_queries.remove(&sensor)?;
         let members = topology.list_members(sensor.cell());
-        let reachable_count = members.filter(|station| !timeline.is_unreachable(*station, query.started_ms, now_ms)).count();
+        let reachable_count = members
+            .filter(|station| !timeline.is_unreachable(*station, query.started_ms, now_ms))
+            .count();
         let quorum = topology.registry.parameters().quorum;
         query.at_ms = now_ms;
         query.is_complete &= !self.has_failed;
         query.is_cut_off = reachable_count < usize::from(quorum.f + quorum.k);
-        query.is_final = self.purpose == Purpose::Final && (query.is_complete || now_ms >= timeline.deadline_ms);
+        query.is_final =
+            self.purpose == Purpose::Final && (query.is_complete || now_ms >= timeline.deadline_ms);
         let is_final = query.is_final;
         recorder.record_event(Event::Query(query));
         is_final.then_some(sensor)
@@ -95,8 +139,15 @@ impl QueryLog {
 
 /// Returns the values of `payload` as text, or `None` for a closing or malformed block.
 pub fn format_values(payload: &[u8]) -> Option<Values> {
-    let payload = Payload::decode(payload).ok().filter(|payload| !payload.is_closing())?;
-    Some(payload.values().map(|value| value.map(|value| value.to_string())).collect())
+    let payload = Payload::decode(payload)
+        .ok()
+        .filter(|payload| !payload.is_closing())?;
+    Some(
+        payload
+            .values()
+            .map(|value| value.map(|value| value.to_string()))
+            .collect(),
+    )
 }
 
 fn convert_reading(reading: &Reading) -> Option<Row> {
@@ -111,7 +162,9 @@ fn convert_reading(reading: &Reading) -> Option<Row> {
             _ => Verdict::Unverifiable,
         },
         reason: reading.verdict.reason().unwrap_or_default().to_owned(),
-        received_at_ms: reading.received_at_s.map(|seconds| u64::from(seconds) * 1000),
+        received_at_ms: reading
+            .received_at_s
+            .map(|seconds| u64::from(seconds) * 1000),
         clock_error_ms: pastnet_protocol::get_clock_error_ms(&reading.payload),
     })
 }

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use pastnet_client::{CellReader, Operation, OutgoingRequest, Page, Query, ReaderOptions, RegistryWriter};
-use pastnet_evidence::{Declaration, Record, RecordBody, RecordKey, Subject, Withdrawal};
+use pastnet_client::{
+    CellReader, Operation, OutgoingRequest, Page, Query, ReaderOptions, RegistryWriter,
+};
+use pastnet_evidence::{Declaration, Record, RecordBody, RecordKey, Registry, Subject, Withdrawal};
 use pastnet_protocol::{CellId, SensorId, StationId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -85,12 +87,29 @@ pub struct CellReaders {
 impl CellReaders {
     /// Creates the clients of every cell that has sensors. The final queries wait for `may_finish`, or
     /// for the deadline. The first cell's operator submits the station declarations.
-    pub fn create_all(context: &RunContext, operator_key: &RecordKey, may_finish: &Arc<AtomicBool>) -> anyhow::Result<Vec<Self>> {
-        let cells: BTreeSet<_> = context.topology.sensors.iter().map(|sensor| sensor.id.cell()).collect();
-        cells.into_iter().map(|cell| Self::new(context.clone(), cell, operator_key, may_finish.clone())).collect()
+    pub fn create_all(
+        context: &RunContext,
+        operator_key: &RecordKey,
+        may_finish: &Arc<AtomicBool>,
+    ) -> anyhow::Result<Vec<Self>> {
+        let cells: BTreeSet<_> = context
+            .topology
+            .sensors
+            .iter()
+            .map(|sensor| sensor.id.cell())
+            .collect();
+        cells
+            .into_iter()
+            .map(|cell| Self::new(context.clone(), cell, operator_key, may_finish.clone()))
+            .collect()
     }
 
-    fn new(context: RunContext, cell: CellId, operator_key: &RecordKey, may_finish: Arc<AtomicBool>) -> anyhow::Result<Self> {
+    fn new(
+        context: RunContext,
+        cell: CellId,
+        operator_key: &RecordKey,
+        may_finish: Arc<AtomicBool>,
+    ) -> anyhow::Result<Self> {
         let sensors = context.topology.list_cell_sensors(cell);
         let mut readers = Self {
             cell,
@@ -102,13 +121,26 @@ impl CellReaders {
             requests: BTreeMap::new(),
             next_request_id: 0,
             outgoing: VecDeque::new(),
-            watermarks: sensors.iter().map(|sensor| (sensor.id, Watermark { next_index: sensor.class.first_index, from_ms: 0 })).collect(),
+            watermarks: sensors
+                .iter()
+                .map(|sensor| {
+                    (
+                        sensor.id,
+                        Watermark {
+                            next_index: sensor.class.first_index,
+                            from_ms: 0,
+                        },
+                    )
+                })
+                .collect(),
             open_submission_count: 0,
             unfinished: sensors.iter().map(|sensor| sensor.id).collect(),
             context,
         };
         let start_ms = readers.context.timeline.start_ms;
-        let phase_ms = readers.random.random_range(0..readers.context.scenario.queries.sweep_interval.ms);
+        let phase_ms = readers
+            .random
+            .random_range(0..readers.context.scenario.queries.sweep_interval.ms);
         readers.actions.push(start_ms + phase_ms, Action::Sweep);
         readers.schedule_point_query(start_ms);
         readers.schedule_declarations(operator_key)?;
@@ -121,31 +153,67 @@ impl CellReaders {
     }
 
     fn schedule_declarations(&mut self, operator_key: &RecordKey) -> anyhow::Result<()> {
-        let RunContext { topology, timeline, .. } = &self.context;
+        let RunContext {
+            topology, timeline, ..
+        } = &self.context;
         let fingerprint = topology.registry.fingerprint();
         let is_first_cell = topology.sensors[0].id.cell() == self.cell;
         for (position, fault) in timeline.faults.iter().enumerate() {
-            let FaultKind::Declare { offset } = fault.kind else { continue };
+            let FaultKind::Declare { offset } = fault.kind else {
+                continue;
+            };
             let compromise_ms = fault.start_ms.saturating_add_signed(offset.ms);
             let sensors = (topology.list_cell_sensors(self.cell).iter())
                 .filter(|sensor| fault.sensors.contains(&sensor.id))
-                .map(|sensor| (Subject::Sensors(vec![sensor.id]), history::Subject::Sensor(sensor.name.clone())));
-            let stations = fault.stations.iter().filter(|_| is_first_cell).map(|&station| {
-                let name = topology.get_station_name(station).to_owned();
-                (Subject::Station { station, last_proven_period: None }, history::Subject::Station(name))
-            });
+                .map(|sensor| {
+                    (
+                        Subject::Sensors(vec![sensor.id]),
+                        history::Subject::Sensor(sensor.name.clone()),
+                    )
+                });
+            let stations = fault
+                .stations
+                .iter()
+                .filter(|_| is_first_cell)
+                .map(|&station| {
+                    let name = topology.get_station_name(station).to_owned();
+                    (
+                        Subject::Station {
+                            station,
+                            last_proven_period: None,
+                        },
+                        history::Subject::Station(name),
+                    )
+                });
             for (subject, named_subject) in sensors.chain(stations) {
                 let reason = format!("fault {}", position + 1);
-                let body = RecordBody::Declaration(Declaration { subject, at_ms: compromise_ms, reason: reason.clone() });
+                let body = RecordBody::Declaration(Declaration {
+                    subject,
+                    at_ms: compromise_ms,
+                    reason: reason.clone(),
+                });
                 let record = operator_key.sign_record(&fingerprint, fault.start_ms, body)?;
-                let withdrawal = RecordBody::Withdrawal(Withdrawal { declaration: record.id(), scope: record.scope(), reason });
+                let withdrawal = RecordBody::Withdrawal(Withdrawal {
+                    declaration: record.id(),
+                    scope: record.scope(),
+                    reason,
+                });
                 let id = hex::encode(&record.id()[..8]);
-                let declaration = Submission { records: vec![record.clone()], id, declaration: Some((named_subject, compromise_ms)), is_retry: false };
-                self.actions.push(fault.start_ms, Action::Submit(declaration.clone()));
+                let declaration = Submission {
+                    records: vec![record.clone()],
+                    id,
+                    declaration: Some((named_subject, compromise_ms)),
+                    is_retry: false,
+                };
+                self.actions
+                    .push(fault.start_ms, Action::Submit(declaration.clone()));
                 self.open_submission_count += 1;
                 if fault.end_ms != NEVER {
                     let submission = Submission {
-                        records: vec![record, operator_key.sign_record(&fingerprint, fault.end_ms, withdrawal)?],
+                        records: vec![
+                            record,
+                            operator_key.sign_record(&fingerprint, fault.end_ms, withdrawal)?,
+                        ],
                         declaration: None,
                         ..declaration
                     };
@@ -160,7 +228,8 @@ impl CellReaders {
     fn schedule_point_query(&mut self, now_ms: u64) {
         let share = self.watermarks.len() as f64 / self.context.topology.sensors.len() as f64;
         let rate = self.context.scenario.queries.point_rate * share;
-        let due_ms = now_ms.saturating_add((self.random.random_range(0.0..2000.0) / rate).ceil() as u64);
+        let due_ms =
+            now_ms.saturating_add((self.random.random_range(0.0..2000.0) / rate).ceil() as u64);
         if rate > 0.0 && due_ms < self.context.timeline.end_ms {
             self.actions.push(due_ms, Action::PointQuery);
         }
@@ -168,25 +237,45 @@ impl CellReaders {
 
     fn start_point_query(&mut self, now_ms: u64) {
         let sensors = self.context.topology.list_cell_sensors(self.cell);
-        let sensor = sensors[(self.random.random::<f64>().powi(2) * sensors.len() as f64) as usize].id;
+        let sensor =
+            sensors[(self.random.random::<f64>().powi(2) * sensors.len() as f64) as usize].id;
         let (from_ms, to_ms) = match self.random.random_range(0..3) {
             0 => (0, u64::MAX),
             1 => (now_ms - 30_000, u64::MAX),
             _ => {
-                let from_ms = self.random.random_range(self.context.timeline.start_ms..=now_ms);
+                let from_ms = self
+                    .random
+                    .random_range(self.context.timeline.start_ms..=now_ms);
                 (from_ms, from_ms + self.random.random_range(1..60_000))
             }
         };
         if self.tasks.len() < MAX_TASKS {
-            self.start_read(now_ms, Purpose::Point, Query::new(vec![sensor], from_ms, to_ms));
+            self.start_read(
+                now_ms,
+                Purpose::Point,
+                Query::new(vec![sensor], from_ms, to_ms),
+            );
         }
         self.schedule_point_query(now_ms);
     }
 
     fn start_sweep(&mut self, now_ms: u64) {
-        let RunContext { scenario, topology, timeline, recorder } = self.context.clone();
-        let is_sweeping = self.tasks.values().any(|task| matches!(task, Task::Read(_, log) if log.purpose != Purpose::Point));
-        let is_settled = || topology.list_cell_sensors(self.cell).iter().all(|sensor| recorder.is_settled(&sensor.name));
+        let RunContext {
+            scenario,
+            topology,
+            timeline,
+            recorder,
+        } = self.context.clone();
+        let is_sweeping = self
+            .tasks
+            .values()
+            .any(|task| matches!(task, Task::Read(_, log) if log.purpose != Purpose::Point));
+        let is_settled = || {
+            topology
+                .list_cell_sensors(self.cell)
+                .iter()
+                .all(|sensor| recorder.is_settled(&sensor.name))
+        };
         let may_finish = self.may_finish.load(Ordering::Acquire) && self.open_submission_count == 0;
         let mut interval_ms = scenario.queries.sweep_interval.ms;
         if now_ms >= timeline.end_ms {
@@ -195,17 +284,27 @@ impl CellReaders {
         if is_sweeping || self.unfinished.is_empty() {
             interval_ms = interval_ms.min(RETRY_DELAY_MS);
         } else if now_ms >= timeline.deadline_ms || (may_finish && is_settled()) {
-            self.start_read(now_ms, Purpose::Final, Query::new(self.unfinished.iter().copied().collect(), 0, u64::MAX));
+            self.start_read(
+                now_ms,
+                Purpose::Final,
+                Query::new(self.unfinished.iter().copied().collect(), 0, u64::MAX),
+            );
         } else {
             let mut buckets: BTreeMap<u32, Query> = BTreeMap::new();
             for (sensor, watermark) in &self.watermarks {
                 let age_ms = now_ms.saturating_sub(watermark.from_ms.max(timeline.start_ms));
-                let bucket = (age_ms / SWEEP_BUCKET_MS).checked_ilog2().map_or(0, |logarithm| logarithm + 1);
-                let query = buckets.entry(bucket).or_insert_with(|| Query::new(Vec::new(), u64::MAX, u64::MAX));
+                let bucket = (age_ms / SWEEP_BUCKET_MS)
+                    .checked_ilog2()
+                    .map_or(0, |logarithm| logarithm + 1);
+                let query = buckets
+                    .entry(bucket)
+                    .or_insert_with(|| Query::new(Vec::new(), u64::MAX, u64::MAX));
                 query.sensors.push(*sensor);
                 query.from_ms = query.from_ms.min(watermark.from_ms);
             }
-            buckets.into_values().for_each(|query| self.start_read(now_ms, Purpose::Sweep, query));
+            buckets
+                .into_values()
+                .for_each(|query| self.start_read(now_ms, Purpose::Sweep, query));
         }
         self.actions.push(now_ms + interval_ms, Action::Sweep);
     }
@@ -214,19 +313,35 @@ impl CellReaders {
     fn start_read(&mut self, now_ms: u64, purpose: Purpose, query: Query) {
         let log = QueryLog::new(&self.context, purpose, &query, now_ms);
         let registry = self.context.topology.registry.clone();
-        let reader = CellReader::new(registry, self.cell, query, ReaderOptions::default(), self.random.random(), now_ms);
+        let reader = CellReader::new(
+            registry,
+            self.cell,
+            query,
+            ReaderOptions::default(),
+            self.random.random(),
+        );
         self.start_task(now_ms, Task::Read(Box::new(reader), log));
     }
 
     fn start_submission(&mut self, now_ms: u64, submission: Submission) {
         let id = submission.id.clone();
         if !submission.is_retry {
-            self.context.recorder.record_event(match submission.declaration.clone() {
-                Some((subject, compromise_ms)) => Event::Declaring { id, subject, compromise_ms, at_ms: now_ms },
-                None => Event::Withdrawing { id, at_ms: now_ms },
-            });
+            self.context
+                .recorder
+                .record_event(match submission.declaration.clone() {
+                    Some((subject, compromise_ms)) => Event::Declaring {
+                        id,
+                        subject,
+                        compromise_ms,
+                        at_ms: now_ms,
+                    },
+                    None => Event::Withdrawing { id, at_ms: now_ms },
+                });
         }
-        let writer = RegistryWriter::new(self.context.topology.registry.clone(), submission.records.clone());
+        let writer = RegistryWriter::new(
+            self.context.topology.registry.clone(),
+            submission.records.clone(),
+        );
         self.start_task(now_ms, Task::Write(Box::new(writer), submission));
     }
 
@@ -240,15 +355,26 @@ impl CellReaders {
     fn collect_output(&mut self, now_ms: u64, task_id: u64, mut task: Task) {
         let is_finished = match &mut task {
             Task::Read(reader, log) => self.collect_pages(now_ms, reader, log),
-            Task::Write(writer, submission) => {
-                writer.poll_result().map(|result| self.finish_submission(now_ms, submission, result.is_ok())).is_some()
-            }
+            Task::Write(writer, submission) => writer
+                .poll_result()
+                .map(|result| self.finish_submission(now_ms, submission, result.is_ok()))
+                .is_some(),
         };
         while let Some(request) = task.get_operation().poll_request() {
-            if !self.context.timeline.is_link_cut(None, Some(request.station), now_ms) {
+            if !self
+                .context
+                .timeline
+                .is_link_cut(None, Some(request.station), now_ms)
+            {
                 self.next_request_id += 1;
-                self.requests.insert(self.next_request_id, (task_id, request.request_id, request.station));
-                self.outgoing.push_back(OutgoingRequest { request_id: self.next_request_id, ..request });
+                self.requests.insert(
+                    self.next_request_id,
+                    (task_id, request.request_id, request.station),
+                );
+                self.outgoing.push_back(OutgoingRequest {
+                    request_id: self.next_request_id,
+                    ..request
+                });
             }
         }
         if is_finished {
@@ -283,11 +409,20 @@ impl CellReaders {
 
     fn advance_watermarks(&mut self, page: &Page) {
         for series in &page.series {
-            let Some(watermark) = self.watermarks.get_mut(&series.sensor) else { continue };
+            let Some(watermark) = self.watermarks.get_mut(&series.sensor) else {
+                continue;
+            };
             for reading in &series.readings {
-                let is_genuine_time = reading.received_at_s.is_some() && !reading.verdict.is_tainted();
-                if reading.index == watermark.next_index && !reading.verdict.is_pending() && is_genuine_time {
-                    *watermark = Watermark { next_index: reading.index.saturating_add(1), from_ms: reading.timestamp_ms };
+                let is_genuine_time =
+                    reading.received_at_s.is_some() && !reading.verdict.is_tainted();
+                if reading.index == watermark.next_index
+                    && !reading.verdict.is_pending()
+                    && is_genuine_time
+                {
+                    *watermark = Watermark {
+                        next_index: reading.index.saturating_add(1),
+                        from_ms: reading.timestamp_ms,
+                    };
                 }
             }
         }
@@ -299,10 +434,20 @@ impl CellReaders {
             (true, Some(_)) => recorder.record_event(Event::Declared { id, at_ms: now_ms }),
             (true, None) => recorder.record_event(Event::Withdrawn { id, at_ms: now_ms }),
             (false, _) if now_ms >= self.context.timeline.deadline_ms => {
-                recorder.record_violation(Rule::Liveness, format!("a record for declaration {id} was never acknowledged"), now_ms);
+                recorder.record_violation(
+                    Rule::Liveness,
+                    format!("a record for declaration {id} was never acknowledged"),
+                    now_ms,
+                );
             }
             (false, _) => {
-                return self.actions.push(now_ms + RETRY_DELAY_MS, Action::Submit(Submission { is_retry: true, ..submission.clone() }));
+                return self.actions.push(
+                    now_ms + RETRY_DELAY_MS,
+                    Action::Submit(Submission {
+                        is_retry: true,
+                        ..submission.clone()
+                    }),
+                );
             }
         }
         self.open_submission_count -= 1;
@@ -310,12 +455,20 @@ impl CellReaders {
 }
 
 impl Operation for CellReaders {
+    fn get_registry(&self) -> &Arc<Registry> {
+        &self.context.topology.registry
+    }
+
     fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
         if let Some((task_id, task_request_id, station)) = self.requests.remove(&request_id)
-            && !self.context.timeline.is_link_cut(Some(station), None, now_ms)
+            && !self
+                .context
+                .timeline
+                .is_link_cut(Some(station), None, now_ms)
             && let Some(mut task) = self.tasks.remove(&task_id)
         {
-            task.get_operation().handle_response(now_ms, task_request_id, response);
+            task.get_operation()
+                .handle_response(now_ms, task_request_id, response);
             self.collect_output(now_ms, task_id, task);
         }
     }
@@ -343,6 +496,9 @@ impl Operation for CellReaders {
             Task::Read(reader, _) => reader.get_next_timeout(),
             Task::Write(writer, _) => writer.get_next_timeout(),
         });
-        task_timeouts.chain([self.actions.get_next_due_ms()]).min().filter(|_| !self.is_finished())
+        task_timeouts
+            .chain([self.actions.get_next_due_ms()])
+            .min()
+            .filter(|_| !self.is_finished())
     }
 }

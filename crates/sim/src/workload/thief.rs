@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use pastnet_protocol::{LinkKey, SlotKeys, StationId, WindowLayout, WitnessCursor, get_time_period};
+use pastnet_protocol::{
+    LinkKey, SlotKeys, StationId, WindowLayout, WitnessCursor, get_time_period,
+};
 use pastnet_sensor::Sensor;
 use rand::Rng;
 
@@ -29,8 +31,17 @@ struct Branch {
 impl Branch {
     fn new(stolen: Arc<Sensor>, next_index: u32, variant: u16) -> Self {
         let slots = 0..stolen.config().layout().slot_count;
-        let accumulators = slots.clone().map(|slot| stolen.get_accumulator(slot)).collect();
-        Self { cursors: slots.map(|_| None).collect(), accumulators, stolen, next_index, variant }
+        let accumulators = slots
+            .clone()
+            .map(|slot| stolen.get_accumulator(slot))
+            .collect();
+        Self {
+            cursors: slots.map(|_| None).collect(),
+            accumulators,
+            stolen,
+            next_index,
+            variant,
+        }
     }
 
     /// Appends `count` blocks. Where the stolen keys are past a reading's position, it uses them as if
@@ -39,22 +50,37 @@ impl Branch {
         let layout = self.stolen.config().layout();
         let indices = self.next_index..self.next_index.saturating_add(count);
         self.next_index = indices.end;
-        indices.map(|index| self.create_block(&layout, OwnedReading::forge(index, timestamp_ms, self.variant))).collect()
+        indices
+            .map(|index| {
+                self.create_block(
+                    &layout,
+                    OwnedReading::forge(index, timestamp_ms, self.variant),
+                )
+            })
+            .collect()
     }
 
     fn create_block(&mut self, layout: &WindowLayout, reading: OwnedReading) -> OwnedBlock {
         let mut witnesses = Vec::new();
-        for (slot, (cursor, accumulator)) in (0..).zip(self.cursors.iter_mut().zip(&mut self.accumulators)) {
+        for (slot, (cursor, accumulator)) in
+            (0..).zip(self.cursors.iter_mut().zip(&mut self.accumulators))
+        {
             cursor.take_if(|cursor| !cursor.can_reach(&reading.as_reading()));
             let cursor = cursor.get_or_insert_with(|| {
                 let mut keys: SlotKeys = self.stolen.get_slot_keys(slot);
                 keys.index = keys.index.min(reading.index);
-                keys.time_period = keys.time_period.min(get_time_period(reading.timestamp_ms).unwrap_or(u32::MAX));
+                keys.time_period = keys
+                    .time_period
+                    .min(get_time_period(reading.timestamp_ms).unwrap_or(u32::MAX));
                 WitnessCursor::new(keys)
             });
-            *accumulator ^= cursor.compute_tag(slot, self.stolen.config().sensor, &reading.as_reading()).unwrap_or(0);
+            *accumulator ^= cursor
+                .compute_tag(slot, self.stolen.config().sensor, &reading.as_reading())
+                .unwrap_or(0);
             if layout.get_due_slots(reading.index).contains(&slot) {
-                witnesses.extend(&std::mem::take(accumulator).to_le_bytes()[..layout.witness_length.into()]);
+                witnesses.extend(
+                    &std::mem::take(accumulator).to_le_bytes()[..layout.witness_length.into()],
+                );
             }
         }
         OwnedBlock { reading, witnesses }
@@ -65,7 +91,9 @@ impl Branch {
 pub enum Strategy {
     Attack(Attack),
     /// Sends readings without their witnesses through `origin`, and the witnesses at the end.
-    Plant { origin: u8 },
+    Plant {
+        origin: u8,
+    },
 }
 
 /// A thief with a transmitter of its own, which reaches every member of the sensor's cell.
@@ -82,11 +110,18 @@ pub struct Thief {
 }
 
 impl Thief {
-    pub fn new(device: &Device, members: Vec<StationId>, strategy: Strategy, end_ms: u64) -> anyhow::Result<Self> {
+    pub fn new(
+        device: &Device,
+        members: Vec<StationId>,
+        strategy: Strategy,
+        end_ms: u64,
+    ) -> anyhow::Result<Self> {
         let stolen = Arc::new(device.read_flash()?);
         Ok(Self {
             name: device.plan.name.clone(),
-            branches: (0..2).map(|variant| Branch::new(stolen.clone(), stolen.next_index(), variant)).collect(),
+            branches: (0..2)
+                .map(|variant| Branch::new(stolen.clone(), stolen.next_index(), variant))
+                .collect(),
             stolen,
             members,
             strategy,
@@ -106,12 +141,18 @@ impl Thief {
                     self.record_forgeries(now_ms, &blocks, surroundings);
                     self.transmit(None, &blocks, surroundings);
                 }
-                if attack == Attack::Flood { FLOOD_INTERVAL_MS } else { ATTACK_INTERVAL_MS }
+                if attack == Attack::Flood {
+                    FLOOD_INTERVAL_MS
+                } else {
+                    ATTACK_INTERVAL_MS
+                }
             }
             Strategy::Plant { origin } if now_ms < self.end_ms => {
                 let mut blocks = self.branches[0].extend(1, now_ms);
                 self.planted.extend(blocks.clone());
-                blocks.iter_mut().for_each(|block| surroundings.random.fill(&mut block.witnesses[..]));
+                blocks
+                    .iter_mut()
+                    .for_each(|block| surroundings.random.fill(&mut block.witnesses[..]));
                 self.record_forgeries(now_ms, &blocks, surroundings);
                 self.transmit(Some(origin), &blocks, surroundings);
                 self.stolen.config().sample_period_ms
@@ -126,7 +167,12 @@ impl Thief {
     }
 
     /// Returns runs of blocks, each long enough to hold whole windows of every slot.
-    fn forge_series(&mut self, attack: Attack, now_ms: u64, surroundings: &mut Surroundings<'_>) -> Vec<Vec<OwnedBlock>> {
+    fn forge_series(
+        &mut self,
+        attack: Attack,
+        now_ms: u64,
+        surroundings: &mut Surroundings<'_>,
+    ) -> Vec<Vec<OwnedBlock>> {
         let random = &mut *surroundings.random;
         let run_length = 2 * u32::from(self.stolen.config().window_length);
         let next_index = self.stolen.next_index();
@@ -134,30 +180,48 @@ impl Thief {
         match attack {
             Attack::Backdate => {
                 let timestamp_ms = match self.round % 4 {
-                    0 => self.last_genuine_ms.saturating_sub(random.random_range(0..3_600_000)),
+                    0 => self
+                        .last_genuine_ms
+                        .saturating_sub(random.random_range(0..3_600_000)),
                     _ => self.last_genuine_ms + 1,
                 };
                 vec![self.branches[0].extend(run_length, timestamp_ms)]
             }
             Attack::Rewrite => {
-                let used_count = random.random_range(1..=self.stolen.buffered_block_count().max(run_length));
-                vec![start_branch(next_index.saturating_sub(used_count)).extend(used_count + run_length, self.last_genuine_ms)]
+                let used_count =
+                    random.random_range(1..=self.stolen.buffered_block_count().max(run_length));
+                vec![
+                    start_branch(next_index.saturating_sub(used_count))
+                        .extend(used_count + run_length, self.last_genuine_ms),
+                ]
             }
             Attack::Fork => {
                 let count = random.random_range(1..=run_length);
-                self.branches.iter_mut().map(|branch| branch.extend(count, now_ms)).collect()
+                self.branches
+                    .iter_mut()
+                    .map(|branch| branch.extend(count, now_ms))
+                    .collect()
             }
             Attack::Jump => {
                 let far_index = next_index.saturating_add(1 << random.random_range(4..32));
-                let near_index = random.random_range(next_index..=far_index.min(next_index.saturating_add(1000)));
+                let near_index = random
+                    .random_range(next_index..=far_index.min(next_index.saturating_add(1000)));
                 let later_ms = now_ms + [0, 1, 1_500, 3_600_000][random.random_range(0..4)];
-                vec![start_branch(far_index).extend(run_length, now_ms - 1), start_branch(near_index).extend(run_length, later_ms)]
+                vec![
+                    start_branch(far_index).extend(run_length, now_ms - 1),
+                    start_branch(near_index).extend(run_length, later_ms),
+                ]
             }
             Attack::Flood => vec![self.branches[0].extend(FLOOD_BLOCK_COUNT, now_ms)],
         }
     }
 
-    fn record_forgeries(&self, now_ms: u64, blocks: &[OwnedBlock], surroundings: &Surroundings<'_>) {
+    fn record_forgeries(
+        &self,
+        now_ms: u64,
+        blocks: &[OwnedBlock],
+        surroundings: &Surroundings<'_>,
+    ) {
         for OwnedBlock { reading, .. } in blocks {
             surroundings.recorder.record_event(Event::Forged(Reading {
                 sensor: self.name.clone(),
@@ -170,10 +234,29 @@ impl Thief {
     }
 
     /// Sends `blocks` straight to the slot `origin`, or to a random one.
-    fn transmit(&self, origin: Option<u8>, blocks: &[OwnedBlock], surroundings: &mut Surroundings<'_>) {
-        let origin = origin.unwrap_or_else(|| surroundings.random.random_range(0..self.members.len() as u8));
+    fn transmit(
+        &self,
+        origin: Option<u8>,
+        blocks: &[OwnedBlock],
+        surroundings: &mut Surroundings<'_>,
+    ) {
+        let origin = origin.unwrap_or_else(|| {
+            surroundings
+                .random
+                .random_range(0..self.members.len() as u8)
+        });
         let link_key = LinkKey(self.stolen.get_slot_keys(origin).link_key);
-        let frames = encode_frames(self.stolen.config().sensor, self.stolen.key_epoch(), origin, &link_key, blocks);
-        surroundings.frames.extend(frames.into_iter().map(|frame| (self.members[usize::from(origin)], frame)));
+        let frames = encode_frames(
+            self.stolen.config().sensor,
+            self.stolen.key_epoch(),
+            origin,
+            &link_key,
+            blocks,
+        );
+        surroundings.frames.extend(
+            frames
+                .into_iter()
+                .map(|frame| (self.members[usize::from(origin)], frame)),
+        );
     }
 }
