@@ -1,0 +1,140 @@
+//! `pastnet replay`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+use pastnet_client::Query;
+use pastnet_evidence::{Variable, Verdict};
+use pastnet_fleet::{Fleet, Pace, RunOptions};
+use pastnet_logger_file::{DecimalSeparator, LoggerColumn};
+use pastnet_protocol::Decimal;
+
+use crate::arguments::{DeploymentArgument, parse_duration};
+use crate::connection::Connection;
+use crate::replay_workload::{Replay, ReplaySource};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const EXAMPLES: &str = "\
+Examples:
+  pastnet replay samples/usgs_03287500_iv.rdb --sensor sensor-0 --column 02_00060
+  pastnet replay logger.dat --sensor sensor-1 --column 'TerosB(1,1)'
+
+Readings carry the present time: the file's own timestamps can never be verified. Blank cells,
+NAN, NULL, -9999, -999999 and codes such as Ice become missing values.";
+
+/// Feed one column of a logger file (CSV, USGS RDB, Campbell TOA5, HOBO) through a simulated sensor
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// The logger file, in UTF-8
+    file: PathBuf,
+    /// The sensor that takes the readings; no other process may be running it
+    #[arg(long, value_name = "ID", required_unless_present = "dry_run")]
+    sensor: Option<String>,
+    /// The column's name
+    #[arg(long, value_name = "NAME")]
+    column: String,
+    /// The sensor's variable that receives the values, if it has several; the others are missing
+    #[arg(long, value_name = "NAME")]
+    variable: Option<String>,
+    /// The file writes 12,5 for 12.5
+    #[arg(long)]
+    decimal_comma: bool,
+    /// Print the values, one per line, and send nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// How long to wait for an ack, and afterwards for the verdicts
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
+    timeout: Duration,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let separator = if arguments.decimal_comma { DecimalSeparator::Comma } else { DecimalSeparator::Point };
+    let column = LoggerColumn::read(&arguments.file, &arguments.column, separator)
+        .with_context(|| format!("cannot read column {:?} of {}", arguments.column, arguments.file.display()))?;
+    let missing: Vec<String> = column.missing_counts.iter().map(|(cell, count)| format!("{count} {cell:?}")).collect();
+    let missing = if missing.is_empty() { "none".to_owned() } else { missing.join(", ") };
+    eprintln!("Column {:?} has {} rows; missing values: {missing}", column.name, column.values.len());
+    match arguments.sensor.as_deref().filter(|_| !arguments.dry_run) {
+        Some(sensor_name) => replay_column(&arguments, sensor_name, &column)?,
+        None => {
+            let format_line = |value: &Option<Decimal>| value.map_or_else(|| "\n".to_owned(), |value| format!("{value}\n"));
+            std::io::Write::write_all(&mut std::io::stdout(), column.values.iter().map(format_line).collect::<String>().as_bytes())?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn) -> Result<()> {
+    let connection = Connection::open(&arguments.deployment.directory)?;
+    let sensor = connection.find_sensor(sensor_name)?;
+    let registry = connection.client.get_registry();
+    let variables = &registry.get_sensor(sensor).context("the sensor has no definition")?.variables;
+    let channel_index = find_channel(variables, arguments.variable.as_deref())?;
+    ensure!(registry.get_successor(sensor).is_none(), "sensor {sensor_name:?} has been replaced");
+    // Readings cannot be taken back, so fail before the first one if the cell is unreachable.
+    for page in connection.read_pages(Query::new(vec![sensor], 0, 0)) {
+        page.context("nothing was replayed; are the stations running (`pastnet up`)?")?;
+    }
+    let mut fleet = Fleet::open(&connection.deployment, &registry, Some(&[sensor]))?;
+    let started_at = Instant::now();
+    let row_count = column.values.len();
+    let replay = Replay {
+        sources: BTreeMap::from([(sensor, ReplaySource { values: &column.values, channel_index })]),
+        pace: Pace::Saturate { readings_per_turn: u8::MAX.into() },
+        ack_timeout: arguments.timeout,
+        progress: ProgressBar::new(row_count as u64),
+    };
+    let (report, mut taken) = replay.run(&mut fleet, RunOptions::default())?;
+    let taken = taken.remove(&sensor).unwrap_or_default();
+    ensure!(taken.len() == row_count, "acks stopped for {:?} after {} of {row_count} rows were taken", arguments.timeout, taken.len());
+    report.require_drained()?;
+    let (first, last) = (taken[0], taken[row_count - 1]);
+    let elapsed_s = started_at.elapsed().as_secs_f64();
+    println!("Saved {row_count} readings in {elapsed_s:.1} s as indices {} to {} of {sensor_name}.", first.index, last.index);
+    let query = Query::new(vec![sensor], first.timestamp_ms, last.timestamp_ms + 1);
+    let deadline = Instant::now() + arguments.timeout;
+    let counts = loop {
+        let counts = count_verdicts(&connection, query.clone(), first.index..=last.index);
+        if counts.keys().all(|verdict| !verdict.is_pending()) || Instant::now() >= deadline {
+            break counts;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    };
+    let counts: Vec<String> = counts.iter().map(|(verdict, count)| format!("{count} {verdict}")).collect();
+    println!("After {:.1} s: {}.", started_at.elapsed().as_secs_f64(), counts.join(", "));
+    Ok(())
+}
+
+fn find_channel(variables: &[Variable], name: Option<&str>) -> Result<usize> {
+    let names: Vec<&str> = variables.iter().map(|variable| variable.name.as_str()).collect();
+    match name {
+        None if names.len() == 1 => Ok(0),
+        None => bail!("the sensor has the variables {names:?}; choose one with --variable"),
+        Some(name) => (names.iter().position(|&other| other == name))
+            .with_context(|| format!("--variable is {name:?}; the sensor has the variables {names:?}")),
+    }
+}
+
+/// Counts the readings in `indices` by verdict. Those that no station returns count as pending.
+fn count_verdicts(connection: &Connection, query: Query, indices: std::ops::RangeInclusive<u32>) -> BTreeMap<Verdict, usize> {
+    let mut verdicts: BTreeMap<u32, Verdict> = indices.map(|index| (index, Verdict::NoQuorum)).collect();
+    for series in connection.read_pages(query).flatten().flat_map(|page| page.series) {
+        for reading in series.readings {
+            verdicts.entry(reading.index).and_modify(|verdict| {
+                if verdict.is_pending() || reading.verdict == Verdict::Verified {
+                    *verdict = reading.verdict;
+                }
+            });
+        }
+    }
+    let mut counts = BTreeMap::new();
+    verdicts.into_values().for_each(|verdict| *counts.entry(verdict).or_default() += 1);
+    counts
+}

@@ -1,0 +1,63 @@
+//! `pastnet withdraw`.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use pastnet_evidence::{Record, RecordBody, Withdrawal};
+
+use crate::arguments::DeploymentArgument;
+use crate::connection::Connection;
+use crate::declaration::{describe_declaration, parse_reason, submit_records};
+
+const MIN_ID_DIGITS: usize = 8;
+const EXAMPLES: &str = "\
+Examples:
+  pastnet log
+  pastnet withdraw 3f9a1c07d2e4 --reason 'The enclosure was opened by our own technician'
+
+Both records stay in the log. Other declarations of the same sensor or station stay in force.";
+
+/// Withdraw a declaration
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// The declaration's id, or at least its first 8 digits
+    #[arg(value_name = "ID", value_parser = parse_id_prefix)]
+    id: String,
+    /// Why; it becomes part of the permanent record
+    #[arg(long, value_name = "TEXT", value_parser = parse_reason)]
+    reason: String,
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let connection = Connection::open(&arguments.deployment.directory)?;
+    let id = &arguments.id;
+    let records = connection.find_in_registry(&format!("record {id}"), |registry| {
+        let matches = registry.list_records().filter(|record| hex::encode(record.id()).starts_with(id));
+        Some(matches.cloned().collect::<Vec<Record>>()).filter(|records| !records.is_empty())
+    })?;
+    let [record] = &records[..] else { bail!("{} records have ids that start with {id}; give more digits", records.len()) };
+    let RecordBody::Declaration(declaration) = record.get_body() else {
+        bail!("record {id} is of kind {}; expected a declaration", record.get_body().get_kind());
+    };
+    let registry = connection.client.get_registry();
+    if registry.get_declaration_in_force(record).is_none() {
+        bail!("declaration {id} is not in force: it is withdrawn, or its signer's key is revoked");
+    }
+    eprintln!("Withdrawing {}: {:?}", describe_declaration(&registry, declaration), declaration.reason);
+    let withdrawal = Withdrawal { declaration: record.id(), scope: record.scope(), reason: arguments.reason };
+    submit_records(&connection, vec![RecordBody::Withdrawal(withdrawal)], std::slice::from_ref(declaration), arguments.yes)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn parse_id_prefix(text: &str) -> Result<String, String> {
+    if !(MIN_ID_DIGITS..=64).contains(&text.len()) || !text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+        return Err(format!("expected {MIN_ID_DIGITS} to 64 hexadecimal digits"));
+    }
+    Ok(text.to_ascii_lowercase())
+}
