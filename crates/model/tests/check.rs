@@ -1,0 +1,94 @@
+//! Explores every state of the model, and shows that each rule is needed.
+
+use std::collections::BTreeSet;
+
+use pastnet_model::{CellModel, Subject};
+use stateright::{Checker, HasDiscoveries, Model};
+
+fn run_checker(model: CellModel, finish_when: HasDiscoveries) -> impl Checker<CellModel> {
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
+    model
+        .checker()
+        .threads(thread_count)
+        .finish_when(finish_when)
+        .spawn_dfs()
+        .join()
+}
+
+fn assert_violates(model: CellModel, property: &'static str) {
+    run_checker(model, HasDiscoveries::AllOf(BTreeSet::from([property])))
+        .assert_any_discovery(property);
+}
+
+#[test]
+fn protocol_keeps_every_property() {
+    for subject in [Subject::Readings, Subject::Record] {
+        let checker = run_checker(
+            CellModel {
+                subject,
+                ..CellModel::default()
+            },
+            HasDiscoveries::AnyFailures,
+        );
+        println!(
+            "{subject:?}: {} distinct states",
+            checker.unique_state_count()
+        );
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn smaller_quorum_verifies_a_fork() {
+    let model = CellModel {
+        quorum_size: 2,
+        listing_count: 2,
+        ..CellModel::default()
+    };
+    assert_violates(model, "no two conflicting readings verify");
+}
+
+#[test]
+fn vouching_for_both_readings_verifies_a_fork() {
+    assert_violates(
+        CellModel {
+            checks_conflicts: false,
+            ..CellModel::default()
+        },
+        "no two conflicting readings verify",
+    );
+}
+
+#[test]
+fn skipping_catch_up_hides_an_acknowledged_record() {
+    assert_violates(
+        CellModel {
+            subject: Subject::Record,
+            catch_up_peer_count: 0,
+            ..CellModel::default()
+        },
+        "an acknowledged record reaches every later read",
+    );
+}
+
+#[test]
+fn copying_too_few_peers_verifies_a_fork() {
+    assert_violates(
+        CellModel {
+            catch_up_peer_count: 2,
+            ..CellModel::default()
+        },
+        "no two conflicting readings verify",
+    );
+}
+
+#[test]
+fn counting_a_certificate_without_a_quorum_of_listings_lets_it_vanish() {
+    assert_violates(
+        CellModel {
+            listing_count: 1,
+            ..CellModel::default()
+        },
+        "a verified reading's certificate reaches every later read",
+    );
+}
