@@ -168,7 +168,11 @@ impl Deployment {
     /// Returns the gateway's base URL, which needs TLS unless it is on loopback.
     pub fn get_gateway_url(&self) -> String {
         let address = self.get_gateway_address();
-        let scheme = if address.ip().is_loopback() { "http" } else { "https" };
+        let scheme = if address.ip().is_loopback() {
+            "http"
+        } else {
+            "https"
+        };
         format!("{scheme}://{address}")
     }
 

@@ -6,7 +6,9 @@ use pastnet_evidence::{Member, Registry, Station};
 use pastnet_notary::{PeerStatus, SlotStatus, Status};
 use pastnet_protocol::{CellId, StationId};
 
-use crate::{Cause, CellHealth, DeploymentState, Health, SilentSensor, StationHealth, StationState};
+use crate::{
+    Cause, CellHealth, DeploymentState, Health, SilentSensor, StationHealth, StationState,
+};
 
 const DAY_MS: f64 = 86_400_000.0;
 /// An upper estimate of the sealed size of one value, evidence included.
@@ -40,7 +42,12 @@ pub fn assess_health(
         sensor_count: 0,
         silent_sensors: Vec::new(),
     };
-    let mut assessor = Assessor { registry, observations, health, stations: BTreeMap::new() };
+    let mut assessor = Assessor {
+        registry,
+        observations,
+        health,
+        stations: BTreeMap::new(),
+    };
     for cell in registry.list_cells() {
         assessor.assess_cell(cell, registry.get_members(cell).unwrap_or_default());
     }
@@ -74,26 +81,44 @@ struct Assessor<'a> {
 
 impl<'a> Assessor<'a> {
     fn add_problem(&mut self, cause: Cause, subject: &str) {
-        self.health.problems.entry(cause).or_default().push(subject.to_owned());
+        self.health
+            .problems
+            .entry(cause)
+            .or_default()
+            .push(subject.to_owned());
     }
 
     fn find_slot(&self, cell: CellId, station: StationId) -> Option<&'a SlotStatus> {
         let observation = self.observations.get(&station)?.as_ref().ok()?;
-        observation.status.slots.iter().find(|slot| slot.cell == cell.0)
+        observation
+            .status
+            .slots
+            .iter()
+            .find(|slot| slot.cell == cell.0)
     }
 
     fn assess_cell(&mut self, cell: CellId, members: &[Member]) {
         let parameters = self.registry.parameters();
-        let reported: Vec<&SlotStatus> =
-            members.iter().filter_map(|member| self.find_slot(cell, member.station)).collect();
-        let serving: Vec<&SlotStatus> = reported.iter().copied().filter(|slot| is_serving(slot)).collect();
+        let reported: Vec<&SlotStatus> = members
+            .iter()
+            .filter_map(|member| self.find_slot(cell, member.station))
+            .collect();
+        let serving: Vec<&SlotStatus> = reported
+            .iter()
+            .copied()
+            .filter(|slot| is_serving(slot))
+            .collect();
         let bytes_per_day = self.assess_sensors(cell, &serving);
         for member in members {
-            self.assess_member(cell, member.station, &reported).bytes_per_day += bytes_per_day;
+            self.assess_member(cell, member.station, &reported)
+                .bytes_per_day += bytes_per_day;
         }
         let get_name = |member: &Member| {
             let station = self.registry.get_station(member.station);
-            station.map_or_else(|| member.station.0.to_string(), |station| station.name.clone())
+            station.map_or_else(
+                || member.station.0.to_string(),
+                |station| station.name.clone(),
+            )
         };
         let get_median = |get_value: fn(&SlotStatus) -> Option<u64>| {
             find_median(serving.iter().map(|slot| get_value(slot))).flatten()
@@ -115,9 +140,14 @@ impl<'a> Assessor<'a> {
         } else if health.serving_count == health.quorum_size {
             self.add_problem(Cause::CellAtRisk, &name);
         }
-        let overdue_before_ms = self.health.as_of_ms.saturating_sub(3 * parameters.seal_interval_ms);
+        let overdue_before_ms = self
+            .health
+            .as_of_ms
+            .saturating_sub(3 * parameters.seal_interval_ms);
         if health.unsealed_readings > health.pending_readings
-            && health.last_seal_ms.is_some_and(|time_ms| time_ms < overdue_before_ms)
+            && health
+                .last_seal_ms
+                .is_some_and(|time_ms| time_ms < overdue_before_ms)
         {
             self.add_problem(Cause::SealOverdue, &name);
         }
@@ -132,52 +162,101 @@ impl<'a> Assessor<'a> {
                 continue;
             }
             self.health.sensor_count += 1;
-            let values_per_day = sensor.variables.len() as f64 * DAY_MS / sensor.sample_period_ms as f64;
+            let values_per_day =
+                sensor.variables.len() as f64 * DAY_MS / sensor.sample_period_ms as f64;
             bytes_per_day += values_per_day * SEALED_BYTES_PER_VALUE;
-            let get_time_s = |slot: &&SlotStatus| slot.last_reading_s.get(id.number() as usize).copied();
+            let get_time_s =
+                |slot: &&SlotStatus| slot.last_reading_s.get(id.number() as usize).copied();
             let Some(last_reading_s) = find_median(serving.iter().map(get_time_s)) else {
                 continue;
             };
-            let last_reading_ms = last_reading_s.filter(|time_s| *time_s > 0).map(|time_s| u64::from(time_s) * 1000);
+            let last_reading_ms = last_reading_s
+                .filter(|time_s| *time_s > 0)
+                .map(|time_s| u64::from(time_s) * 1000);
             let window_ms = u64::from(sensor.window_length) * sensor.sample_period_ms;
-            let due_ms = last_reading_ms.unwrap_or(sensor.installed_at_ms) + 2 * window_ms + SILENCE_MARGIN_MS;
+            let due_ms = last_reading_ms.unwrap_or(sensor.installed_at_ms)
+                + 2 * window_ms
+                + SILENCE_MARGIN_MS;
             if due_ms < self.health.as_of_ms {
-                let silent_sensor = SilentSensor { sensor: id, id: sensor.name.clone(), last_reading_ms };
+                let silent_sensor = SilentSensor {
+                    sensor: id,
+                    id: sensor.name.clone(),
+                    last_reading_ms,
+                };
                 self.health.silent_sensors.push(silent_sensor);
             }
         }
         bytes_per_day
     }
 
-    fn assess_member(&mut self, cell: CellId, station: StationId, reported: &[&SlotStatus]) -> &mut SlotFindings {
+    fn assess_member(
+        &mut self,
+        cell: CellId,
+        station: StationId,
+        reported: &[&SlotStatus],
+    ) -> &mut SlotFindings {
         let is_attested = |is_faulty: fn(&PeerStatus) -> bool| {
-            let accuses = |slot: &&&SlotStatus| slot.peers.iter().any(|peer| peer.station == station.0 && is_faulty(peer));
-            reported.iter().filter(accuses).count() > usize::from(self.registry.parameters().quorum.k)
+            let accuses = |slot: &&&SlotStatus| {
+                slot.peers
+                    .iter()
+                    .any(|peer| peer.station == station.0 && is_faulty(peer))
+            };
+            reported.iter().filter(accuses).count()
+                > usize::from(self.registry.parameters().quorum.k)
         };
         let slot = self.find_slot(cell, station);
-        let is_isolated = is_attested(|peer| peer.silence_ms.is_some_and(|silence_ms| silence_ms > MAX_PEER_SILENCE_MS));
+        let is_isolated = is_attested(|peer| {
+            peer.silence_ms
+                .is_some_and(|silence_ms| silence_ms > MAX_PEER_SILENCE_MS)
+        });
         let findings = [
-            (Cause::StationDeclared, self.registry.get_capture_period(station).is_some()),
-            (Cause::StationMisbehaving, is_attested(|peer| peer.invalid_messages > 0)),
+            (
+                Cause::StationDeclared,
+                self.registry.get_capture_period(station).is_some(),
+            ),
+            (
+                Cause::StationMisbehaving,
+                is_attested(|peer| peer.invalid_messages > 0),
+            ),
             (Cause::StationIsolated, slot.is_some() && is_isolated),
-            (Cause::DiskDamaged, slot.is_some_and(|slot| !slot.is_disk_intact)),
-            (Cause::ClockOffset, slot.is_some_and(|slot| slot.is_caught_up && !slot.is_clock_confirmed)),
+            (
+                Cause::DiskDamaged,
+                slot.is_some_and(|slot| !slot.is_disk_intact),
+            ),
+            (
+                Cause::ClockOffset,
+                slot.is_some_and(|slot| slot.is_caught_up && !slot.is_clock_confirmed),
+            ),
         ];
         let entry = self.stations.entry(station).or_default();
-        entry.causes.extend(findings.into_iter().filter_map(|(cause, applies)| applies.then_some(cause)));
+        entry.causes.extend(
+            findings
+                .into_iter()
+                .filter_map(|(cause, applies)| applies.then_some(cause)),
+        );
         entry.idle_slot_count += usize::from(!slot.is_some_and(is_serving));
         entry
     }
 
     fn assess_station(&mut self, station: &Station) {
-        let (findings, observation) = (self.stations.remove(&station.id), self.observations.get(&station.id));
+        let (findings, observation) = (
+            self.stations.remove(&station.id),
+            self.observations.get(&station.id),
+        );
         if findings.is_none() && observation.is_none() {
             return;
         }
-        let SlotFindings { mut causes, idle_slot_count, bytes_per_day } = findings.unwrap_or_default();
-        let error = observation.and_then(|result| result.as_ref().err()).cloned();
+        let SlotFindings {
+            mut causes,
+            idle_slot_count,
+            bytes_per_day,
+        } = findings.unwrap_or_default();
+        let error = observation
+            .and_then(|result| result.as_ref().err())
+            .cloned();
         let observation = observation.and_then(|result| result.as_ref().ok());
-        let available_bytes = observation.and_then(|observation| observation.status.disk_available_bytes);
+        let available_bytes =
+            observation.and_then(|observation| observation.status.disk_available_bytes);
         let health = StationHealth {
             station: station.id,
             id: station.name.clone(),
@@ -188,19 +267,43 @@ impl<'a> Assessor<'a> {
             },
             error,
             clock_offset_ms: observation.map(compute_clock_offset_ms),
-            disk_days_left: available_bytes.filter(|_| bytes_per_day > 0.0).map(|bytes| (bytes as f64 / bytes_per_day) as u64),
+            disk_days_left: available_bytes
+                .filter(|_| bytes_per_day > 0.0)
+                .map(|bytes| (bytes as f64 / bytes_per_day) as u64),
             spooled_frames: observation.map(|observation| observation.status.relay.spooled_frames),
         };
         let tolerance_ms = self.registry.parameters().clock_tolerance_ms;
         let findings = [
             (Cause::StationUnknown, health.state == StationState::Unknown),
-            (Cause::StationCatchingUp, health.state == StationState::CatchingUp),
-            (Cause::ClockOffset, health.clock_offset_ms.is_some_and(|offset_ms| offset_ms.unsigned_abs() > tolerance_ms / 2)),
-            (Cause::DiskLow, health.disk_days_left.is_some_and(|days| days < MIN_DISK_DAYS)),
-            (Cause::RelaySpooling, health.spooled_frames.is_some_and(|count| count > 0)),
+            (
+                Cause::StationCatchingUp,
+                health.state == StationState::CatchingUp,
+            ),
+            (
+                Cause::ClockOffset,
+                health
+                    .clock_offset_ms
+                    .is_some_and(|offset_ms| offset_ms.unsigned_abs() > tolerance_ms / 2),
+            ),
+            (
+                Cause::DiskLow,
+                health
+                    .disk_days_left
+                    .is_some_and(|days| days < MIN_DISK_DAYS),
+            ),
+            (
+                Cause::RelaySpooling,
+                health.spooled_frames.is_some_and(|count| count > 0),
+            ),
         ];
-        causes.extend(findings.into_iter().filter_map(|(cause, applies)| applies.then_some(cause)));
-        causes.into_iter().for_each(|cause| self.add_problem(cause, &station.name));
+        causes.extend(
+            findings
+                .into_iter()
+                .filter_map(|(cause, applies)| applies.then_some(cause)),
+        );
+        causes
+            .into_iter()
+            .for_each(|cause| self.add_problem(cause, &station.name));
         self.health.stations.push(health);
     }
 }
@@ -211,7 +314,9 @@ fn is_serving(slot: &SlotStatus) -> bool {
 
 fn compute_clock_offset_ms(observation: &Observation) -> i64 {
     let wall_ms = observation.status.wall_ms;
-    let nearest_ms = wall_ms.max(observation.sent_at_ms).min(observation.received_at_ms);
+    let nearest_ms = wall_ms
+        .max(observation.sent_at_ms)
+        .min(observation.received_at_ms);
     wall_ms.checked_signed_diff(nearest_ms).unwrap_or(i64::MAX)
 }
 

@@ -19,10 +19,15 @@ const SAMPLED_SENSORS_PER_CELL: usize = 16;
 pub async fn collect_health(client: &Client, timeout: Duration) -> Health {
     let registry = client.get_registry();
     let deadline = Instant::now() + timeout;
-    let stations = registry.list_stations().filter(|station| !registry.is_key_revoked(&station.transport_key));
+    let stations = registry
+        .list_stations()
+        .filter(|station| !registry.is_key_revoked(&station.transport_key));
     let requests = stations.map(|station| async move {
         let result = timeout_at(deadline, observe_station(client, station.id)).await;
-        (station.id, result.unwrap_or_else(|_| Err(format!("no response within {timeout:?}"))))
+        (
+            station.id,
+            result.unwrap_or_else(|_| Err(format!("no response within {timeout:?}"))),
+        )
     });
     let observations = join_all(requests).await.into_iter().collect();
     assess_health(&registry, &observations, get_wall_time_ms())
@@ -30,13 +35,20 @@ pub async fn collect_health(client: &Client, timeout: Duration) -> Health {
 
 async fn observe_station(client: &Client, station: StationId) -> Result<Observation, String> {
     let sent_at_ms = get_wall_time_ms();
-    let response = client.request(station, &Request::Status).await.map_err(|error| error.to_string())?;
+    let response = client
+        .request(station, &Request::Status)
+        .await
+        .map_err(|error| error.to_string())?;
     let received_at_ms = get_wall_time_ms();
     let status = match response {
         Response::Status(json) => serde_json::from_str(&json).ok(),
         _ => None,
     };
-    Ok(Observation { status: status.ok_or("the response is not a status report")?, sent_at_ms, received_at_ms })
+    Ok(Observation {
+        status: status.ok_or("the response is not a status report")?,
+        sent_at_ms,
+        received_at_ms,
+    })
 }
 
 /// Counts, by verdict, the readings of evenly spaced sensors of every cell that are between one and
@@ -46,12 +58,18 @@ pub async fn sample_verdicts(client: &Client, timeout: Duration) -> BTreeMap<&'s
     let deadline = Instant::now() + timeout;
     let to_ms = get_wall_time_ms().saturating_sub(60_000);
     let reads = registry.list_cells().into_iter().map(|cell| {
-        let mut pages = client.read(Query::new(select_sensors(&registry, cell), to_ms.saturating_sub(60_000), to_ms));
+        let mut pages = client.read(Query::new(
+            select_sensors(&registry, cell),
+            to_ms.saturating_sub(60_000),
+            to_ms,
+        ));
         async move {
             let mut verdicts = Vec::new();
             while let Ok(Some(Ok(page))) = timeout_at(deadline, pages.next()).await {
                 let readings = page.series.iter().flat_map(|series| &series.readings);
-                let with_values = readings.filter(|reading| Payload::decode(&reading.payload).is_ok_and(|payload| !payload.is_closing()));
+                let with_values = readings.filter(|reading| {
+                    Payload::decode(&reading.payload).is_ok_and(|payload| !payload.is_closing())
+                });
                 verdicts.extend(with_values.map(|reading| reading.verdict));
             }
             verdicts
@@ -66,9 +84,16 @@ pub async fn sample_verdicts(client: &Client, timeout: Duration) -> BTreeMap<&'s
 
 fn select_sensors(registry: &Registry, cell: CellId) -> Vec<SensorId> {
     let step = (registry.get_sensor_count(cell) as usize).div_ceil(SAMPLED_SENSORS_PER_CELL);
-    registry.list_cell_sensors(cell).map(|(id, _)| id).step_by(step.max(1)).collect()
+    registry
+        .list_cell_sensors(cell)
+        .map(|(id, _)| id)
+        .step_by(step.max(1))
+        .collect()
 }
 
 fn get_wall_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_millis() as u64
 }

@@ -14,9 +14,15 @@ fn create_registry() -> Registry {
     let mut spec = DeploymentSpec::generate(7, 2);
     for (index, station) in spec.stations.iter_mut().enumerate() {
         let build_address = |port: u16| ([127, 0, 0, 1], port + index as u16).into();
-        station.addresses = Some(StationAddresses { radio: build_address(100), backhaul: build_address(200), metrics: build_address(300) });
+        station.addresses = Some(StationAddresses {
+            radio: build_address(100),
+            backhaul: build_address(200),
+            metrics: build_address(300),
+        });
     }
-    provision(&spec, &mut rand::rng(), NOW_MS - 3_600_000).unwrap().registry
+    provision(&spec, &mut rand::rng(), NOW_MS - 3_600_000)
+        .unwrap()
+        .registry
 }
 
 /// Assesses seven healthy reports after `edit`, which returns false for an unreachable station.
@@ -29,12 +35,29 @@ fn assess_reports(edit: impl Fn(u16, &mut Status) -> bool) -> Health {
             last_reading_s: vec![(NOW_MS / 1000) as u32; 2],
             ..SlotStatus::default()
         };
-        let mut status = Status { wall_ms: NOW_MS, slots: vec![slot], ..Status::default() };
+        let mut status = Status {
+            wall_ms: NOW_MS,
+            slots: vec![slot],
+            ..Status::default()
+        };
         let is_reachable = edit(station, &mut status);
-        let observation = Observation { status, sent_at_ms: NOW_MS - 100, received_at_ms: NOW_MS + 100 };
-        (StationId(station), is_reachable.then_some(observation).ok_or("refused".to_owned()))
+        let observation = Observation {
+            status,
+            sent_at_ms: NOW_MS - 100,
+            received_at_ms: NOW_MS + 100,
+        };
+        (
+            StationId(station),
+            is_reachable
+                .then_some(observation)
+                .ok_or("refused".to_owned()),
+        )
     };
-    assess_health(&create_registry(), &(0..7).map(observe_station).collect(), NOW_MS)
+    assess_health(
+        &create_registry(),
+        &(0..7).map(observe_station).collect(),
+        NOW_MS,
+    )
 }
 
 #[test]
@@ -44,12 +67,19 @@ fn unreachable_stations_are_unknown_and_reduce_the_quorum() {
         (0, DeploymentState::Healthy, &[][..]),
         (1, DeploymentState::Degraded, &[StationUnknown]),
         (2, DeploymentState::Degraded, &[CellAtRisk, StationUnknown]),
-        (3, DeploymentState::Unavailable, &[CellWithoutQuorum, StationUnknown]),
+        (
+            3,
+            DeploymentState::Unavailable,
+            &[CellWithoutQuorum, StationUnknown],
+        ),
     ] {
         let health = assess_reports(|station, _| station >= unreachable_count);
         assert_eq!(health.state, state);
         assert!(health.problems.keys().eq(causes), "{:?}", health.problems);
-        let unknown = health.stations.iter().filter(|station| station.state == StationState::Unknown);
+        let unknown = health
+            .stations
+            .iter()
+            .filter(|station| station.state == StationState::Unknown);
         assert_eq!(unknown.count(), usize::from(unreachable_count));
     }
 }
@@ -60,13 +90,20 @@ fn two_stations_can_neither_accuse_a_peer_nor_hide_a_silent_sensor() {
         let health = assess_reports(|station, status| {
             let slot = &mut status.slots[0];
             if station < reporter_count {
-                slot.peers.push(PeerStatus { station: 6, invalid_messages: 1, ..PeerStatus::default() });
+                slot.peers.push(PeerStatus {
+                    station: 6,
+                    invalid_messages: 1,
+                    ..PeerStatus::default()
+                });
             } else {
                 slot.last_reading_s[1] -= 600;
             }
             true
         });
-        assert_eq!(health.problems.contains_key(&Cause::StationMisbehaving), is_believed);
+        assert_eq!(
+            health.problems.contains_key(&Cause::StationMisbehaving),
+            is_believed
+        );
         assert_eq!(health.silent_sensors.is_empty(), is_believed);
     }
 }
@@ -84,7 +121,12 @@ fn station_problems_are_grouped_by_cause() {
         }
         true
     });
-    let list_names = |names: &[&str]| names.iter().map(|name| name.to_string()).collect::<Vec<_>>();
+    let list_names = |names: &[&str]| {
+        names
+            .iter()
+            .map(|name| name.to_string())
+            .collect::<Vec<_>>()
+    };
     let expected = BTreeMap::from([
         (Cause::StationCatchingUp, list_names(&["station-3"])),
         (Cause::ClockOffset, list_names(&["station-0", "station-1"])),

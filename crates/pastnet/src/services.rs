@@ -23,15 +23,30 @@ impl ServiceArguments {
     }
 
     /// Describes the selected processes.
-    pub fn list_services(&self, deployment: &Deployment, registry: Option<&Registry>) -> Result<Vec<Service>> {
+    pub fn list_services(
+        &self,
+        deployment: &Deployment,
+        registry: Option<&Registry>,
+    ) -> Result<Vec<Service>> {
         let mut services = Vec::new();
-        for name in self.stations.iter().collect::<std::collections::BTreeSet<_>>() {
-            services.push(Service::for_station(deployment, &deployment.open_station(name)?, registry));
+        for name in self
+            .stations
+            .iter()
+            .collect::<std::collections::BTreeSet<_>>()
+        {
+            services.push(Service::for_station(
+                deployment,
+                &deployment.open_station(name)?,
+                registry,
+            ));
         }
         if services.is_empty() {
             services = Service::list_stations(deployment, registry)?;
         }
-        services.extend(self.includes_gateway().then(|| Service::for_gateway(deployment)));
+        services.extend(
+            self.includes_gateway()
+                .then(|| Service::for_gateway(deployment)),
+        );
         Ok(services)
     }
 }

@@ -16,7 +16,9 @@ fn count_certified_readings(cluster: &Cluster, station: &str) -> u64 {
 /// Waits until `ack_count` more readings are acked than at the time of the call.
 fn wait_for_acks(cluster: &Cluster, ack_count: usize) {
     let expected = cluster.read_history().acked.len() + ack_count;
-    wait_until("further acks", || cluster.read_history().acked.len() >= expected);
+    wait_until("further acks", || {
+        cluster.read_history().acked.len() >= expected
+    });
 }
 
 #[test]
@@ -29,7 +31,10 @@ fn acks_and_verdicts_continue_after_two_stations_are_killed() {
     let acked_count = cluster.read_history().acked.len();
     fleet.wait_for_success();
     let history = cluster.read_history();
-    assert!(history.acked.len() > acked_count, "the load ended before the stations were killed");
+    assert!(
+        history.acked.len() > acked_count,
+        "the load ended before the stations were killed"
+    );
     assert_eq!(history.acked.len(), history.taken.len());
     cluster.assert_all_verified(&history);
 
@@ -65,12 +70,18 @@ fn up_and_down_manage_only_their_own_processes() {
     let (cluster, other_cluster) = (Cluster::start(7, 1, &[]), Cluster::start(7, 1, &[]));
     let pid = cluster.fetch_report("station-2").pid;
     let error = cluster.run_failing(&["station", "--id", "station-2"]);
-    assert!(error.contains(&format!("in use by process {pid}")), "{error}");
+    assert!(
+        error.contains(&format!("in use by process {pid}")),
+        "{error}"
+    );
 
     cluster.kill_station("station-3");
     assert_eq!(cluster.get_service("station-3").find_pid().unwrap(), None);
     let output = cluster.run_ok(&["up", "--no-gateway"]);
-    assert!(output.contains("Started 1 processes; 6 were already running"), "{output}");
+    assert!(
+        output.contains("Started 1 processes; 6 were already running"),
+        "{output}"
+    );
 
     cluster.signal_station("station-5", Signal::STOP);
     assert!(cluster.run_ok(&["down"]).contains("Stopped 7 processes"));
@@ -87,9 +98,16 @@ fn two_stations_cannot_share_a_data_directory() {
     let deployment = cluster.open_deployment();
     let get_data_directory = |name| deployment.open_station(name).unwrap().get_data_directory();
     std::fs::remove_dir_all(get_data_directory("station-1")).unwrap();
-    std::os::unix::fs::symlink(get_data_directory("station-0"), get_data_directory("station-1")).unwrap();
+    std::os::unix::fs::symlink(
+        get_data_directory("station-0"),
+        get_data_directory("station-1"),
+    )
+    .unwrap();
     let error = cluster.run_failing(&["up", "--station", "station-1"]);
-    assert!(error.contains("station-1 ended") && error.contains("is in use by process"), "{error}");
+    assert!(
+        error.contains("station-1 ended") && error.contains("is in use by process"),
+        "{error}"
+    );
 }
 
 #[test]
@@ -99,21 +117,34 @@ fn malformed_input_leaves_the_metrics_endpoint_serving() {
     let station = registry.list_stations().next().unwrap();
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     for length in [0, 1, 40, 1200, 9000] {
-        socket.send_to(&vec![0xff; length], station.radio_address).unwrap();
+        socket
+            .send_to(&vec![0xff; length], station.radio_address)
+            .unwrap();
     }
     let send_request = |request: &[u8]| {
         let mut stream = TcpStream::connect(station.metrics_address).unwrap();
         let mut response = String::new();
         // The station may reset the connection of an invalid request.
-        drop(stream.write_all(request).and_then(|()| stream.read_to_string(&mut response)));
+        drop(
+            stream
+                .write_all(request)
+                .and_then(|()| stream.read_to_string(&mut response)),
+        );
         response
     };
-    let _idle_connections: Vec<_> =
-        (0..40).map(|_| TcpStream::connect(station.metrics_address).unwrap()).collect();
+    let _idle_connections: Vec<_> = (0..40)
+        .map(|_| TcpStream::connect(station.metrics_address).unwrap())
+        .collect();
     assert_eq!(send_request(&[b'A'; 20_000]), "");
     assert!(send_request(b"POST /metrics HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 404"));
     let metrics = send_request(b"GET /metrics HTTP/1.1\r\nHost: station\r\n\r\n");
-    for expected in ["\npastnet_slot_caught_up{cell=\"0\"} 1\n", "\npastnet_radio_received_datagrams_total 4\n"] {
-        assert!(metrics.contains(expected), "{expected:?} is not in {metrics}");
+    for expected in [
+        "\npastnet_slot_caught_up{cell=\"0\"} 1\n",
+        "\npastnet_radio_received_datagrams_total 4\n",
+    ] {
+        assert!(
+            metrics.contains(expected),
+            "{expected:?} is not in {metrics}"
+        );
     }
 }

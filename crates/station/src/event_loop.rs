@@ -67,7 +67,9 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
         let backhaul = Backhaul::bind(address, config.station.0, config.transport_key, registry)
             .with_context(|| format!("cannot bind the backhaul address {address}"))?;
         let http = HttpServer::bind(config.metrics_address, registry, FIRST_HTTP_TOKEN)
-            .with_context(|| format!("cannot bind the metrics address {}", config.metrics_address))?;
+            .with_context(|| {
+                format!("cannot bind the metrics address {}", config.metrics_address)
+            })?;
         Ok(Self {
             logic,
             clock,
@@ -122,9 +124,13 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
         if self.radio.socket.is_readable {
             return Duration::ZERO;
         }
-        let logic_timeout_ms =
-            self.logic.get_next_timeout().saturating_sub(self.clock.get_now().monotonic_ms);
-        self.backhaul.get_poll_timeout(now).min(Duration::from_millis(logic_timeout_ms))
+        let logic_timeout_ms = self
+            .logic
+            .get_next_timeout()
+            .saturating_sub(self.clock.get_now().monotonic_ms);
+        self.backhaul
+            .get_poll_timeout(now)
+            .min(Duration::from_millis(logic_timeout_ms))
     }
 
     /// Gives each peer, the radio and the readers one quantum. The clock is read after the bytes,
@@ -133,7 +139,10 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
         let mut result = Ok(());
         self.backhaul.receive_messages(|peer, message| {
             if result.is_ok() {
-                let input = Input::Peer { station: StationId(peer), message };
+                let input = Input::Peer {
+                    station: StationId(peer),
+                    message,
+                };
                 result = self.logic.handle_input(self.clock.get_now(), input);
             }
         });
@@ -149,7 +158,8 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     fn process_datagrams(&mut self) -> Result<(), FatalError> {
         let start = self.radio.counters;
         while self.radio.socket.is_readable
-            && self.radio.counters.received_datagrams - start.received_datagrams < RADIO_QUANTUM_DATAGRAMS
+            && self.radio.counters.received_datagrams - start.received_datagrams
+                < RADIO_QUANTUM_DATAGRAMS
             && self.radio.counters.received_bytes - start.received_bytes < RADIO_QUANTUM_BYTES
         {
             let mut datagrams = self.radio.receive_datagrams().peekable();
@@ -158,7 +168,8 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             }
             let now = self.clock.get_now();
             for (source, datagram) in datagrams {
-                self.logic.handle_input(now, Input::Radio { source, datagram })?;
+                self.logic
+                    .handle_input(now, Input::Radio { source, datagram })?;
             }
         }
         Ok(())
@@ -173,7 +184,10 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
         }
         while let Some(request) = self.backhaul.poll_request() {
             self.request_count += 1;
-            let input = Input::Request { request_id: request.request_id, message: &request.message };
+            let input = Input::Request {
+                request_id: request.request_id,
+                message: &request.message,
+            };
             self.logic.handle_input(self.clock.get_now(), input)?;
             self.perform_outputs();
             let elapsed = started_at.elapsed();
@@ -188,9 +202,17 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     fn perform_outputs(&mut self) {
         while let Some(output) = self.logic.poll_output() {
             match output {
-                Output::Radio { destination, datagram } => self.radio.socket.queue_datagram(destination, &datagram),
-                Output::Peer { station, message } => self.backhaul.send_message(station.0, &message),
-                Output::Response { request_id, message } => self.backhaul.send_response(request_id, &message),
+                Output::Radio {
+                    destination,
+                    datagram,
+                } => self.radio.socket.queue_datagram(destination, &datagram),
+                Output::Peer { station, message } => {
+                    self.backhaul.send_message(station.0, &message)
+                }
+                Output::Response {
+                    request_id,
+                    message,
+                } => self.backhaul.send_response(request_id, &message),
             }
         }
     }
@@ -215,7 +237,8 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             REPORT_PATH => HttpResponse {
                 status: "200 OK",
                 content_type: "application/json",
-                body: serde_json::to_string(&self.build_report()).expect("a report has only string keys"),
+                body: serde_json::to_string(&self.build_report())
+                    .expect("a report has only string keys"),
             },
             _ => HttpResponse {
                 status: "404 Not Found",
@@ -229,7 +252,10 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     fn build_report(&self) -> StationReport {
         let mut status = self.logic.get_status(self.clock.get_now());
         // The endpoint is unauthenticated, so it discloses nothing about single sensors.
-        status.slots.iter_mut().for_each(|slot| slot.last_reading_s = Vec::new());
+        status
+            .slots
+            .iter_mut()
+            .for_each(|slot| slot.last_reading_s = Vec::new());
         StationReport {
             pid: std::process::id(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
@@ -249,7 +275,13 @@ fn build_directory(registry: &Registry) -> Directory {
     for station in registry.list_stations() {
         let public_key = station.transport_key;
         if registry.find_transport_peer(&public_key) == Some(TransportPeer::Station(station.id)) {
-            directory.insert_station(station.id.0, Endpoint { address: station.backhaul_address, public_key });
+            directory.insert_station(
+                station.id.0,
+                Endpoint {
+                    address: station.backhaul_address,
+                    public_key,
+                },
+            );
         }
     }
     for record in registry.list_scope_records(Scope::Global) {

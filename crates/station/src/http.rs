@@ -39,7 +39,12 @@ impl HttpServer {
     pub fn bind(address: SocketAddr, registry: &mio::Registry, token: Token) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(pastnet_transport::bind_listener(address)?);
         registry.register(&mut listener, token, Interest::READABLE)?;
-        Ok(Self { listener, listener_token: token, connections: Default::default(), next_index: 0 })
+        Ok(Self {
+            listener,
+            listener_token: token,
+            connections: Default::default(),
+            next_index: 0,
+        })
     }
 
     /// Handles the readiness of `token`, and returns the path of a complete request.
@@ -64,7 +69,11 @@ impl HttpServer {
 
     /// Answers the request that [`Self::poll_request`] returned for `token`.
     pub fn send_response(&mut self, token: Token, response: &HttpResponse) {
-        let HttpResponse { status, content_type, body } = response;
+        let HttpResponse {
+            status,
+            content_type,
+            body,
+        } = response;
         let text = format!(
             "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
              Connection: close\r\n\r\n{body}",
@@ -74,14 +83,18 @@ impl HttpServer {
             && let Some(connection) = entry
         {
             connection.response = Some(text.into_bytes());
-            if !connection.write_response().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            if !connection
+                .write_response()
+                .is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+            {
                 *entry = None;
             }
         }
     }
 
     fn get_entry(&mut self, token: Token) -> Option<&mut Option<HttpConnection>> {
-        self.connections.get_mut(token.0.checked_sub(self.listener_token.0 + 1)?)
+        self.connections
+            .get_mut(token.0.checked_sub(self.listener_token.0 + 1)?)
     }
 
     fn accept_connections(&mut self, registry: &mio::Registry) {
@@ -90,14 +103,22 @@ impl HttpServer {
                 return;
             };
             let token = Token(self.listener_token.0 + 1 + self.next_index);
-            if registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE).is_ok() {
-                self.connections[self.next_index] =
-                    Some(HttpConnection { socket, request: Vec::new(), response: None });
+            if registry
+                .register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)
+                .is_ok()
+            {
+                self.connections[self.next_index] = Some(HttpConnection {
+                    socket,
+                    request: Vec::new(),
+                    response: None,
+                });
                 self.next_index = (self.next_index + 1) % MAX_CONNECTIONS;
             }
         }
         // Registering again reports the remaining connections in the next iteration.
-        if let Err(error) = registry.reregister(&mut self.listener, self.listener_token, Interest::READABLE) {
+        if let Err(error) =
+            registry.reregister(&mut self.listener, self.listener_token, Interest::READABLE)
+        {
             tracing::warn!(%error, "cannot register the metrics listener");
         }
     }
@@ -112,12 +133,20 @@ impl HttpConnection {
             if byte_count == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
-            self.request.extend(&buffer[self.request.len()..][..byte_count]);
+            self.request
+                .extend(&buffer[self.request.len()..][..byte_count]);
             let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
             let mut request = httparse::Request::new(&mut headers);
-            if request.parse(&self.request).map_err(io::Error::other)?.is_complete() {
+            if request
+                .parse(&self.request)
+                .map_err(io::Error::other)?
+                .is_complete()
+            {
                 let target = request.path.filter(|_| request.method == Some("GET"));
-                return Ok(target.and_then(|target| target.split('?').next()).unwrap_or("").to_owned());
+                return Ok(target
+                    .and_then(|target| target.split('?').next())
+                    .unwrap_or("")
+                    .to_owned());
             }
         }
     }
@@ -147,6 +176,10 @@ pub(crate) fn fetch_body(address: SocketAddr, path: &str, timeout: Duration) -> 
     let httparse::Status::Complete(header_length) = response.parse(&bytes)? else {
         anyhow::bail!("{address} closed the connection without a response");
     };
-    ensure!(response.code == Some(200), "{address} answered GET {path} with {:?}", response.code);
+    ensure!(
+        response.code == Some(200),
+        "{address} answered GET {path} with {:?}",
+        response.code
+    );
     Ok(bytes.split_off(header_length))
 }

@@ -29,7 +29,12 @@ pub struct NodeEnvironment {
 /// Runs the station in the foreground until SIGTERM, SIGINT or a fatal error.
 pub fn run_station(directory: &StationDirectory) -> Result<()> {
     run_station_with(directory, SystemClock::default(), |environment| {
-        let NodeEnvironment { config, keys, data, now } = environment;
+        let NodeEnvironment {
+            config,
+            keys,
+            data,
+            now,
+        } = environment;
         Ok(Node::open(config, keys, data, now)?)
     })
 }
@@ -42,14 +47,17 @@ pub fn run_station_with<L: StationLogic>(
 ) -> Result<()> {
     let is_stopping = Arc::new(AtomicBool::new(false));
     for signal in [SIGTERM, SIGINT] {
-        signal_hook::flag::register(signal, is_stopping.clone()).context("cannot handle signals")?;
+        signal_hook::flag::register(signal, is_stopping.clone())
+            .context("cannot handle signals")?;
     }
     raise_descriptor_limit();
     // The data directory may be a link or a mount that another station directory also names.
     let data_directory = directory.get_data_directory();
     let _station_lock = ProcessLock::acquire(&get_station_lock_path(directory), &directory.name)?;
-    let _data_lock =
-        ProcessLock::acquire(&data_directory.join("lock"), &data_directory.display().to_string())?;
+    let _data_lock = ProcessLock::acquire(
+        &data_directory.join("lock"),
+        &data_directory.display().to_string(),
+    )?;
     let transport_key = TransportKey::from_seed(&*directory.load_transport_key()?);
     let logic = open_logic(NodeEnvironment {
         config: NodeConfig {
@@ -75,7 +83,10 @@ pub fn run_station_with<L: StationLogic>(
         station: directory.station,
         transport_key,
         radio_address: directory.listen.radio.unwrap_or(station.radio_address),
-        backhaul_address: directory.listen.backhaul.unwrap_or(station.backhaul_address),
+        backhaul_address: directory
+            .listen
+            .backhaul
+            .unwrap_or(station.backhaul_address),
         metrics_address: directory.listen.metrics.unwrap_or(station.metrics_address),
     };
     let runtime = Runtime::bind(config.clone(), logic, clock)?;

@@ -27,7 +27,11 @@ impl ProcessLock {
         if let Some(directory) = path.parent() {
             create_private_directory(directory)?;
         }
-        let file = File::options().append(true).create(true).open(path).with_context(context)?;
+        let file = File::options()
+            .append(true)
+            .create(true)
+            .open(path)
+            .with_context(context)?;
         match fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
             Err(Errno::AGAIN | Errno::ACCESS) => match find_lock_holder(path)? {
                 Some(pid) => bail!("{resource} is in use by process {pid}"),
@@ -47,10 +51,15 @@ pub(crate) fn find_lock_holder(path: &Path) -> Result<Option<u32>> {
         result => result.with_context(context)?,
     };
     let lock = fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)).with_context(context)?;
-    Ok(lock.and_then(|lock| lock.pid).map(|pid| pid.as_raw_pid() as u32))
+    Ok(lock
+        .and_then(|lock| lock.pid)
+        .map(|pid| pid.as_raw_pid() as u32))
 }
 
 pub(crate) fn create_private_directory(directory: &Path) -> Result<()> {
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+    let result = DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory);
     result.with_context(|| format!("cannot create {}", directory.display()))
 }

@@ -55,17 +55,32 @@ pub enum Readiness {
 
 impl Service {
     /// Describes a local station. Without `registry` it can be found and stopped, but not probed.
-    pub fn for_station(deployment: &Deployment, station: &StationDirectory, registry: Option<&Registry>) -> Self {
+    pub fn for_station(
+        deployment: &Deployment,
+        station: &StationDirectory,
+        registry: Option<&Registry>,
+    ) -> Self {
         let definition = registry.and_then(|registry| registry.get_station(station.station));
-        let metrics_address = station.listen.metrics.or(definition.map(|station| station.metrics_address));
+        let metrics_address = station
+            .listen
+            .metrics
+            .or(definition.map(|station| station.metrics_address));
         let directory = station.get_directory();
         let file_name = directory.file_name().unwrap_or_default().to_string_lossy();
         Self {
             name: station.name.clone(),
-            log_path: deployment.get_run_directory().join(format!("stations/{file_name}.log")),
-            arguments: vec!["station".into(), "--directory".into(), directory.as_os_str().to_owned()],
+            log_path: deployment
+                .get_run_directory()
+                .join(format!("stations/{file_name}.log")),
+            arguments: vec![
+                "station".into(),
+                "--directory".into(),
+                directory.as_os_str().to_owned(),
+            ],
             lock_path: get_station_lock_path(station),
-            probe: Probe::Station { metrics_address: metrics_address.map(convert_to_local_address) },
+            probe: Probe::Station {
+                metrics_address: metrics_address.map(convert_to_local_address),
+            },
         }
     }
 
@@ -77,14 +92,22 @@ impl Service {
             log_path: deployment.get_run_directory().join("gateway.log"),
             arguments: vec!["gateway".into(), "--deployment".into(), directory],
             lock_path: deployment.get_run_directory().join("gateway.lock"),
-            probe: Probe::Gateway { address: convert_to_local_address(deployment.get_gateway_address()) },
+            probe: Probe::Gateway {
+                address: convert_to_local_address(deployment.get_gateway_address()),
+            },
         }
     }
 
     /// Describes every station whose directory is on this machine.
-    pub fn list_stations(deployment: &Deployment, registry: Option<&Registry>) -> Result<Vec<Self>> {
+    pub fn list_stations(
+        deployment: &Deployment,
+        registry: Option<&Registry>,
+    ) -> Result<Vec<Self>> {
         let stations = deployment.list_local_stations()?;
-        Ok(stations.iter().map(|station| Self::for_station(deployment, station, registry)).collect())
+        Ok(stations
+            .iter()
+            .map(|station| Self::for_station(deployment, station, registry))
+            .collect())
     }
 
     /// Returns the pid of the running process, as the kernel reports it.
@@ -107,7 +130,9 @@ impl Service {
     /// Fetches a station's counters.
     pub fn fetch_report(&self, timeout: Duration) -> Result<StationReport> {
         match self.probe {
-            Probe::Station { metrics_address: Some(address) } => StationReport::fetch(address, timeout),
+            Probe::Station {
+                metrics_address: Some(address),
+            } => StationReport::fetch(address, timeout),
             _ => bail!("{} has no metrics address in the registry", self.name),
         }
     }
@@ -119,10 +144,12 @@ impl Service {
         };
         Ok(match self.probe {
             // The gateway listens only once it serves. It may require TLS and a token.
-            Probe::Gateway { address } => match std::net::TcpStream::connect_timeout(&address, PROBE_TIMEOUT) {
-                Ok(_) => Readiness::Serving,
-                Err(_) => Readiness::Silent,
-            },
+            Probe::Gateway { address } => {
+                match std::net::TcpStream::connect_timeout(&address, PROBE_TIMEOUT) {
+                    Ok(_) => Readiness::Serving,
+                    Err(_) => Readiness::Silent,
+                }
+            }
             Probe::Station { .. } => match self.fetch_report(PROBE_TIMEOUT) {
                 Ok(report) if report.pid == pid && report.is_serving() => Readiness::Serving,
                 Ok(report) if report.pid == pid => Readiness::CatchingUp,
@@ -133,12 +160,27 @@ impl Service {
 
     /// Starts `executable` in a process group of its own, so that it outlives the terminal's job.
     pub fn spawn_process(&self, executable: &Path) -> Result<Child> {
-        let context = || format!("cannot start {} with the log {}", self.name, self.log_path.display());
+        let context = || {
+            format!(
+                "cannot start {} with the log {}",
+                self.name,
+                self.log_path.display()
+            )
+        };
         create_private_directory(self.log_path.parent().with_context(context)?)?;
-        if self.log_path.metadata().is_ok_and(|metadata| metadata.len() > MAX_LOG_BYTES) {
-            std::fs::rename(&self.log_path, self.log_path.with_extension("log.1")).with_context(context)?;
+        if self
+            .log_path
+            .metadata()
+            .is_ok_and(|metadata| metadata.len() > MAX_LOG_BYTES)
+        {
+            std::fs::rename(&self.log_path, self.log_path.with_extension("log.1"))
+                .with_context(context)?;
         }
-        let log = File::options().append(true).create(true).open(&self.log_path).with_context(context)?;
+        let log = File::options()
+            .append(true)
+            .create(true)
+            .open(&self.log_path)
+            .with_context(context)?;
         Command::new(executable)
             .args(&self.arguments)
             .stdin(Stdio::null())
@@ -152,8 +194,15 @@ impl Service {
     /// Returns the last error in the log, or else its last line.
     fn read_last_error(&self) -> String {
         let log = std::fs::read_to_string(&self.log_path).unwrap_or_default();
-        let error = log.lines().rev().take(50).find(|line| line.starts_with("error: "));
-        error.or(log.lines().last()).unwrap_or("its log is empty").to_owned()
+        let error = log
+            .lines()
+            .rev()
+            .take(50)
+            .find(|line| line.starts_with("error: "));
+        error
+            .or(log.lines().last())
+            .unwrap_or("its log is empty")
+            .to_owned()
     }
 }
 
@@ -170,12 +219,20 @@ pub struct StartOutcome {
 ///
 /// Fails, after waiting for the others, if a process exits or does not answer. Processes that did
 /// start keep running in either case.
-pub fn start_services(executable: &Path, services: &[Service], timeout: Duration) -> Result<StartOutcome> {
+pub fn start_services(
+    executable: &Path,
+    services: &[Service],
+    timeout: Duration,
+) -> Result<StartOutcome> {
     let mut outcome = StartOutcome::default();
     let mut pending = Vec::new();
     for service in services {
         let is_running = service.find_pid()?.is_some();
-        let child = if is_running { None } else { Some(service.spawn_process(executable)?) };
+        let child = if is_running {
+            None
+        } else {
+            Some(service.spawn_process(executable)?)
+        };
         pending.push((service, child));
     }
     let deadline = Instant::now() + timeout;
@@ -186,12 +243,18 @@ pub fn start_services(executable: &Path, services: &[Service], timeout: Duration
             let exit_status = child.as_mut().map(Child::try_wait).transpose()?.flatten();
             // A concurrent start may have taken the lock before this child.
             if let (Some(exit_status), None) = (exit_status, service.find_pid()?) {
-                failures.push(format!("{} ended ({exit_status}): {}", service.name, service.read_last_error()));
+                failures.push(format!(
+                    "{} ended ({exit_status}): {}",
+                    service.name,
+                    service.read_last_error()
+                ));
                 continue;
             }
             match service.probe_readiness()? {
                 Readiness::Serving => {}
-                Readiness::CatchingUp if is_expired => outcome.catching_up.push(service.name.clone()),
+                Readiness::CatchingUp if is_expired => {
+                    outcome.catching_up.push(service.name.clone())
+                }
                 Readiness::Silent if is_expired => failures.push(format!(
                     "{} does not answer after {timeout:?}; see {}",
                     service.name,
@@ -225,7 +288,10 @@ pub fn stop_services(services: &[Service]) -> Result<usize> {
     let running_count = running.len();
     wait_for_exits(&mut running);
     for service in &running {
-        tracing::warn!("killing {}, which did not stop within {STOP_TIMEOUT:?}", service.name);
+        tracing::warn!(
+            "killing {}, which did not stop within {STOP_TIMEOUT:?}",
+            service.name
+        );
         service.send_signal(Signal::KILL)?;
     }
     wait_for_exits(&mut running);
@@ -237,10 +303,18 @@ pub fn stop_services(services: &[Service]) -> Result<usize> {
 
 /// Kills the service with SIGKILL and waits until it has released its lock.
 pub fn kill_service(service: &Service) -> Result<()> {
-    ensure!(service.send_signal(Signal::KILL)?, "{} is not running", service.name);
+    ensure!(
+        service.send_signal(Signal::KILL)?,
+        "{} is not running",
+        service.name
+    );
     let mut running = vec![service];
     wait_for_exits(&mut running);
-    ensure!(running.is_empty(), "{} is still running after SIGKILL", service.name);
+    ensure!(
+        running.is_empty(),
+        "{} is still running after SIGKILL",
+        service.name
+    );
     Ok(())
 }
 

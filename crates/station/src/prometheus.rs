@@ -83,7 +83,11 @@ pub(crate) fn encode_metrics(report: &StationReport) -> String {
     for slot in &report.status.slots {
         slots.push((format!("{{cell=\"{}\"}}", slot.cell), slot));
         let format_labels = |station| format!("{{cell=\"{}\",peer=\"{station}\"}}", slot.cell);
-        peers.extend(slot.peers.iter().map(|peer| (format_labels(peer.station), peer)));
+        peers.extend(
+            slot.peers
+                .iter()
+                .map(|peer| (format_labels(peer.station), peer)),
+        );
     }
     encode_families(STATION_METRICS, &[(String::new(), report)])
         + &encode_families(SLOT_METRICS, &slots)
@@ -93,7 +97,11 @@ pub(crate) fn encode_metrics(report: &StationReport) -> String {
 fn encode_families<T>(metrics: &[Metric<T>], sources: &[(String, &T)]) -> String {
     let mut text = String::new();
     for (name, help, get_value) in metrics {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let kind = if name.ends_with("_total") {
+            "counter"
+        } else {
+            "gauge"
+        };
         text += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
         for (labels, source) in sources {
             if let Some(value) = get_value(source) {

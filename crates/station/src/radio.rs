@@ -22,8 +22,15 @@ pub(crate) struct Radio {
 impl Radio {
     pub fn bind(address: SocketAddr, registry: &mio::Registry, token: Token) -> io::Result<Self> {
         let socket = BatchSocket::bind(address, SOCKET_BUFFER_BYTES)?;
-        registry.register(&mut SourceFd(&socket.as_fd().as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Self { socket, counters: RadioCounters::default() })
+        registry.register(
+            &mut SourceFd(&socket.as_fd().as_raw_fd()),
+            token,
+            Interest::READABLE,
+        )?;
+        Ok(Self {
+            socket,
+            counters: RadioCounters::default(),
+        })
     }
 
     /// Makes one system call and returns its datagrams, except those longer than a frame.

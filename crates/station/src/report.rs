@@ -75,11 +75,15 @@ impl StationReport {
     /// Fetches the report of the station with this metrics address.
     pub fn fetch(metrics_address: SocketAddr, timeout: Duration) -> Result<Self> {
         let body = crate::http::fetch_body(metrics_address, REPORT_PATH, timeout)?;
-        serde_json::from_slice(&body).with_context(|| format!("invalid report from {metrics_address}"))
+        serde_json::from_slice(&body)
+            .with_context(|| format!("invalid report from {metrics_address}"))
     }
 
     /// Returns whether every slot of the station vouches and answers readers.
     pub fn is_serving(&self) -> bool {
-        self.status.slots.iter().all(|slot| slot.is_caught_up && slot.is_clock_confirmed)
+        self.status
+            .slots
+            .iter()
+            .all(|slot| slot.is_caught_up && slot.is_clock_confirmed)
     }
 }

@@ -108,7 +108,9 @@ mod tests {
     fn frames_survive_any_fragmentation() {
         let expected = [vec![], vec![1; 127], vec![2; 128], vec![3; 20_000]];
         let mut encoded = FrameBuffer::default();
-        expected.iter().for_each(|frame| encoded.push_frame(&[frame]));
+        expected
+            .iter()
+            .for_each(|frame| encoded.push_frame(&[frame]));
         for chunk_length in [1, 2, 3, 127, 4096] {
             let mut buffer = FrameBuffer::default();
             let mut decoded = Vec::new();

@@ -47,7 +47,10 @@ impl TransportKey {
         Self {
             public_key: parse_public_key(&encoded_key).expect("the key is an Ed25519 key"),
             certified_key: Arc::new(CertifiedKey::new(vec![encoded_key.into()], signing_key)),
-            #[allow(deprecated, reason = "deprecated only for lacking a post-quantum key exchange")]
+            #[allow(
+                deprecated,
+                reason = "deprecated only for lacking a post-quantum key exchange"
+            )]
             provider: Arc::new(ring::default_provider()),
         }
     }

@@ -28,17 +28,30 @@ impl TestStation {
         let public_key = key.public_key();
         let poll = Poll::new().unwrap();
         let backhaul = Backhaul::bind(address.parse().unwrap(), id, key, poll.registry()).unwrap();
-        let endpoint = Endpoint { address: backhaul.get_local_address().unwrap(), public_key };
-        Self { id, poll, backhaul, endpoint, received: Vec::new() }
+        let endpoint = Endpoint {
+            address: backhaul.get_local_address().unwrap(),
+            public_key,
+        };
+        Self {
+            id,
+            poll,
+            backhaul,
+            endpoint,
+            received: Vec::new(),
+        }
     }
 
     fn run_iteration(&mut self) {
         let mut events = Events::with_capacity(64);
         self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
-        events.iter().for_each(|event| self.backhaul.handle_event(event));
-        self.backhaul.receive_messages(|peer, message| self.received.push((peer, message.to_vec())));
+        events
+            .iter()
+            .for_each(|event| self.backhaul.handle_event(event));
+        self.backhaul
+            .receive_messages(|peer, message| self.received.push((peer, message.to_vec())));
         while let Some(request) = self.backhaul.poll_request() {
-            self.backhaul.send_response(request.request_id, &request.message);
+            self.backhaul
+                .send_response(request.request_id, &request.message);
         }
         self.backhaul.flush_output(Instant::now());
     }
@@ -46,22 +59,31 @@ impl TestStation {
 
 fn build_directory(stations: &[TestStation]) -> Directory {
     let mut directory = Directory::default();
-    stations.iter().for_each(|station| directory.insert_station(station.id, station.endpoint));
+    stations
+        .iter()
+        .for_each(|station| directory.insert_station(station.id, station.endpoint));
     directory.insert_reader(TransportKey::from_seed(&READER_SEED).public_key());
     directory
 }
 
 fn create_stations(count: PeerId) -> Vec<TestStation> {
-    let mut stations: Vec<_> = (0..count).map(|id| TestStation::bind(id, "127.0.0.1:0")).collect();
+    let mut stations: Vec<_> = (0..count)
+        .map(|id| TestStation::bind(id, "127.0.0.1:0"))
+        .collect();
     let directory = build_directory(&stations);
-    stations.iter_mut().for_each(|station| station.backhaul.set_directory(directory.clone()));
+    stations
+        .iter_mut()
+        .for_each(|station| station.backhaul.set_directory(directory.clone()));
     stations
 }
 
 fn run_until(stations: &mut [TestStation], mut is_done: impl FnMut(&mut [TestStation]) -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !is_done(stations) {
-        assert!(Instant::now() < deadline, "the condition is still false after {TIMEOUT:?}");
+        assert!(
+            Instant::now() < deadline,
+            "the condition is still false after {TIMEOUT:?}"
+        );
         stations.iter_mut().for_each(TestStation::run_iteration);
         std::thread::sleep(Duration::from_micros(100));
     }
@@ -69,7 +91,10 @@ fn run_until(stations: &mut [TestStation], mut is_done: impl FnMut(&mut [TestSta
 
 /// Runs `task` on another thread while the stations run on this one.
 fn run_client<T: Send>(stations: &mut [TestStation], task: impl Future<Output = T> + Send) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
     std::thread::scope(|scope| {
         let thread = scope.spawn(move || runtime.block_on(task));
         run_until(stations, |_| thread.is_finished());
@@ -90,15 +115,30 @@ fn simultaneous_dials_keep_one_connection_and_every_message() {
             let expected: Vec<Vec<u8>> = (0..50).map(|length| vec![7; length * 100]).collect();
             for sender in [first, second] {
                 let receiver = 1 - sender as PeerId;
-                expected.iter().for_each(|message| stations[sender].backhaul.send_message(receiver, message));
+                expected
+                    .iter()
+                    .for_each(|message| stations[sender].backhaul.send_message(receiver, message));
                 for index in 0..delay_iterations {
                     stations[(sender + index) % 2].run_iteration();
                 }
             }
-            run_until(&mut stations, |all| all.iter().all(|station| station.received.len() >= 50));
+            run_until(&mut stations, |all| {
+                all.iter().all(|station| station.received.len() >= 50)
+            });
             for station in &stations {
-                assert!(station.received.iter().all(|(peer, _)| *peer == 1 - station.id));
-                assert!(station.received.iter().map(|(_, message)| message).eq(&expected));
+                assert!(
+                    station
+                        .received
+                        .iter()
+                        .all(|(peer, _)| *peer == 1 - station.id)
+                );
+                assert!(
+                    station
+                        .received
+                        .iter()
+                        .map(|(_, message)| message)
+                        .eq(&expected)
+                );
                 assert_eq!(station.backhaul.collect_counters().peer_connections, 1);
             }
         }
@@ -149,7 +189,11 @@ fn queue_of_a_stalled_peer_is_bounded_and_others_proceed() {
     }
     let counters = stations[0].backhaul.collect_counters();
     assert!(counters.dropped_messages > 0);
-    assert!(counters.queued_bytes < 5 << 20, "{} bytes are queued", counters.queued_bytes);
+    assert!(
+        counters.queued_bytes < 5 << 20,
+        "{} bytes are queued",
+        counters.queued_bytes
+    );
     stations[0].backhaul.send_message(1, b"unaffected");
     run_until(&mut stations[..2], |all| !all[1].received.is_empty());
 }
@@ -165,12 +209,23 @@ fn concurrent_requests_get_their_own_responses() {
             let client = client.clone();
             tasks.spawn(async move {
                 let request = vec![length as u8; length];
-                assert!(client.send_request(&endpoint, &request, TIMEOUT).await.unwrap() == request);
+                assert!(
+                    client
+                        .send_request(&endpoint, &request, TIMEOUT)
+                        .await
+                        .unwrap()
+                        == request
+                );
             });
         }
         tasks.join_all().await;
-        let result = client.send_request(&endpoint, &vec![0; MAX_MESSAGE_BYTES + 1], TIMEOUT).await;
-        assert!(matches!(result, Err(TransportError::MessageTooLarge { .. })));
+        let result = client
+            .send_request(&endpoint, &vec![0; MAX_MESSAGE_BYTES + 1], TIMEOUT)
+            .await;
+        assert!(matches!(
+            result,
+            Err(TransportError::MessageTooLarge { .. })
+        ));
     });
 }
 
@@ -179,12 +234,25 @@ fn both_sides_check_the_remote_key() {
     let mut stations = create_stations(1);
     let endpoint = stations[0].endpoint;
     run_client(&mut stations, async move {
-        let result = create_client(&[99; 32]).send_request(&endpoint, b"request", TIMEOUT).await;
-        assert!(matches!(result, Err(TransportError::KeyRefused { .. })), "{result:?}");
+        let result = create_client(&[99; 32])
+            .send_request(&endpoint, b"request", TIMEOUT)
+            .await;
+        assert!(
+            matches!(result, Err(TransportError::KeyRefused { .. })),
+            "{result:?}"
+        );
         let public_key = TransportKey::from_seed(&[98; 32]).public_key();
-        let endpoint = Endpoint { public_key, ..endpoint };
-        let result = create_client(&READER_SEED).send_request(&endpoint, b"request", TIMEOUT).await;
-        assert!(matches!(result, Err(TransportError::UnexpectedKey { .. })), "{result:?}");
+        let endpoint = Endpoint {
+            public_key,
+            ..endpoint
+        };
+        let result = create_client(&READER_SEED)
+            .send_request(&endpoint, b"request", TIMEOUT)
+            .await;
+        assert!(
+            matches!(result, Err(TransportError::UnexpectedKey { .. })),
+            "{result:?}"
+        );
     });
 }
 
@@ -193,8 +261,14 @@ fn request_to_a_stalled_station_times_out() {
     let stations = create_stations(1);
     let endpoint = stations[0].endpoint;
     let client = create_client(&READER_SEED);
-    let result = run_client(&mut [], client.send_request(&endpoint, b"", Duration::from_millis(50)));
-    assert!(matches!(result, Err(TransportError::Timeout { .. })), "{result:?}");
+    let result = run_client(
+        &mut [],
+        client.send_request(&endpoint, b"", Duration::from_millis(50)),
+    );
+    assert!(
+        matches!(result, Err(TransportError::Timeout { .. })),
+        "{result:?}"
+    );
 }
 
 #[test]
@@ -204,7 +278,9 @@ fn malformed_and_idle_handshakes_are_closed() {
         let mut socket = TcpStream::connect(stations[0].endpoint.address).unwrap();
         socket.write_all(input).unwrap();
         socket.set_nonblocking(true).unwrap();
-        run_until(&mut stations, |_| matches!(socket.read(&mut [0; 64]), Ok(0)));
+        run_until(&mut stations, |_| {
+            matches!(socket.read(&mut [0; 64]), Ok(0))
+        });
     }
     assert!(stations[0].received.is_empty());
 }
@@ -224,5 +300,8 @@ fn wire_bytes_include_the_headers_of_every_segment() {
     let segment_count = after.peer_segments - before.peer_segments;
     assert!((1..=3).contains(&segment_count), "{segment_count} segments");
     // The message, its length and the TLS record overhead.
-    assert_eq!(after.peer_wire_bytes - before.peer_wire_bytes, 100 + 1 + 22 + 52 * segment_count);
+    assert_eq!(
+        after.peer_wire_bytes - before.peer_wire_bytes,
+        100 + 1 + 22 + 52 * segment_count
+    );
 }

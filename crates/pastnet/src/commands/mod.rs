@@ -4,13 +4,13 @@
 use std::process::ExitCode;
 
 mod completions;
+mod down;
 mod fleet;
 mod init;
-mod down;
+mod sensor;
 mod station;
 mod status;
 mod up;
-mod sensor;
 
 macro_rules! define_commands {
     ($($variant:ident => $module:ident,)*) => {

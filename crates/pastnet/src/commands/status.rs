@@ -73,9 +73,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let deployment = Deployment::open(&arguments.deployment.directory)?;
     let client = Client::open(&deployment)?;
     let (health, sampled_verdicts) = tokio::runtime::Runtime::new()?.block_on(async {
-        tokio::join!(collect_health(&client, arguments.timeout), sample_verdicts(&client, arguments.timeout))
+        tokio::join!(
+            collect_health(&client, arguments.timeout),
+            sample_verdicts(&client, arguments.timeout)
+        )
     });
-    let progress = std::fs::read(deployment.get_gateway_directory().join(ArchiveProgress::FILE_NAME));
+    let progress = std::fs::read(
+        deployment
+            .get_gateway_directory()
+            .join(ArchiveProgress::FILE_NAME),
+    );
     let report = StatusReport {
         state: health.state,
         as_of_ms: health.as_of_ms,
@@ -89,7 +96,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         silent_sensors: &health.silent_sensors,
         silent_sensors_by_relay: count_by_relay(&deployment, &client.get_registry(), &health)?,
         sampled_verdicts,
-        archive: progress.ok().and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default(),
+        archive: progress
+            .ok()
+            .and_then(|json| serde_json::from_slice(&json).ok())
+            .unwrap_or_default(),
     };
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
@@ -106,65 +116,147 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 fn list_stations<'a>(deployment: &Deployment, health: &'a Health) -> Result<Vec<StationEntry<'a>>> {
     let local_stations = deployment.list_local_stations()?;
     let build_entry = |health: &'a StationHealth| {
-        let local = local_stations.iter().find(|local| local.station == health.station);
+        let local = local_stations
+            .iter()
+            .find(|local| local.station == health.station);
         let pid = local.map(|local| Service::for_station(deployment, local, None).find_pid());
         let data_directory = local.map(|local| local.get_data_directory());
-        Ok(StationEntry { health, pid: pid.transpose()?.flatten(), data_directory })
+        Ok(StationEntry {
+            health,
+            pid: pid.transpose()?.flatten(),
+            data_directory,
+        })
     };
     health.stations.iter().map(build_entry).collect()
 }
 
-fn count_by_relay(deployment: &Deployment, registry: &Registry, health: &Health) -> Result<BTreeMap<String, usize>> {
+fn count_by_relay(
+    deployment: &Deployment,
+    registry: &Registry,
+    health: &Health,
+) -> Result<BTreeMap<String, usize>> {
     let mut counts = BTreeMap::new();
     if !health.silent_sensors.is_empty() {
         let coverage = deployment.load_coverage()?;
         for silent in &health.silent_sensors {
             let relay = coverage.get_audible_stations(silent.sensor).first();
             let relay = relay.and_then(|relay| registry.get_station(*relay));
-            *counts.entry(relay.map_or("unknown", |relay| &relay.name).to_owned()).or_default() += 1;
+            *counts
+                .entry(relay.map_or("unknown", |relay| &relay.name).to_owned())
+                .or_default() += 1;
         }
     }
     Ok(counts)
 }
 
 fn format_report(report: &StatusReport<'_>) -> String {
-    let (cells, stations) = (report.cells.iter(), report.stations.iter().map(|entry| entry.health));
+    let (cells, stations) = (
+        report.cells.iter(),
+        report.stations.iter().map(|entry| entry.health),
+    );
     let format_age = |time_ms: Option<u64>| match time_ms {
         None => "none".to_owned(),
         Some(time_ms) => {
             let age = Duration::from_secs(report.as_of_ms.saturating_sub(time_ms) / 1000);
-            format!("{} ago", jiff::fmt::friendly::SpanPrinter::new().unsigned_duration_to_string(&age))
+            format!(
+                "{} ago",
+                jiff::fmt::friendly::SpanPrinter::new().unsigned_duration_to_string(&age)
+            )
         }
     };
-    let format_figure = |figure: Option<u64>, unit: &str| figure.map_or("unknown".to_owned(), |figure| format!("{figure} {unit}"));
-    let sum_cells = |get_count: fn(&CellHealth) -> Option<u64>| cells.clone().filter_map(get_count).fold(0, u64::saturating_add);
-    let serving_count = stations.clone().filter(|station| station.state == StationState::Serving).count();
-    let quorate_count = cells.clone().filter(|cell| cell.serving_count >= cell.quorum_size).count();
-    let clock_offset_ms = stations.clone().filter_map(|station| station.clock_offset_ms).map(i64::unsigned_abs).max();
-    let gateway_process = report.gateway_pid.map_or("not running here".to_owned(), |pid| format!("pid {pid}"));
+    let format_figure = |figure: Option<u64>, unit: &str| {
+        figure.map_or("unknown".to_owned(), |figure| format!("{figure} {unit}"))
+    };
+    let sum_cells = |get_count: fn(&CellHealth) -> Option<u64>| {
+        cells
+            .clone()
+            .filter_map(get_count)
+            .fold(0, u64::saturating_add)
+    };
+    let serving_count = stations
+        .clone()
+        .filter(|station| station.state == StationState::Serving)
+        .count();
+    let quorate_count = cells
+        .clone()
+        .filter(|cell| cell.serving_count >= cell.quorum_size)
+        .count();
+    let clock_offset_ms = stations
+        .clone()
+        .filter_map(|station| station.clock_offset_ms)
+        .map(i64::unsigned_abs)
+        .max();
+    let gateway_process = report
+        .gateway_pid
+        .map_or("not running here".to_owned(), |pid| format!("pid {pid}"));
     let lines = [
         ("State", format!("{:?}", report.state).to_lowercase()),
         ("Root fingerprint", report.root_fingerprint.clone()),
-        ("Gateway", format!("{} ({gateway_process})", report.gateway_url)),
-        ("Stations", format!("{serving_count} of {} serving", report.stations.len())),
-        ("Cells", format!("{quorate_count} of {} with a quorum", report.cells.len())),
-        ("Sensors", format!("{} of {} silent", report.silent_sensors.len(), report.sensor_count)),
+        (
+            "Gateway",
+            format!("{} ({gateway_process})", report.gateway_url),
+        ),
+        (
+            "Stations",
+            format!("{serving_count} of {} serving", report.stations.len()),
+        ),
+        (
+            "Cells",
+            format!("{quorate_count} of {} with a quorum", report.cells.len()),
+        ),
+        (
+            "Sensors",
+            format!(
+                "{} of {} silent",
+                report.silent_sensors.len(),
+                report.sensor_count
+            ),
+        ),
         ("Verdicts", format_verdicts(&report.sampled_verdicts)),
-        ("Pending readings", sum_cells(|cell| cell.pending_readings).to_string()),
-        ("Oldest pending", format_age(cells.clone().filter_map(|cell| cell.oldest_pending_ms).min())),
-        ("Skipped samples", sum_cells(|cell| cell.skipped_samples).to_string()),
+        (
+            "Pending readings",
+            sum_cells(|cell| cell.pending_readings).to_string(),
+        ),
+        (
+            "Oldest pending",
+            format_age(
+                cells
+                    .clone()
+                    .filter_map(|cell| cell.oldest_pending_ms)
+                    .min(),
+            ),
+        ),
+        (
+            "Skipped samples",
+            sum_cells(|cell| cell.skipped_samples).to_string(),
+        ),
         ("Largest clock offset", format_figure(clock_offset_ms, "ms")),
-        ("Least disk left", format_figure(stations.filter_map(|station| station.disk_days_left).min(), "days")),
-        ("Last seal", format_age(cells.clone().filter_map(|cell| cell.last_seal_ms).max())),
+        (
+            "Least disk left",
+            format_figure(
+                stations.filter_map(|station| station.disk_days_left).min(),
+                "days",
+            ),
+        ),
+        (
+            "Last seal",
+            format_age(cells.clone().filter_map(|cell| cell.last_seal_ms).max()),
+        ),
         ("Last anchor", format_age(report.archive.last_anchor_ms)),
     ];
-    let mut text: String = lines.iter().map(|(label, value)| format!("{label:<22}{value}\n")).collect();
+    let mut text: String = lines
+        .iter()
+        .map(|(label, value)| format!("{label:<22}{value}\n"))
+        .collect();
     for (cause, names) in report.problems {
         text += &format_list(cause.get_description(), names);
     }
     let mut relays: Vec<_> = report.silent_sensors_by_relay.iter().collect();
     relays.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
-    let relays: Vec<String> = relays.iter().map(|(relay, count)| format!("{relay} ({count})")).collect();
+    let relays: Vec<String> = relays
+        .iter()
+        .map(|(relay, count)| format!("{relay} ({count})"))
+        .collect();
     text + &format_list("Relays with silent sensors", &relays)
 }
 
@@ -176,14 +268,21 @@ fn format_verdicts(counts: &BTreeMap<&str, u64>) -> String {
     let shares: Vec<String> = (counts.iter().rev().filter(|(_, count)| **count > 0))
         .map(|(verdict, count)| format!("{:.1}% {verdict}", *count as f64 * 100.0 / total as f64))
         .collect();
-    format!("{} ({total} sampled readings, 1 to 2 minutes old)", shares.join(", "))
+    format!(
+        "{} ({total} sampled readings, 1 to 2 minutes old)",
+        shares.join(", ")
+    )
 }
 
 fn format_list(heading: &str, names: &[String]) -> String {
     if names.is_empty() {
         return String::new();
     }
-    let ellipsis = if names.len() > MAX_LISTED_NAMES { ", ..." } else { "" };
+    let ellipsis = if names.len() > MAX_LISTED_NAMES {
+        ", ..."
+    } else {
+        ""
+    };
     let listed = names[..names.len().min(MAX_LISTED_NAMES)].join(", ");
     format!("\n{heading} ({}): {listed}{ellipsis}\n", names.len())
 }

@@ -33,13 +33,21 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let deployment = Deployment::open(&arguments.deployment.directory)?;
     let registry = deployment.load_registry()?;
-    let services: Vec<Service> = arguments.services.list_services(&deployment, Some(&registry))?;
+    let services: Vec<Service> = arguments
+        .services
+        .list_services(&deployment, Some(&registry))?;
     let outcome = start_services(&std::env::current_exe()?, &services, arguments.timeout)?;
     if !outcome.catching_up.is_empty() {
-        tracing::warn!("still waiting for peers or catching up: {}", outcome.catching_up.join(", "));
+        tracing::warn!(
+            "still waiting for peers or catching up: {}",
+            outcome.catching_up.join(", ")
+        );
     }
     let started_count = outcome.children.len();
-    println!("Started {started_count} processes; {} were already running.", services.len() - started_count);
+    println!(
+        "Started {started_count} processes; {} were already running.",
+        services.len() - started_count
+    );
     if arguments.services.includes_gateway() {
         println!("Gateway: {}", deployment.get_gateway_url());
     }

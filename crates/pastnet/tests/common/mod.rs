@@ -34,14 +34,22 @@ pub struct Cluster {
 impl Cluster {
     /// Creates the temporary directory only, for tests that call `init` themselves.
     pub fn create_empty() -> Self {
-        Self { directory: TempDir::with_prefix("pastnet-test-").unwrap() }
+        Self {
+            directory: TempDir::with_prefix("pastnet-test-").unwrap(),
+        }
     }
 
     /// Runs `init` with the counts and further `init_arguments`.
     pub fn initialize(station_count: usize, sensor_count: usize, init_arguments: &[&str]) -> Self {
         let cluster = Self::create_empty();
         let (stations, sensors) = (station_count.to_string(), sensor_count.to_string());
-        cluster.run_ok(&[&["init", "--stations", &stations, "--sensors", &sensors], init_arguments].concat());
+        cluster.run_ok(
+            &[
+                &["init", "--stations", &stations, "--sensors", &sensors],
+                init_arguments,
+            ]
+            .concat(),
+        );
         cluster
     }
 
@@ -89,7 +97,10 @@ impl Cluster {
         let output = self.run_command(arguments);
         let stdout = String::from_utf8(output.stdout).unwrap();
         let stderr = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success(), "{arguments:?} failed: {stderr}{stdout}");
+        assert!(
+            output.status.success(),
+            "{arguments:?} failed: {stderr}{stdout}"
+        );
         stdout
     }
 
@@ -103,12 +114,23 @@ impl Cluster {
 
     /// Starts a command in the background. Its stderr goes to the test's.
     pub fn spawn_command(&self, arguments: &[&str]) -> BackgroundProcess {
-        BackgroundProcess(self.build_command(arguments).stdout(Stdio::null()).spawn().unwrap())
+        BackgroundProcess(
+            self.build_command(arguments)
+                .stdout(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
     }
 
     /// Starts `fleet`, whose history [`Self::read_history`] returns.
     pub fn spawn_fleet(&self, duration: &str) -> BackgroundProcess {
-        self.spawn_command(&["fleet", "--duration", duration, "--history", "history.jsonl"])
+        self.spawn_command(&[
+            "fleet",
+            "--duration",
+            duration,
+            "--history",
+            "history.jsonl",
+        ])
     }
 
     /// Runs `fleet` until everything is acked, and returns its history.
@@ -142,12 +164,17 @@ impl Cluster {
             let (rows, has_succeeded) = self.query_rows(&["--all"]);
             let mut verified = BTreeMap::<ReadingKey, TakenReading>::new();
             for row in rows.iter().filter(|row| row["verdict"] == "verified") {
-                let timestamp: jiff::Timestamp = row["timestamp"].as_str().unwrap().parse().unwrap();
+                let timestamp: jiff::Timestamp =
+                    row["timestamp"].as_str().unwrap().parse().unwrap();
                 let reading = verified.entry(get_reading_key(row)).or_default();
                 reading.timestamp_ms = timestamp.as_millisecond() as u64;
                 reading.values.push(format_value(&row["value"]));
             }
-            let missing: Vec<_> = history.taken.keys().filter(|key| !verified.contains_key(key)).collect();
+            let missing: Vec<_> = history
+                .taken
+                .keys()
+                .filter(|key| !verified.contains_key(key))
+                .collect();
             match missing.first() {
                 Some(key) => Err(format!("{} are not, such as {key:?}", missing.len())),
                 None if has_succeeded => Ok(verified),
@@ -162,7 +189,11 @@ impl Cluster {
     pub fn get_service(&self, station: &str) -> Service {
         let deployment = self.open_deployment();
         let registry = deployment.load_registry().unwrap();
-        Service::for_station(&deployment, &deployment.open_station(station).unwrap(), Some(&registry))
+        Service::for_station(
+            &deployment,
+            &deployment.open_station(station).unwrap(),
+            Some(&registry),
+        )
     }
 
     /// Returns a running station's counters.
@@ -177,7 +208,10 @@ impl Cluster {
 
     /// Sends a signal, such as `Signal::STOP` or `Signal::CONT`, to a running station.
     pub fn signal_station(&self, station: &str, signal: Signal) {
-        assert!(self.get_service(station).send_signal(signal).unwrap(), "{station} is not running");
+        assert!(
+            self.get_service(station).send_signal(signal).unwrap(),
+            "{station} is not running"
+        );
     }
 }
 
@@ -192,7 +226,10 @@ impl Drop for Cluster {
             drop(service.send_signal(Signal::KILL));
             if std::thread::panicking() {
                 let log = std::fs::read_to_string(&service.log_path).unwrap_or_default();
-                log.lines().rev().take(5).for_each(|line| eprintln!("{}: {line}", service.name));
+                log.lines()
+                    .rev()
+                    .take(5)
+                    .for_each(|line| eprintln!("{}: {line}", service.name));
             }
         }
         drop(stop_services(&services));
@@ -248,7 +285,12 @@ impl History {
             } else if event["event"] == "taken" {
                 let reading = TakenReading {
                     timestamp_ms: event["timestamp_ms"].as_u64().unwrap(),
-                    values: event["values"].as_array().unwrap().iter().map(format_value).collect(),
+                    values: event["values"]
+                        .as_array()
+                        .unwrap()
+                        .iter()
+                        .map(format_value)
+                        .collect(),
                 };
                 history.taken.insert(get_reading_key(&event), reading);
             }
@@ -258,7 +300,10 @@ impl History {
 }
 
 fn get_reading_key(object: &Value) -> ReadingKey {
-    (object["sensor"].as_str().unwrap().to_owned(), object["index"].as_u64().unwrap())
+    (
+        object["sensor"].as_str().unwrap().to_owned(),
+        object["index"].as_u64().unwrap(),
+    )
 }
 
 fn format_value(value: &Value) -> String {
@@ -271,8 +316,12 @@ fn format_value(value: &Value) -> String {
 
 /// Parses every line that ends with a newline.
 pub fn parse_json_lines(bytes: &[u8]) -> Vec<Value> {
-    let lines = bytes.split_inclusive(|byte| *byte == b'\n').filter(|line| line.ends_with(b"\n"));
-    lines.map(|line| serde_json::from_slice(line).unwrap()).collect()
+    let lines = bytes
+        .split_inclusive(|byte| *byte == b'\n')
+        .filter(|line| line.ends_with(b"\n"));
+    lines
+        .map(|line| serde_json::from_slice(line).unwrap())
+        .collect()
 }
 
 /// Polls until `poll` returns `Ok`. After [`TIMEOUT`] it panics with the last error.
@@ -282,7 +331,10 @@ pub fn wait_for<T>(description: &str, mut poll: impl FnMut() -> Result<T, String
     loop {
         match poll() {
             Ok(value) => return value,
-            Err(state) => assert!(Instant::now() < deadline, "timed out waiting for {description}: {state}"),
+            Err(state) => assert!(
+                Instant::now() < deadline,
+                "timed out waiting for {description}: {state}"
+            ),
         }
         std::thread::sleep(Duration::from_millis(200));
     }
@@ -291,5 +343,9 @@ pub fn wait_for<T>(description: &str, mut poll: impl FnMut() -> Result<T, String
 /// Polls until `is_done` returns true, and panics after [`TIMEOUT`].
 #[track_caller]
 pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
-    wait_for(description, || is_done().then_some(()).ok_or_else(|| "still false".to_owned()));
+    wait_for(description, || {
+        is_done()
+            .then_some(())
+            .ok_or_else(|| "still false".to_owned())
+    });
 }

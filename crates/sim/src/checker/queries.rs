@@ -34,7 +34,9 @@ pub(super) fn check_query(
         .iter()
         .map(|row| (ReadingKey::from_row(row), row))
         .collect();
-    rows.sort_by_key(|(key, _)| *key);
+    // Rows with one key differ in metadata that the history does not hold. The best verdict stands for them.
+    rows.sort_by_key(|(key, row)| (*key, row.verdict));
+    rows.dedup_by_key(|(key, _)| *key);
     let mut check = QueryCheck {
         setup,
         log,
@@ -95,6 +97,17 @@ impl QueryCheck<'_> {
             self.report_query(
                 Rule::Soundness,
                 "a reader without a quorum claimed a complete answer",
+            );
+        }
+        let verified_rows = self
+            .query
+            .rows
+            .iter()
+            .filter(|row| row.verdict == Verdict::Verified);
+        if !verified_rows.is_sorted_by(|left, right| left.index != right.index) {
+            self.report_query(
+                Rule::Ordering,
+                "one answer has two verified rows with the same index",
             );
         }
         if !self.query.rows.is_sorted_by_key(|row| row.index) {

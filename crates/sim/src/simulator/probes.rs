@@ -10,10 +10,13 @@ use crate::workload::RunContext;
 /// A station erases the key of a period at most this long after the period's end, or after its start-up.
 const MAX_EVOLUTION_DELAY_MS: u64 = 60_000;
 
-/// Checks that whoever steals the keys directory of a running host can sign for no past key period,
+/// Checks that whoever steals the keys directory of a running notary can sign for no past key period,
 /// and that a wrong clock has not pushed the keys into the future.
 pub fn check_signing_keys(context: &RunContext, host: &Host, now_ms: u64) {
-    if host.get_status(now_ms).is_none() {
+    if host
+        .get_status(now_ms)
+        .is_none_or(|status| status.slots.is_empty())
+    {
         return;
     }
     let name = context.topology.get_station_name(host.station);
