@@ -23,6 +23,7 @@ pub use keys::{
 };
 pub use logic::{FatalError, Input, Now, Output, StationLogic};
 pub use node::{Node, NodeConfig};
+pub use seal::get_segment_directory;
 pub use status::{PeerStatus, RelayStatus, SlotStatus, Status};
 pub use tuning::Tuning;
 

@@ -7,7 +7,7 @@ use pastnet_protocol::{CellId, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::ledger::{IndexRange, encode_compact_leaves};
-pub use crate::seal::SealMessage;
+pub use crate::seal::{PageRequest, SealMessage};
 
 /// The version of the backhaul messages.
 pub const MESSAGE_VERSION: u8 = 1;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::{LeafRef, LeafWriter};
-use pastnet_protocol::{ReadingRef, SensorId};
+use pastnet_protocol::SensorId;
 
 use super::Ledger;
 use super::closed::ClosedRange;
@@ -11,20 +11,6 @@ use super::row::{Row, Supplier, flag};
 use super::series::Series;
 
 impl Ledger {
-    /// Returns one leaf per sensor with the sealable readings whose `received_at` is at most `until_s`.
-    pub fn collect_sealable(&self, until_s: u32) -> Vec<Vec<u8>> {
-        self.collect_leaves(|row| {
-            row.get_sealable_time(self.rules.quorum)
-                .filter(|received_s| *received_s <= until_s)
-        })
-    }
-
-    /// Returns the `received_at` of the certificate that lets this notary seal `reading`.
-    pub fn get_sealable_time(&self, sensor: SensorId, reading: ReadingRef<'_>) -> Option<u32> {
-        let series = self.get_series(sensor)?;
-        series.rows[series.find_reading(reading).ok()?].get_sealable_time(self.rules.quorum)
-    }
-
     /// Records a leaf of a sealed segment that is on this station's disk. A row whose certificate
     /// has an earlier `received_at` stays unsealed, and so goes into a later segment too.
     pub fn mark_sealed(&mut self, leaf: &LeafRef<'_>) {
@@ -209,7 +195,7 @@ impl Ledger {
 
 impl Series {
     /// Returns a leaf of the distinct readings for which `select` gives a `received_at`, unless there is none.
-    pub fn encode_leaf(&self, select: impl Fn(&Row) -> Option<u32>) -> Option<Vec<u8>> {
+    pub fn encode_leaf(&self, mut select: impl FnMut(&Row) -> Option<u32>) -> Option<Vec<u8>> {
         let mut leaf = LeafWriter::new(self.sensor);
         for row in self.rows.iter().filter(|row| !row.has(flag::VARIANT)) {
             if let Some(received_s) = select(row) {

@@ -120,7 +120,7 @@ impl Notary {
         }
         let now_ms = shared.now.monotonic_ms;
         for slot in self.list_peer_slots() {
-            self.catch_up.sources[usize::from(slot)].stage = self.advance_stage(shared, slot);
+            self.catch_up.sources[usize::from(slot)].stage = self.advance_stage(shared, slot)?;
         }
         if !self.has_enough_sources(shared) {
             self.catch_up.sufficient_since_ms = None;
@@ -157,7 +157,7 @@ impl Notary {
         Ok(())
     }
 
-    fn advance_stage(&mut self, shared: &mut Shared, slot: u8) -> Stage {
+    fn advance_stage(&mut self, shared: &mut Shared, slot: u8) -> Result<Stage> {
         let now_ms = shared.now.monotonic_ms;
         let mut stage = self.catch_up.sources[usize::from(slot)].stage;
         if stage == Stage::RecordsAndTestimony
@@ -171,7 +171,7 @@ impl Notary {
                 timeout_ms: 0,
             };
         }
-        match stage {
+        Ok(match stage {
             Stage::Blocks { from, timeout_ms } if now_ms >= timeout_ms => {
                 self.send(shared, slot, CellMessage::ListBlocks { from });
                 Stage::Blocks {
@@ -179,11 +179,13 @@ impl Notary {
                     timeout_ms: now_ms + REQUEST_TIMEOUT_MS,
                 }
             }
-            Stage::Segments { since_ms } if self.synchronize_segments(shared, slot, since_ms) => {
+            Stage::Segments { since_ms }
+                if self.synchronize_segments(shared, slot, since_ms)? =>
+            {
                 Stage::Complete
             }
             _ => stage,
-        }
+        })
     }
 
     /// An intact disk and `q - 1` peers form a quorum. A stale disk needs `q` intact peers, except

@@ -38,7 +38,7 @@ impl Notary {
     }
 
     /// Copies the whole state to a new log file and removes the older files.
-    pub(super) fn write_checkpoint(&mut self, shared: &mut Shared) -> Result<()> {
+    pub fn write_checkpoint(&mut self, shared: &mut Shared) -> Result<()> {
         self.commit_log(shared)?;
         let file_number = self.log.rotate()?;
         for number in 0..self.ledger.list_series().len() {

@@ -71,12 +71,12 @@ pub(crate) struct Notary {
     pub sealer: Sealer,
     view: RegistryView,
     evidence: EvidenceTable,
-    clock: ClockSamples,
+    pub clock: ClockSamples,
     origin: Origin,
     saver: Saver,
     testifier: Testifier,
     exchange: Exchange,
-    catch_up: CatchUp,
+    pub catch_up: CatchUp,
     rekeys: Rekeys,
     /// Invalid messages by slot.
     invalid_message_counts: Vec<u64>,
@@ -134,7 +134,7 @@ impl Notary {
             slot: tenure.slot,
             members: members.iter().map(|member| member.station).collect(),
             ledger: Ledger::new(rules, secret, registry),
-            sealer: Sealer::open(shared, cell)?,
+            sealer: Sealer::open(shared, cell),
             view: RegistryView::new(registry, cell),
             evidence: EvidenceTable::default(),
             clock: ClockSamples::new(

@@ -171,7 +171,7 @@ impl Notary {
                     ranges,
                     sealed_readings,
                 } => self.ledger.restore_closed(sensor, &ranges, sealed_readings),
-                LogRecord::Seal(bytes) => is_complete &= self.replay_seal_record(shared, bytes)?,
+                LogRecord::Seal(bytes) => is_complete &= self.replay_seal_record(bytes)?,
             }
         }
         self.evidence.note_committed();

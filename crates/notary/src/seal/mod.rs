@@ -1,44 +1,108 @@
-//! The slot's segment store, and the points at which the notary calls the seal protocol.
+//! Sealing: the cell replaces certified readings and their testimony with segments under `q`
+//! signatures, and keeps its copies of those segments complete. See `docs/sealing.md`.
 
+mod certificates;
+mod endorsement;
+mod expiry;
+mod message;
+mod persistence;
+mod proposal;
+mod renewal;
+mod schedule;
+mod selection;
+mod sync;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use pastnet_evidence::read::SegmentId;
+use pastnet_evidence::{Hash, Signature};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentStore;
-use serde::{Deserialize, Serialize};
 
+pub use self::message::{PageRequest, SealMessage};
+use self::persistence::Rebuild;
+use self::proposal::Proposal;
+use self::renewal::Renewal;
+use self::schedule::Schedule;
+use self::sync::PeerSync;
 use crate::Result;
+use crate::message::CellMessage;
 use crate::notary::Notary;
 use crate::shared::Shared;
 
-/// A message of the seal protocol.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SealMessage {}
+/// The bytes that one peer's requests may make this notary read or send in a second.
+const SERVICE_BYTES_PER_SECOND: usize = 64 << 20;
+/// The decoding budget of one lookup for the notary's own use.
+const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
 
+/// The sealing state of one notary slot. Only `store` and the log outlive a restart.
 pub(crate) struct Sealer {
     store: SegmentStore,
+    /// Indexed by slot, this notary's included.
+    slots: Vec<SlotState>,
+    schedule: Schedule,
+    rebuild: Rebuild,
+    /// Seals that lack signatures since a replacement; `None` until they have been listed.
+    renewals: Option<BTreeMap<Hash, Renewal>>,
+    /// Seal records in the log, each of which costs a segment's decoding at start-up.
+    logged_seal_count: usize,
+    last_seal_id: Option<SegmentId>,
+    last_seal_ms: Option<u64>,
+    /// The seal interval in which expiry last ran.
+    expiry_epoch: Option<u64>,
+    /// Monotonic times at which periodic work is due.
+    scrub_ms: u64,
+    repair_ms: u64,
+    renewal_ms: u64,
+}
+
+/// What one slot has in progress. Nothing that a slot sends displaces another slot's state.
+#[derive(Default)]
+struct SlotState {
+    proposal: Option<Proposal>,
+    /// The slot's next proposal is not decoded before this, unless its last one was sealed.
+    decode_after_ms: u64,
+    /// Unverified signatures that arrived before their proposal.
+    early_signatures: VecDeque<(Hash, Signature)>,
+    sync: PeerSync,
+    served_bytes: usize,
 }
 
 impl Sealer {
-    pub fn open(shared: &Shared, cell: CellId) -> Result<Self> {
-        Ok(Self {
-            store: SegmentStore::open(shared.data.clone(), &format!("cell-{}/segments", cell.0)),
-        })
+    pub fn open(shared: &Shared, cell: CellId) -> Self {
+        let slot_count = shared.registry().parameters().quorum.slot_count();
+        Self {
+            store: SegmentStore::open(shared.data.clone(), &get_segment_directory(cell)),
+            slots: (0..slot_count).map(|_| SlotState::default()).collect(),
+            schedule: Schedule::new(cell, shared.registry().parameters()),
+            rebuild: Rebuild::default(),
+            renewals: None,
+            logged_seal_count: 0,
+            last_seal_id: None,
+            last_seal_ms: None,
+            expiry_epoch: None,
+            scrub_ms: 0,
+            repair_ms: 0,
+            renewal_ms: 0,
+        }
     }
 
     pub fn store(&self) -> &SegmentStore {
         &self.store
     }
 
+    /// Returns the Unix time at which this notary last stored a seal, since it was opened.
     pub fn get_last_seal_ms(&self) -> Option<u64> {
-        None
+        self.last_seal_ms
     }
 
-    /// Returns the leaves of `sensor`, signed or not, that overlap `timestamps`. On an error or
-    /// beyond one page it returns fewer, and the caller then stores a reading a second time.
+    /// Returns leaves of `sensor`, from signed and unsigned segments, that overlap `timestamps`.
+    /// The list is incomplete if a segment is damaged or the range holds over a hundred leaves; the
+    /// caller then stores a reading a second time.
     pub fn find_archived_leaves(&self, sensor: SensorId, timestamps: Range<u64>) -> Vec<Vec<u8>> {
-        let page = self
-            .store
-            .begin_scan(1 << 20)
+        let scan = self.store.begin_scan(LOOKUP_BUDGET_BYTES);
+        let page = scan
             .and_then(|mut scan| scan.find_leaves(sensor, timestamps.start, timestamps.end))
             .unwrap_or_default();
         page.sealed
@@ -47,43 +111,93 @@ impl Sealer {
             .map(|leaf| leaf.bytes)
             .collect()
     }
+
+    fn get_slot(&mut self, slot: u8) -> &mut SlotState {
+        &mut self.slots[usize::from(slot)]
+    }
+
+    /// Charges a request of `slot`, and returns false if it must be ignored.
+    fn charge_service(&mut self, slot: u8, size_bytes: usize) -> bool {
+        let state = self.get_slot(slot);
+        let has_allowance = state.served_bytes < SERVICE_BYTES_PER_SECOND;
+        state.served_bytes = state.served_bytes.saturating_add(size_bytes);
+        has_allowance
+    }
+}
+
+/// Returns the directory of a cell's segments within a station's data directory.
+pub fn get_segment_directory(cell: CellId) -> String {
+    format!("cell-{}/segments", cell.0)
 }
 
 impl Notary {
-    pub(crate) fn handle_seal_message(
+    pub fn handle_seal_message(
         &mut self,
-        _shared: &mut Shared,
-        _slot: u8,
+        shared: &mut Shared,
+        slot: u8,
         message: SealMessage,
     ) -> Result<()> {
-        match message {}
-    }
-
-    /// Runs once a second.
-    pub(crate) fn run_seal_maintenance(&mut self, _shared: &mut Shared) -> Result<()> {
+        match message {
+            SealMessage::Propose { segment } => self.handle_proposal(shared, slot, segment)?,
+            SealMessage::Endorse { root, signature } => {
+                self.handle_endorsement(shared, slot, root, signature)?
+            }
+            SealMessage::GetCertificates { ranges } => {
+                self.send_certificates(shared, slot, &ranges)
+            }
+            SealMessage::Certificates { excerpts } => {
+                self.handle_certificates(shared, slot, excerpts)?
+            }
+            SealMessage::Announce { id } => self.handle_announcement(shared, slot, id),
+            SealMessage::ListSegments {
+                token,
+                page,
+                digest,
+            } => self.send_segment_ids(shared, slot, token, page, digest)?,
+            SealMessage::Segments { token, ids } => {
+                self.handle_segment_ids(shared, slot, token, ids)?
+            }
+            SealMessage::GetSegment { id } => self.send_segment(shared, slot, id),
+            SealMessage::Segment { id, bytes } => self.handle_segment(shared, slot, id, &bytes)?,
+        }
         Ok(())
     }
 
-    /// Called repeatedly during catch-up. Returns true once this notary holds every segment that
-    /// `slot` held at some time after `since_ms`, and has marked its readings sealed.
-    pub(crate) fn synchronize_segments(
-        &mut self,
-        _shared: &mut Shared,
-        _slot: u8,
-        _since_ms: u64,
-    ) -> bool {
-        true
+    /// Runs once a second.
+    pub fn run_seal_maintenance(&mut self, shared: &mut Shared) -> Result<()> {
+        self.sealer
+            .slots
+            .iter_mut()
+            .for_each(|state| state.served_bytes = 0);
+        self.advance_rebuild()?;
+        self.run_sync_maintenance(shared)?;
+        self.run_proposal_maintenance(shared)?;
+        if self.is_ready(shared.now) {
+            self.propose_if_due(shared)?;
+            self.renew_seals(shared)?;
+            self.expire_if_due(shared)?;
+        }
+        Ok(())
     }
 
-    /// Replays a `LogRecord::Seal`. Returns false if the disk lacks something that it refers to.
-    pub(crate) fn replay_seal_record(
-        &mut self,
-        _shared: &mut Shared,
-        _bytes: &[u8],
-    ) -> Result<bool> {
-        Ok(true)
+    fn send_seal_message(&self, shared: &mut Shared, slot: u8, message: SealMessage) {
+        self.send(shared, slot, CellMessage::Seal(message));
     }
 
-    /// Appends the `LogRecord::Seal`s that must outlive a checkpoint.
-    pub(crate) fn append_seal_checkpoint(&mut self) {}
+    fn broadcast_seal_message(&self, shared: &mut Shared, message: SealMessage) {
+        self.broadcast(shared, CellMessage::Seal(message));
+    }
+
+    /// Returns the bitmap of this slot and of those whose last two heartbeats were not both missed.
+    fn get_live_slots(&self, shared: &Shared) -> u16 {
+        let timeout_ms = 2 * shared.registry().parameters().testimony_interval_ms + 1000;
+        let is_live = |slot: &u8| {
+            self.clock
+                .get_silence_ms(*slot, shared.now)
+                .is_some_and(|silence_ms| silence_ms <= timeout_ms)
+        };
+        self.list_peer_slots()
+            .filter(is_live)
+            .fold(1 << self.slot, |bitmap, slot| bitmap | 1 << slot)
+    }
 }

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use pastnet_evidence::read::SegmentId;
 
-use crate::file_system::{File, FileSystem, create_data_error, join_path};
-use crate::{Segment, SegmentReader};
+use crate::file_system::{File, FileSystem, create_data_error, get_parent, join_path};
+use crate::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
 pub use name::Partition;
 pub use scan::{ExcerptPage, LeafPage, SegmentScan};
 
@@ -109,6 +109,20 @@ impl SegmentStore {
             file.read_range(offset, max_bytes.min((length - offset) as usize))?,
             length,
         ))
+    }
+
+    /// Returns a whole segment file after checking its checksums.
+    pub fn read_verified_bytes(&self, id: &SegmentId) -> io::Result<Vec<u8>> {
+        self.read_segment(id, |reader| reader.verify_checksums())?;
+        Ok(self.read_chunk(id, 0, MAX_SEGMENT_BYTES)?.0)
+    }
+
+    /// Makes the existing file of `id` durable, in case the process that inserted it was killed.
+    pub fn sync_entry(&self, id: &SegmentId) -> io::Result<()> {
+        let partition_path = self.get_partition_path(Partition::from_id(id));
+        [&partition_path, &self.directory, get_parent(&self.directory)]
+            .into_iter()
+            .try_for_each(|directory| self.file_system.sync_directory(directory))
     }
 
     /// Calls `read` with a reader of the segment, and records the segment as damaged if opening or

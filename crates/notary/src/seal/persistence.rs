@@ -1,0 +1,186 @@
+//! Stores seals, and keeps the ledger in step with the stored segments across restarts.
+//!
+//! A seal's id is committed to the log before its file is written, and rows are pruned after
+//! both. Replay applies each logged seal whose file is readable; the rows of any other are still
+//! in the log.
+
+use std::io::ErrorKind;
+
+use pastnet_evidence::LeafRef;
+use pastnet_evidence::read::SegmentId;
+use pastnet_storage::Segment;
+use serde::{Deserialize, Serialize};
+
+use crate::message::{decode_value, encode_value};
+use crate::notary::{LogRecord, Notary};
+use crate::shared::Shared;
+use crate::{FatalError, Result};
+
+/// Seal records at which the log is compacted, which bounds the time of a restart.
+const MAX_LOGGED_SEALS: usize = 16;
+/// A rebuild step ends after this many segments or readings, so that other input is served.
+const REBUILD_STEP_SEGMENTS: usize = 1024;
+const REBUILD_STEP_READINGS: usize = 2_000_000;
+
+/// The contents of a [`LogRecord::Seal`].
+#[derive(Serialize, Deserialize)]
+enum SealRecord {
+    /// The segment is about to be written, and its readings are sealed if it exists.
+    Storing(SegmentId),
+    /// The segment is durable, so its absence proves that the disk lost data.
+    Stored(SegmentId),
+}
+
+/// Progress in applying every stored seal, which is needed when the log lost data.
+#[derive(Default)]
+pub(super) struct Rebuild {
+    cursor: Option<SegmentId>,
+    is_complete: bool,
+}
+
+impl Notary {
+    /// Returns true if there is no usable copy of the segment `id`.
+    pub(super) fn is_missing(&self, id: &SegmentId) -> Result<bool> {
+        Ok(self.list_unusable_segments().contains(id) || !self.sealer.store.contains(id)?)
+    }
+
+    /// Durably stores a valid seal with its canonical `leaves`, and prunes what it replaces.
+    pub(super) fn store_seal(
+        &mut self,
+        shared: &mut Shared,
+        segment: &Segment,
+        leaves: &[Vec<u8>],
+    ) -> Result<()> {
+        let id = segment.id();
+        // A stale disk is rebuilt from all its segments after a restart, and checkpointed when it is caught up.
+        let is_logged = !self.catch_up.is_stale;
+        if is_logged {
+            self.append_seal_record(&SealRecord::Storing(id));
+            self.commit_log(shared)?;
+            self.sealer.logged_seal_count += 1;
+        }
+        self.sealer.store.insert(segment)?;
+        self.append_seal_record(&SealRecord::Stored(id));
+        self.sealer.forget_renewal(&id);
+        self.sealer.last_seal_id = Some(id);
+        self.sealer.last_seal_ms = Some(shared.now.wall_ms);
+        let previous_count = self.ledger.certified_count();
+        self.mark_leaves_sealed(leaves);
+        let sealed_count = previous_count.saturating_sub(self.ledger.certified_count());
+        if is_logged {
+            self.prune(shared)?;
+        } else {
+            self.prune_memory();
+        }
+        if self.sealer.logged_seal_count >= MAX_LOGGED_SEALS {
+            self.write_checkpoint(shared)?;
+        }
+        if sealed_count > 0 {
+            let remaining_count = self
+                .create_selection(shared, false)
+                .list_times(&self.ledger)
+                .take(sealed_count + 1)
+                .count();
+            self.sealer.schedule.note_seal(
+                shared.now.wall_ms,
+                &id.root,
+                remaining_count <= sealed_count,
+            );
+        }
+        tracing::debug!(
+            cell = self.cell.0,
+            slot = self.slot,
+            reading_count = segment.reading_count(),
+            sealed_count,
+            "stored a seal"
+        );
+        Ok(())
+    }
+
+    /// Replays a [`LogRecord::Seal`]. Returns false if the disk lacks a segment that it once held.
+    pub fn replay_seal_record(&mut self, bytes: &[u8]) -> Result<bool> {
+        match decode_value(bytes) {
+            Some(SealRecord::Storing(id)) => {
+                self.sealer.logged_seal_count += 1;
+                self.apply_stored_seal(&id)?;
+                self.prune_memory();
+                Ok(true)
+            }
+            Some(SealRecord::Stored(id)) => {
+                let exists = self.sealer.store.contains(&id)?;
+                self.sealer.last_seal_id = exists.then_some(id);
+                Ok(exists)
+            }
+            None => Err(FatalError::Format(format!(
+                "a seal record in the log of cell {} is malformed",
+                self.cell.0
+            ))),
+        }
+    }
+
+    /// Appends the seal record that outlives a checkpoint.
+    pub fn append_seal_checkpoint(&mut self) {
+        self.sealer.logged_seal_count = 0;
+        if let Some(id) = self.sealer.last_seal_id {
+            self.append_seal_record(&SealRecord::Stored(id));
+        }
+    }
+
+    fn append_seal_record(&mut self, record: &SealRecord) {
+        self.append_record(&LogRecord::Seal(&encode_value(record)));
+    }
+
+    /// Does one step of the rebuild if the disk is stale. Returns true if none remains.
+    pub(super) fn advance_rebuild(&mut self) -> Result<bool> {
+        if !self.catch_up.is_stale || self.sealer.rebuild.is_complete {
+            return Ok(true);
+        }
+        let ids = self.sealer.store.list(
+            0,
+            u64::MAX,
+            self.sealer.rebuild.cursor,
+            REBUILD_STEP_SEGMENTS,
+        )?;
+        self.sealer.rebuild.is_complete = ids.is_empty();
+        let mut reading_count = 0;
+        for id in ids {
+            if id.is_signed {
+                reading_count += self.apply_stored_seal(&id)?;
+                self.prune_memory();
+            }
+            self.sealer.rebuild.cursor = Some(id);
+            if reading_count >= REBUILD_STEP_READINGS {
+                break;
+            }
+        }
+        Ok(self.sealer.rebuild.is_complete)
+    }
+
+    /// Marks the readings of a stored seal as sealed and returns their count. A missing or corrupt
+    /// segment is applied when a peer supplies it.
+    fn apply_stored_seal(&mut self, id: &SegmentId) -> Result<usize> {
+        match self.sealer.store.read_segment(id, |reader| {
+            Ok((reader.read_all_leaves()?, reader.reading_count()))
+        }) {
+            Ok((leaves, reading_count)) => {
+                // The process that wrote the file may have been killed before it synced the directory.
+                self.sealer.store.sync_entry(id)?;
+                self.mark_leaves_sealed(&leaves);
+                Ok(reading_count as usize)
+            }
+            Err(error)
+                if error.kind() == ErrorKind::NotFound
+                    || self.sealer.store.list_damaged().contains(id) =>
+            {
+                Ok(0)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn mark_leaves_sealed(&mut self, leaves: &[Vec<u8>]) {
+        for leaf in leaves.iter().filter_map(|leaf| LeafRef::parse(leaf).ok()) {
+            self.ledger.mark_sealed(&leaf);
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! When a seal is due, and whose turn it is to propose it.
+//!
+//! No rule here affects safety. Notaries that disagree cause a refused or an overlapping proposal.
+
+use pastnet_evidence::{Hash, Parameters};
+use pastnet_protocol::CellId;
+
+use crate::Now;
+
+/// Certified readings at which a seal is due whatever the time, which bounds memory.
+pub(super) const BACKLOG_READINGS: usize = 400_000;
+const MIN_TURN_MS: u64 = 3000;
+const MAX_TURN_MS: u64 = 60_000;
+/// 2^32 divided by the golden ratio: spreads the seals of a station's cells over the interval.
+const CELL_OFFSET_MULTIPLIER: u32 = 0x9e37_79b9;
+
+/// Why a notary should propose now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Trigger {
+    /// A seal interval, or epoch, began at this Unix time and has no seal yet.
+    Interval {
+        start_ms: u64,
+    },
+    Backlog,
+}
+
+pub(super) struct Schedule {
+    slot_count: u64,
+    interval_ms: u64,
+    offset_ms: u64,
+    tolerance_ms: u64,
+    /// How long a proposer has before the next slot takes over.
+    pub turn_ms: u64,
+    /// The last epoch in which a seal took most of the sealable readings.
+    sealed_epoch: Option<u64>,
+    /// The epoch and turn of this notary's last attempt.
+    attempted_turn: Option<(u64, u64)>,
+    /// The monotonic time since which the backlog has been too large with no seal.
+    backlog_since_ms: Option<u64>,
+    /// Derived from the last seal's root, so that notaries agree on it and the work rotates.
+    backlog_first_slot: u64,
+}
+
+impl Schedule {
+    pub fn new(cell: CellId, parameters: &Parameters) -> Self {
+        let interval_ms = parameters.seal_interval_ms.max(1);
+        let fraction = u32::from(cell.0).wrapping_mul(CELL_OFFSET_MULTIPLIER);
+        Self {
+            slot_count: parameters.quorum.slot_count() as u64,
+            interval_ms,
+            offset_ms: ((u128::from(fraction) * u128::from(interval_ms)) >> 32) as u64,
+            tolerance_ms: parameters.clock_tolerance_ms,
+            turn_ms: (interval_ms / 60).clamp(MIN_TURN_MS, MAX_TURN_MS),
+            sealed_epoch: None,
+            attempted_turn: None,
+            backlog_since_ms: None,
+            backlog_first_slot: 0,
+        }
+    }
+
+    /// Returns the number of the seal interval that contains `wall_ms`.
+    pub fn get_epoch(&self, wall_ms: u64) -> u64 {
+        wall_ms.saturating_add(self.offset_ms) / self.interval_ms
+    }
+
+    /// Records a stored seal. It ends the epoch's turns if `is_sufficient`.
+    pub fn note_seal(&mut self, wall_ms: u64, root: &Hash, is_sufficient: bool) {
+        if is_sufficient {
+            self.sealed_epoch = Some(self.get_epoch(wall_ms));
+        }
+        (
+            self.attempted_turn,
+            self.backlog_since_ms,
+            self.backlog_first_slot,
+        ) = (None, None, root[0].into());
+    }
+
+    /// Returns a reason for `slot` to propose now. An interval gives one per turn.
+    pub fn poll_trigger(
+        &mut self,
+        now: Now,
+        slot: u8,
+        live_slots: u16,
+        certified_count: usize,
+    ) -> Option<Trigger> {
+        let live_count = u64::from(live_slots.count_ones());
+        let (epoch, elapsed_ms) = (
+            self.get_epoch(now.wall_ms),
+            self.get_elapsed_ms(now.wall_ms),
+        );
+        let turn = elapsed_ms / self.turn_ms;
+        if certified_count < BACKLOG_READINGS {
+            self.backlog_since_ms = None;
+        } else {
+            let waited_ms =
+                now.monotonic_ms - *self.backlog_since_ms.get_or_insert(now.monotonic_ms);
+            if waited_ms / MIN_TURN_MS % live_count
+                == self.get_rank(slot, self.backlog_first_slot, live_slots)
+            {
+                return Some(Trigger::Backlog);
+            }
+        }
+        let is_due = self.sealed_epoch != Some(epoch)
+            && turn % live_count == self.get_rank(slot, epoch, live_slots);
+        (is_due && self.attempted_turn.replace((epoch, turn)) != Some((epoch, turn))).then(|| {
+            Trigger::Interval {
+                start_ms: now.wall_ms.saturating_sub(elapsed_ms),
+            }
+        })
+    }
+
+    /// Returns true if the epoch has no seal yet and the first turn of `slot` has come.
+    pub fn has_turn_come(&self, wall_ms: u64, slot: u8, live_slots: u16) -> bool {
+        let epoch = self.get_epoch(wall_ms);
+        let turn = self
+            .get_elapsed_ms(wall_ms)
+            .saturating_add(self.tolerance_ms)
+            / self.turn_ms;
+        self.sealed_epoch != Some(epoch) && self.get_rank(slot, epoch, live_slots) <= turn
+    }
+
+    fn get_elapsed_ms(&self, wall_ms: u64) -> u64 {
+        wall_ms.saturating_add(self.offset_ms) % self.interval_ms
+    }
+
+    /// Counts the live slots before `slot` in the rotation that starts at `first_slot`.
+    fn get_rank(&self, slot: u8, first_slot: u64, live_slots: u16) -> u64 {
+        let rotation = (0..self.slot_count)
+            .map(|step| (first_slot % self.slot_count + step) % self.slot_count);
+        rotation
+            .take_while(|other| *other != u64::from(slot))
+            .filter(|other| live_slots >> other & 1 == 1)
+            .count() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: u64 = 3_600_000;
+
+    fn list_proposers(wall_ms: u64, live_slots: u16) -> Vec<u8> {
+        let now = Now {
+            monotonic_ms: 0,
+            wall_ms,
+        };
+        let is_triggered = |slot: &u8| {
+            Schedule::new(CellId(0), &Parameters::default())
+                .poll_trigger(now, *slot, live_slots, 0)
+                .is_some()
+        };
+        (0..7)
+            .filter(|slot| live_slots >> slot & 1 == 1)
+            .filter(is_triggered)
+            .collect()
+    }
+
+    #[test]
+    fn proposer_rotates_by_epoch_and_timeout_and_skips_dead_slots() {
+        assert_eq!(list_proposers(8 * HOUR_MS, 0x7f), [1]);
+        assert_eq!(list_proposers(9 * HOUR_MS, 0x7f), [2]);
+        assert_eq!(list_proposers(9 * HOUR_MS + 60_000, 0x7f), [3]);
+        assert_eq!(list_proposers(9 * HOUR_MS, 0x73), [4]);
+    }
+
+    #[test]
+    fn slot_cannot_propose_before_its_turn_or_after_a_sufficient_seal() {
+        let mut schedule = Schedule::new(CellId(0), &Parameters::default());
+        assert!(!schedule.has_turn_come(7 * HOUR_MS, 1, 0x7f));
+        schedule.note_seal(7 * HOUR_MS, &[0; 32], false);
+        assert!(schedule.has_turn_come(7 * HOUR_MS + 60_000, 1, 0x7f));
+        schedule.note_seal(7 * HOUR_MS, &[0; 32], true);
+        assert!(!schedule.has_turn_come(7 * HOUR_MS + 60_000, 1, 0x7f));
+        assert!(schedule.has_turn_come(8 * HOUR_MS, 1, 0x7f));
+    }
+
+    #[test]
+    fn backlog_triggers_each_slot_in_turn() {
+        let mut schedule = Schedule::new(CellId(0), &Parameters::default());
+        schedule.note_seal(0, &[9; 32], true);
+        let mut poll = |monotonic_ms, count| {
+            schedule.poll_trigger(
+                Now {
+                    monotonic_ms,
+                    wall_ms: 0,
+                },
+                3,
+                0x7f,
+                count,
+            )
+        };
+        assert_eq!(poll(0, BACKLOG_READINGS - 1), None);
+        assert_eq!(poll(5000, BACKLOG_READINGS), None);
+        assert_eq!(
+            poll(5000 + MIN_TURN_MS, BACKLOG_READINGS),
+            Some(Trigger::Backlog)
+        );
+    }
+}

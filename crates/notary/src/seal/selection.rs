@@ -1,0 +1,214 @@
+//! Which readings go into a segment, and how a signer judges another notary's choice.
+
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{LeafRef, LeafWriter};
+use pastnet_protocol::{MAX_PAYLOAD_BYTES, Quorum};
+use pastnet_storage::{MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES};
+
+use crate::ledger::{Ledger, Row, flag};
+
+/// The canonical size to which a segment is cut: about 850,000 single-channel readings.
+pub(super) const TARGET_SEGMENT_BYTES: usize = 6 << 20;
+/// The largest canonical size of one reading: four varints and the payload.
+const MAX_READING_BYTES: usize = 25 + MAX_PAYLOAD_BYTES;
+/// The most ranges in one request for certificates.
+pub(super) const MAX_REQUESTED_RANGES: usize = 256;
+
+/// Decides which certified readings have all the testimony that they are likely to get. Sealing
+/// sooner is safe, but testimony that lowers a `received_at` makes a reading need a second seal.
+#[derive(Clone, Copy)]
+pub(super) struct Selection {
+    pub quorum: Quorum,
+    pub live_slots: u16,
+    /// Readings received up to this Unix second do not wait for the live slots.
+    pub aged_until_s: u32,
+    /// The earliest timestamp for which a new signature counts.
+    pub earliest_ms: u64,
+}
+
+impl Selection {
+    /// Returns the `received_at` of `row` if it belongs in the next seal.
+    pub fn select_row(&self, row: &Row) -> Option<u32> {
+        let received_s = row
+            .get_sealable_time(self.quorum)
+            .filter(|_| row.timestamp_ms >= self.earliest_ms)?;
+        (row.attested & self.live_slots == self.live_slots || received_s <= self.aged_until_s)
+            .then_some(received_s)
+    }
+
+    /// Iterates over the `received_at` of the selected readings.
+    pub fn list_times(self, ledger: &Ledger) -> impl Iterator<Item = u32> {
+        let rows = ledger.list_series().iter().flat_map(|series| &series.rows);
+        rows.filter_map(move |row| self.select_row(row))
+    }
+
+    /// Returns one leaf per sensor with the selected readings, their count and their earliest `received_at`.
+    pub fn collect_leaves(&self, ledger: &Ledger) -> (Vec<Vec<u8>>, usize, u32) {
+        let (mut reading_count, mut earliest_s) = (0, u32::MAX);
+        let mut select = |row: &Row| {
+            let received_s = self.select_row(row)?;
+            (reading_count, earliest_s) = (reading_count + 1, earliest_s.min(received_s));
+            Some(received_s)
+        };
+        let leaves = ledger
+            .list_series()
+            .iter()
+            .filter_map(|series| series.encode_leaf(&mut select))
+            .collect();
+        (leaves, reading_count, earliest_s)
+    }
+}
+
+/// A proposal compared with the local certificates.
+#[derive(Default)]
+pub(super) struct Comparison {
+    /// Readings whose proposed `received_at` equals the local one, which the seal would prune.
+    pub exact_count: usize,
+    /// The first readings that have no local certificate with the proposed time or an earlier one.
+    pub unsupported: Vec<SensorRange>,
+}
+
+/// Compares `leaves` with the ledger. Returns `None` if no certificate could make them acceptable.
+pub(super) fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<Comparison> {
+    let mut comparison = Comparison::default();
+    for leaf in leaves {
+        let leaf = LeafRef::parse(leaf).ok().filter(LeafRef::is_certifiable)?;
+        let (sensor, series) = (leaf.sensor(), ledger.get_series(leaf.sensor())?);
+        let (mut hint, mut is_range_open) = (0, false);
+        for (reading, proposed_s) in leaf.iter() {
+            let position = series.find_reading_near(reading, hint).ok();
+            hint = position.map_or(hint, |position| position + 1);
+            let row = position
+                .map(|position| &series.rows[position])
+                .filter(|row| !row.has(flag::SEALED));
+            let received_s = row.and_then(|row| row.get_sealable_time(ledger.rules.quorum));
+            comparison.exact_count += usize::from(received_s == Some(proposed_s));
+            let is_unsupported = received_s.is_none_or(|received_s| received_s > proposed_s);
+            let (from_ms, to_ms) = (reading.timestamp_ms, reading.timestamp_ms.saturating_add(1));
+            match comparison.unsupported.last_mut() {
+                Some(range) if is_unsupported && is_range_open => {
+                    range.to_ms = range.to_ms.max(to_ms)
+                }
+                _ => comparison
+                    .unsupported
+                    .extend(is_unsupported.then_some(SensorRange {
+                        sensor,
+                        from_ms,
+                        to_ms,
+                    })),
+            }
+            is_range_open = is_unsupported;
+            if comparison.unsupported.len() == MAX_REQUESTED_RANGES {
+                return Some(comparison);
+            }
+        }
+    }
+    Some(comparison)
+}
+
+/// Returns true if `leaves` are near a size limit, so that a proposer may have had to omit readings.
+pub(super) fn is_near_limit(leaves: &[Vec<u8>]) -> bool {
+    let has_many_readings = |leaf: &[u8]| {
+        leaf.len() >= MAX_LEAF_READINGS
+            && LeafRef::parse(leaf).is_ok_and(|leaf| leaf.len() >= MAX_LEAF_READINGS / 2)
+    };
+    leaves.len() >= MAX_SEGMENT_LEAVES / 2
+        || leaves.iter().map(Vec::len).sum::<usize>() >= TARGET_SEGMENT_BYTES / 2
+        || leaves
+            .iter()
+            .any(|leaf| leaf.len() >= MAX_LEAF_BYTES / 2 || has_many_readings(leaf))
+}
+
+/// Splits `leaves` into a part that fits one segment of about `target_bytes`, and the remainder.
+/// Every sensor gives up the same share of its latest readings, so none is starved.
+pub(super) fn split_leaves(
+    leaves: &[Vec<u8>],
+    target_bytes: usize,
+) -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
+    let (candidates, excess) = leaves.split_at(leaves.len().min(MAX_SEGMENT_LEAVES));
+    let total_bytes = candidates
+        .iter()
+        .map(|leaf| leaf.len().min(MAX_LEAF_BYTES))
+        .sum::<usize>()
+        .max(target_bytes);
+    let (mut taken, mut remainder) = (Vec::new(), Vec::new());
+    for bytes in candidates {
+        let max_bytes =
+            bytes.len().min(MAX_LEAF_BYTES - MAX_READING_BYTES) * target_bytes / total_bytes;
+        // A reading takes at least four bytes.
+        if bytes.len() <= max_bytes.min(4 * MAX_LEAF_READINGS) {
+            taken.push(bytes.clone());
+            continue;
+        }
+        let Ok(leaf) = LeafRef::parse(bytes) else {
+            continue;
+        };
+        let (mut head, mut tail) = (
+            LeafWriter::new(leaf.sensor()),
+            LeafWriter::new(leaf.sensor()),
+        );
+        for (position, (reading, received_s)) in leaf.iter().enumerate() {
+            let fits = position == 0
+                || (position < MAX_LEAF_READINGS && head.as_bytes().len() < max_bytes);
+            if fits { &mut head } else { &mut tail }.push(reading, received_s);
+        }
+        taken.push(head.finish());
+        remainder.extend((!tail.is_empty()).then(|| tail.finish()));
+    }
+    remainder.extend_from_slice(excess);
+    (taken, remainder)
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_protocol::{CellId, ReadingRef, SensorId};
+
+    use super::*;
+
+    fn create_leaf(number: u32, reading_count: usize) -> Vec<u8> {
+        let mut writer = LeafWriter::new(SensorId::new(CellId(0), number));
+        for index in 0..reading_count as u32 {
+            writer.push(
+                ReadingRef {
+                    index,
+                    timestamp_ms: index.into(),
+                    payload: &[0, 1],
+                },
+                9,
+            );
+        }
+        writer.finish()
+    }
+
+    fn count_readings(leaves: &[Vec<u8>]) -> Vec<usize> {
+        leaves
+            .iter()
+            .map(|leaf| LeafRef::parse(leaf).unwrap().len())
+            .collect()
+    }
+
+    #[test]
+    fn oversized_leaf_is_cut_and_marks_the_proposal_as_near_a_limit() {
+        let (taken, remainder) = split_leaves(
+            &[create_leaf(0, 3), create_leaf(1, MAX_LEAF_READINGS + 5)],
+            TARGET_SEGMENT_BYTES,
+        );
+        assert_eq!(
+            (count_readings(&taken), count_readings(&remainder)),
+            (vec![3, MAX_LEAF_READINGS], vec![5])
+        );
+        assert!(is_near_limit(&taken) && !is_near_limit(&remainder));
+    }
+
+    #[test]
+    fn every_sensor_gets_its_share_of_a_full_segment() {
+        let (taken, remainder) = split_leaves(
+            &[create_leaf(0, 1000), create_leaf(1, 1), create_leaf(2, 100)],
+            3300,
+        );
+        assert_eq!(
+            (count_readings(&taken), count_readings(&remainder)),
+            (vec![499, 1, 50], vec![501, 50])
+        );
+    }
+}
