@@ -19,12 +19,18 @@ pub struct VerdictChanges {
 impl VerdictChanges {
     /// Evaluates `page` again with `records` in its registry. A page without evidence is skipped.
     pub fn add_page(&mut self, page: &Page, records: &[Record]) {
-        let Some(evidence) = &page.evidence else { return };
+        let Some(evidence) = &page.evidence else {
+            return;
+        };
         let mut registry = (*page.registry).clone();
         registry.insert_valid(records.to_vec());
-        let mut sensor_excerpts = evidence.excerpts.chunk_by(|first, second| first.get_sensor() == second.get_sensor()).peekable();
+        let mut sensor_excerpts = evidence
+            .excerpts
+            .chunk_by(|first, second| first.get_sensor() == second.get_sensor())
+            .peekable();
         for (position, series) in page.series.iter().enumerate() {
-            let excerpts = sensor_excerpts.next_if(|excerpts| excerpts[0].get_sensor() == Some(series.sensor));
+            let excerpts =
+                sensor_excerpts.next_if(|excerpts| excerpts[0].get_sensor() == Some(series.sensor));
             let excerpts: Vec<_> = excerpts.unwrap_or_default().iter().collect();
             let listings: Vec<_> = (evidence.summaries.iter())
                 .filter_map(|summary| {
@@ -35,8 +41,15 @@ impl VerdictChanges {
                     })
                 })
                 .collect();
-            let range = SensorRange { sensor: series.sensor, from_ms: series.from_ms, to_ms: series.to_ms };
-            self.add_readings(&series.readings, &reevaluate_sensor(&registry, range, &listings, &excerpts).readings);
+            let range = SensorRange {
+                sensor: series.sensor,
+                from_ms: series.from_ms,
+                to_ms: series.to_ms,
+            };
+            self.add_readings(
+                &series.readings,
+                &reevaluate_sensor(&registry, range, &listings, &excerpts).readings,
+            );
         }
     }
 

@@ -2,7 +2,7 @@
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{LeafRef, UNCERTIFIED, WITNESS_MISMATCH};
-use pastnet_protocol::ReadingRef;
+use pastnet_protocol::{Payload, ReadingRef};
 
 use super::Ledger;
 use super::row::{Row, flag};
@@ -35,6 +35,19 @@ impl Ledger {
                     )
                 })
             })
+    }
+
+    /// Iterates over the timestamps of the readings that have values and no certificate. Blocks
+    /// that only close windows are left out, because the last of them never get witnesses.
+    pub fn list_uncertified_timestamps(&self) -> impl Iterator<Item = u64> {
+        let rows = self.series.iter().flat_map(|series| &series.rows);
+        let uncertified =
+            rows.filter(|row| !row.is_settled(self.rules.quorum) && !row.has(flag::VARIANT));
+        uncertified
+            .filter(|row| {
+                Payload::decode(row.reading().payload).is_ok_and(|payload| !payload.is_closing())
+            })
+            .map(|row| row.timestamp_ms)
     }
 
     /// Returns the end of the longest prefix of `range` whose unsealed evidence takes about

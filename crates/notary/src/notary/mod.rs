@@ -315,17 +315,11 @@ impl Notary {
     }
 
     pub fn get_status(&self, now: Now) -> SlotStatus {
-        let (counters, quorum) = (self.ledger.counters, self.ledger.rules.quorum);
-        let rows = self
-            .ledger
-            .list_series()
-            .iter()
-            .flat_map(|series| &series.rows);
-        let uncertified =
-            rows.filter(|row| !row.is_settled(quorum) && !row.has(crate::ledger::flag::VARIANT));
+        let counters = self.ledger.counters;
+        let uncertified = self.ledger.list_uncertified_timestamps();
         let (uncertified_readings, oldest_ms) = uncertified
-            .fold((0, u64::MAX), |(count, oldest_ms), row| {
-                (count + 1, row.timestamp_ms.min(oldest_ms))
+            .fold((0, u64::MAX), |(count, oldest_ms), timestamp_ms| {
+                (count + 1, timestamp_ms.min(oldest_ms))
             });
         let peers = self.list_peer_slots().map(|slot| PeerStatus {
             station: self.members[usize::from(slot)].0,
