@@ -14,6 +14,8 @@ mod record;
 mod registry;
 mod signature;
 mod signer;
+#[cfg(feature = "test-support")]
+pub mod test_support;
 mod verdict;
 mod verified_excerpt;
 

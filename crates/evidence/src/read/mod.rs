@@ -4,7 +4,7 @@
 mod excerpt_list;
 mod summary;
 
-use pastnet_protocol::{CellId, SensorId};
+use pastnet_protocol::{CellId, SensorId, StationId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ pub use excerpt_list::ExcerptList;
 pub use summary::{Listing, Summary, SummaryBody, SummaryExcerpt};
 
 use crate::error::strip_version;
-use crate::{Error, Excerpt, Hash, Record, Result, Scope};
+use crate::{Error, Excerpt, Hash, Record, Result, Scope, Signature, Statement};
 
 /// The longest message that is decoded.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -150,6 +150,10 @@ pub enum Request {
         offset: u64,
     },
     Status,
+    /// Asks for the testimony and seals that `signer` signed from `from_period` on, or from the
+    /// latest period in which the station saw it sign if that is earlier. Only roots greater than
+    /// `after` are listed.
+    ListStatements { cell: CellId, signer: StationId, from_period: u32, after: Option<Hash> },
 }
 
 /// Names a stored segment.
@@ -189,6 +193,8 @@ pub enum Response {
     /// The station's status as JSON.
     Status(String),
     Refused(Refusal),
+    /// In ascending order of root; `has_more` if the list was cut.
+    Statements { statements: Vec<(Statement, Signature)>, has_more: bool },
 }
 
 /// Why a station does not serve a request.

@@ -306,6 +306,10 @@ impl Registry {
                 let has_station = |cell: &CellId| self.get_tenure(*cell, *station).is_some();
                 self.list_cells().into_iter().filter(has_station).collect()
             }
+            (_, RecordBody::Revocation(revocation)) if !self.operators.contains_key(&revocation.key) && let Some(stations) = self.transport_keys.get(&revocation.key) => {
+                let has_station = |cell: &CellId| stations.iter().any(|station| self.get_tenure(*cell, *station).is_some());
+                self.list_cells().into_iter().filter(has_station).collect()
+            }
             (_, RecordBody::Withdrawal(withdrawal)) => {
                 match self.get_record(&withdrawal.declaration) {
                     Some(declaration) => self.list_affected_cells(declaration),

@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 mod completions;
 mod down;
+mod exhibit;
+mod verify;
 mod fleet;
 mod init;
 mod sensor;
@@ -39,5 +41,7 @@ define_commands! {
     Station => station,
     Fleet => fleet,
     Sensor => sensor,
+    Exhibit => exhibit,
+    Verify => verify,
     Completions => completions,
 }

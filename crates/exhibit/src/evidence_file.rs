@@ -1,0 +1,150 @@
+//! Streams `evidence.jsonl` through the page checks into rows and findings. Memory is bounded by
+//! two batches of pages.
+
+use std::io::{BufRead, Read, Write};
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use pastnet_anchor::TrustedRoots;
+use pastnet_client::rows::{Format, RowWriter};
+use pastnet_client::{Page, Series};
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Registry, SignatureVerifier};
+use rayon::prelude::*;
+
+use crate::findings::{Findings, FindingsBuilder};
+use crate::format::{EVIDENCE_FILE, EvidencePage};
+use crate::manifest::open_file;
+use crate::page_check::{CheckedPage, PageChecker};
+
+const MAX_LINE_BYTES: u64 = 256 << 20;
+/// Lines are checked in parallel, in batches of about this size.
+const BATCH_BYTES: usize = 4 << 20;
+/// The fewest pages that share one signature cache.
+const MIN_PAGES_PER_TASK: usize = 4;
+
+/// An exhibit's evidence and what it is checked against.
+pub(crate) struct EvidenceFile<'a> {
+    pub directory: &'a Path,
+    /// The ranges that the pages must tile.
+    pub ranges: &'a [SensorRange],
+    pub registry: &'a Arc<Registry>,
+    pub newer_registry: Option<&'a Registry>,
+    pub timestamp_roots: Option<&'a TrustedRoots>,
+}
+
+impl EvidenceFile<'_> {
+    /// Checks every page, passes it to `inspect_page` and writes its rows to `output`.
+    pub fn derive_rows<W: Write + Send>(
+        &self,
+        output: W,
+        mut inspect_page: impl FnMut(&CheckedPage),
+    ) -> Result<(Findings, W)> {
+        let mut findings = FindingsBuilder::new(self.registry, self.ranges)?;
+        let mut rows = RowWriter::new(Format::Csv, output)?;
+        let mut tiling = Tiling { remaining: self.ranges, covered_until_ms: None };
+        thread::scope(|scope| -> Result<()> {
+            let (sender, batches) = mpsc::sync_channel(0);
+            let checker = scope.spawn(move || self.check_batches(|batch| sender.send(batch).is_ok()));
+            for page in batches.into_iter().flatten() {
+                tiling.advance(page.range)?;
+                findings.add_page(&page);
+                inspect_page(&page);
+                rows.write_page(&self.convert_page(page))?;
+            }
+            checker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })?;
+        tiling.finish()?;
+        Ok((findings.finish(), rows.finish()?))
+    }
+
+    /// Passes batches of checked pages to `emit_batch` until the file ends or it returns false.
+    fn check_batches(&self, emit_batch: impl Fn(Vec<CheckedPage>) -> bool) -> Result<()> {
+        let checker = PageChecker {
+            registry: self.registry,
+            newer_registry: self.newer_registry,
+            timestamp_roots: self.timestamp_roots,
+        };
+        let mut input = open_file(self.directory, EVIDENCE_FILE)?;
+        let mut line_count = 0;
+        loop {
+            let lines = read_batch(&mut input).with_context(|| format!("cannot read {EVIDENCE_FILE}"))?;
+            let check_line = |verifier: &mut SignatureVerifier, (offset, line): (usize, Vec<u8>)| {
+                let page = EvidencePage::from_line(&line);
+                drop(line);
+                page.and_then(|page| checker.check_page(verifier, page))
+                    .with_context(|| format!("{EVIDENCE_FILE} line {}", line_count + offset + 1))
+            };
+            let numbered = lines.into_par_iter().enumerate().with_min_len(MIN_PAGES_PER_TASK);
+            // Collecting the results first makes the reported error the earliest one.
+            let results: Vec<_> = numbered.map_init(SignatureVerifier::default, check_line).collect();
+            let batch: Vec<CheckedPage> = results.into_iter().collect::<Result<_>>()?;
+            line_count += batch.len();
+            if batch.is_empty() || !emit_batch(batch) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn convert_page(&self, page: CheckedPage) -> Page {
+        let SensorRange { sensor, from_ms, to_ms } = page.range;
+        Page {
+            cell: sensor.cell(),
+            registry: Arc::clone(self.registry),
+            has_quorum: true,
+            as_of_ms: page.as_of_ms,
+            series: vec![Series { sensor, from_ms, to_ms, readings: page.readings }],
+            evidence: None,
+        }
+    }
+}
+
+fn read_batch(input: &mut impl BufRead) -> Result<Vec<Vec<u8>>> {
+    let (mut lines, mut batch_bytes) = (Vec::new(), 0);
+    while batch_bytes < BATCH_BYTES {
+        let mut line = Vec::new();
+        if input.take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut line)? == 0 {
+            break;
+        }
+        ensure!(line.len() as u64 <= MAX_LINE_BYTES, "a line exceeds {MAX_LINE_BYTES} bytes");
+        batch_bytes += line.len() + size_of::<Result<CheckedPage>>();
+        lines.push(line);
+    }
+    Ok(lines)
+}
+
+/// Checks that the pages cover the claimed ranges in order, without a hole or an overlap.
+struct Tiling<'a> {
+    remaining: &'a [SensorRange],
+    /// The end of the last page of `remaining[0]`.
+    covered_until_ms: Option<u64>,
+}
+
+impl Tiling<'_> {
+    fn get_uncovered_range(&self) -> Option<SensorRange> {
+        let range = self.remaining.first()?;
+        Some(SensorRange { from_ms: self.covered_until_ms.unwrap_or(range.from_ms), ..*range })
+    }
+
+    fn advance(&mut self, page: SensorRange) -> Result<()> {
+        let expected = self.get_uncovered_range().context("a page follows the last claimed range")?;
+        ensure!(
+            expected.covers(&page) && expected.from_ms == page.from_ms,
+            "evidence is missing or out of order: expected a page at the start of {expected:?}, found {page:?}"
+        );
+        self.covered_until_ms = Some(page.to_ms).filter(|to_ms| *to_ms < expected.to_ms);
+        if self.covered_until_ms.is_none() {
+            self.remaining = &self.remaining[1..];
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Result<()> {
+        match self.get_uncovered_range() {
+            Some(range) => anyhow::bail!("evidence is missing: no page covers {range:?}"),
+            None => Ok(()),
+        }
+    }
+}

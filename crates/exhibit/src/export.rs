@@ -1,0 +1,147 @@
+//! Collects an exhibit's evidence from the stations or from an archive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use pastnet_archive::{Archive, SensorReader, TokenId};
+use pastnet_client::{Client, Page, Query};
+use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
+use pastnet_evidence::{Excerpt, Hash, Registry, StatementKind};
+use pastnet_protocol::{CellId, SensorId};
+
+use crate::{AnchoredExcerpt, EvidencePage, ExhibitWriter, Findings};
+
+const CONCURRENT_TOKEN_READS: usize = 16;
+
+/// Writes to `output_directory` the exhibit of `sensors` over `range_ms`, from a quorum read.
+/// Timestamp tokens come from `archive`, if given. Without a quorum nothing is written.
+pub async fn export_exhibit(
+    client: &Client,
+    archive: Option<&Archive>,
+    sensors: &[SensorId],
+    range_ms: Range<u64>,
+    output_directory: &Path,
+) -> Result<Findings> {
+    let mut exporter = Exporter::create(archive, range_ms.clone(), output_directory)?;
+    let query = Query { keep_evidence: true, ..Query::new(sensors.to_vec(), range_ms.start, range_ms.end) };
+    let mut pages = client.read(query);
+    let mut has_quorum = true;
+    while let Some(page) = pages.next().await {
+        let page = page?;
+        client.merge_registry(&page.registry);
+        // After a page without a quorum, the stream's last item names the stations that failed.
+        has_quorum &= page.has_quorum;
+        if has_quorum {
+            for (range, summaries, excerpts) in split_page(page) {
+                exporter.write_page(range, summaries, excerpts).await?;
+            }
+        }
+    }
+    ensure!(has_quorum, "a cell has no quorum");
+    exporter.finish(client.get_registry()).await
+}
+
+/// Like [`export_exhibit`], from `archive` alone. `registry` must include the archive's records.
+/// Each sensor's range is narrowed to the times that the archive's checkpoints cover.
+pub async fn export_archived_exhibit(
+    archive: &Archive,
+    registry: Arc<Registry>,
+    sensors: &[SensorId],
+    range_ms: Range<u64>,
+    output_directory: &Path,
+) -> Result<Findings> {
+    let mut exporter = Exporter::create(Some(archive), range_ms.clone(), output_directory)?;
+    for &sensor in BTreeSet::from_iter(sensors) {
+        let name = registry.get_sensor(sensor).map_or("", |definition| &definition.name);
+        let range = SensorRange { sensor, from_ms: range_ms.start, to_ms: range_ms.end };
+        let mut reader = SensorReader::open(archive, range).await?;
+        let mut has_evidence = false;
+        while let Some(evidence) = reader.read_next().await? {
+            exporter
+                .write_page(evidence.range, evidence.summaries, evidence.excerpts)
+                .await
+                .with_context(|| format!("cannot add the archived evidence of sensor {name:?}"))?;
+            has_evidence = true;
+        }
+        ensure!(has_evidence, "the archive has no checkpoint of sensor {name:?} in the requested range");
+    }
+    exporter.finish(registry).await
+}
+
+/// Returns the summaries and excerpts of each series of `page`.
+fn split_page(page: Page) -> Vec<(SensorRange, Vec<SummaryExcerpt>, Vec<Excerpt>)> {
+    let mut parts: BTreeMap<SensorId, _> = (page.series.iter())
+        .map(|series| {
+            let range = SensorRange { sensor: series.sensor, from_ms: series.from_ms, to_ms: series.to_ms };
+            (series.sensor, (range, Vec::new(), Vec::new()))
+        })
+        .collect();
+    if let Some(evidence) = page.evidence {
+        for summary in evidence.summaries.iter().flat_map(|summary| summary.extract_excerpts(|_| true)) {
+            if let Some((_, summaries, _)) = parts.get_mut(&summary.range.sensor) {
+                summaries.push(summary);
+            }
+        }
+        for excerpt in evidence.excerpts {
+            if let Some((_, _, excerpts)) = excerpt.get_sensor().and_then(|sensor| parts.get_mut(&sensor)) {
+                excerpts.push(excerpt.into_inner());
+            }
+        }
+    }
+    parts.into_values().collect()
+}
+
+/// An [`ExhibitWriter`] that attaches the archive's timestamp tokens to the seals.
+struct Exporter<'a> {
+    writer: ExhibitWriter,
+    archive: Option<&'a Archive>,
+    range_ms: Range<u64>,
+    /// The cell whose tokens `token_ids` holds, by seal root.
+    listed_cell: Option<CellId>,
+    token_ids: BTreeMap<Hash, Vec<TokenId>>,
+}
+
+impl<'a> Exporter<'a> {
+    fn create(archive: Option<&'a Archive>, range_ms: Range<u64>, output_directory: &Path) -> Result<Self> {
+        ensure!(!range_ms.is_empty(), "the time range is empty");
+        let writer = ExhibitWriter::create(output_directory)?;
+        Ok(Self { writer, archive, range_ms, listed_cell: None, token_ids: BTreeMap::new() })
+    }
+
+    async fn write_page(&mut self, range: SensorRange, summaries: Vec<SummaryExcerpt>, excerpts: Vec<Excerpt>) -> Result<()> {
+        let cell = range.sensor.cell();
+        if let Some(archive) = self.archive
+            && self.listed_cell.replace(cell) != Some(cell)
+        {
+            self.token_ids.clear();
+            for id in archive.list_tokens(cell, self.range_ms.clone()).await? {
+                self.token_ids.entry(id.seal.root).or_default().push(id);
+            }
+        }
+        let anchored = stream::iter(excerpts).map(|excerpt| self.attach_tokens(excerpt));
+        let excerpts = anchored.buffered(CONCURRENT_TOKEN_READS).try_collect().await?;
+        self.writer.write_page(EvidencePage { range, summaries, excerpts })
+    }
+
+    async fn attach_tokens(&self, excerpt: Excerpt) -> Result<AnchoredExcerpt> {
+        let statement = excerpt.statement;
+        let mut anchored = AnchoredExcerpt::from(excerpt);
+        if statement.kind == StatementKind::Seal
+            && let Some((archive, ids)) = self.archive.zip(self.token_ids.get(&statement.root))
+        {
+            for id in ids {
+                anchored.timestamp_tokens.push(archive.read_token(statement.cell, id).await?.as_bytes().to_vec());
+            }
+        }
+        Ok(anchored)
+    }
+
+    async fn finish(self, registry: Arc<Registry>) -> Result<Findings> {
+        let writer = self.writer;
+        tokio::task::spawn_blocking(move || writer.finish(&registry)).await?
+    }
+}

@@ -1,0 +1,260 @@
+//! The file names and JSON types of an exhibit.
+
+use anyhow::{Context, Result, ensure};
+use pastnet_evidence::read::{Listing, SensorRange, SummaryExcerpt};
+use pastnet_evidence::{
+    Excerpt, Hash, Signature, Statement, StatementKind, compute_proof_root, hash_leaf,
+};
+use pastnet_protocol::{SensorId, StationId};
+use serde::{Deserialize, Serialize};
+
+/// The file that holds the rows.
+pub const READINGS_FILE: &str = "readings.csv";
+pub(crate) const HEADER_FILE: &str = "exhibit.json";
+pub(crate) const EVIDENCE_FILE: &str = "evidence.jsonl";
+pub(crate) const REGISTRY_FILE: &str = "registry.txt";
+pub(crate) const REPORT_FILE: &str = "report.html";
+pub(crate) const MANIFEST_FILE: &str = "SHA256SUMS";
+pub(crate) const VERSION: u32 = 1;
+
+/// The content of [`HEADER_FILE`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub version: u32,
+    pub ranges: Vec<SensorRange>,
+}
+
+impl Header {
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let Versioned { version } = serde_json::from_slice(bytes)?;
+        ensure!(version == VERSION, "exhibit version {version} is not supported; expected {VERSION}");
+        let header: Self = serde_json::from_slice(bytes)?;
+        ensure!(!header.ranges.is_empty(), "the exhibit covers no sensor");
+        ensure!(
+            header.ranges.is_sorted_by(|first, second| first.sensor < second.sensor),
+            "the ranges are not in strictly ascending order of sensor"
+        );
+        Ok(header)
+    }
+}
+
+/// An excerpt with the DER RFC 3161 tokens over its statement's digest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AnchoredExcerpt {
+    pub excerpt: Excerpt,
+    pub timestamp_tokens: Vec<Vec<u8>>,
+}
+
+impl From<Excerpt> for AnchoredExcerpt {
+    fn from(excerpt: Excerpt) -> Self {
+        Self { excerpt, timestamp_tokens: Vec::new() }
+    }
+}
+
+/// The summaries and excerpts that prove one sensor's readings in one range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EvidencePage {
+    pub range: SensorRange,
+    pub summaries: Vec<SummaryExcerpt>,
+    pub excerpts: Vec<AnchoredExcerpt>,
+}
+
+impl EvidencePage {
+    /// Returns the page as a line of `evidence.jsonl`, with its line feed.
+    pub fn into_line(self) -> Vec<u8> {
+        let page = PageJson {
+            sensor: self.range.sensor,
+            from_ms: self.range.from_ms,
+            to_ms: self.range.to_ms,
+            summaries: self.summaries.into_iter().map(SummaryJson::from).collect(),
+            excerpts: self.excerpts.into_iter().map(ExcerptJson::from).collect(),
+        };
+        let mut line = serde_json::to_vec(&page).expect("a page has only strings and integers");
+        line.push(b'\n');
+        line
+    }
+
+    /// Parses a line of `evidence.jsonl`, without checking signatures.
+    pub fn from_line(line: &[u8]) -> Result<Self> {
+        let PageJson { sensor, from_ms, to_ms, summaries, excerpts } = serde_json::from_slice(line)?;
+        Ok(Self {
+            range: SensorRange { sensor, from_ms, to_ms },
+            summaries: summaries.into_iter().map(|summary| summary.decode(sensor)).collect::<Result<_>>()?,
+            excerpts: excerpts.into_iter().map(|excerpt| excerpt.decode(sensor)).collect::<Result<_>>()?,
+        })
+    }
+}
+
+/// A byte string that is base64 in JSON.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+struct Base64(Vec<u8>);
+
+impl From<Base64> for String {
+    fn from(bytes: Base64) -> Self {
+        base64::Engine::encode(&base64::prelude::BASE64_STANDARD, bytes.0)
+    }
+}
+
+impl TryFrom<String> for Base64 {
+    type Error = base64::DecodeError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        base64::Engine::decode(&base64::prelude::BASE64_STANDARD, text).map(Self)
+    }
+}
+
+impl Base64 {
+    fn from_hashes(hashes: Vec<Hash>) -> Self {
+        Self(hashes.into_flattened())
+    }
+
+    fn into_hashes(self, field: &str) -> Result<Vec<Hash>> {
+        let (hashes, remainder) = self.0.as_chunks();
+        ensure!(remainder.is_empty(), "the length of {field} is not a multiple of 32 bytes");
+        Ok(hashes.to_vec())
+    }
+
+    fn into_array<const LENGTH: usize>(self, field: &str) -> Result<[u8; LENGTH]> {
+        self.0.try_into().ok().with_context(|| format!("{field} is not {LENGTH} bytes long"))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct PageJson {
+    sensor: SensorId,
+    from_ms: u64,
+    to_ms: u64,
+    summaries: Vec<SummaryJson>,
+    excerpts: Vec<ExcerptJson>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SignatureJson {
+    station: StationId,
+    period: u32,
+    key_proof: Base64,
+    bytes: Base64,
+}
+
+impl From<Signature> for SignatureJson {
+    fn from(Signature { station, period, key_proof, bytes }: Signature) -> Self {
+        Self { station, period, key_proof: Base64(key_proof), bytes: Base64(bytes.to_vec()) }
+    }
+}
+
+impl SignatureJson {
+    fn decode(self) -> Result<Signature> {
+        Ok(Signature {
+            station: self.station,
+            period: self.period,
+            key_proof: self.key_proof.0,
+            bytes: self.bytes.into_array("a signature")?,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct SummaryJson {
+    nonce: Base64,
+    as_of_ms: u64,
+    record_ids: Base64,
+    from_ms: u64,
+    to_ms: u64,
+    sealed: Base64,
+    unsealed: Base64,
+    leaf_index: u32,
+    leaf_count: u32,
+    proof: Base64,
+    signature: SignatureJson,
+}
+
+impl From<SummaryExcerpt> for SummaryJson {
+    fn from(summary: SummaryExcerpt) -> Self {
+        Self {
+            nonce: Base64(summary.nonce.to_vec()),
+            as_of_ms: summary.as_of_ms,
+            record_ids: Base64::from_hashes(summary.record_ids),
+            from_ms: summary.range.from_ms,
+            to_ms: summary.range.to_ms,
+            sealed: Base64::from_hashes(summary.listing.sealed),
+            unsealed: Base64(summary.listing.unsealed),
+            leaf_index: summary.leaf_index,
+            leaf_count: summary.leaf_count,
+            proof: Base64::from_hashes(summary.proof),
+            signature: summary.signature.into(),
+        }
+    }
+}
+
+impl SummaryJson {
+    fn decode(self, sensor: SensorId) -> Result<SummaryExcerpt> {
+        Ok(SummaryExcerpt {
+            nonce: self.nonce.into_array("nonce")?,
+            as_of_ms: self.as_of_ms,
+            record_ids: self.record_ids.into_hashes("record_ids")?,
+            range: SensorRange { sensor, from_ms: self.from_ms, to_ms: self.to_ms },
+            listing: Listing { unsealed: self.unsealed.0, sealed: self.sealed.into_hashes("sealed")? },
+            leaf_count: self.leaf_count,
+            leaf_index: self.leaf_index,
+            proof: self.proof.into_hashes("proof")?,
+            signature: self.signature.decode()?,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "StatementKind", rename_all = "snake_case")]
+enum KindJson {
+    Testimony,
+    Seal,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ExcerptJson {
+    #[serde(with = "KindJson")]
+    kind: StatementKind,
+    leaf: Base64,
+    leaf_index: u32,
+    leaf_count: u32,
+    proof: Base64,
+    signatures: Vec<SignatureJson>,
+    timestamp_tokens: Vec<Base64>,
+}
+
+impl From<AnchoredExcerpt> for ExcerptJson {
+    fn from(AnchoredExcerpt { excerpt, timestamp_tokens }: AnchoredExcerpt) -> Self {
+        Self {
+            kind: excerpt.statement.kind,
+            leaf: Base64(excerpt.leaf),
+            leaf_index: excerpt.leaf_index,
+            leaf_count: excerpt.statement.leaf_count,
+            proof: Base64::from_hashes(excerpt.proof),
+            signatures: excerpt.signatures.into_iter().map(SignatureJson::from).collect(),
+            timestamp_tokens: timestamp_tokens.into_iter().map(Base64).collect(),
+        }
+    }
+}
+
+impl ExcerptJson {
+    fn decode(self, sensor: SensorId) -> Result<AnchoredExcerpt> {
+        let Self { kind, leaf: Base64(leaf), leaf_index, leaf_count, .. } = self;
+        let proof = self.proof.into_hashes("proof")?;
+        let root = compute_proof_root(hash_leaf(&leaf), leaf_index, leaf_count, &proof)
+            .context("an excerpt's proof does not fit its leaf_index and leaf_count")?;
+        let excerpt = Excerpt {
+            statement: Statement { kind, cell: sensor.cell(), leaf_count, root },
+            signatures: self.signatures.into_iter().map(SignatureJson::decode).collect::<Result<_>>()?,
+            leaf_index,
+            leaf,
+            proof,
+        };
+        ensure!(excerpt.get_sensor() == Some(sensor), "an excerpt's leaf is not of sensor {}", sensor.0);
+        let timestamp_tokens = self.timestamp_tokens.into_iter().map(|token| token.0).collect();
+        Ok(AnchoredExcerpt { excerpt, timestamp_tokens })
+    }
+}

@@ -1,0 +1,96 @@
+//! Checks one page of evidence and computes its verdicts.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, bail, ensure};
+use pastnet_anchor::TrustedRoots;
+use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
+use pastnet_evidence::{
+    Reading, Registry, SignatureVerifier, SlotListing, VerifiedExcerpt, evaluate_sensor,
+    reevaluate_sensor, verify_excerpts,
+};
+
+use crate::anchors::Anchors;
+use crate::format::EvidencePage;
+
+/// What pages are checked against.
+#[derive(Clone, Copy)]
+pub(crate) struct PageChecker<'a> {
+    pub registry: &'a Registry,
+    /// `registry` together with the newer records, if any were given.
+    pub newer_registry: Option<&'a Registry>,
+    pub timestamp_roots: Option<&'a TrustedRoots>,
+}
+
+/// The result of a page that passed every check.
+pub(crate) struct CheckedPage {
+    pub range: SensorRange,
+    pub as_of_ms: u64,
+    pub readings: Vec<Reading>,
+    /// The readings under the newer registry.
+    pub newer_readings: Option<Vec<Reading>>,
+    /// Whether `k + 1` of the summaries were signed with keys that no declaration exposes.
+    pub has_trusted_summaries: bool,
+    pub key_periods: Option<RangeInclusive<u32>>,
+    pub anchors: Anchors,
+}
+
+impl PageChecker<'_> {
+    pub fn check_page(&self, verifier: &mut SignatureVerifier, page: EvidencePage) -> Result<CheckedPage> {
+        let (registry, range) = (self.registry, page.range);
+        ensure!(range.from_ms < range.to_ms, "the page's range is empty");
+        let mut listings: Vec<SlotListing<'_>> = Vec::new();
+        for summary in &page.summaries {
+            let station = summary.signature.station.0;
+            let listing = check_summary(registry, verifier, range, summary)
+                .with_context(|| format!("the summary of station {station} is invalid"))?;
+            ensure!(listings.iter().all(|other| other.slot != listing.slot), "slot {} has two summaries", listing.slot);
+            listings.push(listing);
+        }
+        let (excerpts, tokens): (Vec<_>, Vec<_>) =
+            page.excerpts.into_iter().map(|anchored| (anchored.excerpt, anchored.timestamp_tokens)).unzip();
+        let excerpts: Vec<VerifiedExcerpt> = (verify_excerpts(registry, verifier, excerpts).into_iter().enumerate())
+            .map(|(position, result)| result.with_context(|| format!("excerpt {} is invalid", position + 1)))
+            .collect::<Result<_>>()?;
+        let excerpts: Vec<&VerifiedExcerpt> = excerpts.iter().collect();
+
+        let evaluation = evaluate_sensor(registry, range, &listings, &excerpts);
+        if let Some(slot) = evaluation.undelivered_slots.first() {
+            bail!("evidence is missing: the summary of slot {slot} lists a seal or certificate that the page lacks");
+        }
+        let quorum = registry.parameters().quorum;
+        ensure!(evaluation.has_quorum, "the page has {} summaries and needs {}", listings.len(), quorum.size());
+
+        let latest_registry = self.newer_registry.unwrap_or(registry);
+        let undeclared = page.summaries.iter().filter(|summary| !latest_registry.is_signature_declared(&summary.signature));
+        let periods = excerpts.iter().flat_map(|excerpt| &excerpt.signatures).map(|signature| signature.period);
+        Ok(CheckedPage {
+            range,
+            as_of_ms: evaluation.as_of_ms,
+            newer_readings: self.newer_registry.map(|newer| reevaluate_sensor(newer, range, &listings, &excerpts).readings),
+            has_trusted_summaries: undeclared.count() > usize::from(quorum.k),
+            key_periods: periods.clone().min().zip(periods.max()).map(|(first, last)| first..=last),
+            anchors: Anchors::check_tokens(registry, self.timestamp_roots, &excerpts, &tokens, &evaluation.readings),
+            readings: evaluation.readings,
+        })
+    }
+}
+
+/// Checks everything about `summary` but the delivery of its seals and certificates.
+fn check_summary<'a>(
+    registry: &Registry,
+    verifier: &mut SignatureVerifier,
+    range: SensorRange,
+    summary: &'a SummaryExcerpt,
+) -> Result<SlotListing<'a>> {
+    if let Some(id) = registry.list_missing_ids(&summary.record_ids).next() {
+        bail!("it lists registry record {}, which the exhibit omits", hex::encode(id));
+    }
+    let tenure = registry
+        .get_tenure(range.sensor.cell(), summary.signature.station)
+        .context("the station has never held a slot of the sensor's cell")?;
+    verifier.verify(registry, &summary.compute_digest(&registry.fingerprint())?, &summary.signature)?;
+    ensure!(summary.range.covers(&range), "it does not cover the page's range");
+    let as_of_ms = summary.as_of_ms.min(tenure.until_ms.unwrap_or(u64::MAX));
+    Ok(SlotListing { slot: tenure.slot, as_of_ms, listing: &summary.listing })
+}

@@ -1,0 +1,72 @@
+//! `pastnet verify`.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use pastnet_anchor::TrustedRoots;
+use pastnet_evidence::{RootFingerprint, decode_records};
+use pastnet_exhibit::{VerifyOptions, verify_exhibit};
+
+const INCONCLUSIVE_EXIT_CODE: u8 = 3;
+
+const EXAMPLES: &str = "\
+Examples:
+  pastnet verify january --root FINGERPRINT
+  pastnet verify january --root FINGERPRINT --records deployment/registry
+  pastnet verify january --root FINGERPRINT --timestamp-roots authority.pem --json
+
+Exit codes:
+  0  Every row and verdict is supported, and no row is omitted
+  1  The exhibit is rejected
+  3  The rows match the evidence, but a verified row is no longer verified under --records,
+     or completeness is unproven";
+
+/// Check an exhibit with no network and no deployment
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Exhibit directory
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// Fingerprint of the root key, from a source other than the exhibit
+    #[arg(long, value_name = "FINGERPRINT")]
+    root: RootFingerprint,
+    /// Newer registry records: a deployment's `registry` or an exhibit's `registry.txt` (repeatable)
+    #[arg(long, value_name = "FILE")]
+    records: Vec<PathBuf>,
+    /// Root certificates of the trusted RFC 3161 authorities
+    #[arg(long, value_name = "PEM")]
+    timestamp_roots: Option<PathBuf>,
+    /// Print the findings as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_file<T, E: Into<anyhow::Error>>(path: &Path, parse: impl Fn(&[u8]) -> Result<T, E>) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    parse(&bytes).map_err(Into::into).with_context(|| format!("cannot parse {}", path.display()))
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let mut options = VerifyOptions::default();
+    for path in &arguments.records {
+        options.newer_records.extend(parse_file(path, decode_records)?);
+    }
+    if let Some(path) = &arguments.timestamp_roots {
+        options.timestamp_roots = Some(parse_file(path, TrustedRoots::from_pem)?);
+    }
+    let findings = verify_exhibit(&arguments.directory, arguments.root, options).context("the exhibit is rejected")?;
+    let row_count = findings.count_rows();
+    let text = if arguments.json {
+        serde_json::to_string_pretty(&findings)?
+    } else if findings.is_conclusive() {
+        format!("{findings}\nAccepted: the evidence supports all {row_count} rows and their verdicts, and no row is omitted.")
+    } else {
+        format!("{findings}\nNot accepted: the {row_count} rows match the exhibit's evidence, but see \"Changed since\" or \"Completeness unproven\" above.")
+    };
+    writeln!(io::stdout(), "{text}")?;
+    Ok(if findings.is_conclusive() { ExitCode::SUCCESS } else { ExitCode::from(INCONCLUSIVE_EXIT_CODE) })
+}
