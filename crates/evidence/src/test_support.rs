@@ -40,13 +40,23 @@ impl TestReading {
     pub fn at_time(index: u32, timestamp_ms: u64) -> Self {
         let received_s = (timestamp_ms / 1000 + 1) as u32;
         let mantissa = (i64::from(index) % 200 - 100).abs() - 20;
-        Self { index, timestamp_ms, payload: Vec::new(), received_s }.with_values(&[Some(Decimal::new(mantissa, 2))])
+        Self {
+            index,
+            timestamp_ms,
+            payload: Vec::new(),
+            received_s,
+        }
+        .with_values(&[Some(Decimal::new(mantissa, 2))])
     }
 
     /// Replaces the payload.
     pub fn with_values(self, values: &[Option<Decimal>]) -> Self {
-        let payload = Payload::encode(ClockError::from_ms(4000), 0, values).expect("values fit a payload");
-        Self { payload: payload.to_vec(), ..self }
+        let payload =
+            Payload::encode(ClockError::from_ms(4000), 0, values).expect("values fit a payload");
+        Self {
+            payload: payload.to_vec(),
+            ..self
+        }
     }
 
     /// Replaces `received_s`.
@@ -65,15 +75,31 @@ pub fn encode_leaf(sensor: SensorId, readings: &[TestReading]) -> Vec<u8> {
     let mut sorted: Vec<&TestReading> = readings.iter().collect();
     sorted.sort();
     let mut writer = LeafWriter::new(sensor);
-    for TestReading { index, timestamp_ms, payload, received_s } in sorted {
-        writer.push(ReadingRef { index: *index, timestamp_ms: *timestamp_ms, payload }, *received_s);
+    for TestReading {
+        index,
+        timestamp_ms,
+        payload,
+        received_s,
+    } in sorted
+    {
+        writer.push(
+            ReadingRef {
+                index: *index,
+                timestamp_ms: *timestamp_ms,
+                payload,
+            },
+            *received_s,
+        );
     }
     writer.finish()
 }
 
 /// Returns a listing of [`SENSOR`] with the readings `unsealed` and the leaves of `seals`.
 pub fn create_listing(unsealed: &[TestReading], seals: &[Excerpt]) -> Listing {
-    Listing { unsealed: encode_leaf(SENSOR, unsealed), sealed: seals.iter().map(|seal| hash_leaf(&seal.leaf)).collect() }
+    Listing {
+        unsealed: encode_leaf(SENSOR, unsealed),
+        sealed: seals.iter().map(|seal| hash_leaf(&seal.leaf)).collect(),
+    }
 }
 
 /// Returns the definition of a sensor with one variable.
@@ -81,8 +107,15 @@ pub fn create_sensor(name: &str) -> Sensor {
     Sensor {
         name: name.to_owned(),
         site: format!("site of {name}"),
-        coordinates: Some(Coordinates { latitude: 40.25, longitude: -74.5 }),
-        variables: [Variable { name: "stage".to_owned(), unit: "m".to_owned() }].into(),
+        coordinates: Some(Coordinates {
+            latitude: 40.25,
+            longitude: -74.5,
+        }),
+        variables: [Variable {
+            name: "stage".to_owned(),
+            unit: "m".to_owned(),
+        }]
+        .into(),
         sample_period_ms: SAMPLE_PERIOD_MS,
         window_length: 5,
         installed_at_ms: START_MS,
@@ -91,7 +124,10 @@ pub fn create_sensor(name: &str) -> Sensor {
 }
 
 fn encode_neighbour_leaf(sensor: SensorId) -> Vec<u8> {
-    encode_leaf(sensor, &[TestReading::new(0).with_values(&[Some(Decimal::new(NEIGHBOUR_MANTISSA, 0))])])
+    encode_leaf(
+        sensor,
+        &[TestReading::new(0).with_values(&[Some(Decimal::new(NEIGHBOUR_MANTISSA, 0))])],
+    )
 }
 
 /// A deployment of one cell with the default parameters. A clone holds stolen copies of the keys.
@@ -107,11 +143,18 @@ pub struct TestCell {
 impl TestCell {
     /// Derives the deployment from `seed`, with keys in the period of [`START_MS`].
     pub fn new(seed: u8) -> Self {
-        let derive_seed = |purpose: &[u8], number: u16| hash_parts(&[&[seed], purpose, &number.to_be_bytes()]);
+        let derive_seed =
+            |purpose: &[u8], number: u16| hash_parts(&[&[seed], purpose, &number.to_be_bytes()]);
         let root_key = RecordKey::from_seed(&derive_seed(b"root", 0));
         let operator_key = RecordKey::from_seed(&derive_seed(b"operator", 0));
         let signers: Vec<Signer> = (0..STATION_COUNT)
-            .map(|id| Signer::generate(StationId(id), &derive_seed(b"signer", id), get_key_period(START_MS)))
+            .map(|id| {
+                Signer::generate(
+                    StationId(id),
+                    &derive_seed(b"signer", id),
+                    get_key_period(START_MS),
+                )
+            })
             .collect();
         let define_station = |signer: &Signer| {
             let (id, address) = (signer.get_station(), SocketAddr::from(([127, 0, 0, 1], 0)));
@@ -130,15 +173,28 @@ impl TestCell {
         let bodies = [
             RecordBody::Parameters(Parameters::default()),
             RecordBody::Stations(signers.iter().map(define_station).collect()),
-            RecordBody::Cells(vec![Cell { id: CELL, stations: (0..7).map(StationId).collect() }]),
-            RecordBody::Operator(NamedKey { name: "operator".to_owned(), key: operator_key.get_public_key() }),
+            RecordBody::Cells(vec![Cell {
+                id: CELL,
+                stations: (0..7).map(StationId).collect(),
+            }]),
+            RecordBody::Operator(NamedKey {
+                name: "operator".to_owned(),
+                key: operator_key.get_public_key(),
+            }),
             RecordBody::Sensors(SensorBatch {
                 first_sensor: SensorId::new(CELL, 0),
-                sensors: (0..8).map(|number| create_sensor(&format!("sensor-{number}"))).collect(),
+                sensors: (0..8)
+                    .map(|number| create_sensor(&format!("sensor-{number}")))
+                    .collect(),
             }),
         ];
         let registry = Registry::new(root_key.get_fingerprint());
-        let mut cell = Self { root_key, operator_key, registry, signers };
+        let mut cell = Self {
+            root_key,
+            operator_key,
+            registry,
+            signers,
+        };
         for body in bodies {
             cell.add_root_record(body);
         }
@@ -148,7 +204,8 @@ impl TestCell {
     /// Signs `body` with `key`, as issued after all records of the registry.
     pub fn sign_record(&self, key: &RecordKey, body: RecordBody) -> Record {
         let issued_at_ms = START_MS + self.registry.len() as u64;
-        key.sign_record(&self.registry.fingerprint(), issued_at_ms, body).expect("body is well-formed")
+        key.sign_record(&self.registry.fingerprint(), issued_at_ms, body)
+            .expect("body is well-formed")
     }
 
     /// Signs `body` with the root key and inserts it.
@@ -162,12 +219,18 @@ impl TestCell {
     }
 
     fn insert_record(&mut self, record: Record) -> Record {
-        self.registry.insert_all(vec![record.clone()]).expect("record is authorized");
+        self.registry
+            .insert_all(vec![record.clone()])
+            .expect("record is authorized");
         record
     }
 
     fn declare_subject(&mut self, subject: Subject, at_ms: u64) -> Record {
-        self.add_operator_record(RecordBody::Declaration(Declaration { subject, at_ms, reason: "seal broken".to_owned() }))
+        self.add_operator_record(RecordBody::Declaration(Declaration {
+            subject,
+            at_ms,
+            reason: "seal broken".to_owned(),
+        }))
     }
 
     /// Declares [`SENSOR`] compromised from `at_ms`.
@@ -176,15 +239,30 @@ impl TestCell {
     }
 
     /// Declares `stations` captured from `at_ms`.
-    pub fn declare_stations(&mut self, stations: Range<u16>, at_ms: u64, last_proven_period: Option<u32>) {
+    pub fn declare_stations(
+        &mut self,
+        stations: Range<u16>,
+        at_ms: u64,
+        last_proven_period: Option<u32>,
+    ) {
         for station in stations.map(StationId) {
-            self.declare_subject(Subject::Station { station, last_proven_period }, at_ms);
+            self.declare_subject(
+                Subject::Station {
+                    station,
+                    last_proven_period,
+                },
+                at_ms,
+            );
         }
     }
 
     /// Withdraws `declaration` with the operator key.
     pub fn withdraw_declaration(&mut self, declaration: &Record) -> Record {
-        let withdrawal = Withdrawal { declaration: declaration.id(), scope: declaration.scope(), reason: "false alarm".to_owned() };
+        let withdrawal = Withdrawal {
+            declaration: declaration.id(),
+            scope: declaration.scope(),
+            reason: "false alarm".to_owned(),
+        };
         self.add_operator_record(RecordBody::Withdrawal(withdrawal))
     }
 
@@ -199,65 +277,139 @@ impl TestCell {
 
     /// Returns the change that gives `slot` to `station` at `since_ms`, for a holder that last
     /// signed in its signer's present period.
-    pub fn create_change(&self, slot: u8, station: u16, since_ms: u64, listed: &[&Excerpt]) -> SlotChange {
-        let member = self.registry.get_members(CELL).expect("the cell has members")[usize::from(slot)];
+    pub fn create_change(
+        &self,
+        slot: u8,
+        station: u16,
+        since_ms: u64,
+        listed: &[&Excerpt],
+    ) -> SlotChange {
+        let member = self
+            .registry
+            .get_members(CELL)
+            .expect("the cell has members")[usize::from(slot)];
         SlotChange {
             slot,
             generation: member.generation + 1,
             station: StationId(station),
             since_ms,
             last_proven_period: self.signers[usize::from(member.station.0)].period(),
-            listed_roots: listed.iter().map(|excerpt| excerpt.statement.root).collect(),
+            listed_roots: listed
+                .iter()
+                .map(|excerpt| excerpt.statement.root)
+                .collect(),
         }
     }
 
     /// Inserts a replacement with the result of [`Self::create_change`].
-    pub fn replace_station(&mut self, slot: u8, station: u16, since_ms: u64, listed: &[&Excerpt]) -> Record {
+    pub fn replace_station(
+        &mut self,
+        slot: u8,
+        station: u16,
+        since_ms: u64,
+        listed: &[&Excerpt],
+    ) -> Record {
         let change = self.create_change(slot, station, since_ms, listed);
-        self.add_root_record(RecordBody::Replacement(Replacement { cell: CELL, change, reason: "flooded".to_owned() }))
+        self.add_root_record(RecordBody::Replacement(Replacement {
+            cell: CELL,
+            change,
+            reason: "flooded".to_owned(),
+        }))
     }
 
     /// Evolves all signers to the period of `wall_ms`.
     pub fn evolve_keys(&mut self, wall_ms: u64) {
         for signer in &mut self.signers {
-            signer.evolve_to(get_key_period(wall_ms)).expect("wall_ms is not in an earlier period");
+            signer
+                .evolve_to(get_key_period(wall_ms))
+                .expect("wall_ms is not in an earlier period");
         }
     }
 
-    fn sign_statement(&self, kind: StatementKind, stations: impl IntoIterator<Item = u16>, readings: &[TestReading]) -> Excerpt {
-        let leaves = [encode_neighbour_leaf(SensorId(SENSOR.0 - 1)), encode_leaf(SENSOR, readings), encode_neighbour_leaf(SensorId(SENSOR.0 + 1))];
-        let tree = MerkleTree::from_leaf_hashes(leaves.iter().map(|leaf| hash_leaf(leaf)).collect());
+    fn sign_statement(
+        &self,
+        kind: StatementKind,
+        stations: impl IntoIterator<Item = u16>,
+        readings: &[TestReading],
+    ) -> Excerpt {
+        let leaves = [
+            encode_neighbour_leaf(SensorId(SENSOR.0 - 1)),
+            encode_leaf(SENSOR, readings),
+            encode_neighbour_leaf(SensorId(SENSOR.0 + 1)),
+        ];
+        let tree =
+            MerkleTree::from_leaf_hashes(leaves.iter().map(|leaf| hash_leaf(leaf)).collect());
         let statement = Statement::from_tree(kind, CELL, &tree);
         let digest = statement.digest(&self.registry.fingerprint());
-        let signatures = stations.into_iter().map(|station| self.signers[usize::from(station)].sign(&digest)).collect();
+        let signatures = stations
+            .into_iter()
+            .map(|station| self.signers[usize::from(station)].sign(&digest))
+            .collect();
         let [_, leaf, _] = leaves;
-        Excerpt { statement, signatures, leaf_index: 1, leaf, proof: tree.prove(1) }
+        Excerpt {
+            statement,
+            signatures,
+            leaf_index: 1,
+            leaf,
+            proof: tree.prove(1),
+        }
     }
 
     /// Returns [`SENSOR`]'s excerpt of a seal that `stations` signed.
-    pub fn sign_seal(&self, stations: impl IntoIterator<Item = u16>, readings: &[TestReading]) -> Excerpt {
+    pub fn sign_seal(
+        &self,
+        stations: impl IntoIterator<Item = u16>,
+        readings: &[TestReading],
+    ) -> Excerpt {
         self.sign_statement(StatementKind::Seal, stations, readings)
     }
 
     /// Returns [`SENSOR`]'s excerpt of one testimony by each of `stations`.
-    pub fn sign_testimony(&self, stations: impl IntoIterator<Item = u16>, readings: &[TestReading]) -> Vec<Excerpt> {
-        stations.into_iter().map(|station| self.sign_statement(StatementKind::Testimony, [station], readings)).collect()
+    pub fn sign_testimony(
+        &self,
+        stations: impl IntoIterator<Item = u16>,
+        readings: &[TestReading],
+    ) -> Vec<Excerpt> {
+        stations
+            .into_iter()
+            .map(|station| self.sign_statement(StatementKind::Testimony, [station], readings))
+            .collect()
     }
 
     /// Returns the summary by `station` of [`SENSOR`] and the next sensor over `times_ms`.
-    pub fn sign_summary(&self, station: u16, times_ms: Range<u64>, as_of_ms: u64, listing: &Listing) -> Summary {
+    pub fn sign_summary(
+        &self,
+        station: u16,
+        times_ms: Range<u64>,
+        as_of_ms: u64,
+        listing: &Listing,
+    ) -> Summary {
         let sensors = [SENSOR, SensorId(SENSOR.0 + 1)];
-        let ranges = sensors.map(|sensor| SensorRange { sensor, from_ms: times_ms.start, to_ms: times_ms.end });
-        let selection = Selection { cell: CELL, sensors: ranges.to_vec() };
+        let ranges = sensors.map(|sensor| SensorRange {
+            sensor,
+            from_ms: times_ms.start,
+            to_ms: times_ms.end,
+        });
+        let selection = Selection {
+            cell: CELL,
+            sensors: ranges.to_vec(),
+        };
         let body = SummaryBody {
             nonce: [7; 16],
             complete: selection.get_end_cursor(),
             selection,
             as_of_ms,
             record_ids: self.registry.list_relevant_record_ids(CELL, &sensors),
-            listings: vec![listing.clone(), Listing { unsealed: encode_neighbour_leaf(sensors[1]), sealed: Vec::new() }],
+            listings: vec![
+                listing.clone(),
+                Listing {
+                    unsealed: encode_neighbour_leaf(sensors[1]),
+                    sealed: Vec::new(),
+                },
+            ],
         };
-        let signature = self.signers[usize::from(station)].sign(&body.digest(&self.registry.fingerprint()));
+        let signature =
+            self.signers[usize::from(station)].sign(&body.digest(&self.registry.fingerprint()));
         Summary { body, signature }
     }
 }

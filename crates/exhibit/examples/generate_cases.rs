@@ -9,7 +9,14 @@ use anyhow::{Context, Result};
 mod cases;
 
 fn main() -> Result<()> {
-    let directory = PathBuf::from(std::env::args_os().nth(1).context("usage: generate_cases DIR")?);
+    let directory = PathBuf::from(
+        std::env::args_os()
+            .nth(1)
+            .context("usage: generate_cases DIR")?,
+    );
     let cases = cases::write_cases(&directory);
-    Ok(std::fs::write(directory.join("cases.json"), serde_json::to_string_pretty(&cases)?)?)
+    Ok(std::fs::write(
+        directory.join("cases.json"),
+        serde_json::to_string_pretty(&cases)?,
+    )?)
 }

@@ -35,33 +35,52 @@ impl Anchors {
     ) -> Self {
         let token_count = tokens.iter().map(|tokens| tokens.len() as u64).sum();
         let Some(roots) = roots.filter(|_| token_count > 0) else {
-            return Self { unchecked_token_count: token_count, ..Self::default() };
+            return Self {
+                unchecked_token_count: token_count,
+                ..Self::default()
+            };
         };
         let list_valid_tokens = |(excerpt, tokens): (&&VerifiedExcerpt, &Vec<Vec<u8>>)| {
             let digest = excerpt.statement.digest(&registry.fingerprint());
             let parsed = tokens.iter().filter_map(|token| Token::parse(token).ok());
-            parsed.filter(|token| token.imprint() == digest && token.verify(roots).is_ok()).collect()
+            parsed
+                .filter(|token| token.imprint() == digest && token.verify(roots).is_ok())
+                .collect()
         };
-        let valid_tokens: Vec<Vec<Token>> = excerpts.par_iter().zip(tokens).map(list_valid_tokens).collect();
+        let valid_tokens: Vec<Vec<Token>> = excerpts
+            .par_iter()
+            .zip(tokens)
+            .map(list_valid_tokens)
+            .collect();
 
         let mut token_times_ms = vec![u64::MAX; readings.len()];
         for (excerpt, tokens) in excerpts.iter().zip(&valid_tokens) {
-            let Some(time_ms) = tokens.iter().map(Token::time_ms).min() else { continue };
+            let Some(time_ms) = tokens.iter().map(Token::time_ms).min() else {
+                continue;
+            };
             for (reading, _) in excerpt.list_readings() {
                 if let Some(position) = Reading::find_position(readings, reading) {
                     token_times_ms[position] = token_times_ms[position].min(time_ms);
                 }
             }
         }
-        let anchored = (readings.iter().zip(token_times_ms.iter().copied()))
-            .filter(|(reading, time_ms)| reading.verdict == Verdict::Verified && *time_ms != u64::MAX);
+        let anchored =
+            (readings.iter().zip(token_times_ms.iter().copied())).filter(|(reading, time_ms)| {
+                reading.verdict == Verdict::Verified && *time_ms != u64::MAX
+            });
         Self {
             unchecked_token_count: 0,
             rejected_token_count: token_count - valid_tokens.iter().flatten().count() as u64,
             reading_count: anchored.clone().count() as u64,
             latest_time_ms: anchored.clone().map(|(_, time_ms)| time_ms).max(),
-            max_delay_ms: anchored.map(|(reading, time_ms)| time_ms.saturating_sub(reading.timestamp_ms)).max(),
-            authorities: valid_tokens.iter().flatten().map(Token::authority).collect(),
+            max_delay_ms: anchored
+                .map(|(reading, time_ms)| time_ms.saturating_sub(reading.timestamp_ms))
+                .max(),
+            authorities: valid_tokens
+                .iter()
+                .flatten()
+                .map(Token::authority)
+                .collect(),
         }
     }
 

@@ -44,17 +44,23 @@ impl EvidenceFile<'_> {
     ) -> Result<(Findings, W)> {
         let mut findings = FindingsBuilder::new(self.registry, self.ranges)?;
         let mut rows = RowWriter::new(Format::Csv, output)?;
-        let mut tiling = Tiling { remaining: self.ranges, covered_until_ms: None };
+        let mut tiling = Tiling {
+            remaining: self.ranges,
+            covered_until_ms: None,
+        };
         thread::scope(|scope| -> Result<()> {
             let (sender, batches) = mpsc::sync_channel(0);
-            let checker = scope.spawn(move || self.check_batches(|batch| sender.send(batch).is_ok()));
+            let checker =
+                scope.spawn(move || self.check_batches(|batch| sender.send(batch).is_ok()));
             for page in batches.into_iter().flatten() {
                 tiling.advance(page.range)?;
                 findings.add_page(&page);
                 inspect_page(&page);
                 rows.write_page(&self.convert_page(page))?;
             }
-            checker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            checker
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })?;
         tiling.finish()?;
         Ok((findings.finish(), rows.finish()?))
@@ -70,16 +76,23 @@ impl EvidenceFile<'_> {
         let mut input = open_file(self.directory, EVIDENCE_FILE)?;
         let mut line_count = 0;
         loop {
-            let lines = read_batch(&mut input).with_context(|| format!("cannot read {EVIDENCE_FILE}"))?;
-            let check_line = |verifier: &mut SignatureVerifier, (offset, line): (usize, Vec<u8>)| {
+            let lines =
+                read_batch(&mut input).with_context(|| format!("cannot read {EVIDENCE_FILE}"))?;
+            let check_line = |verifier: &mut SignatureVerifier,
+                              (offset, line): (usize, Vec<u8>)| {
                 let page = EvidencePage::from_line(&line);
                 drop(line);
                 page.and_then(|page| checker.check_page(verifier, page))
                     .with_context(|| format!("{EVIDENCE_FILE} line {}", line_count + offset + 1))
             };
-            let numbered = lines.into_par_iter().enumerate().with_min_len(MIN_PAGES_PER_TASK);
+            let numbered = lines
+                .into_par_iter()
+                .enumerate()
+                .with_min_len(MIN_PAGES_PER_TASK);
             // Collecting the results first makes the reported error the earliest one.
-            let results: Vec<_> = numbered.map_init(SignatureVerifier::default, check_line).collect();
+            let results: Vec<_> = numbered
+                .map_init(SignatureVerifier::default, check_line)
+                .collect();
             let batch: Vec<CheckedPage> = results.into_iter().collect::<Result<_>>()?;
             line_count += batch.len();
             if batch.is_empty() || !emit_batch(batch) {
@@ -89,13 +102,22 @@ impl EvidenceFile<'_> {
     }
 
     fn convert_page(&self, page: CheckedPage) -> Page {
-        let SensorRange { sensor, from_ms, to_ms } = page.range;
+        let SensorRange {
+            sensor,
+            from_ms,
+            to_ms,
+        } = page.range;
         Page {
             cell: sensor.cell(),
             registry: Arc::clone(self.registry),
             has_quorum: true,
             as_of_ms: page.as_of_ms,
-            series: vec![Series { sensor, from_ms, to_ms, readings: page.readings }],
+            series: vec![Series {
+                sensor,
+                from_ms,
+                to_ms,
+                readings: page.readings,
+            }],
             evidence: None,
         }
     }
@@ -105,10 +127,17 @@ fn read_batch(input: &mut impl BufRead) -> Result<Vec<Vec<u8>>> {
     let (mut lines, mut batch_bytes) = (Vec::new(), 0);
     while batch_bytes < BATCH_BYTES {
         let mut line = Vec::new();
-        if input.take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut line)? == 0 {
+        if input
+            .take(MAX_LINE_BYTES + 1)
+            .read_until(b'\n', &mut line)?
+            == 0
+        {
             break;
         }
-        ensure!(line.len() as u64 <= MAX_LINE_BYTES, "a line exceeds {MAX_LINE_BYTES} bytes");
+        ensure!(
+            line.len() as u64 <= MAX_LINE_BYTES,
+            "a line exceeds {MAX_LINE_BYTES} bytes"
+        );
         batch_bytes += line.len() + size_of::<Result<CheckedPage>>();
         lines.push(line);
     }
@@ -125,11 +154,16 @@ struct Tiling<'a> {
 impl Tiling<'_> {
     fn get_uncovered_range(&self) -> Option<SensorRange> {
         let range = self.remaining.first()?;
-        Some(SensorRange { from_ms: self.covered_until_ms.unwrap_or(range.from_ms), ..*range })
+        Some(SensorRange {
+            from_ms: self.covered_until_ms.unwrap_or(range.from_ms),
+            ..*range
+        })
     }
 
     fn advance(&mut self, page: SensorRange) -> Result<()> {
-        let expected = self.get_uncovered_range().context("a page follows the last claimed range")?;
+        let expected = self
+            .get_uncovered_range()
+            .context("a page follows the last claimed range")?;
         ensure!(
             expected.covers(&page) && expected.from_ms == page.from_ms,
             "evidence is missing or out of order: expected a page at the start of {expected:?}, found {page:?}"

@@ -27,7 +27,10 @@ pub async fn export_exhibit(
     output_directory: &Path,
 ) -> Result<Findings> {
     let mut exporter = Exporter::create(archive, range_ms.clone(), output_directory)?;
-    let query = Query { keep_evidence: true, ..Query::new(sensors.to_vec(), range_ms.start, range_ms.end) };
+    let query = Query {
+        keep_evidence: true,
+        ..Query::new(sensors.to_vec(), range_ms.start, range_ms.end)
+    };
     let mut pages = client.read(query);
     let mut has_quorum = true;
     while let Some(page) = pages.next().await {
@@ -56,8 +59,14 @@ pub async fn export_archived_exhibit(
 ) -> Result<Findings> {
     let mut exporter = Exporter::create(Some(archive), range_ms.clone(), output_directory)?;
     for &sensor in BTreeSet::from_iter(sensors) {
-        let name = registry.get_sensor(sensor).map_or("", |definition| &definition.name);
-        let range = SensorRange { sensor, from_ms: range_ms.start, to_ms: range_ms.end };
+        let name = registry
+            .get_sensor(sensor)
+            .map_or("", |definition| &definition.name);
+        let range = SensorRange {
+            sensor,
+            from_ms: range_ms.start,
+            to_ms: range_ms.end,
+        };
         let mut reader = SensorReader::open(archive, range).await?;
         let mut has_evidence = false;
         while let Some(evidence) = reader.read_next().await? {
@@ -67,7 +76,10 @@ pub async fn export_archived_exhibit(
                 .with_context(|| format!("cannot add the archived evidence of sensor {name:?}"))?;
             has_evidence = true;
         }
-        ensure!(has_evidence, "the archive has no checkpoint of sensor {name:?} in the requested range");
+        ensure!(
+            has_evidence,
+            "the archive has no checkpoint of sensor {name:?} in the requested range"
+        );
     }
     exporter.finish(registry).await
 }
@@ -76,18 +88,29 @@ pub async fn export_archived_exhibit(
 fn split_page(page: Page) -> Vec<(SensorRange, Vec<SummaryExcerpt>, Vec<Excerpt>)> {
     let mut parts: BTreeMap<SensorId, _> = (page.series.iter())
         .map(|series| {
-            let range = SensorRange { sensor: series.sensor, from_ms: series.from_ms, to_ms: series.to_ms };
+            let range = SensorRange {
+                sensor: series.sensor,
+                from_ms: series.from_ms,
+                to_ms: series.to_ms,
+            };
             (series.sensor, (range, Vec::new(), Vec::new()))
         })
         .collect();
     if let Some(evidence) = page.evidence {
-        for summary in evidence.summaries.iter().flat_map(|summary| summary.extract_excerpts(|_| true)) {
+        for summary in evidence
+            .summaries
+            .iter()
+            .flat_map(|summary| summary.extract_excerpts(|_| true))
+        {
             if let Some((_, summaries, _)) = parts.get_mut(&summary.range.sensor) {
                 summaries.push(summary);
             }
         }
         for excerpt in evidence.excerpts {
-            if let Some((_, _, excerpts)) = excerpt.get_sensor().and_then(|sensor| parts.get_mut(&sensor)) {
+            if let Some((_, _, excerpts)) = excerpt
+                .get_sensor()
+                .and_then(|sensor| parts.get_mut(&sensor))
+            {
                 excerpts.push(excerpt.into_inner());
             }
         }
@@ -106,13 +129,28 @@ struct Exporter<'a> {
 }
 
 impl<'a> Exporter<'a> {
-    fn create(archive: Option<&'a Archive>, range_ms: Range<u64>, output_directory: &Path) -> Result<Self> {
+    fn create(
+        archive: Option<&'a Archive>,
+        range_ms: Range<u64>,
+        output_directory: &Path,
+    ) -> Result<Self> {
         ensure!(!range_ms.is_empty(), "the time range is empty");
         let writer = ExhibitWriter::create(output_directory)?;
-        Ok(Self { writer, archive, range_ms, listed_cell: None, token_ids: BTreeMap::new() })
+        Ok(Self {
+            writer,
+            archive,
+            range_ms,
+            listed_cell: None,
+            token_ids: BTreeMap::new(),
+        })
     }
 
-    async fn write_page(&mut self, range: SensorRange, summaries: Vec<SummaryExcerpt>, excerpts: Vec<Excerpt>) -> Result<()> {
+    async fn write_page(
+        &mut self,
+        range: SensorRange,
+        summaries: Vec<SummaryExcerpt>,
+        excerpts: Vec<Excerpt>,
+    ) -> Result<()> {
         let cell = range.sensor.cell();
         if let Some(archive) = self.archive
             && self.listed_cell.replace(cell) != Some(cell)
@@ -123,8 +161,15 @@ impl<'a> Exporter<'a> {
             }
         }
         let anchored = stream::iter(excerpts).map(|excerpt| self.attach_tokens(excerpt));
-        let excerpts = anchored.buffered(CONCURRENT_TOKEN_READS).try_collect().await?;
-        self.writer.write_page(EvidencePage { range, summaries, excerpts })
+        let excerpts = anchored
+            .buffered(CONCURRENT_TOKEN_READS)
+            .try_collect()
+            .await?;
+        self.writer.write_page(EvidencePage {
+            range,
+            summaries,
+            excerpts,
+        })
     }
 
     async fn attach_tokens(&self, excerpt: Excerpt) -> Result<AnchoredExcerpt> {
@@ -134,7 +179,13 @@ impl<'a> Exporter<'a> {
             && let Some((archive, ids)) = self.archive.zip(self.token_ids.get(&statement.root))
         {
             for id in ids {
-                anchored.timestamp_tokens.push(archive.read_token(statement.cell, id).await?.as_bytes().to_vec());
+                anchored.timestamp_tokens.push(
+                    archive
+                        .read_token(statement.cell, id)
+                        .await?
+                        .as_bytes()
+                        .to_vec(),
+                );
             }
         }
         Ok(anchored)

@@ -62,7 +62,10 @@ pub struct Findings {
 impl Findings {
     /// Returns the number of rows.
     pub fn count_rows(&self) -> u64 {
-        self.sensors.iter().flat_map(|sensor| sensor.row_counts.values()).sum()
+        self.sensors
+            .iter()
+            .flat_map(|sensor| sensor.row_counts.values())
+            .sum()
     }
 
     /// Returns whether completeness is proven and every verified row is still verified.
@@ -96,9 +99,9 @@ fn count_rows(reading: &Reading) -> u64 {
 impl<'a> FindingsBuilder<'a> {
     pub fn new(registry: &'a Registry, ranges: &'a [SensorRange]) -> Result<Self> {
         let start_sensor = |range: &SensorRange| {
-            let sensor = registry
-                .get_sensor(range.sensor)
-                .with_context(|| format!("the registry does not define sensor {}", range.sensor.0))?;
+            let sensor = registry.get_sensor(range.sensor).with_context(|| {
+                format!("the registry does not define sensor {}", range.sensor.0)
+            })?;
             let findings = SensorFindings {
                 sensor: sensor.name.clone(),
                 site: sensor.site.clone(),
@@ -111,7 +114,12 @@ impl<'a> FindingsBuilder<'a> {
                 changes: Vec::new(),
             };
             let gaps = GapFinder::new(sensor, range.from_ms);
-            Ok(SensorTotals { findings, gaps, latest_as_of_ms: 0, changes: BTreeMap::new() })
+            Ok(SensorTotals {
+                findings,
+                gaps,
+                latest_as_of_ms: 0,
+                changes: BTreeMap::new(),
+            })
         };
         let findings = Findings {
             root_fingerprint: registry.fingerprint(),
@@ -122,7 +130,12 @@ impl<'a> FindingsBuilder<'a> {
             completeness_warnings: BTreeSet::new(),
             sensors: Vec::new(),
         };
-        Ok(Self { registry, ranges, sensors: ranges.iter().map(start_sensor).collect::<Result<_>>()?, findings })
+        Ok(Self {
+            registry,
+            ranges,
+            sensors: ranges.iter().map(start_sensor).collect::<Result<_>>()?,
+            findings,
+        })
     }
 
     pub fn add_page(&mut self, page: &CheckedPage) {
@@ -142,23 +155,39 @@ impl<'a> FindingsBuilder<'a> {
                 cell.0
             ));
         }
-        for recovery in self.registry.list_recoveries(cell).filter(|recovery| recovery.at_ms > page.range.from_ms) {
+        for recovery in self
+            .registry
+            .list_recoveries(cell)
+            .filter(|recovery| recovery.at_ms > page.range.from_ms)
+        {
             findings.completeness_warnings.insert(format!(
                 "cell {} lost its quorum and was recovered at {}; earlier readings may be missing",
                 cell.0,
                 format_timestamp(recovery.at_ms)
             ));
         }
-        let position = self.ranges.partition_point(|range| range.sensor < page.range.sensor);
+        let position = self
+            .ranges
+            .partition_point(|range| range.sensor < page.range.sensor);
         self.sensors[position].add_page(page);
     }
 
     pub fn finish(mut self) -> Findings {
         for totals in self.sensors {
-            let (gaps, gap_count) = totals.gaps.finish(totals.findings.to_ms.min(totals.latest_as_of_ms));
+            let (gaps, gap_count) = totals
+                .gaps
+                .finish(totals.findings.to_ms.min(totals.latest_as_of_ms));
             let changes = totals.changes.into_values().collect();
-            self.findings.declarations_as_of_ms = self.findings.declarations_as_of_ms.min(totals.latest_as_of_ms);
-            self.findings.sensors.push(SensorFindings { gaps, gap_count, changes, ..totals.findings });
+            self.findings.declarations_as_of_ms = self
+                .findings
+                .declarations_as_of_ms
+                .min(totals.latest_as_of_ms);
+            self.findings.sensors.push(SensorFindings {
+                gaps,
+                gap_count,
+                changes,
+                ..totals.findings
+            });
         }
         self.findings
     }
@@ -168,14 +197,28 @@ impl SensorTotals {
     fn add_page(&mut self, page: &CheckedPage) {
         self.latest_as_of_ms = self.latest_as_of_ms.max(page.as_of_ms);
         self.gaps.add_readings(&page.readings);
-        for run in page.readings.chunk_by(|first, second| first.verdict == second.verdict) {
-            *self.findings.row_counts.entry(run[0].verdict.name()).or_default() += run.iter().map(count_rows).sum::<u64>();
+        for run in page
+            .readings
+            .chunk_by(|first, second| first.verdict == second.verdict)
+        {
+            *self
+                .findings
+                .row_counts
+                .entry(run[0].verdict.name())
+                .or_default() += run.iter().map(count_rows).sum::<u64>();
         }
-        let Some(newer_readings) = &page.newer_readings else { return };
+        let Some(newer_readings) = &page.newer_readings else {
+            return;
+        };
         for (position, reading) in page.readings.iter().enumerate() {
-            let is_same_reading = |newer: &&Reading| newer.as_reading_ref() == reading.as_reading_ref();
-            let newer = (newer_readings.get(position).filter(is_same_reading))
-                .or_else(|| Some(&newer_readings[Reading::find_position(newer_readings, reading.as_reading_ref())?]));
+            let is_same_reading =
+                |newer: &&Reading| newer.as_reading_ref() == reading.as_reading_ref();
+            let newer = (newer_readings.get(position).filter(is_same_reading)).or_else(|| {
+                Some(
+                    &newer_readings
+                        [Reading::find_position(newer_readings, reading.as_reading_ref())?],
+                )
+            });
             let current = newer.map(|newer| newer.verdict);
             if current != Some(reading.verdict) && count_rows(reading) > 0 {
                 self.add_change(reading, current);
@@ -184,14 +227,17 @@ impl SensorTotals {
     }
 
     fn add_change(&mut self, reading: &Reading, current: Option<Verdict>) {
-        let change = self.changes.entry((reading.verdict, current)).or_insert_with(|| VerdictChange {
-            previous: reading.verdict.to_string(),
-            current: current.map_or("unsupported".to_owned(), |verdict| verdict.to_string()),
-            was_verified: reading.verdict == Verdict::Verified,
-            row_count: 0,
-            first_timestamp_ms: u64::MAX,
-            last_timestamp_ms: 0,
-        });
+        let change = self
+            .changes
+            .entry((reading.verdict, current))
+            .or_insert_with(|| VerdictChange {
+                previous: reading.verdict.to_string(),
+                current: current.map_or("unsupported".to_owned(), |verdict| verdict.to_string()),
+                was_verified: reading.verdict == Verdict::Verified,
+                row_count: 0,
+                first_timestamp_ms: u64::MAX,
+                last_timestamp_ms: 0,
+            });
         change.row_count += count_rows(reading);
         change.first_timestamp_ms = change.first_timestamp_ms.min(reading.timestamp_ms);
         change.last_timestamp_ms = change.last_timestamp_ms.max(reading.timestamp_ms);

@@ -31,11 +31,16 @@ impl Header {
             version: u32,
         }
         let Versioned { version } = serde_json::from_slice(bytes)?;
-        ensure!(version == VERSION, "exhibit version {version} is not supported; expected {VERSION}");
+        ensure!(
+            version == VERSION,
+            "exhibit version {version} is not supported; expected {VERSION}"
+        );
         let header: Self = serde_json::from_slice(bytes)?;
         ensure!(!header.ranges.is_empty(), "the exhibit covers no sensor");
         ensure!(
-            header.ranges.is_sorted_by(|first, second| first.sensor < second.sensor),
+            header
+                .ranges
+                .is_sorted_by(|first, second| first.sensor < second.sensor),
             "the ranges are not in strictly ascending order of sensor"
         );
         Ok(header)
@@ -51,7 +56,10 @@ pub struct AnchoredExcerpt {
 
 impl From<Excerpt> for AnchoredExcerpt {
     fn from(excerpt: Excerpt) -> Self {
-        Self { excerpt, timestamp_tokens: Vec::new() }
+        Self {
+            excerpt,
+            timestamp_tokens: Vec::new(),
+        }
     }
 }
 
@@ -80,11 +88,27 @@ impl EvidencePage {
 
     /// Parses a line of `evidence.jsonl`, without checking signatures.
     pub fn from_line(line: &[u8]) -> Result<Self> {
-        let PageJson { sensor, from_ms, to_ms, summaries, excerpts } = serde_json::from_slice(line)?;
+        let PageJson {
+            sensor,
+            from_ms,
+            to_ms,
+            summaries,
+            excerpts,
+        } = serde_json::from_slice(line)?;
         Ok(Self {
-            range: SensorRange { sensor, from_ms, to_ms },
-            summaries: summaries.into_iter().map(|summary| summary.decode(sensor)).collect::<Result<_>>()?,
-            excerpts: excerpts.into_iter().map(|excerpt| excerpt.decode(sensor)).collect::<Result<_>>()?,
+            range: SensorRange {
+                sensor,
+                from_ms,
+                to_ms,
+            },
+            summaries: summaries
+                .into_iter()
+                .map(|summary| summary.decode(sensor))
+                .collect::<Result<_>>()?,
+            excerpts: excerpts
+                .into_iter()
+                .map(|excerpt| excerpt.decode(sensor))
+                .collect::<Result<_>>()?,
         })
     }
 }
@@ -115,12 +139,18 @@ impl Base64 {
 
     fn into_hashes(self, field: &str) -> Result<Vec<Hash>> {
         let (hashes, remainder) = self.0.as_chunks();
-        ensure!(remainder.is_empty(), "the length of {field} is not a multiple of 32 bytes");
+        ensure!(
+            remainder.is_empty(),
+            "the length of {field} is not a multiple of 32 bytes"
+        );
         Ok(hashes.to_vec())
     }
 
     fn into_array<const LENGTH: usize>(self, field: &str) -> Result<[u8; LENGTH]> {
-        self.0.try_into().ok().with_context(|| format!("{field} is not {LENGTH} bytes long"))
+        self.0
+            .try_into()
+            .ok()
+            .with_context(|| format!("{field} is not {LENGTH} bytes long"))
     }
 }
 
@@ -142,8 +172,20 @@ struct SignatureJson {
 }
 
 impl From<Signature> for SignatureJson {
-    fn from(Signature { station, period, key_proof, bytes }: Signature) -> Self {
-        Self { station, period, key_proof: Base64(key_proof), bytes: Base64(bytes.to_vec()) }
+    fn from(
+        Signature {
+            station,
+            period,
+            key_proof,
+            bytes,
+        }: Signature,
+    ) -> Self {
+        Self {
+            station,
+            period,
+            key_proof: Base64(key_proof),
+            bytes: Base64(bytes.to_vec()),
+        }
     }
 }
 
@@ -197,8 +239,15 @@ impl SummaryJson {
             nonce: self.nonce.into_array("nonce")?,
             as_of_ms: self.as_of_ms,
             record_ids: self.record_ids.into_hashes("record_ids")?,
-            range: SensorRange { sensor, from_ms: self.from_ms, to_ms: self.to_ms },
-            listing: Listing { unsealed: self.unsealed.0, sealed: self.sealed.into_hashes("sealed")? },
+            range: SensorRange {
+                sensor,
+                from_ms: self.from_ms,
+                to_ms: self.to_ms,
+            },
+            listing: Listing {
+                unsealed: self.unsealed.0,
+                sealed: self.sealed.into_hashes("sealed")?,
+            },
             leaf_count: self.leaf_count,
             leaf_index: self.leaf_index,
             proof: self.proof.into_hashes("proof")?,
@@ -227,14 +276,23 @@ struct ExcerptJson {
 }
 
 impl From<AnchoredExcerpt> for ExcerptJson {
-    fn from(AnchoredExcerpt { excerpt, timestamp_tokens }: AnchoredExcerpt) -> Self {
+    fn from(
+        AnchoredExcerpt {
+            excerpt,
+            timestamp_tokens,
+        }: AnchoredExcerpt,
+    ) -> Self {
         Self {
             kind: excerpt.statement.kind,
             leaf: Base64(excerpt.leaf),
             leaf_index: excerpt.leaf_index,
             leaf_count: excerpt.statement.leaf_count,
             proof: Base64::from_hashes(excerpt.proof),
-            signatures: excerpt.signatures.into_iter().map(SignatureJson::from).collect(),
+            signatures: excerpt
+                .signatures
+                .into_iter()
+                .map(SignatureJson::from)
+                .collect(),
             timestamp_tokens: timestamp_tokens.into_iter().map(Base64).collect(),
         }
     }
@@ -242,19 +300,45 @@ impl From<AnchoredExcerpt> for ExcerptJson {
 
 impl ExcerptJson {
     fn decode(self, sensor: SensorId) -> Result<AnchoredExcerpt> {
-        let Self { kind, leaf: Base64(leaf), leaf_index, leaf_count, .. } = self;
+        let Self {
+            kind,
+            leaf: Base64(leaf),
+            leaf_index,
+            leaf_count,
+            ..
+        } = self;
         let proof = self.proof.into_hashes("proof")?;
         let root = compute_proof_root(hash_leaf(&leaf), leaf_index, leaf_count, &proof)
             .context("an excerpt's proof does not fit its leaf_index and leaf_count")?;
         let excerpt = Excerpt {
-            statement: Statement { kind, cell: sensor.cell(), leaf_count, root },
-            signatures: self.signatures.into_iter().map(SignatureJson::decode).collect::<Result<_>>()?,
+            statement: Statement {
+                kind,
+                cell: sensor.cell(),
+                leaf_count,
+                root,
+            },
+            signatures: self
+                .signatures
+                .into_iter()
+                .map(SignatureJson::decode)
+                .collect::<Result<_>>()?,
             leaf_index,
             leaf,
             proof,
         };
-        ensure!(excerpt.get_sensor() == Some(sensor), "an excerpt's leaf is not of sensor {}", sensor.0);
-        let timestamp_tokens = self.timestamp_tokens.into_iter().map(|token| token.0).collect();
-        Ok(AnchoredExcerpt { excerpt, timestamp_tokens })
+        ensure!(
+            excerpt.get_sensor() == Some(sensor),
+            "an excerpt's leaf is not of sensor {}",
+            sensor.0
+        );
+        let timestamp_tokens = self
+            .timestamp_tokens
+            .into_iter()
+            .map(|token| token.0)
+            .collect();
+        Ok(AnchoredExcerpt {
+            excerpt,
+            timestamp_tokens,
+        })
     }
 }

@@ -28,7 +28,9 @@ pub(crate) struct GapFinder {
 impl GapFinder {
     pub fn new(sensor: &Sensor, from_ms: u64) -> Self {
         Self {
-            max_interval_ms: sensor.sample_period_ms.saturating_add(sensor.sample_period_ms / 2),
+            max_interval_ms: sensor
+                .sample_period_ms
+                .saturating_add(sensor.sample_period_ms / 2),
             previous_ms: from_ms.max(sensor.installed_at_ms),
             previous_index: None,
             gaps: Vec::new(),
@@ -38,21 +40,32 @@ impl GapFinder {
 
     /// Adds the readings of the next page. A conflicting reading does not close a gap.
     pub fn add_readings(&mut self, readings: &[Reading]) {
-        let consistent = readings.iter().filter(|reading| reading.verdict != Verdict::Conflict);
-        let mut positions: Vec<(u64, u32)> = consistent.map(|reading| (reading.timestamp_ms, reading.index)).collect();
+        let consistent = readings
+            .iter()
+            .filter(|reading| reading.verdict != Verdict::Conflict);
+        let mut positions: Vec<(u64, u32)> = consistent
+            .map(|reading| (reading.timestamp_ms, reading.index))
+            .collect();
         positions.sort_unstable();
         for (timestamp_ms, index) in positions {
-            let index_step = self.previous_index.map_or(0, |previous| index.saturating_sub(previous));
+            let index_step = self
+                .previous_index
+                .map_or(0, |previous| index.saturating_sub(previous));
             self.close_interval(timestamp_ms, index_step.saturating_sub(1));
             self.previous_index = Some(index);
         }
     }
 
     fn close_interval(&mut self, to_ms: u64, missing_index_count: u32) {
-        if to_ms.saturating_sub(self.previous_ms) > self.max_interval_ms || missing_index_count > 0 {
+        if to_ms.saturating_sub(self.previous_ms) > self.max_interval_ms || missing_index_count > 0
+        {
             self.gap_count += 1;
             if self.gaps.len() < MAX_LISTED_GAPS {
-                self.gaps.push(Gap { from_ms: self.previous_ms, to_ms, missing_index_count });
+                self.gaps.push(Gap {
+                    from_ms: self.previous_ms,
+                    to_ms,
+                    missing_index_count,
+                });
             }
         }
         self.previous_ms = to_ms;

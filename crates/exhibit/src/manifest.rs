@@ -9,9 +9,17 @@ use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
-use crate::format::{EVIDENCE_FILE, HEADER_FILE, MANIFEST_FILE, READINGS_FILE, REGISTRY_FILE, REPORT_FILE};
+use crate::format::{
+    EVIDENCE_FILE, HEADER_FILE, MANIFEST_FILE, READINGS_FILE, REGISTRY_FILE, REPORT_FILE,
+};
 
-const LISTED_FILES: [&str; 5] = [EVIDENCE_FILE, HEADER_FILE, READINGS_FILE, REGISTRY_FILE, REPORT_FILE];
+const LISTED_FILES: [&str; 5] = [
+    EVIDENCE_FILE,
+    HEADER_FILE,
+    READINGS_FILE,
+    REGISTRY_FILE,
+    REPORT_FILE,
+];
 const BUFFER_BYTES: usize = 256 << 10;
 /// The limit for the files that are read whole.
 const MAX_WHOLE_FILE_BYTES: u64 = 256 << 20;
@@ -21,22 +29,34 @@ const MAX_WHOLE_FILE_BYTES: u64 = 256 << 20;
 pub(crate) fn open_file(directory: &Path, name: &str) -> Result<BufReader<File>> {
     let path = directory.join(name);
     let describe = || format!("cannot read {}", path.display());
-    ensure!(fs::metadata(&path).with_context(describe)?.is_file(), "{name} is not a regular file");
-    Ok(BufReader::with_capacity(BUFFER_BYTES, File::open(&path).with_context(describe)?))
+    ensure!(
+        fs::metadata(&path).with_context(describe)?.is_file(),
+        "{name} is not a regular file"
+    );
+    Ok(BufReader::with_capacity(
+        BUFFER_BYTES,
+        File::open(&path).with_context(describe)?,
+    ))
 }
 
 /// Reads the whole file `name` of the exhibit in `directory`.
 pub(crate) fn read_file(directory: &Path, name: &str) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    open_file(directory, name)?.take(MAX_WHOLE_FILE_BYTES + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() as u64 <= MAX_WHOLE_FILE_BYTES, "{name} exceeds {MAX_WHOLE_FILE_BYTES} bytes");
+    open_file(directory, name)?
+        .take(MAX_WHOLE_FILE_BYTES + 1)
+        .read_to_end(&mut bytes)?;
+    ensure!(
+        bytes.len() as u64 <= MAX_WHOLE_FILE_BYTES,
+        "{name} exceeds {MAX_WHOLE_FILE_BYTES} bytes"
+    );
     Ok(bytes)
 }
 
 fn compute_lines(directory: &Path) -> Result<Vec<String>> {
     let compute_line = |name: &&str| {
         let mut hasher = Sha256::new();
-        io::copy(&mut open_file(directory, name)?, &mut hasher).with_context(|| format!("cannot read {name}"))?;
+        io::copy(&mut open_file(directory, name)?, &mut hasher)
+            .with_context(|| format!("cannot read {name}"))?;
         Ok(format!("{}  {name}", hex::encode(hasher.finalize())))
     };
     LISTED_FILES.par_iter().map(compute_line).collect()
@@ -45,7 +65,8 @@ fn compute_lines(directory: &Path) -> Result<Vec<String>> {
 /// Writes the manifest of the files in `directory`, replacing any earlier one.
 pub fn write_manifest(directory: &Path) -> Result<()> {
     let text = compute_lines(directory)?.join("\n") + "\n";
-    fs::write(directory.join(MANIFEST_FILE), text).with_context(|| format!("cannot write {MANIFEST_FILE}"))
+    fs::write(directory.join(MANIFEST_FILE), text)
+        .with_context(|| format!("cannot write {MANIFEST_FILE}"))
 }
 
 /// Checks that the manifest lists exactly the exhibit's files, with their hashes.

@@ -36,7 +36,11 @@ pub(crate) struct CheckedPage {
 }
 
 impl PageChecker<'_> {
-    pub fn check_page(&self, verifier: &mut SignatureVerifier, page: EvidencePage) -> Result<CheckedPage> {
+    pub fn check_page(
+        &self,
+        verifier: &mut SignatureVerifier,
+        page: EvidencePage,
+    ) -> Result<CheckedPage> {
         let (registry, range) = (self.registry, page.range);
         ensure!(range.from_ms < range.to_ms, "the page's range is empty");
         let mut listings: Vec<SlotListing<'_>> = Vec::new();
@@ -44,33 +48,69 @@ impl PageChecker<'_> {
             let station = summary.signature.station.0;
             let listing = check_summary(registry, verifier, range, summary)
                 .with_context(|| format!("the summary of station {station} is invalid"))?;
-            ensure!(listings.iter().all(|other| other.slot != listing.slot), "slot {} has two summaries", listing.slot);
+            ensure!(
+                listings.iter().all(|other| other.slot != listing.slot),
+                "slot {} has two summaries",
+                listing.slot
+            );
             listings.push(listing);
         }
-        let (excerpts, tokens): (Vec<_>, Vec<_>) =
-            page.excerpts.into_iter().map(|anchored| (anchored.excerpt, anchored.timestamp_tokens)).unzip();
-        let excerpts: Vec<VerifiedExcerpt> = (verify_excerpts(registry, verifier, excerpts).into_iter().enumerate())
-            .map(|(position, result)| result.with_context(|| format!("excerpt {} is invalid", position + 1)))
-            .collect::<Result<_>>()?;
+        let (excerpts, tokens): (Vec<_>, Vec<_>) = page
+            .excerpts
+            .into_iter()
+            .map(|anchored| (anchored.excerpt, anchored.timestamp_tokens))
+            .unzip();
+        let excerpts: Vec<VerifiedExcerpt> = (verify_excerpts(registry, verifier, excerpts)
+            .into_iter()
+            .enumerate())
+        .map(|(position, result)| {
+            result.with_context(|| format!("excerpt {} is invalid", position + 1))
+        })
+        .collect::<Result<_>>()?;
         let excerpts: Vec<&VerifiedExcerpt> = excerpts.iter().collect();
 
         let evaluation = evaluate_sensor(registry, range, &listings, &excerpts);
         if let Some(slot) = evaluation.undelivered_slots.first() {
-            bail!("evidence is missing: the summary of slot {slot} lists a seal or certificate that the page lacks");
+            bail!(
+                "evidence is missing: the summary of slot {slot} lists a seal or certificate that the page lacks"
+            );
         }
         let quorum = registry.parameters().quorum;
-        ensure!(evaluation.has_quorum, "the page has {} summaries and needs {}", listings.len(), quorum.size());
+        ensure!(
+            evaluation.has_quorum,
+            "the page has {} summaries and needs {}",
+            listings.len(),
+            quorum.size()
+        );
 
         let latest_registry = self.newer_registry.unwrap_or(registry);
-        let undeclared = page.summaries.iter().filter(|summary| !latest_registry.is_signature_declared(&summary.signature));
-        let periods = excerpts.iter().flat_map(|excerpt| &excerpt.signatures).map(|signature| signature.period);
+        let undeclared = page
+            .summaries
+            .iter()
+            .filter(|summary| !latest_registry.is_signature_declared(&summary.signature));
+        let periods = excerpts
+            .iter()
+            .flat_map(|excerpt| &excerpt.signatures)
+            .map(|signature| signature.period);
         Ok(CheckedPage {
             range,
             as_of_ms: evaluation.as_of_ms,
-            newer_readings: self.newer_registry.map(|newer| reevaluate_sensor(newer, range, &listings, &excerpts).readings),
+            newer_readings: self
+                .newer_registry
+                .map(|newer| reevaluate_sensor(newer, range, &listings, &excerpts).readings),
             has_trusted_summaries: undeclared.count() > usize::from(quorum.k),
-            key_periods: periods.clone().min().zip(periods.max()).map(|(first, last)| first..=last),
-            anchors: Anchors::check_tokens(registry, self.timestamp_roots, &excerpts, &tokens, &evaluation.readings),
+            key_periods: periods
+                .clone()
+                .min()
+                .zip(periods.max())
+                .map(|(first, last)| first..=last),
+            anchors: Anchors::check_tokens(
+                registry,
+                self.timestamp_roots,
+                &excerpts,
+                &tokens,
+                &evaluation.readings,
+            ),
             readings: evaluation.readings,
         })
     }
@@ -84,13 +124,27 @@ fn check_summary<'a>(
     summary: &'a SummaryExcerpt,
 ) -> Result<SlotListing<'a>> {
     if let Some(id) = registry.list_missing_ids(&summary.record_ids).next() {
-        bail!("it lists registry record {}, which the exhibit omits", hex::encode(id));
+        bail!(
+            "it lists registry record {}, which the exhibit omits",
+            hex::encode(id)
+        );
     }
     let tenure = registry
         .get_tenure(range.sensor.cell(), summary.signature.station)
         .context("the station has never held a slot of the sensor's cell")?;
-    verifier.verify(registry, &summary.compute_digest(&registry.fingerprint())?, &summary.signature)?;
-    ensure!(summary.range.covers(&range), "it does not cover the page's range");
+    verifier.verify(
+        registry,
+        &summary.compute_digest(&registry.fingerprint())?,
+        &summary.signature,
+    )?;
+    ensure!(
+        summary.range.covers(&range),
+        "it does not cover the page's range"
+    );
     let as_of_ms = summary.as_of_ms.min(tenure.until_ms.unwrap_or(u64::MAX));
-    Ok(SlotListing { slot: tenure.slot, as_of_ms, listing: &summary.listing })
+    Ok(SlotListing {
+        slot: tenure.slot,
+        as_of_ms,
+        listing: &summary.listing,
+    })
 }

@@ -21,7 +21,10 @@ fn count_lines(bytes: &[u8]) -> usize {
 fn quote_line(bytes: &[u8]) -> String {
     match bytes.split(|byte| *byte == b'\n').next() {
         Some(line) if !bytes.is_empty() => {
-            format!("{:?}", String::from_utf8_lossy(&line[..line.len().min(MAX_QUOTED_BYTES)]))
+            format!(
+                "{:?}",
+                String::from_utf8_lossy(&line[..line.len().min(MAX_QUOTED_BYTES)])
+            )
         }
         _ => "no further row".to_owned(),
     }
@@ -29,21 +32,41 @@ fn quote_line(bytes: &[u8]) -> String {
 
 impl<R: BufRead> RowComparer<R> {
     pub fn new(actual: R) -> Self {
-        Self { actual, buffer: Vec::new(), line_count: 0 }
+        Self {
+            actual,
+            buffer: Vec::new(),
+            line_count: 0,
+        }
     }
 
     /// Fails if the file has bytes after the expected ones.
     pub fn finish(mut self) -> io::Result<()> {
         self.buffer.clear();
-        if self.actual.fill_buf()?.is_empty() { Ok(()) } else { Err(self.describe_difference(&[])) }
+        if self.actual.fill_buf()?.is_empty() {
+            Ok(())
+        } else {
+            Err(self.describe_difference(&[]))
+        }
     }
 
     fn describe_difference(&mut self, expected: &[u8]) -> io::Error {
-        if let Err(error) = self.actual.by_ref().take(MAX_QUOTED_BYTES as u64).read_to_end(&mut self.buffer) {
+        if let Err(error) = self
+            .actual
+            .by_ref()
+            .take(MAX_QUOTED_BYTES as u64)
+            .read_to_end(&mut self.buffer)
+        {
             return error;
         }
-        let common_length = expected.iter().zip(&self.buffer).take_while(|(first, second)| first == second).count();
-        let line_start = expected[..common_length].iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+        let common_length = expected
+            .iter()
+            .zip(&self.buffer)
+            .take_while(|(first, second)| first == second)
+            .count();
+        let line_start = expected[..common_length]
+            .iter()
+            .rposition(|byte| *byte == b'\n')
+            .map_or(0, |end| end + 1);
         io::Error::other(format!(
             "{READINGS_FILE} line {} does not match the evidence\n  the evidence supports {}\n  the file has          {}",
             self.line_count + count_lines(&expected[..line_start]) + 1,
@@ -56,7 +79,10 @@ impl<R: BufRead> RowComparer<R> {
 impl<R: BufRead> Write for RowComparer<R> {
     fn write(&mut self, expected: &[u8]) -> io::Result<usize> {
         self.buffer.clear();
-        self.actual.by_ref().take(expected.len() as u64).read_to_end(&mut self.buffer)?;
+        self.actual
+            .by_ref()
+            .take(expected.len() as u64)
+            .read_to_end(&mut self.buffer)?;
         if self.buffer != expected {
             return Err(self.describe_difference(expected));
         }

@@ -26,13 +26,21 @@ pub struct VerifyOptions {
 /// Checks that the exhibit in `directory` has exactly the rows and verdicts that its evidence
 /// supports under the root key `fingerprint`. An error means that the exhibit is rejected. The
 /// caller must also consider [`Findings::is_conclusive`].
-pub fn verify_exhibit(directory: &Path, fingerprint: RootFingerprint, options: VerifyOptions) -> Result<Findings> {
+pub fn verify_exhibit(
+    directory: &Path,
+    fingerprint: RootFingerprint,
+    options: VerifyOptions,
+) -> Result<Findings> {
     let header = Header::parse(&read_file(directory, HEADER_FILE)?).context(HEADER_FILE)?;
     let registry = decode_records(&read_file(directory, REGISTRY_FILE)?)
         .and_then(|records| Registry::from_records(fingerprint, records))
-        .with_context(|| format!("{REGISTRY_FILE} is not a valid registry of root fingerprint {fingerprint}"))?;
+        .with_context(|| {
+            format!("{REGISTRY_FILE} is not a valid registry of root fingerprint {fingerprint}")
+        })?;
     let mut newer_registry = registry.clone();
-    let new_records = newer_registry.insert_all(options.newer_records).context("the newer records are invalid")?;
+    let new_records = newer_registry
+        .insert_all(options.newer_records)
+        .context("the newer records are invalid")?;
     let evidence = EvidenceFile {
         directory,
         ranges: &header.ranges,
@@ -50,7 +58,9 @@ pub fn verify_exhibit(directory: &Path, fingerprint: RootFingerprint, options: V
         let manifest_check = scope.spawn(|| check_manifest(directory));
         // A difference in the rows is the more specific error, so it is reported first.
         let findings = check_rows()?;
-        manifest_check.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        manifest_check
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         Ok(findings)
     })
 }

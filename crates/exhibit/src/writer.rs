@@ -15,7 +15,8 @@ use tempfile::TempDir;
 use crate::evidence_file::EvidenceFile;
 use crate::findings::Findings;
 use crate::format::{
-    EVIDENCE_FILE, EvidencePage, HEADER_FILE, Header, READINGS_FILE, REGISTRY_FILE, REPORT_FILE, VERSION,
+    EVIDENCE_FILE, EvidencePage, HEADER_FILE, Header, READINGS_FILE, REGISTRY_FILE, REPORT_FILE,
+    VERSION,
 };
 use crate::manifest::write_manifest;
 use crate::report::{Plots, render_report};
@@ -38,16 +39,31 @@ impl ExhibitWriter {
         match fs::read_dir(&output_directory).map(|mut entries| entries.next()) {
             Ok(Some(_)) => bail!("the output directory {name} is not empty"),
             Err(error) if error.kind() != ErrorKind::NotFound => {
-                return Err(error).with_context(|| format!("cannot use {name} as the output directory"));
+                return Err(error)
+                    .with_context(|| format!("cannot use {name} as the output directory"));
             }
             _ => {}
         }
-        let parent = output_directory.parent().context("the output directory has no parent")?;
+        let parent = output_directory
+            .parent()
+            .context("the output directory has no parent")?;
         let temporary_directory = fs::create_dir_all(parent)
-            .and_then(|()| tempfile::Builder::new().prefix(".exhibit-").tempdir_in(parent))
+            .and_then(|()| {
+                tempfile::Builder::new()
+                    .prefix(".exhibit-")
+                    .tempdir_in(parent)
+            })
             .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
-        let evidence = BufWriter::new(File::create(temporary_directory.path().join(EVIDENCE_FILE))?);
-        Ok(Self { output_directory, temporary_directory, evidence, ranges: Vec::new(), listed_record_ids: BTreeSet::new() })
+        let evidence = BufWriter::new(File::create(
+            temporary_directory.path().join(EVIDENCE_FILE),
+        )?);
+        Ok(Self {
+            output_directory,
+            temporary_directory,
+            evidence,
+            ranges: Vec::new(),
+            listed_record_ids: BTreeSet::new(),
+        })
     }
 
     /// Appends a page. Sensors must ascend, and a sensor's pages must adjoin in time.
@@ -63,21 +79,39 @@ impl ExhibitWriter {
             }
             _ => self.ranges.push(page.range),
         }
-        self.listed_record_ids.extend(page.summaries.iter().flat_map(|summary| &summary.record_ids));
-        self.evidence.write_all(&page.into_line()).with_context(|| format!("cannot write {EVIDENCE_FILE}"))
+        self.listed_record_ids.extend(
+            page.summaries
+                .iter()
+                .flat_map(|summary| &summary.record_ids),
+        );
+        self.evidence
+            .write_all(&page.into_line())
+            .with_context(|| format!("cannot write {EVIDENCE_FILE}"))
     }
 
     /// Adds the records, rows, report and manifest, and moves the exhibit to the output
     /// directory. `registry` must hold every record that a summary lists. All verdicts are
     /// computed here, under that one registry, and every signature is checked.
     pub fn finish(mut self, registry: &Registry) -> Result<Findings> {
-        ensure!(!self.ranges.is_empty(), "there is no evidence for the requested sensors and range");
+        ensure!(
+            !self.ranges.is_empty(),
+            "there is no evidence for the requested sensors and range"
+        );
         self.evidence.flush()?;
         let directory = self.temporary_directory.path();
         let registry = Arc::new(self.select_records(registry)?);
-        fs::write(directory.join(REGISTRY_FILE), encode_records(registry.list_records()))?;
-        let header = Header { version: VERSION, ranges: self.ranges };
-        fs::write(directory.join(HEADER_FILE), serde_json::to_string_pretty(&header)? + "\n")?;
+        fs::write(
+            directory.join(REGISTRY_FILE),
+            encode_records(registry.list_records()),
+        )?;
+        let header = Header {
+            version: VERSION,
+            ranges: self.ranges,
+        };
+        fs::write(
+            directory.join(HEADER_FILE),
+            serde_json::to_string_pretty(&header)? + "\n",
+        )?;
 
         let evidence = EvidenceFile {
             directory,
@@ -88,15 +122,24 @@ impl ExhibitWriter {
         };
         let mut plots = Plots::default();
         let rows = File::create(directory.join(READINGS_FILE))?;
-        let (findings, _) = evidence.derive_rows(rows, |page| plots.add_readings(page.range.sensor, &page.readings))?;
-        fs::write(directory.join(REPORT_FILE), render_report(&registry, &header.ranges, &findings, &plots))?;
+        let (findings, _) = evidence.derive_rows(rows, |page| {
+            plots.add_readings(page.range.sensor, &page.readings)
+        })?;
+        fs::write(
+            directory.join(REPORT_FILE),
+            render_report(&registry, &header.ranges, &findings, &plots),
+        )?;
         write_manifest(directory)?;
 
         for entry in fs::read_dir(directory)? {
             File::open(entry?.path())?.sync_all()?;
         }
-        fs::rename(directory, &self.output_directory)
-            .with_context(|| format!("cannot move the exhibit to {}", self.output_directory.display()))?;
+        fs::rename(directory, &self.output_directory).with_context(|| {
+            format!(
+                "cannot move the exhibit to {}",
+                self.output_directory.display()
+            )
+        })?;
         Ok(findings)
     }
 
@@ -106,8 +149,14 @@ impl ExhibitWriter {
         let mut sensors_by_cell: BTreeMap<CellId, Vec<SensorId>> = BTreeMap::new();
         for range in &self.ranges {
             let site = registry.get_sensor(range.sensor).map(|sensor| &sensor.site);
-            for sensor in site.into_iter().flat_map(|site| registry.list_site_sensors(site)) {
-                sensors_by_cell.entry(sensor.cell()).or_default().push(sensor);
+            for sensor in site
+                .into_iter()
+                .flat_map(|site| registry.list_site_sensors(site))
+            {
+                sensors_by_cell
+                    .entry(sensor.cell())
+                    .or_default()
+                    .push(sensor);
             }
         }
         let mut ids = self.listed_record_ids.clone();
@@ -116,9 +165,9 @@ impl ExhibitWriter {
         }
         let mut records = Vec::new();
         for id in &ids {
-            let record = registry
-                .get_record(id)
-                .with_context(|| format!("a summary lists the unknown record {}", hex::encode(id)))?;
+            let record = registry.get_record(id).with_context(|| {
+                format!("a summary lists the unknown record {}", hex::encode(id))
+            })?;
             records.extend(registry.list_dependencies(record));
             records.push(record.clone());
         }

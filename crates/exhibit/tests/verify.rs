@@ -25,12 +25,22 @@ fn every_case_gets_its_expected_result() {
     let directory = directory.path();
     let mut failures = Vec::new();
     for case in cases::write_cases(directory) {
-        let records = case.records.as_ref().map(|path| decode_records(&fs::read(directory.join(path)).unwrap()).unwrap());
-        let options = VerifyOptions { newer_records: records.unwrap_or_default(), timestamp_roots: None };
-        let (exit_code, text) = match verify_exhibit(&directory.join(&case.directory), case.root, options) {
-            Ok(findings) => (if findings.is_conclusive() { 0 } else { 3 }, findings.to_string()),
-            Err(error) => (1, format!("{error:#}")),
+        let records = case
+            .records
+            .as_ref()
+            .map(|path| decode_records(&fs::read(directory.join(path)).unwrap()).unwrap());
+        let options = VerifyOptions {
+            newer_records: records.unwrap_or_default(),
+            timestamp_roots: None,
         };
+        let (exit_code, text) =
+            match verify_exhibit(&directory.join(&case.directory), case.root, options) {
+                Ok(findings) => (
+                    if findings.is_conclusive() { 0 } else { 3 },
+                    findings.to_string(),
+                ),
+                Err(error) => (1, format!("{error:#}")),
+            };
         if exit_code != case.expected_exit_code || !text.contains(case.expected_text) {
             failures.push(format!("{case:?} got exit code {exit_code}: {text}"));
         }
@@ -38,7 +48,11 @@ fn every_case_gets_its_expected_result() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 
     let rows = read_text(&directory.join("every-verdict"), "readings.csv");
-    let reasons: Vec<&str> = rows.lines().skip(1).map(|row| row.split(',').nth(8).unwrap()).collect();
+    let reasons: Vec<&str> = rows
+        .lines()
+        .skip(1)
+        .map(|row| row.split(',').nth(8).unwrap())
+        .collect();
     let expected = ",,conflict,clock_unknown,,,awaiting_witnesses,witness_mismatch,awaiting_witnesses,\
         notaries_compromised,received_after_compromise,awaiting_witnesses,after_compromise";
     assert_eq!(reasons.join(","), expected);
@@ -56,12 +70,24 @@ fn outage_is_a_gap_and_findings_match_the_writer() {
     let mut history = History::new(1);
     history.seals[1].clear();
     let written = history.write(directory.path());
-    let findings = verify_exhibit(directory.path(), written.root_fingerprint, VerifyOptions::default()).unwrap();
+    let findings = verify_exhibit(
+        directory.path(),
+        written.root_fingerprint,
+        VerifyOptions::default(),
+    )
+    .unwrap();
     assert_eq!(findings, written);
-    let gap = Gap { from_ms: START_MS + DAY_MS - 3_600_000, to_ms: START_MS + 2 * DAY_MS, missing_index_count: 24 };
+    let gap = Gap {
+        from_ms: START_MS + DAY_MS - 3_600_000,
+        to_ms: START_MS + 2 * DAY_MS,
+        missing_index_count: 24,
+    };
     assert_eq!(findings.sensors[0].gaps, [gap]);
     assert_eq!((findings.as_of_ms, findings.count_rows()), (END_MS, 48));
-    assert_eq!(findings.key_periods_ms, Some((START_MS + DAY_MS - 3_600_000, END_MS)));
+    assert_eq!(
+        findings.key_periods_ms,
+        Some((START_MS + DAY_MS - 3_600_000, END_MS))
+    );
 }
 
 #[test]
@@ -74,8 +100,18 @@ fn exhibit_holds_no_value_of_another_sensor() {
     assert!(has_value(&full_summary.body.listings[1].unsealed));
     for line in read_text(directory.path(), "evidence.jsonl").lines() {
         let page = EvidencePage::from_line(line.as_bytes()).unwrap();
-        assert!(!page.summaries.iter().any(|summary| has_value(&summary.listing.unsealed)));
-        assert!(!page.excerpts.iter().any(|anchored| has_value(&anchored.excerpt.leaf)));
+        assert!(
+            !page
+                .summaries
+                .iter()
+                .any(|summary| has_value(&summary.listing.unsealed))
+        );
+        assert!(
+            !page
+                .excerpts
+                .iter()
+                .any(|anchored| has_value(&anchored.excerpt.leaf))
+        );
     }
 }
 
@@ -87,8 +123,14 @@ fn writer_never_overwrites_and_leaves_nothing_after_a_failure() {
     let mut pages = history.list_pages();
     pages[0].summaries.truncate(4);
     writer.write_page(pages.remove(0)).unwrap();
-    assert!(writer.write_page(pages.remove(1)).is_err(), "the second day is skipped");
-    assert!(writer.finish(&history.cell.registry).is_err(), "the page has no quorum");
+    assert!(
+        writer.write_page(pages.remove(1)).is_err(),
+        "the second day is skipped"
+    );
+    assert!(
+        writer.finish(&history.cell.registry).is_err(),
+        "the page has no quorum"
+    );
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 
     fs::write(directory.path().join("notes.txt"), "keep").unwrap();
@@ -99,8 +141,17 @@ fn writer_never_overwrites_and_leaves_nothing_after_a_failure() {
 fn verify_golden_exhibit(roots_file: Option<&str>) -> Findings {
     let golden = Path::new(GOLDEN_DIRECTORY);
     let root: RootFingerprint = read_text(golden, "root.txt").parse().unwrap();
-    let timestamp_roots = roots_file.map(|name| TrustedRoots::from_pem(read_text(golden, name).as_bytes()).unwrap());
-    verify_exhibit(&golden.join("v1"), root, VerifyOptions { timestamp_roots, ..VerifyOptions::default() }).unwrap()
+    let timestamp_roots =
+        roots_file.map(|name| TrustedRoots::from_pem(read_text(golden, name).as_bytes()).unwrap());
+    verify_exhibit(
+        &golden.join("v1"),
+        root,
+        VerifyOptions {
+            timestamp_roots,
+            ..VerifyOptions::default()
+        },
+    )
+    .unwrap()
 }
 
 /// Never regenerate `golden/v1`: it stands for the exhibits that users already hold.
@@ -109,7 +160,13 @@ fn golden_version_1_exhibit_verifies() {
     let findings = verify_golden_exhibit(None);
     assert!(findings.is_conclusive());
     assert_eq!(findings.count_rows(), 13);
-    assert_eq!((findings.anchors.unchecked_token_count, findings.anchors.reading_count), (2, 0));
+    assert_eq!(
+        (
+            findings.anchors.unchecked_token_count,
+            findings.anchors.reading_count
+        ),
+        (2, 0)
+    );
 }
 
 /// The golden exhibit has one `openssl ts` token over its first seal. It is attached to that seal,
@@ -117,10 +174,20 @@ fn golden_version_1_exhibit_verifies() {
 #[test]
 fn token_proves_a_time_only_for_its_digest_and_a_trusted_root() {
     let anchors = verify_golden_exhibit(Some("authority-root.pem")).anchors;
-    assert_eq!((anchors.reading_count, anchors.rejected_token_count), (2, 1));
+    assert_eq!(
+        (anchors.reading_count, anchors.rejected_token_count),
+        (2, 1)
+    );
     assert_eq!(anchors.latest_time_ms, Some(TOKEN_TIME_MS));
     assert_eq!(Vec::from_iter(anchors.authorities), ["CN=test-authority"]);
 
     let anchors = verify_golden_exhibit(Some("other-root.pem")).anchors;
-    assert_eq!((anchors.reading_count, anchors.rejected_token_count, anchors.latest_time_ms), (0, 2, None));
+    assert_eq!(
+        (
+            anchors.reading_count,
+            anchors.rejected_token_count,
+            anchors.latest_time_ms
+        ),
+        (0, 2, None)
+    );
 }

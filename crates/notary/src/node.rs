@@ -182,6 +182,10 @@ impl Node {
                     Response::Refused(Refusal::Invalid(reason))
                 }));
             }
+            Request::ListStatements { .. } => {
+                let cause = "this station does not list statements".to_owned();
+                return Ok(Response::Refused(Refusal::Invalid(cause)));
+            }
             Request::Status => {
                 let status = serde_json::to_string(&self.get_status(self.shared.now));
                 return Ok(Response::Status(

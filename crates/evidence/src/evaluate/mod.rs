@@ -31,7 +31,11 @@ impl Reading {
     /// Returns the position of `reading` in `readings`, which is an [`Evaluation`]'s.
     pub fn find_position(readings: &[Self], reading: ReadingRef<'_>) -> Option<usize> {
         let key = (reading.index, reading.timestamp_ms, reading.payload);
-        readings.binary_search_by_key(&key, |other| (other.index, other.timestamp_ms, &other.payload)).ok()
+        readings
+            .binary_search_by_key(&key, |other| {
+                (other.index, other.timestamp_ms, &other.payload)
+            })
+            .ok()
     }
 
     /// Returns the index, timestamp and payload.

@@ -153,7 +153,12 @@ pub enum Request {
     /// Asks for the testimony and seals that `signer` signed from `from_period` on, or from the
     /// latest period in which the station saw it sign if that is earlier. Only roots greater than
     /// `after` are listed.
-    ListStatements { cell: CellId, signer: StationId, from_period: u32, after: Option<Hash> },
+    ListStatements {
+        cell: CellId,
+        signer: StationId,
+        from_period: u32,
+        after: Option<Hash>,
+    },
 }
 
 /// Names a stored segment.
@@ -194,7 +199,10 @@ pub enum Response {
     Status(String),
     Refused(Refusal),
     /// In ascending order of root; `has_more` if the list was cut.
-    Statements { statements: Vec<(Statement, Signature)>, has_more: bool },
+    Statements {
+        statements: Vec<(Statement, Signature)>,
+        has_more: bool,
+    },
 }
 
 /// Why a station does not serve a request.

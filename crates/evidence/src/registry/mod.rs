@@ -306,8 +306,15 @@ impl Registry {
                 let has_station = |cell: &CellId| self.get_tenure(*cell, *station).is_some();
                 self.list_cells().into_iter().filter(has_station).collect()
             }
-            (_, RecordBody::Revocation(revocation)) if !self.operators.contains_key(&revocation.key) && let Some(stations) = self.transport_keys.get(&revocation.key) => {
-                let has_station = |cell: &CellId| stations.iter().any(|station| self.get_tenure(*cell, *station).is_some());
+            (_, RecordBody::Revocation(revocation))
+                if !self.operators.contains_key(&revocation.key)
+                    && let Some(stations) = self.transport_keys.get(&revocation.key) =>
+            {
+                let has_station = |cell: &CellId| {
+                    stations
+                        .iter()
+                        .any(|station| self.get_tenure(*cell, *station).is_some())
+                };
                 self.list_cells().into_iter().filter(has_station).collect()
             }
             (_, RecordBody::Withdrawal(withdrawal)) => {

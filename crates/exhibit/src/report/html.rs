@@ -9,11 +9,18 @@ use pastnet_evidence::{Record, RecordBody, Registry, Verdict};
 use pastnet_protocol::{CellId, StationId};
 
 use super::plot::{MAX_PLOTTED_SENSORS, Plots};
-use super::{describe_duration, describe_findings, describe_gaps, describe_interval, describe_row_counts};
+use super::{
+    describe_duration, describe_findings, describe_gaps, describe_interval, describe_row_counts,
+};
 use crate::{Findings, SensorFindings};
 
 /// Returns the report as one HTML document without scripts or external resources.
-pub(crate) fn render_report(registry: &Registry, ranges: &[SensorRange], findings: &Findings, plots: &Plots) -> String {
+pub(crate) fn render_report(
+    registry: &Registry,
+    ranges: &[SensorRange],
+    findings: &Findings,
+    plots: &Plots,
+) -> String {
     let cells: BTreeSet<CellId> = ranges.iter().map(|range| range.sensor.cell()).collect();
     let document = html! {
         (DOCTYPE)
@@ -44,8 +51,15 @@ pub(crate) fn render_report(registry: &Registry, ranges: &[SensorRange], finding
     document.into_string()
 }
 
-fn render_sensor(registry: &Registry, range: &SensorRange, findings: &SensorFindings, plots: &Plots) -> Markup {
-    let variables = registry.get_sensor(range.sensor).map_or(&[][..], |sensor| &sensor.variables);
+fn render_sensor(
+    registry: &Registry,
+    range: &SensorRange,
+    findings: &SensorFindings,
+    plots: &Plots,
+) -> Markup {
+    let variables = registry
+        .get_sensor(range.sensor)
+        .map_or(&[][..], |sensor| &sensor.variables);
     let devices = registry.list_site_sensors(&findings.site);
     html! {
         h2 { "Sensor " (findings.sensor) " at site " (findings.site) }
@@ -106,7 +120,12 @@ fn render_cell(registry: &Registry, cell: CellId) -> Markup {
 /// Lists `declarations` with their withdrawals, in order of issue.
 fn render_declarations(registry: &Registry, subject_name: &str, declarations: &[Record]) -> Markup {
     let mut records: Vec<&Record> = (declarations.iter())
-        .flat_map(|record| registry.list_withdrawals(&record.id()).iter().chain([record]))
+        .flat_map(|record| {
+            registry
+                .list_withdrawals(&record.id())
+                .iter()
+                .chain([record])
+        })
         .collect();
     records.sort_by_key(|record| (record.get_issued_at_ms(), record.id()));
     let abbreviate = |id: &[u8; 32]| hex::encode(&id[..6]);

@@ -20,11 +20,23 @@ fn describe_findings(findings: &Findings) -> Vec<(&'static str, String)> {
     let mut lines = vec![
         ("Root fingerprint", findings.root_fingerprint.to_string()),
         ("Readings as of", format_timestamp(findings.as_of_ms)),
-        ("Declarations as of", format_timestamp(findings.declarations_as_of_ms)),
+        (
+            "Declarations as of",
+            format_timestamp(findings.declarations_as_of_ms),
+        ),
     ];
-    lines.extend(findings.key_periods_ms.map(|(from_ms, to_ms)| ("Signing key periods", describe_interval(from_ms, to_ms))));
+    lines.extend(
+        findings
+            .key_periods_ms
+            .map(|(from_ms, to_ms)| ("Signing key periods", describe_interval(from_ms, to_ms))),
+    );
     lines.push(("External timestamps", describe_anchors(&findings.anchors)));
-    lines.extend(findings.completeness_warnings.iter().map(|warning| ("Completeness unproven", warning.clone())));
+    lines.extend(
+        findings
+            .completeness_warnings
+            .iter()
+            .map(|warning| ("Completeness unproven", warning.clone())),
+    );
     lines
 }
 
@@ -40,7 +52,10 @@ fn describe_anchors(anchors: &Anchors) -> String {
         ));
     }
     if anchors.rejected_token_count > 0 {
-        parts.push(format!("{} RFC 3161 tokens are invalid or untrusted", anchors.rejected_token_count));
+        parts.push(format!(
+            "{} RFC 3161 tokens are invalid or untrusted",
+            anchors.rejected_token_count
+        ));
     }
     if anchors.unchecked_token_count > 0 {
         parts.push(format!(
@@ -48,7 +63,11 @@ fn describe_anchors(anchors: &Anchors) -> String {
             anchors.unchecked_token_count
         ));
     }
-    if parts.is_empty() { "none".to_owned() } else { parts.join("; ") }
+    if parts.is_empty() {
+        "none".to_owned()
+    } else {
+        parts.join("; ")
+    }
 }
 
 fn describe_interval(from_ms: u64, to_ms: u64) -> String {
@@ -56,18 +75,30 @@ fn describe_interval(from_ms: u64, to_ms: u64) -> String {
         (0, u64::MAX) => "all time".to_owned(),
         (0, _) => format!("before {}", format_timestamp(to_ms)),
         (_, u64::MAX) => format!("from {}", format_timestamp(from_ms)),
-        _ => format!("{} to {}", format_timestamp(from_ms), format_timestamp(to_ms)),
+        _ => format!(
+            "{} to {}",
+            format_timestamp(from_ms),
+            format_timestamp(to_ms)
+        ),
     }
 }
 
 fn describe_duration(duration_ms: u64) -> String {
     let units = [(86_400_000, "d"), (3_600_000, "h"), (60_000, "min")];
-    let (unit_ms, unit) = units.into_iter().find(|(unit_ms, _)| duration_ms >= 2 * unit_ms).unwrap_or((1000, "s"));
-    format!("{:.1} {unit}", (duration_ms as f64 * 10.0 / unit_ms as f64).ceil() / 10.0)
+    let (unit_ms, unit) = units
+        .into_iter()
+        .find(|(unit_ms, _)| duration_ms >= 2 * unit_ms)
+        .unwrap_or((1000, "s"));
+    format!(
+        "{:.1} {unit}",
+        (duration_ms as f64 * 10.0 / unit_ms as f64).ceil() / 10.0
+    )
 }
 
 fn describe_row_counts(sensor: &SensorFindings) -> String {
-    Verdict::NAMES.map(|name| format!("{} {name}", sensor.row_counts[name])).join(", ")
+    Verdict::NAMES
+        .map(|name| format!("{} {name}", sensor.row_counts[name]))
+        .join(", ")
 }
 
 fn describe_gap(gap: &Gap) -> String {
@@ -81,10 +112,17 @@ fn describe_gap(gap: &Gap) -> String {
 
 /// Returns a line for each of the first gaps, and one for the number of the others.
 fn describe_gaps(sensor: &SensorFindings) -> Vec<String> {
-    let mut lines: Vec<String> = sensor.gaps.iter().take(MAX_SHOWN_GAPS).map(describe_gap).collect();
+    let mut lines: Vec<String> = sensor
+        .gaps
+        .iter()
+        .take(MAX_SHOWN_GAPS)
+        .map(describe_gap)
+        .collect();
     let hidden_count = sensor.gap_count - lines.len() as u64;
     if hidden_count > 0 {
-        lines.push(format!("{hidden_count} more; `pastnet verify --json` lists the first 1,000"));
+        lines.push(format!(
+            "{hidden_count} more; `pastnet verify --json` lists the first 1,000"
+        ));
     }
     lines
 }

@@ -50,7 +50,10 @@ impl Plot {
         match self.buckets.last_entry().filter(|last| *last.key() == key) {
             Some(mut last) => *last.get_mut() = last.get().merge(extent),
             None => {
-                self.buckets.entry(key).and_modify(|bucket| *bucket = bucket.merge(extent)).or_insert(extent);
+                self.buckets
+                    .entry(key)
+                    .and_modify(|bucket| *bucket = bucket.merge(extent))
+                    .or_insert(extent);
             }
         }
         if self.buckets.len() > MAX_BUCKETS {
@@ -72,10 +75,24 @@ impl Plot {
             round(WIDTH * offset_ms as f64 / (total.last_ms - total.first_ms).max(1) as f64)
         };
         let value_span = total.maximum - total.minimum;
-        let get_y = |value: f64| round(HEIGHT * if value_span > 0.0 { (total.maximum - value) / value_span } else { 0.5 });
+        let get_y = |value: f64| {
+            round(
+                HEIGHT
+                    * if value_span > 0.0 {
+                        (total.maximum - value) / value_span
+                    } else {
+                        0.5
+                    },
+            )
+        };
         let mut paths: BTreeMap<&str, String> = BTreeMap::new();
         for ((_, verdict), extent) in &self.buckets {
-            let bar = format!("M{} {}V{}", get_x(extent.first_ms), get_y(extent.maximum), get_y(extent.minimum));
+            let bar = format!(
+                "M{} {}V{}",
+                get_x(extent.first_ms),
+                get_y(extent.maximum),
+                get_y(extent.minimum)
+            );
             paths.entry(verdict.name()).or_default().push_str(&bar);
         }
         html! {
@@ -108,15 +125,30 @@ impl Plots {
             return;
         }
         let channels = self.0.entry(sensor).or_default();
-        for reading in readings.iter().filter(|reading| reading.verdict != Verdict::Conflict) {
-            let Ok(payload) = Payload::decode(&reading.payload) else { continue };
+        for reading in readings
+            .iter()
+            .filter(|reading| reading.verdict != Verdict::Conflict)
+        {
+            let Ok(payload) = Payload::decode(&reading.payload) else {
+                continue;
+            };
             if channels.len() < payload.values().len() {
                 channels.resize_with(payload.values().len(), Plot::default);
             }
             for (plot, value) in channels.iter_mut().zip(payload.values()) {
-                let Some(value) = value.map(|value| value.to_f64()) else { continue };
+                let Some(value) = value.map(|value| value.to_f64()) else {
+                    continue;
+                };
                 let time_ms = reading.timestamp_ms;
-                plot.add_extent(reading.verdict, Extent { first_ms: time_ms, last_ms: time_ms, minimum: value, maximum: value });
+                plot.add_extent(
+                    reading.verdict,
+                    Extent {
+                        first_ms: time_ms,
+                        last_ms: time_ms,
+                        minimum: value,
+                        maximum: value,
+                    },
+                );
             }
         }
     }

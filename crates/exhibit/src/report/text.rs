@@ -14,7 +14,11 @@ impl fmt::Display for Findings {
         }
         for sensor in &self.sensors {
             // Names come from the exhibit, so control characters must not reach the terminal.
-            writeln!(output, "\nSensor {:?} at site {:?}", sensor.sensor, sensor.site)?;
+            writeln!(
+                output,
+                "\nSensor {:?} at site {:?}",
+                sensor.sensor, sensor.site
+            )?;
             let mut write_line = |label: &str, text: &str| writeln!(output, "  {label:<20} {text}");
             write_line("Range", &describe_interval(sensor.from_ms, sensor.to_ms))?;
             write_line("Rows", &describe_row_counts(sensor))?;
@@ -22,10 +26,16 @@ impl fmt::Display for Findings {
                 write_line("Compromised from", &format_timestamp(time_ms))?;
             }
             write_line("Gaps", &sensor.gap_count.to_string())?;
-            describe_gaps(sensor).iter().try_for_each(|gap| write_line("", gap))?;
+            describe_gaps(sensor)
+                .iter()
+                .try_for_each(|gap| write_line("", gap))?;
             for change in &sensor.changes {
-                let interval = describe_interval(change.first_timestamp_ms, change.last_timestamp_ms);
-                let text = format!("{} rows, {interval}: {} -> {}", change.row_count, change.previous, change.current);
+                let interval =
+                    describe_interval(change.first_timestamp_ms, change.last_timestamp_ms);
+                let text = format!(
+                    "{} rows, {interval}: {} -> {}",
+                    change.row_count, change.previous, change.current
+                );
                 write_line("Changed since", &text)?;
             }
         }

@@ -18,15 +18,30 @@ pub const END_MS: u64 = START_MS + DAY_COUNT as u64 * DAY_MS;
 /// Returns the hourly readings of `day`.
 pub fn create_day_readings(day: u32) -> Vec<TestReading> {
     let indices = day * READINGS_PER_DAY..(day + 1) * READINGS_PER_DAY;
-    indices.map(|index| TestReading::at_time(index, START_MS + u64::from(index) * KEY_PERIOD_MS)).collect()
+    indices
+        .map(|index| TestReading::at_time(index, START_MS + u64::from(index) * KEY_PERIOD_MS))
+        .collect()
 }
 
 /// Returns the page over `times_ms` in which stations 0 to 4 all give `listing`.
-pub fn create_page(cell: &TestCell, times_ms: Range<u64>, as_of_ms: u64, listing: &Listing, excerpts: Vec<Excerpt>) -> EvidencePage {
-    let summaries = (0..5).map(|station| cell.sign_summary(station, times_ms.clone(), as_of_ms, listing));
+pub fn create_page(
+    cell: &TestCell,
+    times_ms: Range<u64>,
+    as_of_ms: u64,
+    listing: &Listing,
+    excerpts: Vec<Excerpt>,
+) -> EvidencePage {
+    let summaries =
+        (0..5).map(|station| cell.sign_summary(station, times_ms.clone(), as_of_ms, listing));
     EvidencePage {
-        range: SensorRange { sensor: SENSOR, from_ms: times_ms.start, to_ms: times_ms.end },
-        summaries: summaries.flat_map(|summary| summary.extract_excerpts(|range| range.sensor == SENSOR)).collect(),
+        range: SensorRange {
+            sensor: SENSOR,
+            from_ms: times_ms.start,
+            to_ms: times_ms.end,
+        },
+        summaries: summaries
+            .flat_map(|summary| summary.extract_excerpts(|range| range.sensor == SENSOR))
+            .collect(),
         excerpts: excerpts.into_iter().map(Into::into).collect(),
     }
 }
@@ -34,7 +49,9 @@ pub fn create_page(cell: &TestCell, times_ms: Range<u64>, as_of_ms: u64, listing
 /// Writes the exhibit of `pages` under the registry of `cell`.
 pub fn write_exhibit(directory: &Path, cell: &TestCell, pages: Vec<EvidencePage>) -> Findings {
     let mut writer = ExhibitWriter::create(directory).unwrap();
-    pages.into_iter().for_each(|page| writer.write_page(page).unwrap());
+    pages
+        .into_iter()
+        .for_each(|page| writer.write_page(page).unwrap());
     writer.finish(&cell.registry).unwrap()
 }
 
@@ -49,7 +66,10 @@ pub struct History {
 impl History {
     pub fn new(seed: u8) -> Self {
         let mut cell = TestCell::new(seed);
-        let sensor = pastnet_evidence::Sensor { sample_period_ms: KEY_PERIOD_MS, ..create_sensor("sensor-5") };
+        let sensor = pastnet_evidence::Sensor {
+            sample_period_ms: KEY_PERIOD_MS,
+            ..create_sensor("sensor-5")
+        };
         redefine_sensor(&mut cell, sensor);
         let seal_day = |day| {
             cell.evolve_keys(START_MS + u64::from(day + 1) * DAY_MS - 1);
@@ -62,14 +82,22 @@ impl History {
 
     /// Signs all seals again with the present keys.
     pub fn sign_again(&mut self) {
-        self.seals = (0..DAY_COUNT).map(|day| vec![self.cell.sign_seal(0..7, &create_day_readings(day))]).collect();
+        self.seals = (0..DAY_COUNT)
+            .map(|day| vec![self.cell.sign_seal(0..7, &create_day_readings(day))])
+            .collect();
     }
 
     pub fn list_pages(&self) -> Vec<EvidencePage> {
         let as_of_ms = pastnet_evidence::get_period_start_ms(self.cell.signers[0].period());
         let create_day_page = |(day, seals): (u64, &Vec<Excerpt>)| {
             let from_ms = START_MS + day * DAY_MS;
-            create_page(&self.cell, from_ms..from_ms + DAY_MS, as_of_ms, &create_listing(&[], seals), seals.clone())
+            create_page(
+                &self.cell,
+                from_ms..from_ms + DAY_MS,
+                as_of_ms,
+                &create_listing(&[], seals),
+                seals.clone(),
+            )
         };
         (0..).zip(&self.seals).map(create_day_page).collect()
     }
@@ -81,7 +109,10 @@ impl History {
 
 /// Gives [`SENSOR`] a later root-signed definition.
 pub fn redefine_sensor(cell: &mut TestCell, sensor: pastnet_evidence::Sensor) {
-    let batch = pastnet_evidence::SensorBatch { first_sensor: SENSOR, sensors: vec![sensor] };
+    let batch = pastnet_evidence::SensorBatch {
+        first_sensor: SENSOR,
+        sensors: vec![sensor],
+    };
     cell.add_root_record(pastnet_evidence::RecordBody::Sensors(batch));
 }
 
@@ -99,14 +130,29 @@ pub fn edit_lines(directory: &Path, name: &str, edit: impl FnOnce(&mut Vec<Strin
 
 /// Replaces every `old` in the file `name` and redoes the manifest.
 pub fn replace_text(directory: &Path, name: &str, old: &str, new: &str) {
-    edit_lines(directory, name, |lines| lines.iter_mut().for_each(|line| *line = line.replace(old, new)));
+    edit_lines(directory, name, |lines| {
+        lines
+            .iter_mut()
+            .for_each(|line| *line = line.replace(old, new))
+    });
 }
 
 /// Changes the pages of evidence and redoes the manifest.
 pub fn edit_pages(directory: &Path, edit: impl FnOnce(&mut Vec<EvidencePage>)) {
     edit_lines(directory, "evidence.jsonl", |lines| {
-        let mut pages = lines.iter().map(|line| EvidencePage::from_line(line.as_bytes()).unwrap()).collect();
+        let mut pages = lines
+            .iter()
+            .map(|line| EvidencePage::from_line(line.as_bytes()).unwrap())
+            .collect();
         edit(&mut pages);
-        *lines = pages.into_iter().map(|page| String::from_utf8(page.into_line()).unwrap().trim_end().to_owned()).collect();
+        *lines = pages
+            .into_iter()
+            .map(|page| {
+                String::from_utf8(page.into_line())
+                    .unwrap()
+                    .trim_end()
+                    .to_owned()
+            })
+            .collect();
     });
 }

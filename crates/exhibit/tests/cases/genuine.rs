@@ -24,65 +24,126 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
             None
         });
     };
-    add_case("sealed", "72 verified, 0 tainted", &|directory, history| drop(history.write(directory)));
-    add_case("outage", "2027-01-16T07:00:00.000Z to 2027-01-17T08:00:00.000Z", &|directory, mut history| {
-        history.seals[1].clear();
-        history.write(directory);
+    add_case("sealed", "72 verified, 0 tainted", &|directory, history| {
+        drop(history.write(directory))
     });
+    add_case(
+        "outage",
+        "2027-01-16T07:00:00.000Z to 2027-01-17T08:00:00.000Z",
+        &|directory, mut history| {
+            history.seals[1].clear();
+            history.write(directory);
+        },
+    );
     add_case("no-readings", "0 verified", &|directory, mut history| {
         history.seals.iter_mut().for_each(Vec::clear);
         history.write(directory);
     });
-    add_case("declared", "24 verified, 48 tainted", &|directory, mut history| {
-        history.cell.declare_sensor(START_MS + DAY_MS);
-        history.write(directory);
-    });
+    add_case(
+        "declared",
+        "24 verified, 48 tainted",
+        &|directory, mut history| {
+            history.cell.declare_sensor(START_MS + DAY_MS);
+            history.write(directory);
+        },
+    );
     add_case("withdrawn", "72 verified", &|directory, mut history| {
         let declaration = history.cell.declare_sensor(START_MS + DAY_MS);
         history.cell.withdraw_declaration(&declaration);
         history.write(directory);
     });
-    add_case("withdrawn-by-revoked-operator", "24 verified, 48 tainted", &|directory, mut history| {
-        let declaration = history.cell.declare_sensor(START_MS + DAY_MS);
-        history.cell.declare_sensor(START_MS);
-        history.cell.withdraw_declaration(&declaration);
-        history.cell.revoke_operator(&[&declaration]);
-        history.write(directory);
-    });
-    add_case("relabelled-by-operator", "\"sensor-5\"", &|directory, mut history| {
-        let batch = SensorBatch { first_sensor: SENSOR, sensors: vec![create_sensor("other")] };
-        history.cell.add_operator_record(RecordBody::Sensors(batch));
-        history.write(directory);
-    });
-    add_case("two-stations-declared", "72 verified", &|directory, mut history| {
-        history.cell.declare_stations(0..2, START_MS, None);
-        history.write(directory);
-    });
-    add_case("replaced-station", "72 verified", &|directory, mut history| {
-        history.cell.replace_station(6, 7, END_MS, &[]);
-        history.seals[2] = vec![history.cell.sign_seal([0, 1, 2, 3, 7], &create_day_readings(2))];
-        history.write(directory);
-    });
-    add_case("narrower-than-summaries", "2 verified", &|directory, history| {
-        let mut page = history.list_pages().remove(1);
-        page.range.from_ms += 3_600_000;
-        page.range.to_ms = page.range.from_ms + 7_200_000;
-        write_exhibit(directory, &history.cell, vec![page]);
-    });
-    add_case("expired", "0 verified, 0 tainted, 72 unverifiable", &|directory, mut history| {
-        history.cell.evolve_keys(END_MS + Parameters::default().witness_retention_ms);
-        history.sign_again();
-        history.write(directory);
-    });
-    add_case("every-verdict", "4 verified, 2 tainted, 3 unverifiable, 4 pending", &write_every_verdict);
+    add_case(
+        "withdrawn-by-revoked-operator",
+        "24 verified, 48 tainted",
+        &|directory, mut history| {
+            let declaration = history.cell.declare_sensor(START_MS + DAY_MS);
+            history.cell.declare_sensor(START_MS);
+            history.cell.withdraw_declaration(&declaration);
+            history.cell.revoke_operator(&[&declaration]);
+            history.write(directory);
+        },
+    );
+    add_case(
+        "relabelled-by-operator",
+        "\"sensor-5\"",
+        &|directory, mut history| {
+            let batch = SensorBatch {
+                first_sensor: SENSOR,
+                sensors: vec![create_sensor("other")],
+            };
+            history.cell.add_operator_record(RecordBody::Sensors(batch));
+            history.write(directory);
+        },
+    );
+    add_case(
+        "two-stations-declared",
+        "72 verified",
+        &|directory, mut history| {
+            history.cell.declare_stations(0..2, START_MS, None);
+            history.write(directory);
+        },
+    );
+    add_case(
+        "replaced-station",
+        "72 verified",
+        &|directory, mut history| {
+            history.cell.replace_station(6, 7, END_MS, &[]);
+            history.seals[2] = vec![
+                history
+                    .cell
+                    .sign_seal([0, 1, 2, 3, 7], &create_day_readings(2)),
+            ];
+            history.write(directory);
+        },
+    );
+    add_case(
+        "narrower-than-summaries",
+        "2 verified",
+        &|directory, history| {
+            let mut page = history.list_pages().remove(1);
+            page.range.from_ms += 3_600_000;
+            page.range.to_ms = page.range.from_ms + 7_200_000;
+            write_exhibit(directory, &history.cell, vec![page]);
+        },
+    );
+    add_case(
+        "expired",
+        "0 verified, 0 tainted, 72 unverifiable",
+        &|directory, mut history| {
+            history
+                .cell
+                .evolve_keys(END_MS + Parameters::default().witness_retention_ms);
+            history.sign_again();
+            history.write(directory);
+        },
+    );
+    add_case(
+        "every-verdict",
+        "4 verified, 2 tainted, 3 unverifiable, 4 pending",
+        &write_every_verdict,
+    );
     add_case("channels-and-formulas", "8 verified", &write_channels);
 }
 
 fn write_every_verdict(directory: &Path, History { mut cell, .. }: History) {
     let reading = TestReading::new;
-    let unknown_clock = Payload::encode(ClockError::UNKNOWN, 0, &[None]).unwrap().to_vec();
-    let sealed = [reading(0), reading(1), TestReading { payload: unknown_clock, ..reading(2) }];
-    let certified = [reading(3), reading(4), reading(9).with_received_s(reading(12).received_s), reading(12)];
+    let unknown_clock = Payload::encode(ClockError::UNKNOWN, 0, &[None])
+        .unwrap()
+        .to_vec();
+    let sealed = [
+        reading(0),
+        reading(1),
+        TestReading {
+            payload: unknown_clock,
+            ..reading(2)
+        },
+    ];
+    let certified = [
+        reading(3),
+        reading(4),
+        reading(9).with_received_s(reading(12).received_s),
+        reading(12),
+    ];
     let uncertified = [
         reading(1).with_values(&[None]).with_received_s(UNCERTIFIED),
         reading(5).with_received_s(UNCERTIFIED),
@@ -106,13 +167,23 @@ fn write_channels(directory: &Path, History { mut cell, .. }: History) {
     let variables = [("=1+1", "°C"), ("say \"a,b\"", "-"), ("<script>", "")];
     let sensor = Sensor {
         site: "@river\nbank".to_owned(),
-        variables: variables.map(|(name, unit)| Variable { name: name.to_owned(), unit: unit.to_owned() }).into(),
+        variables: variables
+            .map(|(name, unit)| Variable {
+                name: name.to_owned(),
+                unit: unit.to_owned(),
+            })
+            .into(),
         ..create_sensor("-007")
     };
     redefine_sensor(&mut cell, sensor);
     let decimal = |mantissa, scale| Some(Decimal::new(mantissa, scale));
     let readings = [
-        TestReading::new(0).with_values(&[decimal(-5, 2), None, decimal(i64::MIN, 38), decimal(150, 2)]),
+        TestReading::new(0).with_values(&[
+            decimal(-5, 2),
+            None,
+            decimal(i64::MIN, 38),
+            decimal(150, 2),
+        ]),
         TestReading::new(1).with_values(&[decimal(0, 0)]),
         TestReading::new(2).with_values(&[decimal(i64::MAX, 11)]),
         TestReading::new(3).with_values(&[decimal(0, 12)]),
@@ -120,7 +191,13 @@ fn write_channels(directory: &Path, History { mut cell, .. }: History) {
         TestReading::new(5).with_values(&[]),
     ];
     let seals = vec![cell.sign_seal(0..5, &readings)];
-    let page = create_page(&cell, START_MS..END_MS, END_MS, &create_listing(&[], &seals), seals);
+    let page = create_page(
+        &cell,
+        START_MS..END_MS,
+        END_MS,
+        &create_listing(&[], &seals),
+        seals,
+    );
     write_exhibit(directory, &cell, vec![page]);
 }
 
@@ -132,39 +209,76 @@ fn add_newer_record_cases(cases: &mut CaseWriter<'_>) {
             Some(history.cell.registry)
         });
     };
-    add_case("tainted-since", (3, "48 rows"), &|history| drop(history.cell.declare_sensor(START_MS + DAY_MS)));
-    add_case("declared-after-range", (0, "72 verified"), &|history| drop(history.cell.declare_sensor(END_MS)));
-    add_case("replaced-since", (0, "72 verified"), &|history| drop(history.cell.replace_station(0, 7, END_MS, &[])));
+    add_case("tainted-since", (3, "48 rows"), &|history| {
+        drop(history.cell.declare_sensor(START_MS + DAY_MS))
+    });
+    add_case("declared-after-range", (0, "72 verified"), &|history| {
+        drop(history.cell.declare_sensor(END_MS))
+    });
+    add_case("replaced-since", (0, "72 verified"), &|history| {
+        drop(history.cell.replace_station(0, 7, END_MS, &[]))
+    });
     add_case("all-captured-afterwards", (0, "72 verified"), &|history| {
         history.cell.declare_stations(0..7, END_MS + DAY_MS, None);
     });
-    add_case("captured-with-stale-keys", (3, "notaries_compromised"), &|history| {
-        history.cell.declare_stations(0..3, END_MS + DAY_MS, Some(get_key_period(END_MS - 1)));
-    });
+    add_case(
+        "captured-with-stale-keys",
+        (3, "notaries_compromised"),
+        &|history| {
+            history
+                .cell
+                .declare_stations(0..3, END_MS + DAY_MS, Some(get_key_period(END_MS - 1)));
+        },
+    );
 
-    cases.add_case("re-signed-by-declared-stations", (3, "72 rows"), |directory, mut history| {
-        history.sign_again();
-        history.write(directory);
-        history.cell.declare_stations(0..7, END_MS, None);
-        Some(history.cell.registry)
-    });
-    cases.add_case("emptied-by-declared-stations", (3, "Completeness unproven"), |directory, mut history| {
-        history.seals.iter_mut().for_each(Vec::clear);
-        history.write(directory);
-        history.cell.declare_stations(0..7, END_MS, None);
-        Some(history.cell.registry)
-    });
-    cases.add_case("re-signed-by-retired-station", (3, "unsupported"), |directory, mut history| {
-        history.seals[2] = vec![history.cell.sign_seal(0..5, &create_day_readings(2))];
-        history.write(directory);
-        history.cell.replace_station(0, 7, END_MS + DAY_MS, &[]);
-        Some(history.cell.registry)
-    });
-    cases.add_case("recovered-cell", (3, "lost its quorum"), |directory, mut history| {
-        let changes = vec![history.cell.create_change(5, 7, END_MS, &[]), history.cell.create_change(6, 8, END_MS, &[])];
-        let recovery = Recovery { cell: CELL, at_ms: END_MS, survivors: Vec::new(), changes, reason: "fire".to_owned() };
-        history.cell.add_root_record(RecordBody::Recovery(recovery));
-        history.write(directory);
-        None
-    });
+    cases.add_case(
+        "re-signed-by-declared-stations",
+        (3, "72 rows"),
+        |directory, mut history| {
+            history.sign_again();
+            history.write(directory);
+            history.cell.declare_stations(0..7, END_MS, None);
+            Some(history.cell.registry)
+        },
+    );
+    cases.add_case(
+        "emptied-by-declared-stations",
+        (3, "Completeness unproven"),
+        |directory, mut history| {
+            history.seals.iter_mut().for_each(Vec::clear);
+            history.write(directory);
+            history.cell.declare_stations(0..7, END_MS, None);
+            Some(history.cell.registry)
+        },
+    );
+    cases.add_case(
+        "re-signed-by-retired-station",
+        (3, "unsupported"),
+        |directory, mut history| {
+            history.seals[2] = vec![history.cell.sign_seal(0..5, &create_day_readings(2))];
+            history.write(directory);
+            history.cell.replace_station(0, 7, END_MS + DAY_MS, &[]);
+            Some(history.cell.registry)
+        },
+    );
+    cases.add_case(
+        "recovered-cell",
+        (3, "lost its quorum"),
+        |directory, mut history| {
+            let changes = vec![
+                history.cell.create_change(5, 7, END_MS, &[]),
+                history.cell.create_change(6, 8, END_MS, &[]),
+            ];
+            let recovery = Recovery {
+                cell: CELL,
+                at_ms: END_MS,
+                survivors: Vec::new(),
+                changes,
+                reason: "fire".to_owned(),
+            };
+            history.cell.add_root_record(RecordBody::Recovery(recovery));
+            history.write(directory);
+            None
+        },
+    );
 }

@@ -42,17 +42,32 @@ impl CaseWriter<'_> {
     ) {
         let records = build(&self.directory.join(name), self.history.clone()).map(|registry| {
             let path = PathBuf::from(format!("{name}.records"));
-            fs::write(self.directory.join(&path), encode_records(registry.list_records())).unwrap();
+            fs::write(
+                self.directory.join(&path),
+                encode_records(registry.list_records()),
+            )
+            .unwrap();
             path
         });
         let root = self.history.cell.registry.fingerprint();
-        self.cases.push(Case { name, directory: name.into(), root, records, expected_exit_code, expected_text });
+        self.cases.push(Case {
+            name,
+            directory: name.into(),
+            root,
+            records,
+            expected_exit_code,
+            expected_text,
+        });
     }
 }
 
 /// Writes every case into `directory`.
 pub fn write_cases(directory: &Path) -> Vec<Case> {
-    let mut writer = CaseWriter { directory, history: History::new(1), cases: Vec::new() };
+    let mut writer = CaseWriter {
+        directory,
+        history: History::new(1),
+        cases: Vec::new(),
+    };
     genuine::add_cases(&mut writer);
     tampered::add_cases(&mut writer);
     writer.cases

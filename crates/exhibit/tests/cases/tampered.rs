@@ -19,7 +19,12 @@ const ROW_MISMATCH: &str = "does not match the evidence";
 const MISSING_EVIDENCE: &str = "evidence is missing";
 
 impl CaseWriter<'_> {
-    fn add_rejected(&mut self, name: &'static str, error: &'static str, build: impl FnOnce(&Path, History)) {
+    fn add_rejected(
+        &mut self,
+        name: &'static str,
+        error: &'static str,
+        build: impl FnOnce(&Path, History),
+    ) {
         self.add_case(name, (1, error), |directory, history| {
             build(directory, history);
             None
@@ -27,7 +32,12 @@ impl CaseWriter<'_> {
     }
 
     /// Adds the genuine exhibit after `tamper` has changed it.
-    fn add_tampered(&mut self, name: &'static str, error: &'static str, tamper: impl FnOnce(&Path, History)) {
+    fn add_tampered(
+        &mut self,
+        name: &'static str,
+        error: &'static str,
+        tamper: impl FnOnce(&Path, History),
+    ) {
         self.add_rejected(name, error, |directory, history| {
             history.write(directory);
             tamper(directory, history);
@@ -48,71 +58,159 @@ fn remove_second_day_rows(directory: &Path) {
 
 fn append_record(directory: &Path, record: &Record) {
     let line = String::from_utf8(encode_records([record])).unwrap();
-    edit_lines(directory, "registry.txt", |lines| lines.push(line.trim_end().to_owned()));
+    edit_lines(directory, "registry.txt", |lines| {
+        lines.push(line.trim_end().to_owned())
+    });
 }
 
 fn add_row_cases(cases: &mut CaseWriter<'_>) {
     let replacements = [
         ("changed-value", ",0.50,", ",0.51,"),
-        ("changed-timestamp", "2027-01-16T09:00:00.000Z", "2027-01-16T09:00:00.001Z"),
-        ("changed-received-at", "2027-01-16T09:00:01.000Z", "2027-01-16T09:00:00.000Z"),
+        (
+            "changed-timestamp",
+            "2027-01-16T09:00:00.000Z",
+            "2027-01-16T09:00:00.001Z",
+        ),
+        (
+            "changed-received-at",
+            "2027-01-16T09:00:01.000Z",
+            "2027-01-16T09:00:00.000Z",
+        ),
         ("changed-unit", ",m,", ",ft,"),
-        ("downgraded-verdict", ",0.50,m,verified,,", ",0.50,m,pending,awaiting_witnesses,"),
+        (
+            "downgraded-verdict",
+            ",0.50,m,verified,,",
+            ",0.50,m,pending,awaiting_witnesses,",
+        ),
     ];
     for (name, old, new) in replacements {
-        cases.add_tampered(name, ROW_MISMATCH, |directory, _| replace_text(directory, CSV, old, new));
+        cases.add_tampered(name, ROW_MISMATCH, |directory, _| {
+            replace_text(directory, CSV, old, new)
+        });
     }
-    for (name, error, position) in [("removed-first-row", "line 2 ", 1), ("removed-middle-row", "line 31 ", 30), ("removed-last-row", "line 73 ", 72)] {
-        cases.add_tampered(name, error, |directory, _| edit_lines(directory, CSV, |lines| drop(lines.remove(position))));
+    for (name, error, position) in [
+        ("removed-first-row", "line 2 ", 1),
+        ("removed-middle-row", "line 31 ", 30),
+        ("removed-last-row", "line 73 ", 72),
+    ] {
+        cases.add_tampered(name, error, |directory, _| {
+            edit_lines(directory, CSV, |lines| drop(lines.remove(position)))
+        });
     }
-    cases.add_tampered("added-row", "line 74 ", |directory, _| edit_lines(directory, CSV, |lines| lines.push(lines[72].clone())));
-    cases.add_tampered("swapped-rows", ROW_MISMATCH, |directory, _| edit_lines(directory, CSV, |lines| lines.swap(3, 4)));
-    cases.add_tampered("removed-day-rows", ROW_MISMATCH, |directory, _| remove_second_day_rows(directory));
-    cases.add_rejected("upgraded-verdict", ROW_MISMATCH, |directory, mut history| {
-        history.cell.declare_sensor(START_MS + DAY_MS);
-        history.write(directory);
-        replace_text(directory, CSV, "tainted,after_compromise", "verified,");
+    cases.add_tampered("added-row", "line 74 ", |directory, _| {
+        edit_lines(directory, CSV, |lines| lines.push(lines[72].clone()))
     });
-    cases.add_tampered("re-signed-after-retention", ROW_MISMATCH, |directory, mut history| {
-        history.cell.evolve_keys(END_MS + Parameters::default().witness_retention_ms);
-        history.sign_again();
-        edit_pages(directory, |pages| *pages = history.list_pages());
+    cases.add_tampered("swapped-rows", ROW_MISMATCH, |directory, _| {
+        edit_lines(directory, CSV, |lines| lines.swap(3, 4))
     });
-    cases.add_tampered("testimony-after-retention", MISSING_EVIDENCE, |directory, mut history| {
-        history.cell.evolve_keys(END_MS + Parameters::default().witness_retention_ms);
-        let (cell, readings) = (&history.cell, create_day_readings(0));
-        let (listing, testimony) = (create_listing(&readings, &[]), cell.sign_testimony(0..7, &readings));
-        edit_pages(directory, |pages| pages[0] = create_page(cell, START_MS..START_MS + DAY_MS, END_MS, &listing, testimony));
+    cases.add_tampered("removed-day-rows", ROW_MISMATCH, |directory, _| {
+        remove_second_day_rows(directory)
     });
+    cases.add_rejected(
+        "upgraded-verdict",
+        ROW_MISMATCH,
+        |directory, mut history| {
+            history.cell.declare_sensor(START_MS + DAY_MS);
+            history.write(directory);
+            replace_text(directory, CSV, "tainted,after_compromise", "verified,");
+        },
+    );
+    cases.add_tampered(
+        "re-signed-after-retention",
+        ROW_MISMATCH,
+        |directory, mut history| {
+            history
+                .cell
+                .evolve_keys(END_MS + Parameters::default().witness_retention_ms);
+            history.sign_again();
+            edit_pages(directory, |pages| *pages = history.list_pages());
+        },
+    );
+    cases.add_tampered(
+        "testimony-after-retention",
+        MISSING_EVIDENCE,
+        |directory, mut history| {
+            history
+                .cell
+                .evolve_keys(END_MS + Parameters::default().witness_retention_ms);
+            let (cell, readings) = (&history.cell, create_day_readings(0));
+            let (listing, testimony) = (
+                create_listing(&readings, &[]),
+                cell.sign_testimony(0..7, &readings),
+            );
+            edit_pages(directory, |pages| {
+                pages[0] = create_page(
+                    cell,
+                    START_MS..START_MS + DAY_MS,
+                    END_MS,
+                    &listing,
+                    testimony,
+                )
+            });
+        },
+    );
 }
 
 fn add_evidence_cases(cases: &mut CaseWriter<'_>) {
     let mut add_case = |name, error, edit: &dyn Fn(&mut Vec<EvidencePage>, &History)| {
-        cases.add_tampered(name, error, |directory, history| edit_pages(directory, |pages| edit(pages, &history)));
+        cases.add_tampered(name, error, |directory, history| {
+            edit_pages(directory, |pages| edit(pages, &history))
+        });
     };
-    add_case("stripped-evidence", MISSING_EVIDENCE, &|pages, _| pages.clear());
-    add_case("stripped-seal", MISSING_EVIDENCE, &|pages, _| pages[1].excerpts.clear());
-    add_case("stripped-signature", MISSING_EVIDENCE, &|pages, _| pages[1].excerpts[0].excerpt.signatures.truncate(4));
+    add_case("stripped-evidence", MISSING_EVIDENCE, &|pages, _| {
+        pages.clear()
+    });
+    add_case("stripped-seal", MISSING_EVIDENCE, &|pages, _| {
+        pages[1].excerpts.clear()
+    });
+    add_case("stripped-signature", MISSING_EVIDENCE, &|pages, _| {
+        pages[1].excerpts[0].excerpt.signatures.truncate(4)
+    });
     add_case("repeated-signature", MISSING_EVIDENCE, &|pages, _| {
         let signatures = &mut pages[1].excerpts[0].excerpt.signatures;
         signatures[4] = signatures[0].clone();
     });
     add_case("seal-by-non-member", MISSING_EVIDENCE, &|pages, history| {
-        pages[1].excerpts = vec![history.cell.sign_seal([0, 1, 2, 3, 8], &create_day_readings(1)).into()];
+        pages[1].excerpts = vec![
+            history
+                .cell
+                .sign_seal([0, 1, 2, 3, 8], &create_day_readings(1))
+                .into(),
+        ];
     });
     add_case("testimony-as-seal", "is invalid", &|pages, history| {
         let testimony = history.cell.sign_testimony(0..5, &create_day_readings(1));
         let seal = &mut pages[1].excerpts[0].excerpt;
-        assert_eq!((seal.statement.kind, seal.statement.root), (StatementKind::Seal, testimony[0].statement.root));
-        seal.signatures = testimony.into_iter().flat_map(|excerpt| excerpt.signatures).collect();
+        assert_eq!(
+            (seal.statement.kind, seal.statement.root),
+            (StatementKind::Seal, testimony[0].statement.root)
+        );
+        seal.signatures = testimony
+            .into_iter()
+            .flat_map(|excerpt| excerpt.signatures)
+            .collect();
     });
-    add_case("backdated-key-period", "is invalid", &|pages, _| pages[1].excerpts[0].excerpt.signatures[0].period -= 1);
-    add_case("changed-leaf", "is invalid", &|pages, _| *pages[1].excerpts[0].excerpt.leaf.last_mut().unwrap() ^= 2);
-    add_case("four-summaries", "needs 5", &|pages, _| pages[1].summaries.truncate(4));
-    add_case("repeated-summary", "two summaries", &|pages, _| pages[1].summaries[4] = pages[1].summaries[0].clone());
-    add_case("changed-as-of-time", "is invalid", &|pages, _| pages[1].summaries[0].as_of_ms += 1);
-    add_case("swapped-pages", "out of order", &|pages, _| pages.swap(0, 1));
-    add_case("repeated-page", "follows the last", &|pages, _| pages.push(pages[2].clone()));
+    add_case("backdated-key-period", "is invalid", &|pages, _| {
+        pages[1].excerpts[0].excerpt.signatures[0].period -= 1
+    });
+    add_case("changed-leaf", "is invalid", &|pages, _| {
+        *pages[1].excerpts[0].excerpt.leaf.last_mut().unwrap() ^= 2
+    });
+    add_case("four-summaries", "needs 5", &|pages, _| {
+        pages[1].summaries.truncate(4)
+    });
+    add_case("repeated-summary", "two summaries", &|pages, _| {
+        pages[1].summaries[4] = pages[1].summaries[0].clone()
+    });
+    add_case("changed-as-of-time", "is invalid", &|pages, _| {
+        pages[1].summaries[0].as_of_ms += 1
+    });
+    add_case("swapped-pages", "out of order", &|pages, _| {
+        pages.swap(0, 1)
+    });
+    add_case("repeated-page", "follows the last", &|pages, _| {
+        pages.push(pages[2].clone())
+    });
 
     let mut add_day_removal = |name, error, edit: &dyn Fn(&mut Vec<EvidencePage>, &History)| {
         cases.add_tampered(name, error, |directory, history| {
@@ -120,29 +218,60 @@ fn add_evidence_cases(cases: &mut CaseWriter<'_>) {
             edit_pages(directory, |pages| edit(pages, &history));
         });
     };
-    add_day_removal("removed-day-page", MISSING_EVIDENCE, &|pages, _| drop(pages.remove(1)));
-    add_day_removal("removed-day-seal", MISSING_EVIDENCE, &|pages, _| pages[1].excerpts.clear());
-    add_day_removal("removed-day-stretched-page", "does not cover", &|pages, _| pages[0].range.to_ms = pages.remove(1).range.to_ms);
+    add_day_removal("removed-day-page", MISSING_EVIDENCE, &|pages, _| {
+        drop(pages.remove(1))
+    });
+    add_day_removal("removed-day-seal", MISSING_EVIDENCE, &|pages, _| {
+        pages[1].excerpts.clear()
+    });
+    add_day_removal(
+        "removed-day-stretched-page",
+        "does not cover",
+        &|pages, _| pages[0].range.to_ms = pages.remove(1).range.to_ms,
+    );
     add_day_removal("removed-day-edited-listings", "is invalid", &|pages, _| {
         pages[1].excerpts.clear();
-        pages[1].summaries.iter_mut().for_each(|summary| summary.listing.sealed.clear());
+        pages[1]
+            .summaries
+            .iter_mut()
+            .for_each(|summary| summary.listing.sealed.clear());
     });
-    add_day_removal("removed-day-four-captured", MISSING_EVIDENCE, &|pages, history| {
-        let times_ms = pages[1].range.from_ms..pages[1].range.to_ms;
-        let honest = pages[1].summaries.remove(4);
-        pages[1] = create_page(&history.cell, times_ms, END_MS, &create_listing(&[], &[]), Vec::new());
-        pages[1].summaries[4] = honest;
-    });
+    add_day_removal(
+        "removed-day-four-captured",
+        MISSING_EVIDENCE,
+        &|pages, history| {
+            let times_ms = pages[1].range.from_ms..pages[1].range.to_ms;
+            let honest = pages[1].summaries.remove(4);
+            pages[1] = create_page(
+                &history.cell,
+                times_ms,
+                END_MS,
+                &create_listing(&[], &[]),
+                Vec::new(),
+            );
+            pages[1].summaries[4] = honest;
+        },
+    );
     cases.add_tampered("removed-last-day", MISSING_EVIDENCE, |directory, _| {
         edit_lines(directory, CSV, |lines| lines.truncate(49));
         edit_pages(directory, |pages| pages.truncate(2));
     });
-    cases.add_rejected("stripped-testimony", MISSING_EVIDENCE, |directory, History { cell, .. }| {
-        let readings = create_readings(0..3);
-        let page = create_page(&cell, START_MS..END_MS, END_MS, &create_listing(&readings, &[]), cell.sign_testimony(0..5, &readings));
-        write_exhibit(directory, &cell, vec![page]);
-        edit_pages(directory, |pages| pages[0].excerpts.truncate(4));
-    });
+    cases.add_rejected(
+        "stripped-testimony",
+        MISSING_EVIDENCE,
+        |directory, History { cell, .. }| {
+            let readings = create_readings(0..3);
+            let page = create_page(
+                &cell,
+                START_MS..END_MS,
+                END_MS,
+                &create_listing(&readings, &[]),
+                cell.sign_testimony(0..5, &readings),
+            );
+            write_exhibit(directory, &cell, vec![page]);
+            edit_pages(directory, |pages| pages[0].excerpts.truncate(4));
+        },
+    );
 }
 
 fn add_registry_cases(cases: &mut CaseWriter<'_>) {
@@ -155,34 +284,88 @@ fn add_registry_cases(cases: &mut CaseWriter<'_>) {
         });
     };
     let remove_declaration = |directory: &Path| {
-        edit_lines(directory, "registry.txt", |lines| lines.retain(|line| !line.contains("\"declaration\"")));
-    };
-    add_declared("hidden-declaration", "which the exhibit omits", &|directory, _, _| remove_declaration(directory));
-    add_declared("hidden-declaration-edited-summaries", "is invalid", &|directory, _, declaration| {
-        remove_declaration(directory);
-        edit_pages(directory, |pages| {
-            let summaries = pages.iter_mut().flat_map(|page| &mut page.summaries);
-            summaries.for_each(|summary| summary.record_ids.retain(|id| *id != declaration.id()));
+        edit_lines(directory, "registry.txt", |lines| {
+            lines.retain(|line| !line.contains("\"declaration\""))
         });
-    });
-    add_declared("edited-declaration", "signature is invalid", &|directory, _, _| {
-        replace_text(directory, "registry.txt", &format!("\"at_ms\":{}", START_MS + DAY_MS), &format!("\"at_ms\":{END_MS}"));
-    });
-    add_declared("withdrawal-by-uncertified-key", "certificate of operator key", &|directory, cell, declaration| {
-        let withdrawal = Withdrawal { declaration: declaration.id(), scope: declaration.scope(), reason: String::new() };
-        append_record(directory, &cell.sign_record(&RecordKey::from_seed(&[9; 32]), RecordBody::Withdrawal(withdrawal)));
-    });
-    cases.add_tampered("cell-by-operator", "only the root key", |directory, History { cell, .. }| {
-        let definition = Cell { id: CELL, stations: (0..7).map(StationId).collect() };
-        append_record(directory, &cell.sign_record(&cell.operator_key, RecordBody::Cells(vec![definition])));
-    });
-    cases.add_tampered("hidden-parameters", "which the exhibit omits", |directory, _| {
-        edit_lines(directory, "registry.txt", |lines| lines.retain(|line| !line.contains("\"parameters\"")));
-    });
+    };
+    add_declared(
+        "hidden-declaration",
+        "which the exhibit omits",
+        &|directory, _, _| remove_declaration(directory),
+    );
+    add_declared(
+        "hidden-declaration-edited-summaries",
+        "is invalid",
+        &|directory, _, declaration| {
+            remove_declaration(directory);
+            edit_pages(directory, |pages| {
+                let summaries = pages.iter_mut().flat_map(|page| &mut page.summaries);
+                summaries
+                    .for_each(|summary| summary.record_ids.retain(|id| *id != declaration.id()));
+            });
+        },
+    );
+    add_declared(
+        "edited-declaration",
+        "signature is invalid",
+        &|directory, _, _| {
+            replace_text(
+                directory,
+                "registry.txt",
+                &format!("\"at_ms\":{}", START_MS + DAY_MS),
+                &format!("\"at_ms\":{END_MS}"),
+            );
+        },
+    );
+    add_declared(
+        "withdrawal-by-uncertified-key",
+        "certificate of operator key",
+        &|directory, cell, declaration| {
+            let withdrawal = Withdrawal {
+                declaration: declaration.id(),
+                scope: declaration.scope(),
+                reason: String::new(),
+            };
+            append_record(
+                directory,
+                &cell.sign_record(
+                    &RecordKey::from_seed(&[9; 32]),
+                    RecordBody::Withdrawal(withdrawal),
+                ),
+            );
+        },
+    );
+    cases.add_tampered(
+        "cell-by-operator",
+        "only the root key",
+        |directory, History { cell, .. }| {
+            let definition = Cell {
+                id: CELL,
+                stations: (0..7).map(StationId).collect(),
+            };
+            append_record(
+                directory,
+                &cell.sign_record(&cell.operator_key, RecordBody::Cells(vec![definition])),
+            );
+        },
+    );
+    cases.add_tampered(
+        "hidden-parameters",
+        "which the exhibit omits",
+        |directory, _| {
+            edit_lines(directory, "registry.txt", |lines| {
+                lines.retain(|line| !line.contains("\"parameters\""))
+            });
+        },
+    );
     let other_history = History::new(2);
-    cases.add_rejected("other-deployment", "root fingerprint", |directory, _| drop(other_history.write(directory)));
+    cases.add_rejected("other-deployment", "root fingerprint", |directory, _| {
+        drop(other_history.write(directory))
+    });
     cases.add_tampered("other-deployment-seal", "is invalid", |directory, _| {
-        edit_pages(directory, |pages| pages[1].excerpts = vec![other_history.seals[1][0].clone().into()]);
+        edit_pages(directory, |pages| {
+            pages[1].excerpts = vec![other_history.seals[1][0].clone().into()]
+        });
     });
 }
 
@@ -190,19 +373,45 @@ fn add_file_cases(cases: &mut CaseWriter<'_>) {
     cases.add_tampered("emptied", "covers no sensor", |directory, _| {
         edit_lines(directory, CSV, |lines| lines.truncate(1));
         edit_lines(directory, "evidence.jsonl", Vec::clear);
-        edit_lines(directory, "exhibit.json", |lines| *lines = vec![r#"{"version":1,"ranges":[]}"#.to_owned()]);
+        edit_lines(directory, "exhibit.json", |lines| {
+            *lines = vec![r#"{"version":1,"ranges":[]}"#.to_owned()]
+        });
     });
-    cases.add_tampered("emptied-rows-and-evidence", MISSING_EVIDENCE, |directory, _| {
-        edit_lines(directory, CSV, |lines| lines.truncate(1));
-        edit_lines(directory, "evidence.jsonl", Vec::clear);
-    });
+    cases.add_tampered(
+        "emptied-rows-and-evidence",
+        MISSING_EVIDENCE,
+        |directory, _| {
+            edit_lines(directory, CSV, |lines| lines.truncate(1));
+            edit_lines(directory, "evidence.jsonl", Vec::clear);
+        },
+    );
     cases.add_tampered("emptied-range", MISSING_EVIDENCE, |directory, _| {
         edit_lines(directory, CSV, |lines| lines.truncate(1));
         edit_lines(directory, "evidence.jsonl", Vec::clear);
-        replace_text(directory, "exhibit.json", &END_MS.to_string(), &START_MS.to_string());
+        replace_text(
+            directory,
+            "exhibit.json",
+            &END_MS.to_string(),
+            &START_MS.to_string(),
+        );
     });
-    cases.add_rejected("empty-directory", "cannot read", |directory, _| fs::create_dir(directory).unwrap());
-    cases.add_tampered("future-version", "version 2", |directory, _| replace_text(directory, "exhibit.json", "\"version\": 1", "\"version\": 2"));
-    cases.add_tampered("stale-manifest", "hash of report.html", |directory, _| fs::write(directory.join("report.html"), "").unwrap());
-    cases.add_tampered("emptied-manifest", "does not have the hash", |directory, _| fs::write(directory.join("SHA256SUMS"), "").unwrap());
+    cases.add_rejected("empty-directory", "cannot read", |directory, _| {
+        fs::create_dir(directory).unwrap()
+    });
+    cases.add_tampered("future-version", "version 2", |directory, _| {
+        replace_text(
+            directory,
+            "exhibit.json",
+            "\"version\": 1",
+            "\"version\": 2",
+        )
+    });
+    cases.add_tampered("stale-manifest", "hash of report.html", |directory, _| {
+        fs::write(directory.join("report.html"), "").unwrap()
+    });
+    cases.add_tampered(
+        "emptied-manifest",
+        "does not have the hash",
+        |directory, _| fs::write(directory.join("SHA256SUMS"), "").unwrap(),
+    );
 }

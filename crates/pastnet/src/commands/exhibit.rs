@@ -53,7 +53,11 @@ impl Arguments {
     fn find_sensors(&self, registry: &Registry) -> Result<Vec<SensorId>> {
         let mut sensors = Vec::new();
         for name in &self.sensors {
-            sensors.push(registry.find_sensor(name).with_context(|| format!("there is no sensor {name:?}"))?);
+            sensors.push(
+                registry
+                    .find_sensor(name)
+                    .with_context(|| format!("there is no sensor {name:?}"))?,
+            );
         }
         for site in &self.sites {
             let site_sensors = registry.list_site_sensors(site);
@@ -67,10 +71,23 @@ impl Arguments {
         let deployment = Deployment::open(&self.deployment.directory)?;
         let client = Client::open(&deployment)?;
         let sensors = self.find_sensors(&client.get_registry())?;
-        let local_archive = Some(deployment.get_gateway_directory().join("archive")).filter(|path| path.is_dir());
-        let location = self.tokens_from.as_deref().or(local_archive.as_ref().and_then(|path| path.to_str()));
-        let archive = location.map(|location| Archive::open(location, deployment.get_root_fingerprint())).transpose()?;
-        export_exhibit(&client, archive.as_ref(), &sensors, self.range.get_range_ms()?, &self.output).await
+        let local_archive =
+            Some(deployment.get_gateway_directory().join("archive")).filter(|path| path.is_dir());
+        let location = self
+            .tokens_from
+            .as_deref()
+            .or(local_archive.as_ref().and_then(|path| path.to_str()));
+        let archive = location
+            .map(|location| Archive::open(location, deployment.get_root_fingerprint()))
+            .transpose()?;
+        export_exhibit(
+            &client,
+            archive.as_ref(),
+            &sensors,
+            self.range.get_range_ms()?,
+            &self.output,
+        )
+        .await
     }
 
     async fn export_from_archive(&self, location: &str) -> Result<Findings> {
@@ -80,9 +97,23 @@ impl Arguments {
             None => Deployment::open(&self.deployment.directory)?.load_registry()?,
         };
         let archive = Archive::open(location, registry.fingerprint())?;
-        registry.insert_all(archive.load_registry().await?.list_records().cloned().collect())?;
+        registry.insert_all(
+            archive
+                .load_registry()
+                .await?
+                .list_records()
+                .cloned()
+                .collect(),
+        )?;
         let sensors = self.find_sensors(&registry)?;
-        export_archived_exhibit(&archive, Arc::new(registry), &sensors, self.range.get_range_ms()?, &self.output).await
+        export_archived_exhibit(
+            &archive,
+            Arc::new(registry),
+            &sensors,
+            self.range.get_range_ms()?,
+            &self.output,
+        )
+        .await
     }
 }
 
@@ -92,6 +123,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Some(location) => runtime.block_on(arguments.export_from_archive(location))?,
         None => runtime.block_on(arguments.export_from_stations())?,
     };
-    writeln!(io::stdout(), "{findings}\nWrote {} rows to {}", findings.count_rows(), arguments.output.display())?;
+    writeln!(
+        io::stdout(),
+        "{findings}\nWrote {} rows to {}",
+        findings.count_rows(),
+        arguments.output.display()
+    )?;
     Ok(ExitCode::SUCCESS)
 }

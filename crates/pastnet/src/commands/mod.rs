@@ -6,13 +6,13 @@ use std::process::ExitCode;
 mod completions;
 mod down;
 mod exhibit;
-mod verify;
 mod fleet;
 mod init;
 mod sensor;
 mod station;
 mod status;
 mod up;
+mod verify;
 
 macro_rules! define_commands {
     ($($variant:ident => $module:ident,)*) => {

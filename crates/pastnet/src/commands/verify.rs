@@ -45,28 +45,44 @@ pub struct Arguments {
     json: bool,
 }
 
-fn parse_file<T, E: Into<anyhow::Error>>(path: &Path, parse: impl Fn(&[u8]) -> Result<T, E>) -> Result<T> {
+fn parse_file<T, E: Into<anyhow::Error>>(
+    path: &Path,
+    parse: impl Fn(&[u8]) -> Result<T, E>,
+) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    parse(&bytes).map_err(Into::into).with_context(|| format!("cannot parse {}", path.display()))
+    parse(&bytes)
+        .map_err(Into::into)
+        .with_context(|| format!("cannot parse {}", path.display()))
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let mut options = VerifyOptions::default();
     for path in &arguments.records {
-        options.newer_records.extend(parse_file(path, decode_records)?);
+        options
+            .newer_records
+            .extend(parse_file(path, decode_records)?);
     }
     if let Some(path) = &arguments.timestamp_roots {
         options.timestamp_roots = Some(parse_file(path, TrustedRoots::from_pem)?);
     }
-    let findings = verify_exhibit(&arguments.directory, arguments.root, options).context("the exhibit is rejected")?;
+    let findings = verify_exhibit(&arguments.directory, arguments.root, options)
+        .context("the exhibit is rejected")?;
     let row_count = findings.count_rows();
     let text = if arguments.json {
         serde_json::to_string_pretty(&findings)?
     } else if findings.is_conclusive() {
-        format!("{findings}\nAccepted: the evidence supports all {row_count} rows and their verdicts, and no row is omitted.")
+        format!(
+            "{findings}\nAccepted: the evidence supports all {row_count} rows and their verdicts, and no row is omitted."
+        )
     } else {
-        format!("{findings}\nNot accepted: the {row_count} rows match the exhibit's evidence, but see \"Changed since\" or \"Completeness unproven\" above.")
+        format!(
+            "{findings}\nNot accepted: the {row_count} rows match the exhibit's evidence, but see \"Changed since\" or \"Completeness unproven\" above."
+        )
     };
     writeln!(io::stdout(), "{text}")?;
-    Ok(if findings.is_conclusive() { ExitCode::SUCCESS } else { ExitCode::from(INCONCLUSIVE_EXIT_CODE) })
+    Ok(if findings.is_conclusive() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::from(INCONCLUSIVE_EXIT_CODE)
+    })
 }
