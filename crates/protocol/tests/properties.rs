@@ -1,0 +1,274 @@
+//! Round trips, canonical forms, and robustness against arbitrary bytes.
+
+use pastnet_protocol::bytes::{ByteReader, ByteWriter, get_varint_length};
+use pastnet_protocol::chain::advance_chains;
+use pastnet_protocol::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+const SECRET: SlotSecret = SlotSecret([7; 32]);
+
+fn create_decimal_strategy() -> impl Strategy<Value = Decimal> {
+    let mantissa = prop_oneof![-200i64..200, any::<i64>(), Just(i64::MIN)];
+    (mantissa, 0..=MAX_SCALE).prop_map(|(mantissa, scale)| Decimal::new(mantissa, scale))
+}
+
+fn create_payload_strategy() -> impl Strategy<Value = Vec<u8>> {
+    let create_values = |count| vec(prop::option::of(create_decimal_strategy()), count);
+    let values = prop_oneof![create_values(0..2), create_values(0..17)];
+    (0u64..5_000_000, prop_oneof![Just(0), any::<u32>()], values).prop_map(
+        |(error_ms, skipped_count, values)| {
+            let bytes =
+                Payload::encode(ClockError::from_ms(error_ms), skipped_count, &values).unwrap();
+            let payload = Payload::decode(&bytes).unwrap();
+            assert_eq!(payload.values().collect::<Vec<_>>(), values);
+            assert!(
+                get_clock_error_ms(&bytes)
+                    .map_or(error_ms > 1 << 21, |bound_ms| bound_ms >= error_ms)
+            );
+            bytes.to_vec()
+        },
+    )
+}
+
+fn create_layout_strategy() -> impl Strategy<Value = WindowLayout> {
+    (1u8..=16, 1u8..=7, 4u8..=16).prop_map(|(slot_count, window_length, witness_length)| {
+        WindowLayout {
+            slot_count,
+            window_length,
+            witness_length,
+        }
+    })
+}
+
+/// Positions, mostly next to the boundaries between chain levels.
+fn create_position_strategy() -> impl Strategy<Value = u32> {
+    let digit = prop_oneof![Just(0), Just(1), Just(255), any::<u8>()];
+    prop::array::uniform4(digit).prop_map(u32::from_le_bytes)
+}
+
+fn create_header_strategy() -> impl Strategy<Value = FrameHeader> {
+    let plain = (0u16..600, 0u32..9_000, 0u64..3, 0u16..40).prop_map(
+        |(cell, number, attempt, key_epoch)| FrameHeader {
+            sensor: SensorId::new(CellId(cell), number),
+            attempt,
+            key_epoch,
+            ..FrameHeader::default()
+        },
+    );
+    let general = any::<(u32, u64, u16, bool, u16)>().prop_map(|fields| FrameHeader {
+        sensor: SensorId(fields.0),
+        origin: 0,
+        attempt: fields.1,
+        excluded_slots: fields.2,
+        wants_individual_shares: fields.3,
+        key_epoch: fields.4,
+    });
+    prop_oneof![plain, general]
+}
+
+#[test]
+fn decimals_parse_exactly_or_fail() {
+    for (text, expected) in [
+        ("1.250", "1.250"),
+        ("-0.05", "-0.05"),
+        ("+7", "7"),
+        (".5", "0.5"),
+        ("5.", "5"),
+        ("1.5E-3", "0.0015"),
+        ("-1.5e3", "-1500"),
+        ("-9223372036854775808", "-9223372036854775808"),
+    ] {
+        assert_eq!(text.parse::<Decimal>().unwrap().to_string(), expected);
+    }
+    for text in [
+        "", ".", "-", "1,5", "1.2.3", " 1", "--1", "1e", "NaN", "0x10",
+    ] {
+        assert_eq!(
+            text.parse::<Decimal>(),
+            Err(Error::InvalidDecimal),
+            "{text:?}"
+        );
+    }
+    for text in [
+        "9223372036854775808",
+        "1e19",
+        "1e-39",
+        "1e2147483647",
+        "0.12345678901234567891",
+    ] {
+        assert_eq!(
+            text.parse::<Decimal>(),
+            Err(Error::DecimalOutOfRange),
+            "{text:?}"
+        );
+    }
+}
+
+#[test]
+fn two_quorums_share_more_than_k_slots() {
+    for (f, k) in (0..=u8::MAX).flat_map(|f| (0..=u8::MAX).map(move |k| (f, k))) {
+        if let Ok(quorum) = Quorum::new(f, k) {
+            assert!(quorum.slot_count() <= MAX_SLOTS && quorum.size() <= quorum.slot_count());
+            assert_eq!(2 * quorum.size() - quorum.slot_count(), usize::from(k) + 1);
+        }
+    }
+    assert!(Quorum::new(2, 2).is_err() && Quorum::new(3, 2).is_ok());
+}
+
+proptest! {
+    #[test]
+    fn decimals_round_trip_through_text(value in create_decimal_strategy()) {
+        prop_assert_eq!(value.to_string().parse(), Ok(value));
+    }
+
+    #[test]
+    fn varints_are_canonical(bytes in vec(prop_oneof![any::<u8>(), Just(0x80), Just(0), Just(1)], 0..12)) {
+        let mut reader = ByteReader::new(&bytes);
+        if let Ok(value) = reader.read_varint::<u64>() {
+            let mut output = [0; 10];
+            let mut writer = ByteWriter::new(&mut output);
+            writer.write_varint(value);
+            prop_assert_eq!(writer.position(), get_varint_length(value));
+            prop_assert_eq!([writer.written(), reader.remaining()].concat(), bytes);
+        }
+    }
+
+    #[test]
+    fn payloads_are_canonical(
+        mut bytes in create_payload_strategy(),
+        position: prop::sample::Index,
+        byte in prop_oneof![any::<u8>(), 0u8..16],
+        suffix in vec(0u8..2, 0..2),
+    ) {
+        *position.get_mut(&mut bytes) = byte;
+        bytes.extend(suffix);
+        if let Ok(payload) = Payload::decode(&bytes) {
+            let values: Vec<_> = payload.values().collect();
+            let encoded = Payload::encode(payload.clock_error(), payload.skipped_count(), &values).unwrap();
+            prop_assert_eq!(&encoded[..], bytes);
+        }
+    }
+
+    #[test]
+    fn a_witness_is_due_exactly_at_the_end_of_its_window(layout in create_layout_strategy(), index in create_position_strategy()) {
+        let witnesses = vec![0; layout.get_witness_bytes(index)];
+        for slot in 0..layout.slot_count {
+            let Some((first, last)) = layout.get_window(slot, index) else {
+                prop_assert!(index > u32::MAX - 7);
+                continue;
+            };
+            prop_assert!((first..=last).contains(&index));
+            prop_assert!(first == 0 || last - first + 1 == u32::from(layout.window_length));
+            prop_assert_eq!(layout.get_window(slot, first), Some((first, last)));
+            prop_assert_eq!(layout.get_witness(slot, index, &witnesses).is_some(), index == last);
+        }
+    }
+
+    #[test]
+    fn a_chain_state_does_not_depend_on_the_path(mut positions in vec(create_position_strategy(), 2..5)) {
+        positions.sort();
+        let get_state = |position| SECRET.derive_slot_keys(SensorId(1), position).time_chain;
+        let mut states = [get_state(positions[0])];
+        for pair in positions.windows(2) {
+            advance_chains(&mut states, pair[0], pair[1]);
+            prop_assert_eq!(states[0], get_state(pair[1]));
+        }
+    }
+
+    #[test]
+    fn a_cursor_refuses_earlier_positions(index in 1u32.., time_period in 1u64..1 << 32) {
+        let timestamp_ms = time_period * KEY_PERIOD_MS;
+        let reading = ReadingRef { index, timestamp_ms, payload: &[0x52, 1] };
+        let mut cursor = SECRET.derive_cursor(SensorId(1));
+        let mut compute_tag = |reading| cursor.compute_tag(0, SensorId(1), &reading);
+        let tag = compute_tag(reading).unwrap();
+        prop_assert_eq!(compute_tag(ReadingRef { index: index - 1, ..reading }), None);
+        prop_assert_eq!(compute_tag(ReadingRef { timestamp_ms: timestamp_ms - 1, ..reading }), None);
+        prop_assert_eq!(compute_tag(ReadingRef { timestamp_ms: MAX_TIMESTAMP_MS + 1, ..reading }), None);
+        prop_assert_ne!(compute_tag(ReadingRef { timestamp_ms: timestamp_ms + 1, ..reading }), Some(tag));
+        prop_assert_ne!(compute_tag(ReadingRef { payload: &[0x52, 1, 0], ..reading }), Some(tag));
+        prop_assert_eq!(compute_tag(reading), Some(tag));
+    }
+
+    #[test]
+    fn frames_round_trip_and_detect_corruption(
+        layout in create_layout_strategy(),
+        header in create_header_strategy(),
+        first_index in prop_oneof![0u32..1 << 26, create_position_strategy()],
+        tick in 300_000_000u64..700_000_000,
+        readings in prop_oneof![Just(1), 0usize..30].prop_flat_map(|count| {
+            vec((prop_oneof![Just(0), Just(10_000), 0u64..1 << 33], create_payload_strategy()), count)
+        }),
+        position: prop::sample::Index,
+        mask in 1u8..,
+    ) {
+        let header = FrameHeader { origin: layout.slot_count - 1, ..header };
+        let mut output = [0; MAX_FRAME_BYTES];
+        let mut writer = FrameWriter::new(&mut output, header);
+        let mut timestamp_ms = tick * 5_000 + header.sensor.get_phase_ms() % 5_000;
+        let blocks = (first_index..=u32::MAX).zip(&readings).map(|(index, (interval_ms, payload))| {
+            timestamp_ms += interval_ms;
+            let witnesses = &[0xee; 256][..layout.get_witness_bytes(index)];
+            BlockRef { reading: ReadingRef { index, timestamp_ms, payload }, witnesses }
+        });
+        let expected: Vec<_> = blocks.take_while(|block| writer.push(*block)).collect();
+        let link_key = SECRET.derive_link_key(header.sensor);
+        let encoded = writer.finish(&link_key);
+
+        let frame = Frame::parse(&output[..encoded.length]).unwrap();
+        let mut decoded = Vec::new();
+        frame.decode_blocks(&layout, |block| decoded.push(block)).unwrap();
+        prop_assert_eq!((frame.header(), frame.digest(), frame.is_empty()), (&header, encoded.digest, readings.is_empty()));
+        prop_assert_eq!(decoded, expected);
+        prop_assert!(frame.verify_link_tag(&link_key));
+
+        *position.get_mut(&mut output[..encoded.length]) ^= mask;
+        if let Ok(frame) = Frame::parse(&output[..encoded.length]) {
+            prop_assert!(!frame.verify_link_tag(&link_key));
+            check_decoded_blocks(&frame, &layout);
+        }
+    }
+
+    #[test]
+    fn arbitrary_datagrams_do_not_panic(layout in create_layout_strategy(), first_byte in 0x40u8..0x80, body in vec(any::<u8>(), 0..150)) {
+        let datagram = [&[first_byte], &body[..]].concat();
+        if let Ok(frame) = Frame::parse(&datagram) {
+            check_decoded_blocks(&frame, &layout);
+        }
+        if let Ok(Reply { body: ReplyBody::Ack(ack), .. }) = Reply::parse(&datagram) {
+            prop_assert_eq!(ack.get_valid_slots(&[[0; 16]; 16], &FrameDigest::default()), 0);
+        }
+    }
+
+    #[test]
+    fn acks_prove_exactly_the_valid_shares(slots: u16, corrupt_slots in prop_oneof![Just(0), any::<u16>()], wants_individual_shares: bool) {
+        let link_keys: Vec<Key> = (0..16).map(|slot| [slot; 16]).collect();
+        let mut output = [0; MAX_FRAME_BYTES];
+        let header = FrameHeader { wants_individual_shares, ..FrameHeader::default() };
+        let encoded = FrameWriter::new(&mut output, header).finish(&LinkKey(link_keys[0]));
+        let create_share = |slot: u8| {
+            let stated_ms = 1_000 + u64::from(corrupt_slots >> slot & 1);
+            (slot, compute_share(&LinkKey(link_keys[usize::from(slot)]), &encoded.digest, stated_ms))
+        };
+        let shares: Vec<_> = (0..16).rev().filter(|slot| slots >> slot & 1 != 0).map(create_share).collect();
+        let mut reply = [0; MAX_REPLY_BYTES];
+        let length = encode_ack(&Frame::parse(&output[..encoded.length]).unwrap(), 1_000, &shares, &mut reply);
+        let ReplyBody::Ack(ack) = Reply::parse(&reply[..length]).unwrap().body else { panic!("expected an ack") };
+        let is_provable = wants_individual_shares || slots & corrupt_slots == 0;
+        let expected = if is_provable { slots & !corrupt_slots } else { 0 };
+        prop_assert_eq!(ack.get_valid_slots(&link_keys, &encoded.digest), expected);
+    }
+}
+
+/// Asserts the guarantees of `decode_blocks` on a frame that may be malformed.
+fn check_decoded_blocks(frame: &Frame<'_>, layout: &WindowLayout) {
+    let _ = frame.decode_blocks(layout, |block| {
+        assert!(Payload::decode(block.reading.payload).is_ok());
+        assert!(block.reading.timestamp_ms <= MAX_TIMESTAMP_MS);
+        assert_eq!(
+            block.witnesses.len(),
+            layout.get_witness_bytes(block.reading.index)
+        );
+    });
+}

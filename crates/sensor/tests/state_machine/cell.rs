@@ -1,0 +1,143 @@
+//! A mock cell that stores frames, checks witnesses and answers with configurable faults.
+
+use std::collections::{BTreeMap, HashSet};
+
+use pastnet_protocol::{
+    Frame, FrameDigest, MAX_REPLY_BYTES, Payload, ReadingRef, STATED_TIME_UNIT_MS, SlotSecret,
+    compute_share, encode_ack, encode_custody_receipt,
+};
+use pastnet_sensor::SensorConfig;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct StoredBlock {
+    pub timestamp_ms: u64,
+    pub payload: Vec<u8>,
+    pub witnesses: Vec<u8>,
+}
+
+impl StoredBlock {
+    pub fn decode_payload(&self) -> Payload<'_> {
+        Payload::decode(&self.payload).unwrap()
+    }
+}
+
+pub struct MockCell {
+    pub config: SensorConfig,
+    pub secrets: Vec<SlotSecret>,
+    pub blocks: BTreeMap<u32, StoredBlock>,
+    /// The Unix time at which each block was first stored.
+    pub stored_at_ms: BTreeMap<u32, u64>,
+    pub dead_slots: u16,
+    /// These slots return invalid shares.
+    pub corrupt_slots: u16,
+    /// Frames are spooled and answered with custody receipts.
+    pub is_spooling: bool,
+    digests: HashSet<FrameDigest>,
+}
+
+impl MockCell {
+    pub fn new(config: SensorConfig) -> Self {
+        Self {
+            config,
+            secrets: (0..config.quorum.slot_count())
+                .map(|slot| SlotSecret([slot as u8; 32]))
+                .collect(),
+            blocks: BTreeMap::new(),
+            stored_at_ms: BTreeMap::new(),
+            dead_slots: 0,
+            corrupt_slots: 0,
+            is_spooling: false,
+            digests: HashSet::new(),
+        }
+    }
+
+    /// Panics if the sensor repeats a frame or issues two blocks under one index.
+    pub fn handle_frame(&mut self, wall_ms: u64, datagram: &[u8]) -> Option<Vec<u8>> {
+        let frame = Frame::parse(datagram).unwrap();
+        assert!(self.digests.insert(frame.digest()), "a frame was repeated");
+        let get_link_key =
+            |slot: u8| self.secrets[usize::from(slot)].derive_link_key(frame.sensor());
+        if self.dead_slots >> frame.origin() & 1 != 0
+            || !frame.verify_link_tag(&get_link_key(frame.origin()))
+        {
+            return None;
+        }
+        let result = frame.decode_blocks(&self.config.layout(), |block| {
+            let stored = StoredBlock {
+                timestamp_ms: block.reading.timestamp_ms,
+                payload: block.reading.payload.to_vec(),
+                witnesses: block.witnesses.to_vec(),
+            };
+            let index = block.reading.index;
+            assert_eq!(
+                *self.blocks.entry(index).or_insert(stored.clone()),
+                stored,
+                "index {index} was reused"
+            );
+            self.stored_at_ms.entry(index).or_insert(wall_ms);
+        });
+        result.unwrap();
+
+        let mut reply = [0; MAX_REPLY_BYTES];
+        if self.is_spooling {
+            let length = encode_custody_receipt(&frame, &mut reply);
+            return Some(reply[..length].to_vec());
+        }
+        let stated_ms = wall_ms - wall_ms % STATED_TIME_UNIT_MS;
+        let slot_count = self.secrets.len() as u8;
+        let mut shares: Vec<_> = (0..slot_count)
+            .map(|step| (frame.origin() + step) % slot_count)
+            .filter(|slot| (self.dead_slots | frame.excluded_slots()) >> slot & 1 == 0)
+            .map(|slot| {
+                let mut share = compute_share(&get_link_key(slot), &frame.digest(), stated_ms);
+                share[usize::from(slot) % 8] ^= (self.corrupt_slots >> slot & 1) as u8;
+                (slot, share)
+            })
+            .collect();
+        if shares.len() < self.config.quorum.size() {
+            return None;
+        }
+        if !frame.wants_individual_shares() {
+            shares.truncate(self.config.quorum.size());
+        }
+        let length = encode_ack(&frame, stated_ms, &shares, &mut reply);
+        Some(reply[..length].to_vec())
+    }
+
+    /// For each index that `slot` can vouch for, the time at which its window was complete.
+    /// `first_index` is the sensor's first.
+    pub fn list_vouch_times(&self, slot: u8, first_index: u32) -> BTreeMap<u32, u64> {
+        let (layout, sensor) = (self.config.layout(), self.config.sensor);
+        let mut cursor = self.secrets[usize::from(slot)].derive_cursor(sensor);
+        let mut times = BTreeMap::new();
+        for (&last, block) in &self.blocks {
+            let Some(witness) = layout.get_witness(slot, last, &block.witnesses) else {
+                continue;
+            };
+            let window = layout.get_window(slot, last).unwrap().0.max(first_index)..=last;
+            let xor = self
+                .blocks
+                .range(window.clone())
+                .fold(0, |xor, (&index, block)| {
+                    let reading = ReadingRef {
+                        index,
+                        timestamp_ms: block.timestamp_ms,
+                        payload: &block.payload,
+                    };
+                    xor ^ cursor
+                        .compute_tag(slot, sensor, &reading)
+                        .expect("timestamps do not decrease")
+                });
+            if layout.truncate_tag(xor) == layout.read_witness(witness) {
+                let complete_ms = self
+                    .stored_at_ms
+                    .range(window.clone())
+                    .map(|(_, time)| *time)
+                    .max()
+                    .unwrap();
+                times.extend(window.map(|index| (index, complete_ms)));
+            }
+        }
+        times
+    }
+}

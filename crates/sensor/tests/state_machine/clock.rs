@@ -1,0 +1,111 @@
+//! Clock discipline.
+
+use pastnet_protocol::get_clock_error_ms;
+use pastnet_sensor::Error;
+
+use crate::harness::{Harness, START_MS, create_config, get_value};
+
+fn get_clock_offset_ms(harness: &Harness) -> i64 {
+    harness.sensor.get_wall_ms(harness.get_now()).unwrap() as i64 - harness.wall_ms as i64
+}
+
+#[test]
+fn samples_lie_on_the_grid_after_synchronization() {
+    let mut harness = Harness::new();
+    harness.restart(86_400_000);
+    assert_eq!(
+        harness.take_reading(&[get_value(0)]),
+        Err(Error::Synchronizing)
+    );
+    harness.run_for(600_000);
+    let phase_ms = create_config().sensor.get_phase_ms() % 10_000;
+    for (index, block) in &harness.cell.blocks {
+        assert_eq!(block.timestamp_ms % 10_000, phase_ms);
+        assert!(
+            block
+                .timestamp_ms
+                .abs_diff(harness.cell.stored_at_ms[index])
+                < 250
+        );
+        assert!(get_clock_error_ms(&block.payload).is_some_and(|error_ms| error_ms <= 8_192));
+    }
+    assert_eq!(harness.cell.blocks.len(), 60);
+}
+
+#[test]
+fn acks_correct_drift() {
+    let mut harness = Harness::new();
+    harness.drift_ppm = 90;
+    harness.run_for(86_400_000);
+    assert!(get_clock_offset_ms(&harness).abs() < 1_500);
+    assert_eq!(harness.skipped_count, 0);
+    harness.assert_all_verified();
+}
+
+#[test]
+fn delayed_acks_do_not_move_the_clock() {
+    let mut harness = Harness::new();
+    harness.run_for(60_000);
+    let (offset_ms, acked_count) = (get_clock_offset_ms(&harness), harness.acked.len());
+    harness.reply_delay_ms = 30_000;
+    harness.run_for(600_000);
+    assert!(harness.acked.len() > acked_count + 40);
+    assert_eq!(get_clock_offset_ms(&harness), offset_ms);
+}
+
+#[test]
+fn a_delayed_first_ack_gives_a_large_error_and_no_future_timestamp() {
+    let mut harness = Harness::new();
+    harness.restart(3_600_000);
+    harness.reply_delay_ms = 30_000;
+    harness.run_for(300_000);
+    assert!(get_clock_offset_ms(&harness) < 0);
+    let (index, block) = harness.cell.blocks.last_key_value().unwrap();
+    assert!(block.timestamp_ms < harness.cell.stored_at_ms[index]);
+    assert!(
+        get_clock_error_ms(&block.payload).unwrap() >= get_clock_offset_ms(&harness).unsigned_abs()
+    );
+}
+
+#[test]
+fn readings_are_clock_unknown_only_while_synchronization_fails() {
+    let mut harness = Harness::new();
+    harness.restart(3_600_000);
+    harness.loss = 1.0;
+    harness.run_for(120_000);
+    let unknown_count = harness.taken.len();
+    assert!(unknown_count >= 8);
+    harness.loss = 0.0;
+    harness.run_for(120_000);
+    harness.assert_all_verified();
+    let is_known: Vec<_> = harness
+        .cell
+        .blocks
+        .values()
+        .map(|block| get_clock_error_ms(&block.payload).is_some())
+        .collect();
+    assert!(is_known.is_sorted() && !is_known[unknown_count - 1] && is_known[unknown_count + 3]);
+}
+
+#[test]
+fn timestamps_do_not_step_back_and_the_error_covers_the_difference() {
+    let mut harness = Harness::new();
+    harness.sensor.set_clock(0, START_MS + 100_000, 1_000);
+    harness.take_reading(&[get_value(0)]).unwrap();
+    harness.run_for(300_000);
+    harness.assert_all_verified();
+    assert!(
+        harness
+            .cell
+            .blocks
+            .values()
+            .is_sorted_by_key(|block| block.timestamp_ms)
+    );
+    for (index, block) in harness.cell.blocks.iter().skip(1) {
+        let error_ms = block
+            .timestamp_ms
+            .abs_diff(harness.cell.stored_at_ms[index]);
+        assert!(error_ms <= get_clock_error_ms(&block.payload).unwrap());
+    }
+    assert!(get_clock_offset_ms(&harness).abs() < 250);
+}

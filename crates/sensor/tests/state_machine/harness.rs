@@ -1,0 +1,261 @@
+//! The driver, flash memory and radio of the sensor under test.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pastnet_protocol::{CellId, Decimal, MAX_FRAME_BYTES, Quorum, RekeySecret, SensorId};
+use pastnet_sensor::{CellSecrets, Error, MAX_STATE_BYTES, Sensor, SensorConfig, TakenReading};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::cell::MockCell;
+
+/// 2027-01-15T08:00:00Z.
+pub const START_MS: u64 = 1_800_000_000_000;
+pub const REKEY_SECRET: RekeySecret = RekeySecret([0xaa; 32]);
+
+pub fn create_config() -> SensorConfig {
+    SensorConfig {
+        relay_count: 3,
+        ..SensorConfig::new(SensorId::new(CellId(42), 917), Quorum::default(), 10_000)
+    }
+}
+
+/// A value that takes two bytes.
+pub fn get_value(index: u32) -> Option<Decimal> {
+    Some(Decimal::new(i64::from(1_000 + index % 1_000), 2))
+}
+
+pub struct Harness {
+    pub sensor: Sensor,
+    pub cell: MockCell,
+    pub rng: SmallRng,
+    pub wall_ms: u64,
+    pub is_sampling: bool,
+    pub loss: f64,
+    pub reply_delay_ms: u64,
+    /// The rate error of the sensor's monotonic clock.
+    pub drift_ppm: u64,
+    /// The probability of a power loss before and after each state write and transmission.
+    pub power_loss: f64,
+    /// The readings that were persisted.
+    pub taken: BTreeMap<u32, TakenReading>,
+    pub acked: BTreeSet<u32>,
+    pub skipped_count: u32,
+    pub frames: Vec<Vec<u8>>,
+    pub relays: Vec<u8>,
+    pub flash: Vec<u8>,
+    first_index: u32,
+    boot_ms: u64,
+    unpersisted: Vec<TakenReading>,
+    replies: BTreeSet<(u64, Vec<u8>)>,
+}
+
+impl Harness {
+    pub fn new() -> Self {
+        Self::with_config(create_config(), 0)
+    }
+
+    pub fn with_config(config: SensorConfig, first_index: u32) -> Self {
+        let cell = MockCell::new(config);
+        let secrets = CellSecrets {
+            slot_secrets: &cell.secrets,
+            rekey_secret: &REKEY_SECRET,
+            key_epoch: 0,
+        };
+        let mut harness = Self {
+            sensor: Sensor::provision(config, &secrets, first_index, START_MS).unwrap(),
+            cell,
+            rng: SmallRng::seed_from_u64(0),
+            wall_ms: START_MS,
+            is_sampling: true,
+            loss: 0.0,
+            reply_delay_ms: 120,
+            drift_ppm: 0,
+            power_loss: 0.0,
+            taken: BTreeMap::new(),
+            acked: BTreeSet::new(),
+            skipped_count: 0,
+            frames: Vec::new(),
+            relays: Vec::new(),
+            flash: Vec::new(),
+            first_index,
+            boot_ms: START_MS,
+            unpersisted: Vec::new(),
+            replies: BTreeSet::new(),
+        };
+        harness.persist();
+        harness
+    }
+
+    /// The sensor's monotonic time.
+    pub fn get_now(&self) -> u64 {
+        (self.wall_ms - self.boot_ms) * (1_000_000 + self.drift_ppm) / 1_000_000
+    }
+
+    fn to_wall_ms(&self, local_time: u64) -> u64 {
+        (local_time
+            .saturating_mul(1_000_000)
+            .div_ceil(1_000_000 + self.drift_ppm))
+        .saturating_add(self.boot_ms)
+    }
+
+    /// Restarts the sensor from its flash after `downtime_ms`.
+    pub fn restart(&mut self, downtime_ms: u64) {
+        self.sensor = Sensor::load_state(&self.flash).unwrap();
+        self.unpersisted.clear();
+        self.wall_ms += downtime_ms;
+        self.boot_ms = self.wall_ms;
+    }
+
+    fn maybe_lose_power(&mut self) {
+        if self.rng.random_bool(self.power_loss) {
+            let downtime_ms = self.rng.random_range(0..30_000);
+            self.restart(downtime_ms);
+        }
+    }
+
+    fn persist(&mut self) {
+        let mut bytes = [0; MAX_STATE_BYTES];
+        let length = self.sensor.save_state(&mut bytes);
+        self.flash = bytes[..length].to_vec();
+        self.taken.extend(
+            self.unpersisted
+                .drain(..)
+                .map(|reading| (reading.index, reading)),
+        );
+    }
+
+    /// Takes an unscheduled reading.
+    pub fn take_reading(&mut self, values: &[Option<Decimal>]) -> Result<TakenReading, Error> {
+        let reading = self.sensor.take_reading(self.get_now(), values)?;
+        self.unpersisted.push(reading);
+        Ok(reading)
+    }
+
+    pub fn deliver(&mut self, datagram: &[u8]) -> pastnet_sensor::ReplyOutcome {
+        self.sensor
+            .handle_datagram(self.get_now(), datagram, |index| {
+                assert!(
+                    self.cell.blocks.contains_key(&index),
+                    "index {index} is acked but not stored"
+                );
+                self.acked.insert(index);
+            })
+    }
+
+    /// Persists and transmits all that is due.
+    fn flush(&mut self) {
+        let mut frame = [0; MAX_FRAME_BYTES];
+        loop {
+            if self.sensor.needs_persist() {
+                self.maybe_lose_power();
+                self.persist();
+                self.maybe_lose_power();
+                continue;
+            }
+            let Some(transmission) = self.sensor.poll_transmit(self.get_now(), &mut frame) else {
+                return;
+            };
+            let frame = &frame[..transmission.length];
+            self.frames.push(frame.to_vec());
+            self.relays.push(transmission.relay);
+            if !self.rng.random_bool(self.loss)
+                && let Some(reply) = self.cell.handle_frame(self.wall_ms, frame)
+                && !self.rng.random_bool(self.loss)
+            {
+                self.replies
+                    .insert((self.wall_ms + self.reply_delay_ms, reply));
+            }
+            self.maybe_lose_power();
+        }
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        let end_ms = self.wall_ms + duration_ms;
+        let mut steps_at_this_time = 0;
+        loop {
+            self.flush();
+            let sample_time = self
+                .sensor
+                .get_next_sample_time()
+                .filter(|_| self.is_sampling);
+            let timeout = self
+                .sensor
+                .get_next_timeout()
+                .min(sample_time.unwrap_or(u64::MAX));
+            let reply_ms = self.replies.first().map_or(u64::MAX, |(time, _)| *time);
+            let next_ms = self.to_wall_ms(timeout).min(reply_ms).max(self.wall_ms);
+            if next_ms > end_ms {
+                self.wall_ms = self.wall_ms.max(end_ms);
+                return;
+            }
+            steps_at_this_time = if next_ms == self.wall_ms {
+                steps_at_this_time + 1
+            } else {
+                0
+            };
+            assert!(
+                steps_at_this_time < 100,
+                "the sensor's timeout does not advance"
+            );
+            self.wall_ms = next_ms;
+            if reply_ms <= next_ms {
+                let (_, reply) = self.replies.pop_first().unwrap();
+                self.deliver(&reply);
+                continue;
+            }
+            let now = self.get_now();
+            self.sensor.handle_timeout(now);
+            if sample_time.is_some_and(|time| time <= now) {
+                match self
+                    .sensor
+                    .take_sample(now, &[get_value(self.sensor.next_index())])
+                {
+                    Ok(reading) => self.unpersisted.push(reading),
+                    Err(Error::BufferFull) => self.skipped_count += 1,
+                    Err(error) => panic!("{error}"),
+                }
+            }
+        }
+    }
+
+    /// Stops sampling, closes the windows, and asserts that the sensor drains within two minutes.
+    pub fn shut_down(&mut self) {
+        self.is_sampling = false;
+        self.sensor.close_windows(self.get_now());
+        self.run_for(120_000);
+        assert!(self.sensor.is_drained());
+    }
+
+    /// For each reading, the time from its timestamp until a quorum of the healthy slots could
+    /// vouch for it. Panics if one never could.
+    pub fn list_verification_delays(&self) -> Vec<u64> {
+        let faulty_slots = self.cell.dead_slots | self.cell.corrupt_slots;
+        let vouch_times: Vec<_> = (0..self.cell.secrets.len() as u8)
+            .filter(|slot| faulty_slots >> slot & 1 == 0)
+            .map(|slot| self.cell.list_vouch_times(slot, self.first_index))
+            .collect();
+        let get_delay = |reading: &TakenReading| {
+            assert_eq!(
+                self.cell.blocks[&reading.index].timestamp_ms,
+                reading.timestamp_ms
+            );
+            let mut times: Vec<_> = vouch_times
+                .iter()
+                .filter_map(|times| times.get(&reading.index))
+                .collect();
+            times.sort();
+            let time = times.get(self.cell.config.quorum.size() - 1);
+            time.unwrap_or_else(|| panic!("index {} lacks witnesses", reading.index))
+                .saturating_sub(reading.timestamp_ms)
+        };
+        self.taken.values().map(get_delay).collect()
+    }
+
+    /// Shuts down and asserts that every persisted reading is acked and has a quorum of witnesses.
+    pub fn assert_all_verified(&mut self) {
+        self.shut_down();
+        assert!(!self.list_verification_delays().is_empty());
+        assert!(self.acked.iter().eq(self.taken.keys()));
+    }
+}

@@ -1,0 +1,157 @@
+//! Key erasure, counter exhaustion and rekeying.
+
+use pastnet_protocol::{KEY_PERIOD_MS, SlotSecret, get_time_period, seal_rekey};
+use pastnet_sensor::{Error, ReplyOutcome, SensorConfig};
+
+use crate::harness::{Harness, REKEY_SECRET, START_MS, create_config, get_value};
+
+/// All keys of all levels of slot 0's chains in the sensor's current state.
+fn list_chain_keys(harness: &Harness) -> [Vec<[u8; 16]>; 2] {
+    let keys = harness.sensor.get_slot_keys(0);
+    [keys.index_chain, keys.time_chain].map(|chain| chain.as_chunks().0.to_vec())
+}
+
+fn is_in_flash(harness: &Harness, key: &[u8]) -> bool {
+    harness.flash.windows(key.len()).any(|window| window == key)
+}
+
+#[test]
+fn used_keys_leave_the_stored_state_even_while_samples_are_skipped() {
+    let mut harness = Harness::new();
+    harness.run_for(1_000);
+    harness.loss = 1.0;
+    for _ in 0..300 {
+        let (index, [index_keys, time_keys]) =
+            (harness.sensor.next_index(), list_chain_keys(&harness));
+        assert!(is_in_flash(&harness, &index_keys[0]) && is_in_flash(&harness, &time_keys[0]));
+        harness.run_for(KEY_PERIOD_MS);
+        assert_eq!(
+            is_in_flash(&harness, &index_keys[0]),
+            harness.sensor.next_index() == index
+        );
+        assert!(!is_in_flash(&harness, &time_keys[0]));
+    }
+    assert!(harness.skipped_count > 100);
+}
+
+#[test]
+fn an_idle_sensor_keeps_erasing_time_keys() {
+    let mut harness = Harness::new();
+    harness.is_sampling = false;
+    harness.run_for(3_605_000);
+    harness.restart(0);
+    assert_eq!(
+        Some(harness.sensor.get_slot_keys(3).time_period),
+        get_time_period(harness.wall_ms)
+    );
+}
+
+#[test]
+fn erasing_ahead_halves_the_state_writes_and_closes_with_the_present_time() {
+    let count_writes = |erases_keys_ahead| {
+        let mut harness = Harness::with_config(
+            SensorConfig {
+                erases_keys_ahead,
+                ..create_config()
+            },
+            0,
+        );
+        harness.run_for(1_008_000);
+        let save_count = harness.sensor.save_count();
+        harness.assert_all_verified();
+        assert!(
+            harness
+                .cell
+                .blocks
+                .iter()
+                .all(|(index, block)| block.timestamp_ms <= harness.cell.stored_at_ms[index])
+        );
+        save_count
+    };
+    assert!((195..205).contains(&count_writes(false)));
+    assert!((100..105).contains(&count_writes(true)));
+}
+
+#[test]
+fn an_exhausted_counter_closes_the_windows_and_stops() {
+    let mut harness = Harness::with_config(create_config(), u32::MAX - 30);
+    harness.run_for(1_000_000);
+    assert!(harness.sensor.is_exhausted() && harness.sensor.is_drained());
+    assert_eq!(harness.take_reading(&[get_value(0)]), Err(Error::Exhausted));
+    assert_eq!(harness.list_verification_delays().len(), 17);
+}
+
+/// Replaces the holder of `slot` and returns the message for `key_epoch`.
+fn replace_slot(harness: &mut Harness, slot: u8, key_epoch: u16, since_ms: u64) -> Vec<u8> {
+    let secret = SlotSecret([100 + slot; 32]);
+    let message = seal_rekey(
+        &REKEY_SECRET,
+        create_config().sensor,
+        key_epoch,
+        slot,
+        &secret,
+        since_ms,
+    );
+    harness.cell.secrets[usize::from(slot)] = secret;
+    message.to_vec()
+}
+
+#[test]
+fn every_slot_can_be_rekeyed_in_turn() {
+    let mut harness = Harness::with_config(create_config(), 70_000);
+    harness.run_for(65_000);
+    for slot in 0..7 {
+        let since_ms = harness.wall_ms;
+        let message = replace_slot(&mut harness, slot, slot.into(), since_ms);
+        harness.run_for(30_000);
+        assert_eq!(harness.deliver(&message), ReplyOutcome::Rekeyed);
+        assert_eq!(harness.deliver(&message), ReplyOutcome::Ignored);
+        let index = harness.sensor.next_index();
+        harness.run_for(100_000);
+        harness.restart(0);
+        assert!(
+            harness
+                .cell
+                .list_vouch_times(slot, 70_000)
+                .contains_key(&(index + 4))
+        );
+    }
+    harness.shut_down();
+    assert_eq!(harness.sensor.key_epoch(), 7);
+    assert!(harness.acked.iter().eq(harness.taken.keys()));
+}
+
+#[test]
+fn rekey_messages_apply_only_in_order_and_intact() {
+    let mut harness = Harness::new();
+    harness.run_for(5_000);
+    let messages = [0, 1].map(|slot| replace_slot(&mut harness, slot, slot.into(), START_MS));
+    assert_eq!(harness.deliver(&messages[1]), ReplyOutcome::Ignored);
+    for position in 0..messages[0].len() {
+        let mut corrupted = messages[0].clone();
+        corrupted[position] ^= 1;
+        assert_eq!(harness.deliver(&corrupted), ReplyOutcome::Ignored);
+    }
+    assert_eq!(
+        messages.map(|message| harness.deliver(&message)),
+        [ReplyOutcome::Rekeyed; 2]
+    );
+}
+
+#[test]
+fn a_restarted_sensor_without_a_quorum_of_keys_is_rekeyed() {
+    let mut harness = Harness::new();
+    harness.is_sampling = false;
+    harness.restart(86_400_000);
+    let since_ms = harness.wall_ms;
+    let messages = [0, 1, 2, 3].map(|slot| replace_slot(&mut harness, slot, slot.into(), since_ms));
+    harness.run_for(60_000);
+    assert_eq!(harness.sensor.get_wall_ms(0), None);
+    assert_eq!(
+        messages.map(|message| harness.deliver(&message)),
+        [ReplyOutcome::Rekeyed; 4]
+    );
+    harness.is_sampling = true;
+    harness.run_for(60_000);
+    harness.assert_all_verified();
+}

@@ -1,0 +1,71 @@
+//! Restarts from the stored state. The mock cell rejects any reused index or repeated frame.
+
+use pastnet_sensor::{Error, Sensor, SensorConfig};
+use proptest::prelude::*;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::harness::{Harness, create_config};
+
+#[test]
+fn power_loss_at_any_step_loses_no_persisted_reading() {
+    for seed in 0..200 {
+        let config = SensorConfig {
+            erases_keys_ahead: seed % 2 == 0,
+            ..create_config()
+        };
+        let mut harness = Harness::with_config(config, 0);
+        harness.rng = SmallRng::seed_from_u64(seed);
+        (harness.power_loss, harness.loss) = (0.04, [0.0, 0.2, 0.6][seed as usize % 3]);
+        harness.run_for(3_600_000);
+        (harness.power_loss, harness.loss) = (0.0, 0.0);
+        harness.assert_all_verified();
+    }
+}
+
+#[test]
+fn corrupt_and_truncated_states_are_rejected() {
+    let mut harness = Harness::new();
+    harness.loss = 1.0;
+    harness.run_for(200_000);
+    for position in 0..harness.flash.len() {
+        let mut corrupted = harness.flash.clone();
+        corrupted[position] ^= 0x10;
+        assert_eq!(
+            Sensor::load_state(&corrupted).err(),
+            Some(Error::CorruptState)
+        );
+        assert_eq!(
+            Sensor::load_state(&harness.flash[..position]).err(),
+            Some(Error::CorruptState)
+        );
+    }
+}
+
+#[test]
+fn the_version_1_state_still_loads() {
+    let mut harness = Harness::new();
+    harness.flash = include_bytes!("state-v1.bin").to_vec();
+    harness.restart(300_000);
+    assert_eq!(*harness.sensor.config(), create_config());
+    harness.shut_down();
+    assert!(harness.acked.iter().copied().eq(0..20));
+    assert!((0..7).all(|slot| harness.cell.list_vouch_times(slot, 0).len() >= 20));
+}
+
+proptest! {
+    #[test]
+    fn a_malformed_state_with_a_valid_checksum_does_not_panic(
+        changes in prop::collection::vec((prop_oneof![0usize..60, 1_100usize..1_300], any::<u8>()), 1..4),
+    ) {
+        let mut bytes = include_bytes!("state-v1.bin").to_vec();
+        bytes.truncate(bytes.len() - 8);
+        changes.into_iter().for_each(|(position, byte)| bytes[position] = byte);
+        bytes.extend(&blake3::hash(&bytes).as_bytes()[..8]);
+        if let Ok(mut sensor) = Sensor::load_state(&bytes) {
+            sensor.handle_timeout(0);
+            sensor.skip_persist();
+            prop_assert!(sensor.poll_transmit(0, &mut [0; 1200]).is_some());
+        }
+    }
+}
