@@ -186,6 +186,16 @@ pub enum Behaviour {
     CorruptMessages,
 }
 
+impl Behaviour {
+    /// Returns whether the captor signs testimony that the station's own node did not produce.
+    pub fn signs_testimony(self) -> bool {
+        matches!(
+            self,
+            Self::Equivocate | Self::LieAboutTimes | Self::SelectiveTestimony | Self::ForgeRows
+        )
+    }
+}
+
 impl FaultKind {
     /// Returns whether the fault applies to stations, and whether it applies to sensors.
     pub(super) fn get_target_kinds(&self) -> (bool, bool) {

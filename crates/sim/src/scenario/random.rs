@@ -3,7 +3,9 @@
 //! The budget: at most `k` stations are ever captured and at most `f - 1` ever lose data. With a
 //! stolen sensor, the two together are at most `k`, because a lost vouch counts as a capture. Every
 //! other fault may hit any number of nodes. Faults end before the workload does, except that up to
-//! `f - 1` stations may stay captured or down if no disk is lost.
+//! `f - 1` stations may stay captured or down if no disk is lost. A station whose captor has signed
+//! testimony counts as having lost data, since its disk lacks that testimony; with `f` such stations a
+//! cell needs a recovery record.
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -163,7 +165,11 @@ impl Generator {
 
         let allows_permanent_faults = lost.is_empty() && self.random.random_ratio(1, 3);
         if !captured.is_empty() {
-            self.add_capture(captured, allows_permanent_faults);
+            self.add_capture(
+                captured,
+                allows_permanent_faults,
+                captured_count + lost_count < self.f,
+            );
         }
         if allows_permanent_faults && captured_count < self.f - 1 {
             let start_ms = self.generate_period().0;
@@ -192,11 +198,15 @@ impl Generator {
         }
     }
 
-    fn add_capture(&mut self, captured: &[usize], is_permanent: bool) {
+    fn add_capture(&mut self, captured: &[usize], is_permanent: bool, may_sign: bool) {
         let behaviour_count = [1, 2, 4, 8][self.random.random_range(0..4)];
-        let behaviours = Behaviour::VARIANTS
+        let allowed: Vec<_> = Behaviour::VARIANTS
+            .iter()
+            .filter(|behaviour| may_sign || !behaviour.signs_testimony())
+            .collect();
+        let behaviours = allowed
             .choose_multiple(&mut self.random, behaviour_count)
-            .copied()
+            .map(|behaviour| **behaviour)
             .collect();
         let duration_ms = self.scenario.duration.ms;
         let start_ms = self.random.random_range(0..duration_ms / 3);

@@ -259,9 +259,12 @@ impl World {
     fn check_hosts(&self) {
         for host in &self.hosts {
             probes::check_signing_keys(&self.context, host, self.now_ms);
+            if self.may_finish.load(Ordering::Acquire) {
+                continue;
+            }
             probes::check_caught_up(&self.context, host, self.now_ms);
             let unsealed_count = self.count_unsealed_readings(host);
-            if unsealed_count > 0 && !self.may_finish.load(Ordering::Acquire) {
+            if unsealed_count > 0 {
                 let name = self.context.topology.get_station_name(host.station);
                 let detail =
                     format!("{name} still holds {unsealed_count} certified readings outside seals");

@@ -37,7 +37,7 @@ pub(super) struct Adversary {
     keys: Arc<dyn FileSystem>,
     signer: Option<Signer>,
     pub random: ChaCha8Rng,
-    behaviours: Vec<Behaviour>,
+    pub behaviours: Vec<Behaviour>,
     /// Each with its delay in milliseconds.
     effects: VecDeque<(u64, Effect)>,
     /// The selections of the evidence requests that the node has not answered yet.

@@ -52,13 +52,12 @@ impl Adversary {
                 .collect();
             readings.extend(rivals);
         }
-        let signs = [
-            Behaviour::Equivocate,
-            Behaviour::LieAboutTimes,
-            Behaviour::SelectiveTestimony,
-            Behaviour::ForgeRows,
-        ];
-        if !readings.is_empty() && signs.into_iter().any(|behaviour| self.has(behaviour)) {
+        if !readings.is_empty()
+            && self
+                .behaviours
+                .iter()
+                .any(|behaviour| behaviour.signs_testimony())
+        {
             self.testimony
                 .unsigned
                 .entry(sensor.cell())
