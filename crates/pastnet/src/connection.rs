@@ -25,19 +25,34 @@ impl Connection {
     pub fn open(directory: &Path) -> Result<Self> {
         let deployment = Deployment::open(directory)?;
         let client = Client::open(&deployment)?;
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
-        Ok(Self { deployment, client, runtime })
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(WORKER_THREAD_COUNT)
+            .enable_all()
+            .build()?;
+        Ok(Self {
+            deployment,
+            client,
+            runtime,
+        })
     }
 
     /// Fetches the acknowledged records of every cell; see [`Client::refresh_registry`].
     pub fn refresh_registry(&self) -> Result<Arc<Registry>, ClientError> {
         let cells = self.client.get_registry().list_cells();
-        let scopes: Vec<Scope> = cells.into_iter().map(Scope::Cell).chain([Scope::Global]).collect();
+        let scopes: Vec<Scope> = cells
+            .into_iter()
+            .map(Scope::Cell)
+            .chain([Scope::Global])
+            .collect();
         self.runtime.block_on(self.client.refresh_registry(&scopes))
     }
 
     /// Applies `find` to the local registry, and if that gives nothing, to the stations' registry.
-    pub fn find_in_registry<T>(&self, description: &str, find: impl Fn(&Registry) -> Option<T>) -> Result<T> {
+    pub fn find_in_registry<T>(
+        &self,
+        description: &str,
+        find: impl Fn(&Registry) -> Option<T>,
+    ) -> Result<T> {
         if let Some(found) = find(&self.client.get_registry()) {
             return Ok(found);
         }
@@ -50,12 +65,16 @@ impl Connection {
 
     /// Returns the sensor called `name`.
     pub fn find_sensor(&self, name: &str) -> Result<SensorId> {
-        self.find_in_registry(&format!("sensor {name:?}"), |registry| registry.find_sensor(name))
+        self.find_in_registry(&format!("sensor {name:?}"), |registry| {
+            registry.find_sensor(name)
+        })
     }
 
     /// Returns the station called `name`.
     pub fn find_station(&self, name: &str) -> Result<StationId> {
-        self.find_in_registry(&format!("station {name:?}"), |registry| registry.find_station(name))
+        self.find_in_registry(&format!("station {name:?}"), |registry| {
+            registry.find_station(name)
+        })
     }
 
     /// Iterates over the pages of `query`; see [`pastnet_client::PageStream`].
@@ -71,12 +90,16 @@ impl Connection {
              check `pastnet log` before repeating it"
         })?;
         let registry = self.client.get_registry();
-        let dependencies = records.iter().flat_map(|record| registry.list_dependencies(record));
+        let dependencies = records
+            .iter()
+            .flat_map(|record| registry.list_dependencies(record));
         let mut records: Vec<Record> = dependencies.chain(records.iter().cloned()).collect();
         records.sort_by_key(Record::id);
         records.dedup();
         if let Err(error) = self.deployment.save_records(&records) {
-            tracing::warn!("the stations acknowledged the write, but the local registry lacks it: {error:#}");
+            tracing::warn!(
+                "the stations acknowledged the write, but the local registry lacks it: {error:#}"
+            );
         }
         Ok(())
     }

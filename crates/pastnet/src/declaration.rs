@@ -20,17 +20,26 @@ const MAX_LISTED_NAMES: usize = 5;
 
 /// Parses a `--reason`, which must not be blank.
 pub fn parse_reason(text: &str) -> Result<String, &'static str> {
-    Some(text.trim()).filter(|text| !text.is_empty()).map(str::to_owned).ok_or("the reason is empty")
+    Some(text.trim())
+        .filter(|text| !text.is_empty())
+        .map(str::to_owned)
+        .ok_or("the reason is empty")
 }
 
 /// Returns the name of `station`, or its number if it has no definition.
 pub fn get_station_name(registry: &Registry, station: StationId) -> String {
-    registry.get_station(station).map_or_else(|| station.to_string(), |station| station.name.clone())
+    registry
+        .get_station(station)
+        .map_or_else(|| station.to_string(), |station| station.name.clone())
 }
 
 /// Returns the names of the sensors or the station that `subject` identifies.
 pub fn list_subject_names(registry: &Registry, subject: &Subject) -> Vec<String> {
-    let get_sensor_name = |&sensor: &SensorId| registry.get_sensor(sensor).map_or_else(|| sensor.to_string(), |sensor| sensor.name.clone());
+    let get_sensor_name = |&sensor: &SensorId| {
+        registry
+            .get_sensor(sensor)
+            .map_or_else(|| sensor.to_string(), |sensor| sensor.name.clone())
+    };
     match subject {
         Subject::Sensors(sensors) => sensors.iter().map(get_sensor_name).collect(),
         Subject::Station { station, .. } => vec![get_station_name(registry, *station)],
@@ -39,58 +48,108 @@ pub fn list_subject_names(registry: &Registry, subject: &Subject) -> Vec<String>
 
 /// Returns text such as `sensor "a"` or `12 sensors "a", "b", ...`.
 pub fn describe_names(noun: &str, names: &[String]) -> String {
-    let listed: Vec<String> = names.iter().take(MAX_LISTED_NAMES).map(|name| format!("{name:?}")).collect();
+    let listed: Vec<String> = names
+        .iter()
+        .take(MAX_LISTED_NAMES)
+        .map(|name| format!("{name:?}"))
+        .collect();
     match names.len() {
         1 => format!("{noun} {}", listed[0]),
-        count => format!("{count} {noun}s {}{}", listed.join(", "), if count > listed.len() { ", ..." } else { "" }),
+        count => format!(
+            "{count} {noun}s {}{}",
+            listed.join(", "),
+            if count > listed.len() { ", ..." } else { "" }
+        ),
     }
 }
 
 /// Returns text such as `sensor "a" compromised from 2027-01-07T12:00:00.000Z`.
 pub fn describe_declaration(registry: &Registry, declaration: &Declaration) -> String {
-    let noun = if matches!(declaration.subject, Subject::Sensors(_)) { "sensor" } else { "station" };
+    let noun = if matches!(declaration.subject, Subject::Sensors(_)) {
+        "sensor"
+    } else {
+        "station"
+    };
     let names = describe_names(noun, &list_subject_names(registry, &declaration.subject));
-    format!("{names} compromised from {}", format_timestamp(declaration.at_ms))
+    format!(
+        "{names} compromised from {}",
+        format_timestamp(declaration.at_ms)
+    )
 }
 
 /// Signs `bodies` with the operator key.
 pub fn sign_records(connection: &Connection, bodies: Vec<RecordBody>) -> Result<Vec<Record>> {
     let key = connection.deployment.load_operator_key()?;
-    let (fingerprint, now_ms) = (connection.deployment.get_root_fingerprint(), get_wall_time_ms());
-    Ok(bodies.into_iter().map(|body| key.sign_record(&fingerprint, now_ms, body)).collect::<Result<_, _>>()?)
+    let (fingerprint, now_ms) = (
+        connection.deployment.get_root_fingerprint(),
+        get_wall_time_ms(),
+    );
+    Ok(bodies
+        .into_iter()
+        .map(|body| key.sign_record(&fingerprint, now_ms, body))
+        .collect::<Result<_, _>>()?)
 }
 
 /// Previews the effect of `bodies`, which declare or withdraw `declarations`, asks for
 /// confirmation, writes them, and prints their ids.
-pub fn submit_records(connection: &Connection, bodies: Vec<RecordBody>, declarations: &[Declaration], is_confirmed: bool) -> Result<()> {
+pub fn submit_records(
+    connection: &Connection,
+    bodies: Vec<RecordBody>,
+    declarations: &[Declaration],
+    is_confirmed: bool,
+) -> Result<()> {
     let records = sign_records(connection, bodies)?;
-    let timeout = if is_confirmed { CONFIRMED_PREVIEW_TIMEOUT } else { INTERACTIVE_PREVIEW_TIMEOUT };
+    let timeout = if is_confirmed {
+        CONFIRMED_PREVIEW_TIMEOUT
+    } else {
+        INTERACTIVE_PREVIEW_TIMEOUT
+    };
     print_preview(connection, &records, declarations, timeout);
     require_confirmation("Sign and send it?", is_confirmed)?;
     let started_at = Instant::now();
     connection.write_records(&records)?;
-    eprintln!("Acknowledged by a quorum in {} ms.", started_at.elapsed().as_millis());
-    records.iter().for_each(|record| println!("{}", hex::encode(record.id())));
+    eprintln!(
+        "Acknowledged by a quorum in {} ms.",
+        started_at.elapsed().as_millis()
+    );
+    records
+        .iter()
+        .for_each(|record| println!("{}", hex::encode(record.id())));
     Ok(())
 }
 
-fn print_preview(connection: &Connection, records: &[Record], declarations: &[Declaration], timeout: Duration) {
+fn print_preview(
+    connection: &Connection,
+    records: &[Record],
+    declarations: &[Declaration],
+    timeout: Duration,
+) {
     let mut changes = VerdictChanges::default();
     let count_changes = async {
         for query in list_affected_ranges(&connection.client.get_registry(), declarations) {
-            let mut pages = connection.client.read(Query { keep_evidence: true, ..query });
+            let mut pages = connection.client.read(Query {
+                keep_evidence: true,
+                ..query
+            });
             while let Some(page) = pages.next().await {
                 changes.add_page(&page?, records);
             }
         }
         anyhow::Ok(())
     };
-    let result = connection.runtime.block_on(async { tokio::time::timeout(timeout, count_changes).await });
+    let result = connection
+        .runtime
+        .block_on(async { tokio::time::timeout(timeout, count_changes).await });
     let changed_count: u64 = changes.changed_counts.values().sum();
     match result {
         Ok(Ok(())) => eprintln!("Readings whose verdict changes: {changed_count}"),
-        Ok(Err(error)) => eprintln!("Readings whose verdict changes: at least {changed_count} ({error})"),
-        Err(_) => eprintln!("Readings whose verdict changes: at least {changed_count} (counting stopped after {} s)", timeout.as_secs()),
+        Ok(Err(error)) => {
+            eprintln!("Readings whose verdict changes: at least {changed_count} ({error})")
+        }
+        Err(_) => eprintln!(
+            "Readings whose verdict changes: at least {changed_count} (counting stopped after {} s)",
+            timeout.as_secs()
+        ),
     }
     for ((before, after), count) in &changes.changed_counts {
         eprintln!("  {count} from {before} to {after}");
@@ -109,8 +168,15 @@ fn list_affected_ranges(registry: &Registry, declarations: &[Declaration]) -> Ve
     }
     // Up to `k` declared stations of a cell change no verdict.
     let is_affected = |&cell: &_| {
-        let stations = || registry.list_tenures(cell).iter().map(|tenure| tenure.station);
-        let is_declared = |station: &StationId| declared_stations.contains(station) || registry.get_capture_period(*station).is_some();
+        let stations = || {
+            registry
+                .list_tenures(cell)
+                .iter()
+                .map(|tenure| tenure.station)
+        };
+        let is_declared = |station: &StationId| {
+            declared_stations.contains(station) || registry.get_capture_period(*station).is_some()
+        };
         stations().any(|station| declared_stations.contains(&station))
             && stations().filter(is_declared).count() > usize::from(registry.parameters().quorum.k)
     };
@@ -118,16 +184,26 @@ fn list_affected_ranges(registry: &Registry, declarations: &[Declaration]) -> Ve
         sensors.extend(registry.list_cell_sensors(cell).map(|(sensor, _)| sensor));
     }
     // A reading taken before T can have been received or signed after it.
-    let at_ms = declarations.iter().map(|declaration| declaration.at_ms).min().unwrap_or(0);
+    let at_ms = declarations
+        .iter()
+        .map(|declaration| declaration.at_ms)
+        .min()
+        .unwrap_or(0);
     let from_ms = at_ms.saturating_sub(registry.parameters().witness_retention_ms);
-    vec![Query::new(sensors.clone(), at_ms, u64::MAX), Query::new(sensors, from_ms, at_ms)]
+    vec![
+        Query::new(sensors.clone(), at_ms, u64::MAX),
+        Query::new(sensors, from_ms, at_ms),
+    ]
 }
 
 /// Returns one declaration for each cell and time among `sensors`.
 pub fn group_sensor_declarations(sensors: &[(SensorId, u64)], reason: &str) -> Vec<Declaration> {
     let mut groups = BTreeMap::<_, BTreeSet<SensorId>>::new();
     for &(sensor, at_ms) in sensors {
-        groups.entry((sensor.cell(), at_ms)).or_default().insert(sensor);
+        groups
+            .entry((sensor.cell(), at_ms))
+            .or_default()
+            .insert(sensor);
     }
     let create_declaration = |((_, at_ms), sensors): (_, BTreeSet<_>)| Declaration {
         subject: Subject::Sensors(sensors.into_iter().collect()),

@@ -3,7 +3,11 @@
 pub mod arguments;
 mod commands;
 pub mod confirmation;
+pub mod connection;
+pub mod declaration;
+pub mod demo;
 pub mod inventory;
+pub mod replay_workload;
 mod services;
 
 use std::io::{self, IsTerminal};

@@ -34,25 +34,45 @@ pub type TakenReadings = BTreeMap<SensorId, Vec<TakenReading>>;
 
 impl Replay<'_> {
     /// Runs `fleet` until the values end, `options.stop` is set or the acks stop.
-    pub fn run(&self, fleet: &mut Fleet, options: RunOptions) -> Result<(RunReport, TakenReadings)> {
-        let options = RunOptions { drain_timeout: self.ack_timeout, ..options };
+    pub fn run(
+        &self,
+        fleet: &mut Fleet,
+        options: RunOptions,
+    ) -> Result<(RunReport, TakenReadings)> {
+        let options = RunOptions {
+            drain_timeout: self.ack_timeout,
+            ..options
+        };
         let (running_sender, running_receiver) = mpsc::channel::<()>();
         let (report, workloads) = std::thread::scope(|scope| {
             let stop = &options.stop;
             scope.spawn(move || {
                 let mut acked_count = self.progress.position();
-                while running_receiver.recv_timeout(self.ack_timeout) == Err(RecvTimeoutError::Timeout) {
-                    if std::mem::replace(&mut acked_count, self.progress.position()) == acked_count {
+                while running_receiver.recv_timeout(self.ack_timeout)
+                    == Err(RecvTimeoutError::Timeout)
+                {
+                    if std::mem::replace(&mut acked_count, self.progress.position()) == acked_count
+                    {
                         stop.store(true, Ordering::Relaxed);
                     }
                 }
             });
-            let result = fleet.run(&options, |_| ReplayWorkload { replay: self, first_indices: BTreeMap::new(), taken: BTreeMap::new() });
+            let result = fleet.run(&options, |_| ReplayWorkload {
+                replay: self,
+                first_indices: BTreeMap::new(),
+                taken: BTreeMap::new(),
+            });
             drop(running_sender);
             result
         })?;
         self.progress.finish_and_clear();
-        Ok((report, workloads.into_iter().flat_map(|workload| workload.taken).collect()))
+        Ok((
+            report,
+            workloads
+                .into_iter()
+                .flat_map(|workload| workload.taken)
+                .collect(),
+        ))
     }
 }
 
@@ -67,16 +87,34 @@ impl Workload for ReplayWorkload<'_> {
         self.replay.pace
     }
 
-    fn read_values(&mut self, sensor: &SensorInfo, index: u32, values: &mut Vec<Option<Decimal>>) -> bool {
+    fn read_values(
+        &mut self,
+        sensor: &SensorInfo,
+        index: u32,
+        values: &mut Vec<Option<Decimal>>,
+    ) -> bool {
         // A skipped sample repeats its index, and so its row.
         let row_index = index - *self.first_indices.entry(sensor.id).or_insert(index);
-        let Some(source) = self.replay.sources.get(&sensor.id) else { return false };
-        let Some(&value) = source.values.get(row_index as usize) else { return false };
-        values.extend((0..sensor.channel_count).map(|channel| value.filter(|_| channel == source.channel_index)));
+        let Some(source) = self.replay.sources.get(&sensor.id) else {
+            return false;
+        };
+        let Some(&value) = source.values.get(row_index as usize) else {
+            return false;
+        };
+        values.extend(
+            (0..sensor.channel_count)
+                .map(|channel| value.filter(|_| channel == source.channel_index)),
+        );
         true
     }
 
-    fn on_taken(&mut self, sensor: &SensorInfo, reading: TakenReading, _values: &[Option<Decimal>], _at_ms: u64) {
+    fn on_taken(
+        &mut self,
+        sensor: &SensorInfo,
+        reading: TakenReading,
+        _values: &[Option<Decimal>],
+        _at_ms: u64,
+    ) {
         self.taken.entry(sensor.id).or_default().push(reading);
     }
 

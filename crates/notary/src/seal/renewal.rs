@@ -125,9 +125,7 @@ impl Notary {
         };
         let margin_ms = 24 * KEY_PERIOD_MS + 2 * registry.parameters().seal_interval_ms;
         let earliest_ms = registry.get_earliest_timestamp_ms(shared.keys.signer.period());
-        let from_ms = retired_ms
-            .saturating_sub(margin_ms)
-            .max(earliest_ms);
+        let from_ms = retired_ms.saturating_sub(margin_ms).max(earliest_ms);
         let ids = self
             .sealer
             .store

@@ -13,7 +13,9 @@ use pastnet_table::{Row, Table};
 
 use crate::arguments::{DeploymentArgument, parse_time_ms};
 use crate::connection::Connection;
-use crate::declaration::{describe_declaration, group_sensor_declarations, parse_reason, submit_records};
+use crate::declaration::{
+    describe_declaration, group_sensor_declarations, parse_reason, submit_records,
+};
 
 const MAX_PRINTED_LINES: usize = 20;
 const EXAMPLES: &str = "\
@@ -41,7 +43,12 @@ pub struct Arguments {
     #[arg(long, value_name = "NAME", default_value = "sensor")]
     id_column: String,
     /// A column of the file that holds each sensor's own time, in place of --at
-    #[arg(long, value_name = "NAME", requires = "sensors_file", conflicts_with = "at_ms")]
+    #[arg(
+        long,
+        value_name = "NAME",
+        requires = "sensors_file",
+        conflicts_with = "at_ms"
+    )]
     at_column: Option<String>,
     /// This station; repeatable
     #[arg(long = "station", value_name = "ID", group = "subject")]
@@ -68,66 +75,129 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         eprintln!("Declaring {}", describe_declaration(&registry, declaration));
     }
     if declarations.len() > MAX_PRINTED_LINES {
-        eprintln!("... and {} more declarations", declarations.len() - MAX_PRINTED_LINES);
+        eprintln!(
+            "... and {} more declarations",
+            declarations.len() - MAX_PRINTED_LINES
+        );
     }
-    if let Some(declaration) = declarations.iter().find(|declaration| declaration.at_ms > get_wall_time_ms()) {
-        tracing::warn!("{} is in the future; readings until then are not affected", format_timestamp(declaration.at_ms));
+    if let Some(declaration) = declarations
+        .iter()
+        .find(|declaration| declaration.at_ms > get_wall_time_ms())
+    {
+        tracing::warn!(
+            "{} is in the future; readings until then are not affected",
+            format_timestamp(declaration.at_ms)
+        );
     }
-    let bodies = declarations.iter().cloned().map(RecordBody::Declaration).collect();
+    let bodies = declarations
+        .iter()
+        .cloned()
+        .map(RecordBody::Declaration)
+        .collect();
     submit_records(&connection, bodies, &declarations, arguments.yes)?;
     Ok(ExitCode::SUCCESS)
 }
 
 fn create_declarations(connection: &Connection, arguments: &Arguments) -> Result<Vec<Declaration>> {
     if let Some(path) = &arguments.sensors_file {
-        let sensors = read_sensors_file(connection, path, arguments).with_context(|| path.display().to_string())?;
+        let sensors = read_sensors_file(connection, path, arguments)
+            .with_context(|| path.display().to_string())?;
         return Ok(group_sensor_declarations(&sensors, &arguments.reason));
     }
     let at_ms = arguments.at_ms.context("--at is required")?;
-    let sensors = arguments.sensors.iter().map(|name| Ok((connection.find_sensor(name)?, at_ms)));
-    let mut declarations = group_sensor_declarations(&sensors.collect::<Result<Vec<_>>>()?, &arguments.reason);
+    let sensors = arguments
+        .sensors
+        .iter()
+        .map(|name| Ok((connection.find_sensor(name)?, at_ms)));
+    let mut declarations =
+        group_sensor_declarations(&sensors.collect::<Result<Vec<_>>>()?, &arguments.reason);
     for name in &arguments.stations {
         let station = connection.find_station(name)?;
-        let subject = Subject::Station { station, last_proven_period: arguments.last_running_ms.map(get_key_period) };
-        declarations.push(Declaration { subject, at_ms, reason: arguments.reason.clone() });
+        let subject = Subject::Station {
+            station,
+            last_proven_period: arguments.last_running_ms.map(get_key_period),
+        };
+        declarations.push(Declaration {
+            subject,
+            at_ms,
+            reason: arguments.reason.clone(),
+        });
     }
     Ok(declarations)
 }
 
 /// Returns each row's sensor and time, or an error that names the bad rows.
-fn read_sensors_file(connection: &Connection, path: &Path, arguments: &Arguments) -> Result<Vec<(SensorId, u64)>> {
+fn read_sensors_file(
+    connection: &Connection,
+    path: &Path,
+    arguments: &Arguments,
+) -> Result<Vec<(SensorId, u64)>> {
     let registry = connection.client.get_registry();
     let is_header = |row: &Row| row.contains_name(&arguments.id_column);
-    let is_bare_id = |row: &Row| row.count_fields() == 1 && registry.find_sensor(row.get_cell(0)).is_some();
-    let mut table = Table::read(path, |row| is_header(row) || is_bare_id(row))
-        .with_context(|| format!("expected a column {:?} (see --id-column) or one sensor id per line", arguments.id_column))?;
+    let is_bare_id =
+        |row: &Row| row.count_fields() == 1 && registry.find_sensor(row.get_cell(0)).is_some();
+    let mut table =
+        Table::read(path, |row| is_header(row) || is_bare_id(row)).with_context(|| {
+            format!(
+                "expected a column {:?} (see --id-column) or one sensor id per line",
+                arguments.id_column
+            )
+        })?;
     let id_column = if is_header(&table.header) {
         table.find_column(&arguments.id_column)?
     } else {
         // Without a header, the rows before the first known id are misspelled ids.
-        table.rows = [&table.preamble[..], std::slice::from_ref(&table.header), &table.rows].concat();
+        table.rows = [
+            &table.preamble[..],
+            std::slice::from_ref(&table.header),
+            &table.rows,
+        ]
+        .concat();
         0
     };
-    let at_column = arguments.at_column.as_ref().map(|name| table.find_column(name)).transpose()?;
+    let at_column = arguments
+        .at_column
+        .as_ref()
+        .map(|name| table.find_column(name))
+        .transpose()?;
     ensure!(!table.rows.is_empty(), "the file lists no sensor");
-    if table.rows.iter().any(|row| registry.find_sensor(row.get_cell(id_column)).is_none())
+    if table
+        .rows
+        .iter()
+        .any(|row| registry.find_sensor(row.get_cell(id_column)).is_none())
         && let Err(error) = connection.refresh_registry()
     {
         tracing::warn!("the registry may be out of date: {error}");
     }
     let registry = connection.client.get_registry();
     let parse_row = |row: &Row| {
-        table.check_row_width(row).map_err(|error| error.to_string())?;
+        table
+            .check_row_width(row)
+            .map_err(|error| error.to_string())?;
         let (line, name) = (row.line, row.get_cell(id_column));
-        let sensor = registry.find_sensor(name).ok_or_else(|| format!("line {line}: sensor {name:?} is not in the registry"))?;
-        let row_time = at_column.map(|index| parse_time_ms(row.get_cell(index))).transpose();
-        let at_ms = row_time.map_err(|error| format!("line {line}: {error}"))?.or(arguments.at_ms);
+        let sensor = registry
+            .find_sensor(name)
+            .ok_or_else(|| format!("line {line}: sensor {name:?} is not in the registry"))?;
+        let row_time = at_column
+            .map(|index| parse_time_ms(row.get_cell(index)))
+            .transpose();
+        let at_ms = row_time
+            .map_err(|error| format!("line {line}: {error}"))?
+            .or(arguments.at_ms);
         Ok((sensor, at_ms.ok_or("--at is required")?))
     };
     let results: Vec<Result<_, String>> = table.rows.iter().map(parse_row).collect();
-    let errors: Vec<&str> = results.iter().filter_map(|result| result.as_ref().err()).map(String::as_str).collect();
+    let errors: Vec<&str> = results
+        .iter()
+        .filter_map(|result| result.as_ref().err())
+        .map(String::as_str)
+        .collect();
     if !errors.is_empty() {
-        bail!("nothing was declared, because of {} invalid rows:\n{}", errors.len(), errors.join("\n"));
+        bail!(
+            "nothing was declared, because of {} invalid rows:\n{}",
+            errors.len(),
+            errors.join("\n")
+        );
     }
     Ok(results.into_iter().flatten().collect())
 }

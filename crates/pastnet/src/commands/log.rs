@@ -10,7 +10,9 @@ use serde_json::json;
 
 use crate::arguments::DeploymentArgument;
 use crate::connection::Connection;
-use crate::declaration::{describe_declaration, describe_names, get_station_name, list_subject_names};
+use crate::declaration::{
+    describe_declaration, describe_names, get_station_name, list_subject_names,
+};
 
 const SHORT_ID_BYTES: usize = 6;
 const EXAMPLES: &str = "\
@@ -48,15 +50,31 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         (None, None) => None,
     };
     let mut records: Vec<&Record> = match declarations {
-        Some(declarations) => {
-            declarations.iter().chain(declarations.iter().flat_map(|record| registry.list_withdrawals(&record.id()))).collect()
-        }
+        Some(declarations) => declarations
+            .iter()
+            .chain(
+                declarations
+                    .iter()
+                    .flat_map(|record| registry.list_withdrawals(&record.id())),
+            )
+            .collect(),
         None => registry.list_records().collect(),
     };
-    records.sort_by_key(|record| (record.get_issued_at_ms(), !record.get_body().needs_root_key()));
+    records.sort_by_key(|record| {
+        (
+            record.get_issued_at_ms(),
+            !record.get_body().needs_root_key(),
+        )
+    });
     let mut output = BufWriter::new(io::stdout().lock());
-    let format_record = if arguments.json { format_json } else { format_text };
-    let result = records.iter().try_for_each(|record| writeln!(output, "{}", format_record(&registry, record)));
+    let format_record = if arguments.json {
+        format_json
+    } else {
+        format_text
+    };
+    let result = records
+        .iter()
+        .try_for_each(|record| writeln!(output, "{}", format_record(&registry, record)));
     match result.and_then(|()| output.flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
         result => result?,
@@ -71,11 +89,19 @@ fn format_text(registry: &Registry, record: &Record) -> String {
         "{}  {}  {:10}  {:11}  {}{}{}",
         format_timestamp(record.get_issued_at_ms()),
         hex::encode(&record.id()[..SHORT_ID_BYTES]),
-        registry.get_signer_name(record.get_signer()).unwrap_or_default().escape_debug().to_string(),
+        registry
+            .get_signer_name(record.get_signer())
+            .unwrap_or_default()
+            .escape_debug()
+            .to_string(),
         record.get_body().get_kind(),
         describe_record(registry, record),
         get_reason(record).map_or_else(String::new, |reason| format!(": {reason:?}")),
-        if state == "effective" { String::new() } else { format!(" [{state}]") },
+        if state == "effective" {
+            String::new()
+        } else {
+            format!(" [{state}]")
+        },
     )
 }
 
@@ -94,7 +120,9 @@ fn format_json(registry: &Registry, record: &Record) -> String {
             object["subjects"] = list_subject_names(registry, &declaration.subject).into();
             object["at"] = format_timestamp(declaration.at_ms).into();
         }
-        RecordBody::Withdrawal(withdrawal) => object["declaration"] = hex::encode(withdrawal.declaration).into(),
+        RecordBody::Withdrawal(withdrawal) => {
+            object["declaration"] = hex::encode(withdrawal.declaration).into()
+        }
         _ => {}
     }
     object.to_string()
@@ -124,28 +152,68 @@ fn get_reason(record: &Record) -> Option<&str> {
 
 fn describe_record(registry: &Registry, record: &Record) -> String {
     let describe_changes = |cell, changes: &[SlotChange]| {
-        let describe_change = |change: &SlotChange| format!("slot {} to {:?}", change.slot, get_station_name(registry, change.station));
-        format!("cell {cell}, {}", changes.iter().map(describe_change).collect::<Vec<_>>().join(", "))
+        let describe_change = |change: &SlotChange| {
+            format!(
+                "slot {} to {:?}",
+                change.slot,
+                get_station_name(registry, change.station)
+            )
+        };
+        format!(
+            "cell {cell}, {}",
+            changes
+                .iter()
+                .map(describe_change)
+                .collect::<Vec<_>>()
+                .join(", ")
+        )
     };
     match record.get_body() {
-        RecordBody::Sensors(batch) => {
-            describe_names("sensor", &batch.sensors.iter().map(|sensor| sensor.name.clone()).collect::<Vec<_>>())
-        }
-        RecordBody::Stations(stations) => {
-            describe_names("station", &stations.iter().map(|station| station.name.clone()).collect::<Vec<_>>())
-        }
+        RecordBody::Sensors(batch) => describe_names(
+            "sensor",
+            &batch
+                .sensors
+                .iter()
+                .map(|sensor| sensor.name.clone())
+                .collect::<Vec<_>>(),
+        ),
+        RecordBody::Stations(stations) => describe_names(
+            "station",
+            &stations
+                .iter()
+                .map(|station| station.name.clone())
+                .collect::<Vec<_>>(),
+        ),
         RecordBody::Reader(holder) | RecordBody::Operator(holder) => {
-            format!("key {} for {:?}", hex::encode(&holder.key[..SHORT_ID_BYTES]), holder.name)
+            format!(
+                "key {} for {:?}",
+                hex::encode(&holder.key[..SHORT_ID_BYTES]),
+                holder.name
+            )
         }
-        RecordBody::Revocation(revocation) => format!("key {}", hex::encode(&revocation.key[..SHORT_ID_BYTES])),
+        RecordBody::Revocation(revocation) => {
+            format!("key {}", hex::encode(&revocation.key[..SHORT_ID_BYTES]))
+        }
         RecordBody::Declaration(declaration) => describe_declaration(registry, declaration),
-        RecordBody::Withdrawal(withdrawal) => format!("of {}", hex::encode(&withdrawal.declaration[..SHORT_ID_BYTES])),
-        RecordBody::Parameters(parameters) => format!("f = {}, k = {}", parameters.quorum.f, parameters.quorum.k),
+        RecordBody::Withdrawal(withdrawal) => format!(
+            "of {}",
+            hex::encode(&withdrawal.declaration[..SHORT_ID_BYTES])
+        ),
+        RecordBody::Parameters(parameters) => {
+            format!("f = {}, k = {}", parameters.quorum.f, parameters.quorum.k)
+        }
         RecordBody::Cells(cells) => format!("the first members of {} cell(s)", cells.len()),
-        RecordBody::Replacement(replacement) => describe_changes(replacement.cell, std::slice::from_ref(&replacement.change)),
+        RecordBody::Replacement(replacement) => {
+            describe_changes(replacement.cell, std::slice::from_ref(&replacement.change))
+        }
         RecordBody::Recovery(recovery) => describe_changes(recovery.cell, &recovery.changes),
         RecordBody::Rekeys(rekeys) => {
-            format!("cell {}, slot {}, for {} sensor(s)", rekeys.cell, rekeys.slot, rekeys.messages.len())
+            format!(
+                "cell {}, slot {}, for {} sensor(s)",
+                rekeys.cell,
+                rekeys.slot,
+                rekeys.messages.len()
+            )
         }
     }
 }

@@ -4,15 +4,21 @@
 use std::process::ExitCode;
 
 mod completions;
+mod declare;
+mod demo;
 mod down;
 mod exhibit;
 mod fleet;
 mod init;
+mod log;
+mod query;
+mod replay;
 mod sensor;
 mod station;
 mod status;
 mod up;
 mod verify;
+mod withdraw;
 
 macro_rules! define_commands {
     ($($variant:ident => $module:ident,)*) => {
@@ -34,6 +40,7 @@ macro_rules! define_commands {
 }
 
 define_commands! {
+    Demo => demo,
     Init => init,
     Up => up,
     Down => down,
@@ -43,5 +50,10 @@ define_commands! {
     Sensor => sensor,
     Exhibit => exhibit,
     Verify => verify,
+    Replay => replay,
+    Query => query,
+    Declare => declare,
+    Withdraw => withdraw,
+    Log => log,
     Completions => completions,
 }

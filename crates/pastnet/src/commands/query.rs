@@ -50,8 +50,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     );
     let connection = Connection::open(&arguments.deployment.directory)?;
     // Another operator may have added sensors, whose absence would make the result incomplete.
-    let refresh_error = arguments.sensors.is_empty().then(|| connection.refresh_registry().err()).flatten();
-    let query = Query::new(list_sensors(&connection, &arguments)?, range.start, range.end);
+    let refresh_error = arguments
+        .sensors
+        .is_empty()
+        .then(|| connection.refresh_registry().err())
+        .flatten();
+    let query = Query::new(
+        list_sensors(&connection, &arguments)?,
+        range.start,
+        range.end,
+    );
     match write_rows(&connection, query, arguments.format) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
         result => match result?.or(refresh_error) {
@@ -67,7 +75,11 @@ fn list_sensors(connection: &Connection, arguments: &Arguments) -> Result<Vec<Se
         return Ok(registry.list_sensors().map(|(sensor, _)| sensor).collect());
     }
     let Some(site) = &arguments.site else {
-        return arguments.sensors.iter().map(|name| connection.find_sensor(name)).collect();
+        return arguments
+            .sensors
+            .iter()
+            .map(|name| connection.find_sensor(name))
+            .collect();
     };
     let sensors = registry.list_site_sensors(site);
     ensure!(!sensors.is_empty(), "site {site:?} is not in the registry");
@@ -75,7 +87,11 @@ fn list_sensors(connection: &Connection, arguments: &Arguments) -> Result<Vec<Se
 }
 
 /// Writes all pages to stdout, and returns the read's error if it is incomplete.
-fn write_rows(connection: &Connection, query: Query, format: Format) -> io::Result<Option<ClientError>> {
+fn write_rows(
+    connection: &Connection,
+    query: Query,
+    format: Format,
+) -> io::Result<Option<ClientError>> {
     let mut writer = RowWriter::new(format, io::stdout())?;
     let (mut read_error, mut as_of_ms) = (None, None);
     for result in connection.read_pages(query) {

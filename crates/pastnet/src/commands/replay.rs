@@ -55,17 +55,49 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let separator = if arguments.decimal_comma { DecimalSeparator::Comma } else { DecimalSeparator::Point };
-    let column = LoggerColumn::read(&arguments.file, &arguments.column, separator)
-        .with_context(|| format!("cannot read column {:?} of {}", arguments.column, arguments.file.display()))?;
-    let missing: Vec<String> = column.missing_counts.iter().map(|(cell, count)| format!("{count} {cell:?}")).collect();
-    let missing = if missing.is_empty() { "none".to_owned() } else { missing.join(", ") };
-    eprintln!("Column {:?} has {} rows; missing values: {missing}", column.name, column.values.len());
+    let separator = if arguments.decimal_comma {
+        DecimalSeparator::Comma
+    } else {
+        DecimalSeparator::Point
+    };
+    let column =
+        LoggerColumn::read(&arguments.file, &arguments.column, separator).with_context(|| {
+            format!(
+                "cannot read column {:?} of {}",
+                arguments.column,
+                arguments.file.display()
+            )
+        })?;
+    let missing: Vec<String> = column
+        .missing_counts
+        .iter()
+        .map(|(cell, count)| format!("{count} {cell:?}"))
+        .collect();
+    let missing = if missing.is_empty() {
+        "none".to_owned()
+    } else {
+        missing.join(", ")
+    };
+    eprintln!(
+        "Column {:?} has {} rows; missing values: {missing}",
+        column.name,
+        column.values.len()
+    );
     match arguments.sensor.as_deref().filter(|_| !arguments.dry_run) {
         Some(sensor_name) => replay_column(&arguments, sensor_name, &column)?,
         None => {
-            let format_line = |value: &Option<Decimal>| value.map_or_else(|| "\n".to_owned(), |value| format!("{value}\n"));
-            std::io::Write::write_all(&mut std::io::stdout(), column.values.iter().map(format_line).collect::<String>().as_bytes())?;
+            let format_line = |value: &Option<Decimal>| {
+                value.map_or_else(|| "\n".to_owned(), |value| format!("{value}\n"))
+            };
+            std::io::Write::write_all(
+                &mut std::io::stdout(),
+                column
+                    .values
+                    .iter()
+                    .map(format_line)
+                    .collect::<String>()
+                    .as_bytes(),
+            )?;
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -75,9 +107,15 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
     let connection = Connection::open(&arguments.deployment.directory)?;
     let sensor = connection.find_sensor(sensor_name)?;
     let registry = connection.client.get_registry();
-    let variables = &registry.get_sensor(sensor).context("the sensor has no definition")?.variables;
+    let variables = &registry
+        .get_sensor(sensor)
+        .context("the sensor has no definition")?
+        .variables;
     let channel_index = find_channel(variables, arguments.variable.as_deref())?;
-    ensure!(registry.get_successor(sensor).is_none(), "sensor {sensor_name:?} has been replaced");
+    ensure!(
+        registry.get_successor(sensor).is_none(),
+        "sensor {sensor_name:?} has been replaced"
+    );
     // Readings cannot be taken back, so fail before the first one if the cell is unreachable.
     for page in connection.read_pages(Query::new(vec![sensor], 0, 0)) {
         page.context("nothing was replayed; are the stations running (`pastnet up`)?")?;
@@ -86,18 +124,34 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
     let started_at = Instant::now();
     let row_count = column.values.len();
     let replay = Replay {
-        sources: BTreeMap::from([(sensor, ReplaySource { values: &column.values, channel_index })]),
-        pace: Pace::Saturate { readings_per_turn: u8::MAX.into() },
+        sources: BTreeMap::from([(
+            sensor,
+            ReplaySource {
+                values: &column.values,
+                channel_index,
+            },
+        )]),
+        pace: Pace::Saturate {
+            readings_per_turn: u8::MAX.into(),
+        },
         ack_timeout: arguments.timeout,
         progress: ProgressBar::new(row_count as u64),
     };
     let (report, mut taken) = replay.run(&mut fleet, RunOptions::default())?;
     let taken = taken.remove(&sensor).unwrap_or_default();
-    ensure!(taken.len() == row_count, "acks stopped for {:?} after {} of {row_count} rows were taken", arguments.timeout, taken.len());
+    ensure!(
+        taken.len() == row_count,
+        "acks stopped for {:?} after {} of {row_count} rows were taken",
+        arguments.timeout,
+        taken.len()
+    );
     report.require_drained()?;
     let (first, last) = (taken[0], taken[row_count - 1]);
     let elapsed_s = started_at.elapsed().as_secs_f64();
-    println!("Saved {row_count} readings in {elapsed_s:.1} s as indices {} to {} of {sensor_name}.", first.index, last.index);
+    println!(
+        "Saved {row_count} readings in {elapsed_s:.1} s as indices {} to {} of {sensor_name}.",
+        first.index, last.index
+    );
     let query = Query::new(vec![sensor], first.timestamp_ms, last.timestamp_ms + 1);
     let deadline = Instant::now() + arguments.timeout;
     let counts = loop {
@@ -107,25 +161,45 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
         }
         std::thread::sleep(POLL_INTERVAL);
     };
-    let counts: Vec<String> = counts.iter().map(|(verdict, count)| format!("{count} {verdict}")).collect();
-    println!("After {:.1} s: {}.", started_at.elapsed().as_secs_f64(), counts.join(", "));
+    let counts: Vec<String> = counts
+        .iter()
+        .map(|(verdict, count)| format!("{count} {verdict}"))
+        .collect();
+    println!(
+        "After {:.1} s: {}.",
+        started_at.elapsed().as_secs_f64(),
+        counts.join(", ")
+    );
     Ok(())
 }
 
 fn find_channel(variables: &[Variable], name: Option<&str>) -> Result<usize> {
-    let names: Vec<&str> = variables.iter().map(|variable| variable.name.as_str()).collect();
+    let names: Vec<&str> = variables
+        .iter()
+        .map(|variable| variable.name.as_str())
+        .collect();
     match name {
         None if names.len() == 1 => Ok(0),
         None => bail!("the sensor has the variables {names:?}; choose one with --variable"),
-        Some(name) => (names.iter().position(|&other| other == name))
-            .with_context(|| format!("--variable is {name:?}; the sensor has the variables {names:?}")),
+        Some(name) => (names.iter().position(|&other| other == name)).with_context(|| {
+            format!("--variable is {name:?}; the sensor has the variables {names:?}")
+        }),
     }
 }
 
 /// Counts the readings in `indices` by verdict. Those that no station returns count as pending.
-fn count_verdicts(connection: &Connection, query: Query, indices: std::ops::RangeInclusive<u32>) -> BTreeMap<Verdict, usize> {
-    let mut verdicts: BTreeMap<u32, Verdict> = indices.map(|index| (index, Verdict::NoQuorum)).collect();
-    for series in connection.read_pages(query).flatten().flat_map(|page| page.series) {
+fn count_verdicts(
+    connection: &Connection,
+    query: Query,
+    indices: std::ops::RangeInclusive<u32>,
+) -> BTreeMap<Verdict, usize> {
+    let mut verdicts: BTreeMap<u32, Verdict> =
+        indices.map(|index| (index, Verdict::NoQuorum)).collect();
+    for series in connection
+        .read_pages(query)
+        .flatten()
+        .flat_map(|page| page.series)
+    {
         for reading in series.readings {
             verdicts.entry(reading.index).and_modify(|verdict| {
                 if verdict.is_pending() || reading.verdict == Verdict::Verified {
@@ -135,6 +209,8 @@ fn count_verdicts(connection: &Connection, query: Query, indices: std::ops::Rang
         }
     }
     let mut counts = BTreeMap::new();
-    verdicts.into_values().for_each(|verdict| *counts.entry(verdict).or_default() += 1);
+    verdicts
+        .into_values()
+        .for_each(|verdict| *counts.entry(verdict).or_default() += 1);
     counts
 }

@@ -38,25 +38,50 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let connection = Connection::open(&arguments.deployment.directory)?;
     let id = &arguments.id;
     let records = connection.find_in_registry(&format!("record {id}"), |registry| {
-        let matches = registry.list_records().filter(|record| hex::encode(record.id()).starts_with(id));
+        let matches = registry
+            .list_records()
+            .filter(|record| hex::encode(record.id()).starts_with(id));
         Some(matches.cloned().collect::<Vec<Record>>()).filter(|records| !records.is_empty())
     })?;
-    let [record] = &records[..] else { bail!("{} records have ids that start with {id}; give more digits", records.len()) };
+    let [record] = &records[..] else {
+        bail!(
+            "{} records have ids that start with {id}; give more digits",
+            records.len()
+        )
+    };
     let RecordBody::Declaration(declaration) = record.get_body() else {
-        bail!("record {id} is of kind {}; expected a declaration", record.get_body().get_kind());
+        bail!(
+            "record {id} is of kind {}; expected a declaration",
+            record.get_body().get_kind()
+        );
     };
     let registry = connection.client.get_registry();
     if registry.get_declaration_in_force(record).is_none() {
         bail!("declaration {id} is not in force: it is withdrawn, or its signer's key is revoked");
     }
-    eprintln!("Withdrawing {}: {:?}", describe_declaration(&registry, declaration), declaration.reason);
-    let withdrawal = Withdrawal { declaration: record.id(), scope: record.scope(), reason: arguments.reason };
-    submit_records(&connection, vec![RecordBody::Withdrawal(withdrawal)], std::slice::from_ref(declaration), arguments.yes)?;
+    eprintln!(
+        "Withdrawing {}: {:?}",
+        describe_declaration(&registry, declaration),
+        declaration.reason
+    );
+    let withdrawal = Withdrawal {
+        declaration: record.id(),
+        scope: record.scope(),
+        reason: arguments.reason,
+    };
+    submit_records(
+        &connection,
+        vec![RecordBody::Withdrawal(withdrawal)],
+        std::slice::from_ref(declaration),
+        arguments.yes,
+    )?;
     Ok(ExitCode::SUCCESS)
 }
 
 fn parse_id_prefix(text: &str) -> Result<String, String> {
-    if !(MIN_ID_DIGITS..=64).contains(&text.len()) || !text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+    if !(MIN_ID_DIGITS..=64).contains(&text.len())
+        || !text.bytes().all(|digit| digit.is_ascii_hexdigit())
+    {
         return Err(format!("expected {MIN_ID_DIGITS} to 64 hexadecimal digits"));
     }
     Ok(text.to_ascii_lowercase())

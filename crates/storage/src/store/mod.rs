@@ -120,9 +120,13 @@ impl SegmentStore {
     /// Makes the existing file of `id` durable, in case the process that inserted it was killed.
     pub fn sync_entry(&self, id: &SegmentId) -> io::Result<()> {
         let partition_path = self.get_partition_path(Partition::from_id(id));
-        [&partition_path, &self.directory, get_parent(&self.directory)]
-            .into_iter()
-            .try_for_each(|directory| self.file_system.sync_directory(directory))
+        [
+            &partition_path,
+            &self.directory,
+            get_parent(&self.directory),
+        ]
+        .into_iter()
+        .try_for_each(|directory| self.file_system.sync_directory(directory))
     }
 
     /// Calls `read` with a reader of the segment, and records the segment as damaged if opening or
