@@ -16,7 +16,8 @@ const CONFIG_VERSION: i64 = 1;
 /// A 32-byte secret.
 pub type Seed = Zeroizing<[u8; 32]>;
 
-pub(crate) fn generate_seed(rng: &mut impl CryptoRng) -> Seed {
+/// Draws a secret from `rng`.
+pub fn generate_seed(rng: &mut impl CryptoRng) -> Seed {
     let mut seed = Seed::default();
     rng.fill_bytes(&mut *seed);
     seed

@@ -7,6 +7,7 @@ mod addresses;
 mod change;
 mod coverage;
 mod deployment;
+mod editor;
 mod files;
 mod geography;
 pub mod import;
@@ -24,14 +25,17 @@ mod transaction;
 pub use change::{Change, ChangeBuilder};
 pub use coverage::Coverage;
 pub use deployment::Deployment;
-pub use files::{Seed, read_key_file, write_key_file};
+pub use editor::{DeploymentEditor, UnpublishedChange};
+pub use files::{Seed, generate_seed, read_key_file, write_key_file};
 pub use issuer::{SensorIssuer, create_sensor_config};
 pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport};
 pub use provision::{Provisioned, provision};
 pub use spec::{
-    DeploymentSpec, SensorClass, SensorSpec, StationAddresses, StationSpec, generate_sensors,
-    generate_stations,
+    DeploymentSpec, SensorClass, SensorSpec, StationAddresses, StationSpec, check_name,
+    find_next_sensor_number, find_next_station_number, generate_sensors, generate_stations,
 };
 pub use station_directory::{ListenAddresses, StationDirectory};
-pub use station_keys::StationKeys;
-pub use succession::{SigningHistory, Succession, get_exposure_limit, list_station_cells};
+pub use station_keys::{StationKeys, derive_public_key};
+pub use succession::{
+    SigningHistory, Succession, get_exposure_limit, get_settled_time_ms, list_station_cells,
+};

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use pastnet_evidence::Parameters;
 pub use pastnet_evidence::{Coordinates, Variable};
+use pastnet_evidence::{Parameters, Registry};
 use pastnet_protocol::{
     MAX_CHANNELS, MAX_WITNESS_LENGTH, MIN_WITNESS_LENGTH, Quorum, WindowLayout,
 };
@@ -187,6 +187,27 @@ pub fn generate_sensors(
     sensors
 }
 
+/// Returns one more than the highest `N` of any `station-N` in `registry`.
+pub fn find_next_station_number(registry: &Registry) -> usize {
+    find_next_number(
+        "station-",
+        registry.list_stations().map(|station| &station.name),
+    )
+}
+
+/// Returns one more than the highest `N` of any `sensor-N` in `registry`.
+pub fn find_next_sensor_number(registry: &Registry) -> usize {
+    find_next_number(
+        "sensor-",
+        registry.list_sensors().map(|(_, sensor)| &sensor.name),
+    )
+}
+
+fn find_next_number<'a>(prefix: &str, names: impl Iterator<Item = &'a String>) -> usize {
+    let numbers = names.filter_map(|name| name.strip_prefix(prefix)?.parse::<u32>().ok());
+    numbers.max().map_or(0, |number| number as usize + 1)
+}
+
 /// Returns point `number` of the R2 low-discrepancy sequence in a square, rounded to about 1 m.
 fn spread_point(corner: Coordinates, side_degrees: f64, number: usize) -> Coordinates {
     const PLASTIC_RATIO: f64 = 1.324_717_957_244_746;
@@ -273,7 +294,8 @@ pub(crate) fn check_sensors<'a>(
     })
 }
 
-pub(crate) fn check_name(name: &str) -> Result<(), String> {
+/// Checks that `name` is not empty, not too long and free of control characters.
+pub fn check_name(name: &str) -> Result<(), String> {
     if name.is_empty() {
         Err("the value is empty".to_owned())
     } else if name.len() > MAX_NAME_BYTES {

@@ -44,7 +44,7 @@ impl StationKeys {
 }
 
 /// Returns the Ed25519 public key of `seed`.
-pub(crate) fn derive_public_key(seed: &[u8; 32]) -> [u8; 32] {
+pub fn derive_public_key(seed: &[u8; 32]) -> [u8; 32] {
     ed25519_dalek::SigningKey::from_bytes(seed)
         .verifying_key()
         .to_bytes()

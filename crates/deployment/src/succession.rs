@@ -18,6 +18,9 @@ use crate::spec::{StationAddresses, StationSpec};
 /// Keeps a record of rekey messages at about 300 KB.
 const MAX_RECORD_REKEYS: usize = 1024;
 
+/// A sensor that is silent for longer does not delay the next replacement.
+const MAX_SETTLING_MS: u64 = 600_000;
+
 /// The statements that one station is proven to have signed.
 #[derive(Clone, Debug, Default)]
 pub struct SigningHistory {
@@ -113,6 +116,27 @@ pub fn list_station_cells(registry: &Registry, station: StationId) -> Vec<CellId
     let mut cells = registry.list_cells();
     cells.retain(|cell| registry.get_slot(*cell, station).is_some());
     cells
+}
+
+/// Returns the time by which the latest change of members in `cell` no longer affects new windows:
+/// every reachable sensor has sent a frame and been rekeyed, and the windows that were open at the
+/// change have closed and been testified. An earlier replacement would cost their readings a second
+/// slot's witness.
+pub fn get_settled_time_ms(registry: &Registry, cell: CellId) -> u64 {
+    let members = registry.get_members(cell).unwrap_or_default();
+    let since_ms = members
+        .iter()
+        .map(|member| member.since_ms)
+        .max()
+        .unwrap_or(0);
+    let windows = registry.list_cell_sensors(cell).map(|(_, sensor)| {
+        sensor
+            .sample_period_ms
+            .saturating_mul(2 * u64::from(sensor.window_length))
+    });
+    since_ms
+        + windows.max().unwrap_or(0).min(MAX_SETTLING_MS)
+        + 2 * registry.parameters().testimony_interval_ms
 }
 
 impl ChangeBuilder {

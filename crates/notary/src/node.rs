@@ -182,10 +182,6 @@ impl Node {
                     Response::Refused(Refusal::Invalid(reason))
                 }));
             }
-            Request::ListStatements { .. } => {
-                let cause = "this station does not list statements".to_owned();
-                return Ok(Response::Refused(Refusal::Invalid(cause)));
-            }
             Request::Status => {
                 let status = serde_json::to_string(&self.get_status(self.shared.now));
                 return Ok(Response::Status(
@@ -196,6 +192,7 @@ impl Node {
                 selection.cell
             }
             Request::WriteBack { cell, .. }
+            | Request::ListStatements { cell, .. }
             | Request::ListSegments { cell, .. }
             | Request::GetSegment { cell, .. } => cell,
         };

@@ -14,6 +14,7 @@ pub struct DeploymentArgument {
         id = "deployment",
         value_name = "DIR",
         env = "PASTNET_DEPLOYMENT",
+        global = true,
         default_value = "deployment"
     )]
     pub directory: PathBuf,

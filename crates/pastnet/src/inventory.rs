@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use pastnet_deployment::import::{ColumnNames, Field, ImportTable, TableKind};
 use pastnet_deployment::{
-    SensorClass, SensorSpec, StationSpec, generate_sensors, generate_stations,
+    SensorClass, SensorSpec, StationSpec, find_next_sensor_number, find_next_station_number,
+    generate_sensors, generate_stations,
 };
 use pastnet_evidence::Registry;
 
@@ -108,11 +109,6 @@ impl ColumnArguments {
 }
 
 impl InventoryArguments {
-    /// Returns whether a count or a table of stations was given.
-    pub fn has_stations(&self) -> bool {
-        self.stations.is_some() || self.stations_file.is_some()
-    }
-
     /// Reads or generates the stations and sensors. Generated names continue those of `existing`.
     /// An error lists the bad rows of both tables.
     pub fn load(&self, existing: Option<&Registry>) -> Result<(Vec<StationSpec>, Vec<SensorSpec>)> {
@@ -140,8 +136,7 @@ impl InventoryArguments {
         let stations = match &station_table {
             Some(table) => table.read_stations(),
             None => {
-                let first_number =
-                    find_next_number("station-", existing_stations().map(|station| &station.name));
+                let first_number = existing.map_or(0, find_next_station_number);
                 Ok(generate_stations(
                     first_number,
                     self.stations.unwrap_or(0).into(),
@@ -167,9 +162,7 @@ impl InventoryArguments {
                 })
             }
             None => {
-                let existing_sensors = existing.into_iter().flat_map(Registry::list_sensors);
-                let first_number =
-                    find_next_number("sensor-", existing_sensors.map(|(_, sensor)| &sensor.name));
+                let first_number = existing.map_or(0, find_next_sensor_number);
                 let anchors = new_stations.iter().map(|station| station.coordinates);
                 let anchors: Vec<_> = anchors
                     .chain(existing_stations().map(|station| station.coordinates))
@@ -182,10 +175,4 @@ impl InventoryArguments {
             (stations, sensors) => Ok((stations?, sensors?)),
         }
     }
-}
-
-/// Returns one more than the highest number that follows `prefix` in `names`.
-pub fn find_next_number<'a>(prefix: &str, names: impl Iterator<Item = &'a String>) -> usize {
-    let numbers = names.filter_map(|name| name.strip_prefix(prefix)?.parse::<u32>().ok());
-    numbers.max().map_or(0, |number| number as usize + 1)
 }

@@ -132,7 +132,7 @@ impl EvidenceTable {
 }
 
 impl Evidence<'_> {
-    fn get_parts(&self) -> Option<(&Statement, &Signature)> {
+    pub(super) fn get_parts(&self) -> Option<(&Statement, &Signature)> {
         match self {
             Self::Whole {
                 statement,

@@ -11,6 +11,7 @@ mod record;
 mod rekey;
 mod repair;
 mod save;
+mod statements;
 mod testify;
 mod write_back;
 

@@ -56,6 +56,12 @@ impl Notary {
                     has_more: segments.len() == MAX_LISTED_SEGMENTS,
                     segments,
                 }),
+            Request::ListStatements {
+                signer,
+                from_period,
+                after,
+                ..
+            } => self.list_statements(shared, signer, from_period, after),
             Request::GetSegment { id, offset, .. } => store
                 .read_chunk(&id, offset, TARGET_RESPONSE_BYTES)
                 .map(|(bytes, size_bytes)| Response::SegmentChunk { bytes, size_bytes }),

@@ -3,16 +3,25 @@
 
 use std::process::ExitCode;
 
+mod add;
 mod completions;
 mod declare;
 mod demo;
 mod down;
 mod exhibit;
+mod export_sensor;
+mod export_station;
 mod fleet;
 mod init;
 mod log;
 mod query;
 mod replay;
+mod key;
+mod move_station;
+mod publish;
+mod recover_cell;
+mod replace_sensor;
+mod replace_station;
 mod sensor;
 mod station;
 mod status;
@@ -55,5 +64,14 @@ define_commands! {
     Declare => declare,
     Withdraw => withdraw,
     Log => log,
+    Add => add,
+    ReplaceSensor => replace_sensor,
+    ReplaceStation => replace_station,
+    RecoverCell => recover_cell,
+    MoveStation => move_station,
+    ExportStation => export_station,
+    ExportSensor => export_sensor,
+    Key => key,
+    Publish => publish,
     Completions => completions,
 }

@@ -1,0 +1,15 @@
+//! Changes to a running deployment: additions, keys, station replacement and cell recovery.
+//!
+//! Each operation builds its records with `pastnet-deployment`, commits them locally, and then
+//! publishes them to the stations. [`Session::publish_changes`] completes an interrupted one.
+
+mod addition;
+mod keys;
+mod readiness;
+mod replacement;
+mod session;
+
+pub use addition::Addition;
+pub use keys::{KeyEntry, KeyRole, list_keys};
+pub use replacement::{NewStation, ReplacementOptions};
+pub use session::Session;

@@ -1,0 +1,178 @@
+//! The local lock, the connections and the publication that all operations share.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use pastnet_client::Client;
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::{Change, ChangeBuilder, Deployment, DeploymentEditor};
+use pastnet_evidence::{Record, RecordBody, RecordKey, Registry, Scope, Station};
+use pastnet_protocol::StationId;
+use pastnet_station::process::{Service, start_services, stop_services};
+use tokio::runtime::Runtime;
+
+/// How long to wait for a new local station to catch up. It continues in the background.
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// An operator's exclusive access to one deployment. Its methods block.
+pub struct Session {
+    pub(crate) deployment: Deployment,
+    pub(crate) editor: DeploymentEditor,
+    pub(crate) client: Client,
+    pub(crate) runtime: Runtime,
+}
+
+impl Session {
+    /// Locks `deployment`. No station is contacted yet.
+    pub fn open(deployment: &Deployment) -> Result<Self> {
+        let editor = DeploymentEditor::open(deployment)?;
+        let runtime = Runtime::new()?;
+        let client = runtime.block_on(async { Client::open(deployment) })?;
+        Ok(Self {
+            deployment: deployment.clone(),
+            editor,
+            client,
+            runtime,
+        })
+    }
+
+    /// Returns the records known so far.
+    pub fn get_registry(&self) -> Arc<Registry> {
+        self.client.get_registry()
+    }
+
+    /// Fetches and stores the records of `scopes` that other operators have published. Without a
+    /// quorum it stores what it could reach and fails.
+    pub fn refresh_registry(&self, scopes: &[Scope]) -> Result<()> {
+        let previous = self.get_registry();
+        let result = self.runtime.block_on(self.client.refresh_registry(scopes));
+        let registry = self.get_registry();
+        let is_new = |record: &&Record| previous.get_record(&record.id()).is_none();
+        self.deployment.save_records(
+            &registry
+                .list_records()
+                .filter(is_new)
+                .cloned()
+                .collect::<Vec<_>>(),
+        )?;
+        result.context("cannot fetch the current registry")?;
+        Ok(())
+    }
+
+    /// Calls [`Self::refresh_registry`] for the global records and those of every cell.
+    pub fn refresh_all_scopes(&self) -> Result<()> {
+        self.refresh_registry(&[Scope::Global])?;
+        self.refresh_registry(
+            &self
+                .get_registry()
+                .list_cells()
+                .into_iter()
+                .map(Scope::Cell)
+                .collect::<Vec<_>>(),
+        )
+    }
+
+    /// Returns the definition of the station called `name`.
+    pub fn find_station(&self, name: &str) -> Result<Station> {
+        let registry = self.get_registry();
+        let station = registry
+            .find_station(name)
+            .and_then(|id| registry.get_station(id));
+        station
+            .cloned()
+            .with_context(|| format!("no station has the id {name:?}"))
+    }
+
+    /// Starts a change that `key` signs.
+    pub(crate) fn start_change(&self, key: RecordKey) -> Result<ChangeBuilder> {
+        let registry = Registry::clone(&self.get_registry());
+        Ok(ChangeBuilder::new(
+            registry,
+            self.deployment.load_coverage()?,
+            key,
+            get_wall_time_ms(),
+        ))
+    }
+
+    /// Stores `change` locally and queues it for [`Self::publish_changes`].
+    pub(crate) fn commit_change(&self, change: Change) -> Result<()> {
+        self.editor.commit(&change)?;
+        self.client.merge_registry(&Arc::new(change.registry));
+        Ok(())
+    }
+
+    /// Completes every committed change, and returns how many there were: stops and retires the
+    /// local stations that were replaced, starts the new local ones, and writes the records to a
+    /// quorum of each affected cell. A change without a quorum stays queued, and the result is an
+    /// error once the others are done.
+    pub fn publish_changes(&self) -> Result<usize> {
+        let changes = self.editor.list_unpublished_changes()?;
+        let change_count = changes.len();
+        self.retire_local_stations()?;
+        let services = self.list_new_services(changes.iter().flat_map(|change| &change.records))?;
+        let executable = std::env::current_exe()?;
+        let mut failures = Vec::new();
+        // New stations are admitted only once the records arrive, and a new cell has a quorum only
+        // once its stations run, so the two steps proceed together.
+        let outcome = std::thread::scope(|scope| -> Result<_> {
+            let start = scope.spawn(|| start_services(&executable, &services, START_TIMEOUT));
+            for change in changes {
+                match self
+                    .runtime
+                    .block_on(self.client.write_records(change.records.clone()))
+                {
+                    Ok(()) => change.mark_published()?,
+                    Err(error) => failures.push(error.to_string()),
+                }
+            }
+            start
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })?;
+        for name in outcome.catching_up {
+            tracing::warn!("station {name} is still catching up");
+        }
+        ensure!(
+            failures.is_empty(),
+            "a change is stored locally but not acknowledged: {}\n\
+             Start the missing stations, including any new ones, and run `pastnet publish`",
+            failures.join("\n")
+        );
+        Ok(change_count)
+    }
+
+    /// Stops and moves away the directories of stations that are revoked and hold no slot.
+    fn retire_local_stations(&self) -> Result<()> {
+        let registry = self.get_registry();
+        for station in registry.list_stations() {
+            let is_retired = registry.is_key_revoked(&station.transport_key)
+                && pastnet_deployment::list_station_cells(&registry, station.id).is_empty();
+            if is_retired && let Ok(directory) = self.deployment.open_station(&station.name) {
+                stop_services(&[Service::for_station(&self.deployment, &directory, None)])?;
+                self.editor.retire_station(&directory)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the local stations that `records` define.
+    fn list_new_services<'a>(
+        &self,
+        records: impl Iterator<Item = &'a Record>,
+    ) -> Result<Vec<Service>> {
+        let mut new_stations = BTreeSet::<StationId>::new();
+        for record in records {
+            if let RecordBody::Stations(stations) = record.get_body() {
+                new_stations.extend(stations.iter().map(|station| station.id));
+            }
+        }
+        let registry = self.get_registry();
+        let directories = self.deployment.list_local_stations()?.into_iter();
+        let directories = directories.filter(|directory| new_stations.contains(&directory.station));
+        Ok(directories
+            .map(|directory| Service::for_station(&self.deployment, &directory, Some(&registry)))
+            .collect())
+    }
+}

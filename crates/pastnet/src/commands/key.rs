@@ -1,0 +1,125 @@
+//! `pastnet key`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use pastnet_admin::{KeyRole, Session, list_keys};
+use pastnet_deployment::Deployment;
+use pastnet_evidence::{Record, Scope};
+
+use crate::arguments::{DeploymentArgument, parse_time_ms};
+use crate::confirmation::require_confirmation;
+
+const EXAMPLES: &str = "\
+Examples:
+  pastnet key issue --role operator --name field-team --output field-team.key
+  PASTNET_OPERATOR_KEY=field-team.key pastnet declare --sensor sensor-3 --at now --reason 'seal broken'
+  pastnet key revoke --name field-team --reason 'laptop stolen' --void-from 2027-03-01T00:00:00Z
+  pastnet key list";
+
+/// Issue, revoke and list operator and reader keys
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Role {
+    /// Signs declarations, withdrawals and new sensors; certified by the root key
+    Operator,
+    /// Connects to stations; certified by an operator key
+    Reader,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Generate a key and publish its certificate
+    Issue {
+        /// What the key permits
+        #[arg(long)]
+        role: Role,
+        /// The holder's name; shown by `pastnet log`
+        #[arg(long)]
+        name: String,
+        /// A new file for the secret key
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// End a key's authority; needs the root key
+    Revoke {
+        /// The key's name or public key
+        #[arg(long)]
+        name: String,
+        /// Why the key is revoked; shown by `pastnet log`
+        #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        reason: String,
+        /// Also void the key's records that are dated from this time on
+        #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
+        void_from: Option<u64>,
+        /// Skip the confirmation
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Print every key's name, role, state and public key
+    List,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    match arguments.action {
+        Action::Issue { role, name, output } => {
+            let role = match role {
+                Role::Operator => KeyRole::Operator,
+                Role::Reader => KeyRole::Reader,
+            };
+            session.refresh_registry(&[Scope::Global])?;
+            session.issue_key(role, &name, &output)?;
+            println!("Wrote the key {name} to {}.", output.display());
+        }
+        Action::Revoke {
+            name,
+            reason,
+            void_from,
+            yes,
+        } => {
+            session.refresh_all_scopes()?;
+            let key = session.find_key(&name)?;
+            let retained_until_ms = void_from.unwrap_or(u64::MAX);
+            let registry = session.get_registry();
+            let records = registry
+                .list_records()
+                .filter(|record| *record.get_signer() == key.public_key);
+            let (retained, voided): (Vec<&Record>, Vec<&Record>) =
+                records.partition(|record| record.get_issued_at_ms() < retained_until_ms);
+            eprintln!(
+                "{} of the key's records stay as they are, and {} become void.",
+                retained.len(),
+                voided.len()
+            );
+            require_confirmation(&format!("Revoke the key {name} permanently?"), yes)?;
+            session.revoke_key(&key, retained_until_ms, &reason)?;
+            println!("Revoked the key {name}.");
+        }
+        Action::List => {
+            session.refresh_registry(&[Scope::Global])?;
+            for key in list_keys(&session.get_registry()) {
+                let role = if key.role == KeyRole::Operator {
+                    "operator"
+                } else {
+                    "reader"
+                };
+                let state = if key.is_valid { "valid" } else { "revoked" };
+                println!(
+                    "{:<24} {role:<9} {state:<8} {}",
+                    key.name.escape_debug().to_string(),
+                    hex::encode(key.public_key)
+                );
+            }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

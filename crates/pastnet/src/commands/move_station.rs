@@ -1,0 +1,49 @@
+//! `pastnet move-station`.
+
+use std::net::SocketAddr;
+use std::process::ExitCode;
+
+use pastnet_admin::Session;
+use pastnet_deployment::import::{derive_addresses, parse_address};
+use pastnet_deployment::{Deployment, StationAddresses};
+
+use crate::arguments::DeploymentArgument;
+
+/// Change the addresses of a station
+///
+/// The station keeps its keys and its slot, and listens on the new addresses after a restart.
+/// Needs the root key.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  pastnet move-station --id station-3 --host 192.0.2.9:7400")]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// The station to move
+    #[arg(long, value_name = "ID")]
+    id: String,
+    /// Its new IP address and optional port
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    host: SocketAddr,
+    /// Its UDP address [default: the host]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    radio_address: Option<SocketAddr>,
+    /// Its Prometheus address [default: the next port, on loopback]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    metrics_address: Option<SocketAddr>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    let defaults = derive_addresses(arguments.host);
+    let addresses = StationAddresses {
+        radio: arguments.radio_address.unwrap_or(defaults.radio),
+        metrics: arguments.metrics_address.unwrap_or(defaults.metrics),
+        ..defaults
+    };
+    session.move_station(&arguments.id, addresses)?;
+    println!(
+        "Station {} is now at {}; restart it there.",
+        arguments.id, arguments.host
+    );
+    Ok(ExitCode::SUCCESS)
+}

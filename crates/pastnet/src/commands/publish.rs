@@ -1,0 +1,25 @@
+//! `pastnet publish`.
+
+use std::process::ExitCode;
+
+use pastnet_admin::Session;
+use pastnet_deployment::Deployment;
+
+use crate::arguments::DeploymentArgument;
+
+/// Complete changes that are stored locally but that the stations have not acknowledged
+///
+/// Run it after an interrupted command, after `add --offline`, and after starting the stations of a
+/// new or recovered cell on their hosts.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  pastnet publish")]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    println!("Published {} changes.", session.publish_changes()?);
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,54 @@
+//! `pastnet recover-cell`.
+
+use std::process::ExitCode;
+
+use pastnet_admin::{NewStation, Session};
+use pastnet_deployment::Deployment;
+
+use crate::arguments::DeploymentArgument;
+use crate::confirmation::require_confirmation;
+
+/// Rebuild a cell that has lost its quorum for good
+///
+/// Each lost station gets a successor at the same addresses, which copies from the surviving
+/// members. Exhibits then report completeness before the recovery as unproven. Needs the root and
+/// authority keys. Prints the new stations' ids.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  pastnet recover-cell --lost station-0 station-1 station-2 --reason 'wildfire'"
+)]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// The members that will not return
+    #[arg(long, value_name = "ID", required = true, num_args = 1..)]
+    lost: Vec<String>,
+    /// Why the cell is recovered; shown by `pastnet log` and in exhibits
+    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    reason: String,
+    /// Skip the confirmation
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    let question = format!(
+        "Retire {} permanently, and give up the proof that the cell's history is complete?",
+        arguments.lost.join(", ")
+    );
+    require_confirmation(&question, arguments.yes)?;
+    let create_station = |retired_name| NewStation {
+        retired_name,
+        name: None,
+        addresses: None,
+    };
+    let new_stations: Vec<NewStation> = arguments.lost.into_iter().map(create_station).collect();
+    println!(
+        "{}",
+        session
+            .recover_cell(&new_stations, &arguments.reason)?
+            .join("\n")
+    );
+    Ok(ExitCode::SUCCESS)
+}

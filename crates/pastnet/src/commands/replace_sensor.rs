@@ -1,0 +1,34 @@
+//! `pastnet replace-sensor`.
+
+use std::process::ExitCode;
+
+use pastnet_admin::Session;
+use pastnet_deployment::Deployment;
+
+use crate::arguments::DeploymentArgument;
+
+/// Continue a sensor's site under a new device with new keys
+///
+/// Late readings of the old device are still accepted. If it was stolen, also declare it.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  pastnet replace-sensor --id sensor-12 --new-id sensor-12b")]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// The device that is taken out of service
+    #[arg(long, value_name = "ID")]
+    id: String,
+    /// The new device
+    #[arg(long, value_name = "ID")]
+    new_id: String,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    session.replace_sensor(&arguments.id, &arguments.new_id)?;
+    println!(
+        "Sensor {} continues the site of {}.",
+        arguments.new_id, arguments.id
+    );
+    Ok(ExitCode::SUCCESS)
+}

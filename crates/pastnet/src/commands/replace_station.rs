@@ -1,0 +1,74 @@
+//! `pastnet replace-station`.
+
+use std::net::SocketAddr;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use pastnet_admin::{NewStation, ReplacementOptions, Session};
+use pastnet_deployment::Deployment;
+use pastnet_deployment::import::{derive_addresses, parse_address};
+
+use crate::arguments::{DeploymentArgument, parse_duration};
+use crate::confirmation::require_confirmation;
+
+const EXAMPLES: &str = "\
+Examples:
+  pastnet replace-station --id station-3 --reason 'lightning strike'
+  pastnet replace-station --id ridge --new-id ridge-2 --host 192.0.2.8 --reason 'enclosure opened' --yes";
+
+/// Retire a dead or captured station and give its slot to a new one
+///
+/// Sensors receive the slot's new keys by radio. Declare a captured station first. Needs the root
+/// and authority keys. Prints the new station's id last. If interrupted, run it again.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// The station to retire
+    #[arg(long, value_name = "ID")]
+    id: String,
+    /// The new station [default: the next free station-N]
+    #[arg(long, value_name = "ID")]
+    new_id: Option<String>,
+    /// The new station's IP address and optional port [default: the retired station's addresses]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    host: Option<SocketAddr>,
+    /// Why the station is replaced; shown by `pastnet log`
+    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    reason: String,
+    /// How long to wait for the cell's previous replacement to complete
+    #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = parse_duration)]
+    timeout: Duration,
+    /// Do not wait. Readings that miss more than f - 1 slots' witnesses never verify
+    #[arg(long, conflicts_with = "timeout")]
+    no_wait: bool,
+    /// Skip the confirmation
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    session.find_station(&arguments.id)?;
+    require_confirmation(
+        &format!("Retire station {} permanently?", arguments.id),
+        arguments.yes,
+    )?;
+    let new_station = NewStation {
+        retired_name: arguments.id,
+        name: arguments.new_id,
+        addresses: arguments.host.map(derive_addresses),
+    };
+    let options = ReplacementOptions {
+        timeout: arguments.timeout,
+        skips_wait: arguments.no_wait,
+    };
+    let name = session.replace_station(&new_station, &arguments.reason, options)?;
+    eprintln!(
+        "Station {} is retired. If its successor is for another host, run `pastnet export-station`.",
+        new_station.retired_name
+    );
+    println!("{name}");
+    Ok(ExitCode::SUCCESS)
+}

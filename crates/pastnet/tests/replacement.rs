@@ -1,0 +1,208 @@
+//! Station replacement and cell recovery on real processes.
+
+mod common;
+
+use std::collections::BTreeSet;
+
+use common::{BackgroundProcess, Cluster, wait_until};
+use pastnet_deployment::StationDirectory;
+use pastnet_evidence::{
+    Excerpt, LeafWriter, MerkleTree, SignatureVerifier, Signer, Statement, StatementKind, hash_leaf,
+};
+use pastnet_protocol::{CellId, ClockError, Payload, ReadingRef, SensorId};
+use rustix::process::{Pid, Signal, kill_process};
+
+const FAST_PARAMETERS: [&str; 8] = [
+    "--sample-period",
+    "200ms",
+    "--window-length",
+    "4",
+    "--testimony-interval",
+    "500ms",
+    "--seal-interval",
+    "5s",
+];
+
+/// Returns the verified rows without `received_at`, which later testimony may lower.
+fn query_verified_rows(cluster: &Cluster) -> BTreeSet<String> {
+    let rows = common::wait_for("a quorum", || match cluster.query_rows(&["--all"]) {
+        (rows, true) => Ok(rows),
+        _ => Err("query failed".to_owned()),
+    });
+    let verified = rows.iter().filter(|row| row["verdict"] == "verified");
+    verified
+        .map(|row| {
+            format!(
+                "{} {} {} {}",
+                row["sensor"], row["index"], row["timestamp"], row["value"]
+            )
+        })
+        .collect()
+}
+
+fn stop_fleet(mut fleet: BackgroundProcess) {
+    kill_process(Pid::from_child(&fleet.0), Signal::TERM).unwrap();
+    fleet.wait_for_success();
+}
+
+/// Seals a new reading with the keys in the directories of the retired `station-0` to `station-6`.
+fn forge_seal(cluster: &Cluster) -> Excerpt {
+    let now_ms = pastnet_deployment::time::get_wall_time_ms();
+    let payload =
+        Payload::encode(ClockError::from_ms(1), 0, &[Some("1.5".parse().unwrap())]).unwrap();
+    let mut writer = LeafWriter::new(SensorId(0));
+    writer.push(
+        ReadingRef {
+            index: 1_000_000,
+            timestamp_ms: now_ms,
+            payload: &payload,
+        },
+        (now_ms / 1000) as u32,
+    );
+    let leaf = writer.finish();
+    let tree = MerkleTree::from_leaf_hashes(vec![hash_leaf(&leaf)]);
+    let statement = Statement::from_tree(StatementKind::Seal, CellId(0), &tree);
+    let sign_statement = |number| {
+        let station = StationDirectory::open(
+            &cluster.get_path(&format!("deployment/retired/station-{number}")),
+        )
+        .unwrap();
+        let signer = Signer::from_bytes(
+            &std::fs::read(station.get_keys_directory().join("signer")).unwrap(),
+        )
+        .unwrap();
+        signer.sign(&statement.digest(&station.root))
+    };
+    Excerpt {
+        statement,
+        signatures: (0..7).map(sign_statement).collect(),
+        leaf_index: 0,
+        leaf,
+        proof: tree.prove(0),
+    }
+}
+
+#[test]
+fn every_station_of_a_cell_is_replaced_in_turn_under_load() {
+    let cluster = Cluster::start(7, 20, &FAST_PARAMETERS);
+    let original_registry = cluster.open_deployment().load_registry().unwrap();
+    let root = original_registry.fingerprint().to_string();
+    let fleet = cluster.spawn_fleet("1h");
+    wait_until("verified readings", || {
+        query_verified_rows(&cluster).len() >= 200
+    });
+    cluster.run_ok(&["exhibit", "--sensor", "sensor-0", "--output", "before"]);
+
+    let mut verified_rows = query_verified_rows(&cluster);
+    for number in 0..7 {
+        let name = format!("station-{number}");
+        match number {
+            0 => cluster.kill_station(&name),
+            1 => drop(cluster.run_ok(&[
+                "declare",
+                "--station",
+                &name,
+                "--at",
+                "now",
+                "--reason",
+                "opened",
+                "--yes",
+            ])),
+            _ => {}
+        }
+        let stdout = cluster.run_ok(&[
+            "replace-station",
+            "--id",
+            &name,
+            "--reason",
+            "test",
+            "--yes",
+        ]);
+        assert_eq!(stdout.trim(), format!("station-{}", number + 7));
+        let current_rows = query_verified_rows(&cluster);
+        let changed_rows: Vec<_> = verified_rows.difference(&current_rows).take(5).collect();
+        assert!(
+            changed_rows.is_empty(),
+            "no longer verified after replacing {name}: {changed_rows:?}"
+        );
+        verified_rows = current_rows;
+    }
+    let acked_count = cluster.read_history().acked.len();
+    wait_until("acks from the new stations", || {
+        cluster.read_history().acked.len() > acked_count + 200
+    });
+    stop_fleet(fleet);
+    cluster.assert_all_verified(&cluster.read_history());
+    cluster.run_ok(&["verify", "before", "--root", &root]);
+    cluster.run_ok(&["exhibit", "--sensor", "sensor-0", "--output", "after"]);
+    cluster.run_ok(&["verify", "after", "--root", &root]);
+
+    let forged_seal = forge_seal(&cluster);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    forged_seal
+        .verify(&original_registry, &mut SignatureVerifier::default())
+        .unwrap();
+    assert_eq!(
+        registry.count_signer_slots(&forged_seal.statement, &forged_seal.signatures),
+        0
+    );
+    assert!(
+        forged_seal
+            .verify(&registry, &mut SignatureVerifier::default())
+            .is_err()
+    );
+
+    let rerun = cluster.run_ok(&[
+        "replace-station",
+        "--id",
+        "station-0",
+        "--reason",
+        "test",
+        "--yes",
+    ]);
+    assert_eq!(rerun.trim(), "station-7");
+    assert_eq!(
+        cluster.open_deployment().load_registry().unwrap().len(),
+        registry.len()
+    );
+}
+
+#[test]
+fn cell_without_a_quorum_is_recovered_from_its_survivors() {
+    let cluster = Cluster::start(7, 10, &FAST_PARAMETERS);
+    let history = cluster.run_fleet("3s");
+    cluster.assert_all_verified(&history);
+    let lost = ["station-0", "station-2", "station-4", "station-5"];
+    let recovery = [
+        &["recover-cell", "--reason", "wildfire", "--yes", "--lost"],
+        lost.as_slice(),
+    ]
+    .concat();
+    assert!(cluster.run_failing(&recovery).contains("which is a quorum"));
+
+    lost.iter().for_each(|name| cluster.kill_station(name));
+    let error = cluster.run_failing(&[
+        "replace-station",
+        "--id",
+        "station-0",
+        "--reason",
+        "test",
+        "--yes",
+    ]);
+    assert!(error.contains("recover-cell"), "{error}");
+    assert_eq!(cluster.run_ok(&recovery).lines().count(), lost.len());
+    cluster.assert_all_verified(&history);
+
+    // The first readings after the recovery are taken before the sensors have the new keys.
+    cluster.run_fleet("2s");
+    std::fs::remove_file(cluster.get_path("history.jsonl")).unwrap();
+    cluster.assert_all_verified(&cluster.run_fleet("2s"));
+    cluster.run_ok(&["exhibit", "--sensor", "sensor-0", "--output", "exhibit"]);
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    let output = cluster.run_command(&["verify", "exhibit", "--root", &root]);
+    assert_eq!(
+        output.status.code(),
+        Some(3),
+        "completeness must be reported as unproven"
+    );
+}
