@@ -25,7 +25,7 @@ use layout::ObjectName;
 pub use layout::{CheckpointId, TokenId};
 pub use sensor_reader::{SensorEvidence, SensorReader};
 use store::Store;
-pub use store::install_tls_provider;
+pub use store::get_tls_provider;
 
 const REGISTRY_DIRECTORY: &str = "registry";
 const CONCURRENT_REQUEST_COUNT: usize = 16;

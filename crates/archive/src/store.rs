@@ -14,11 +14,13 @@ use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 pub const MAX_OBJECT_BYTES: usize = 512 << 20;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Makes `ring` the process-wide rustls provider, which HTTPS clients need. Idempotent.
+/// Returns the `ring` provider after making it the process-wide default, which HTTPS clients need.
 #[allow(deprecated, reason = "the replacement needs rustls 0.24")]
-pub fn install_tls_provider() {
+pub fn get_tls_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    let provider = rustls::crypto::ring::default_provider();
     // An error means that a provider is already installed.
-    let _ = rustls::crypto::ring::default_provider().install_default();
+    let _ = provider.clone().install_default();
+    Arc::new(provider)
 }
 
 #[derive(Clone)]
@@ -47,7 +49,7 @@ impl Store {
                         .is_some(),
                     "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set"
                 );
-                install_tls_provider();
+                get_tls_provider();
                 Arc::new(PrefixStore::new(
                     builder.build()?,
                     format!("{path}/{prefix}"),

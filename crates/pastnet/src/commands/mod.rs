@@ -22,6 +22,10 @@ mod publish;
 mod recover_cell;
 mod replace_sensor;
 mod replace_station;
+mod down;
+mod fleet;
+mod gateway;
+mod init;
 mod sensor;
 mod station;
 mod status;
@@ -73,5 +77,6 @@ define_commands! {
     ExportSensor => export_sensor,
     Key => key,
     Publish => publish,
+    Gateway => gateway,
     Completions => completions,
 }

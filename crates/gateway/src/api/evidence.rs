@@ -1,0 +1,140 @@
+//! One reading with the notaries that vouched for it and an explanation of its verdict.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use pastnet_client::rows::{ChannelLabels, format_timestamp};
+use pastnet_client::{Page, Query};
+use pastnet_evidence::{Reading, Registry, StatementKind, Verdict, get_period_start_ms};
+use pastnet_protocol::{Payload, SensorId, get_clock_error_ms};
+use serde_json::{Value, json};
+
+use super::selection::resolve_one_sensor;
+use crate::catalog::get_station_name;
+use crate::error::{ApiError, ApiResult, get_quorum_status};
+use crate::parameters::Parameters;
+use crate::scan::read_page;
+use crate::state::Gateway;
+
+pub async fn get_evidence(
+    State(gateway): State<Arc<Gateway>>,
+    mut parameters: Parameters,
+) -> ApiResult {
+    let (Some(index), Some(timestamp_ms)) = (
+        parameters.take_parsed("index", str::parse::<u32>)?,
+        parameters.take_time_ms("timestamp")?,
+    ) else {
+        return Err(ApiError::invalid("index and timestamp are required"));
+    };
+    let (catalog, sensor) = resolve_one_sensor(&gateway, &mut parameters).await?;
+    parameters.reject_unknown()?;
+    let _permit = gateway.acquire_permit(false).await?;
+    let mut pages = gateway.client.read(Query {
+        keep_evidence: true,
+        ..Query::new(vec![sensor], timestamp_ms, timestamp_ms + 1)
+    });
+    let (mut items, mut has_quorum) = (Vec::new(), true);
+    while let Some(page) = read_page(&mut pages, &mut has_quorum).await? {
+        for reading in page
+            .series
+            .iter()
+            .flat_map(|series| &series.readings)
+            .filter(|reading| reading.index == index)
+        {
+            items.push(describe_reading(&page, sensor, reading)?);
+        }
+    }
+    if items.is_empty() {
+        let message = format!(
+            "no reading has index {index} and timestamp {}",
+            format_timestamp(timestamp_ms)
+        );
+        return Err(if has_quorum {
+            ApiError::not_found(message)
+        } else {
+            ApiError::no_quorum("the sensor's cell has no quorum")
+        });
+    }
+    let quorum = catalog.registry.parameters().quorum;
+    let body =
+        json!({ "quorum_size": quorum.size(), "slot_count": quorum.slot_count(), "items": items });
+    Ok((get_quorum_status(has_quorum), Json(body)).into_response())
+}
+
+fn format_seconds(seconds: u32) -> String {
+    format_timestamp(u64::from(seconds) * 1000)
+}
+
+fn describe_reading(page: &Page, sensor: SensorId, reading: &Reading) -> ApiResult<Value> {
+    let mut values = Vec::new();
+    for (channel, value) in Payload::decode(&reading.payload)
+        .iter()
+        .flat_map(Payload::values)
+        .enumerate()
+    {
+        let labels = ChannelLabels::new(&page.registry, sensor, channel)?;
+        values.push(json!({ "variable": labels.variable, "value": value.map(|value| value.to_string()), "unit": labels.unit }));
+    }
+    let vouches = page.list_vouches(sensor, reading).into_iter().map(|vouch| {
+        json!({
+            "station": get_station_name(&page.registry, vouch.station),
+            "kind": if vouch.kind == StatementKind::Seal { "seal" } else { "testimony" },
+            "received_at": format_seconds(vouch.received_s),
+            "key_period_start": format_timestamp(get_period_start_ms(vouch.key_period)),
+        })
+    });
+    Ok(json!({
+        "index": reading.index,
+        "timestamp": format_timestamp(reading.timestamp_ms),
+        "values": values,
+        "verdict": reading.verdict.name(),
+        "reason": reading.verdict.reason(),
+        "explanation": explain_verdict(&page.registry, sensor, reading.verdict),
+        "received_at": reading.received_at_s.map(format_seconds),
+        "clock_error_ms": get_clock_error_ms(&reading.payload),
+        "vouches": vouches.collect::<Value>(),
+    }))
+}
+
+fn explain_verdict(registry: &Registry, sensor: SensorId, verdict: Verdict) -> String {
+    let quorum = registry.parameters().quorum;
+    let (quorum_size, slot_count) = (quorum.size(), quorum.slot_count());
+    let compromise_time = registry
+        .get_compromise_time_ms(sensor)
+        .map(format_timestamp)
+        .unwrap_or_default();
+    match verdict {
+        Verdict::Verified => format!(
+            "At least {quorum_size} of the {slot_count} notaries each checked a witness that only this sensor could compute, and signed \
+             for exactly this index, time and value. This proves where and when the reading was taken, not that the probe was accurate."
+        ),
+        Verdict::AfterCompromise => format!(
+            "This sensor was declared compromised from {compromise_time}, and the reading is dated at or after that time. Whoever \
+             holds the sensor's keys could have produced it, so the notaries' signatures no longer prove that it is genuine."
+        ),
+        Verdict::ReceivedAfterCompromise => format!(
+            "This sensor was declared compromised from {compromise_time}. The reading is dated earlier, but it reached the notaries \
+             at or after that time, so whoever holds the sensor's keys could have backdated it."
+        ),
+        Verdict::Conflict => "A verified reading has the same index, or its index and time contradict this one's. Both cannot be genuine.".into(),
+        Verdict::ClockUnknown => "The sensor had not synchronized its clock when it took this reading, so the timestamp proves nothing.".into(),
+        Verdict::NotariesCompromised => format!(
+            "Notaries that signed for this reading have been declared captured. It needs {} signatures that predate any capture, and has fewer.",
+            quorum.k + 1
+        ),
+        Verdict::Expired => format!("Fewer than {quorum_size} notaries received a valid witness for this reading within the retention time."),
+        Verdict::NoQuorum => format!(
+            "Fewer than {quorum_size} of the {slot_count} notaries answer at the moment, so a declaration could be hidden. No other verdict \
+             is given until they do."
+        ),
+        Verdict::AwaitingWitnesses => format!(
+            "Fewer than {quorum_size} notaries have signed for this reading so far. Its witnesses travel with the sensor's next readings, \
+             so this normally resolves within a minute."
+        ),
+        Verdict::WitnessMismatch => "The witnesses that the notaries received do not match this reading. It or a neighbouring reading \
+             was altered, forged or lost."
+            .into(),
+    }
+}

@@ -1,0 +1,431 @@
+//! The mapping of the registry and readings to SensorThings entities.
+//!
+//! A site is a Thing, a Location and a FeatureOfInterest. A device is a Sensor, a variable name is an
+//! ObservedProperty, one channel of a device is a Datastream, and one row is an Observation.
+
+use pastnet_client::rows::format_timestamp;
+use pastnet_evidence::{Reading, Variable};
+use pastnet_protocol::{SensorId, get_clock_error_ms};
+use serde_json::{Value, json};
+
+use super::options::Segment;
+use crate::catalog::Catalog;
+use crate::error::{ApiError, ApiResult};
+use crate::scan::{ReadingKey, get_channel_value};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Thing,
+    Location,
+    HistoricalLocation,
+    FeatureOfInterest,
+    Sensor,
+    ObservedProperty,
+    Datastream,
+    Observation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValueType {
+    Text,
+    Number,
+    Time,
+    Geometry,
+}
+
+/// A navigation property.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Relation {
+    pub name: &'static str,
+    pub target: Kind,
+    pub is_collection: bool,
+}
+
+impl Kind {
+    pub const ALL: [Self; 8] = [
+        Self::Thing,
+        Self::Location,
+        Self::HistoricalLocation,
+        Self::FeatureOfInterest,
+        Self::Sensor,
+        Self::ObservedProperty,
+        Self::Datastream,
+        Self::Observation,
+    ];
+
+    /// Returns the entity's name and the entity set's name.
+    fn get_names(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Thing => ("Thing", "Things"),
+            Self::Location => ("Location", "Locations"),
+            Self::HistoricalLocation => ("HistoricalLocation", "HistoricalLocations"),
+            Self::FeatureOfInterest => ("FeatureOfInterest", "FeaturesOfInterest"),
+            Self::Sensor => ("Sensor", "Sensors"),
+            Self::ObservedProperty => ("ObservedProperty", "ObservedProperties"),
+            Self::Datastream => ("Datastream", "Datastreams"),
+            Self::Observation => ("Observation", "Observations"),
+        }
+    }
+
+    pub fn get_set_name(self) -> &'static str {
+        self.get_names().1
+    }
+
+    pub fn from_set_name(name: &str) -> Option<Self> {
+        Self::ALL
+            .into_iter()
+            .find(|kind| kind.get_set_name() == name)
+    }
+
+    pub fn list_relations(self) -> impl Iterator<Item = Relation> {
+        let (single, collections): (&[Self], &[Self]) = match self {
+            Self::Thing => (
+                &[],
+                &[Self::Location, Self::HistoricalLocation, Self::Datastream],
+            ),
+            Self::Location => (&[], &[Self::Thing, Self::HistoricalLocation]),
+            Self::HistoricalLocation => (&[Self::Thing], &[Self::Location]),
+            Self::FeatureOfInterest => (&[], &[Self::Observation]),
+            Self::Sensor | Self::ObservedProperty => (&[], &[Self::Datastream]),
+            Self::Datastream => (
+                &[Self::Thing, Self::Sensor, Self::ObservedProperty],
+                &[Self::Observation],
+            ),
+            Self::Observation => (&[Self::Datastream, Self::FeatureOfInterest], &[]),
+        };
+        let single = single.iter().map(|&target| Relation {
+            name: target.get_names().0,
+            target,
+            is_collection: false,
+        });
+        single.chain(collections.iter().map(|&target| Relation {
+            name: target.get_set_name(),
+            target,
+            is_collection: true,
+        }))
+    }
+
+    pub fn find_relation(self, name: &str) -> Option<Relation> {
+        self.list_relations().find(|relation| relation.name == name)
+    }
+
+    /// Returns the properties besides the id, in output order.
+    pub fn list_properties(self) -> &'static [&'static str] {
+        match self {
+            Self::Thing => &["name", "description"],
+            Self::Location => &["name", "description", "encodingType", "location"],
+            Self::HistoricalLocation => &["time"],
+            Self::FeatureOfInterest => &["name", "description", "encodingType", "feature"],
+            Self::Sensor => &["name", "description", "encodingType", "metadata"],
+            Self::ObservedProperty => &["name", "description", "definition"],
+            Self::Datastream => &[
+                "name",
+                "description",
+                "unitOfMeasurement",
+                "observationType",
+            ],
+            Self::Observation => &["phenomenonTime", "resultTime", "result", "parameters"],
+        }
+    }
+
+    /// Returns the type of the property or nested member at `path`, if it can be compared.
+    pub fn get_value_type(self, path: &str) -> Option<ValueType> {
+        let property = path.split('/').next()?;
+        if property != "id" && !self.list_properties().contains(&property) {
+            return None;
+        }
+        match path {
+            "time" | "phenomenonTime" | "resultTime" | "parameters/received_at" => {
+                Some(ValueType::Time)
+            }
+            "result" | "parameters/index" | "parameters/clock_error_ms" => Some(ValueType::Number),
+            "location" | "feature" => Some(ValueType::Geometry),
+            "parameters/verdict" | "parameters/reason" | "location/type" | "feature/type" => {
+                Some(ValueType::Text)
+            }
+            "unitOfMeasurement/name" | "unitOfMeasurement/symbol" => Some(ValueType::Text),
+            "parameters" | "unitOfMeasurement" => None,
+            _ => (path == property).then_some(ValueType::Text),
+        }
+    }
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub struct Datastream {
+    pub sensor: SensorId,
+    pub channel: usize,
+}
+
+/// Sites and variables are indices into the [`Catalog`].
+#[derive(Clone, Copy, Debug)]
+pub enum Entity<'a> {
+    Thing(usize),
+    Location(usize),
+    FeatureOfInterest(usize),
+    Sensor(SensorId),
+    ObservedProperty(usize),
+    Datastream(Datastream),
+    Observation(Datastream, &'a Reading),
+}
+
+impl Datastream {
+    /// Parses `SENSOR:CHANNEL`.
+    fn find(catalog: &Catalog, id: &str) -> Option<Self> {
+        let (name, channel) = id.rsplit_once(':')?;
+        let datastream = Self {
+            sensor: catalog.registry.find_sensor(name)?,
+            channel: channel.parse().ok()?,
+        };
+        (datastream.channel < catalog.get_sensor(datastream.sensor).variables.len())
+            .then_some(datastream)
+    }
+
+    fn get_variable(self, catalog: &Catalog) -> &Variable {
+        &catalog.get_sensor(self.sensor).variables[self.channel]
+    }
+
+    fn get_site(self, catalog: &Catalog) -> Option<usize> {
+        catalog.find_site(&catalog.get_sensor(self.sensor).site)
+    }
+
+    /// Returns the datastreams of `sensors`.
+    pub fn list_all<'a>(
+        catalog: &'a Catalog,
+        sensors: &'a [SensorId],
+    ) -> impl Iterator<Item = Self> + 'a {
+        sensors.iter().flat_map(|&sensor| {
+            (0..catalog.get_sensor(sensor).variables.len())
+                .map(move |channel| Self { sensor, channel })
+        })
+    }
+}
+
+/// Parses `SENSOR:CHANNEL:TIMESTAMP_MS-INDEX-PAYLOAD_DIGEST`.
+pub fn parse_observation_id(catalog: &Catalog, id: &str) -> Option<(Datastream, ReadingKey)> {
+    let (datastream, key) = id.rsplit_once(':')?;
+    let [timestamp_ms, index, digest] = key.split('-').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    let key = ReadingKey {
+        timestamp_ms: timestamp_ms.parse().ok()?,
+        index: index.parse().ok()?,
+        payload_digest: u32::from_str_radix(digest, 16).ok()?,
+    };
+    Some((Datastream::find(catalog, datastream)?, key))
+}
+
+/// Checks that `catalog` has the datastream of the Datastream or Observation that `segment` names.
+pub fn check_datastream(catalog: &Catalog, segment: &Segment) -> ApiResult<()> {
+    let id = segment.id.as_deref().unwrap_or_default();
+    let is_known =
+        Datastream::find(catalog, id).is_some() || parse_observation_id(catalog, id).is_some();
+    is_known.then_some(()).ok_or_else(|| {
+        ApiError::not_found(format!("{} has no entity with id {id:?}", segment.name))
+    })
+}
+
+impl Entity<'static> {
+    /// Returns the entity set of `kind`. Observations are not in the catalog.
+    pub fn list_all(catalog: &Catalog, kind: Kind) -> Vec<Self> {
+        let sites = 0..catalog.sites.len();
+        match kind {
+            Kind::Thing => sites.map(Self::Thing).collect(),
+            Kind::Location => sites
+                .filter(|site| catalog.sites[*site].coordinates.is_some())
+                .map(Self::Location)
+                .collect(),
+            Kind::FeatureOfInterest => sites.map(Self::FeatureOfInterest).collect(),
+            Kind::Sensor => catalog.sensors.iter().copied().map(Self::Sensor).collect(),
+            Kind::ObservedProperty => (0..catalog.variables.len())
+                .map(Self::ObservedProperty)
+                .collect(),
+            Kind::Datastream => Datastream::list_all(catalog, &catalog.sensors)
+                .map(Self::Datastream)
+                .collect(),
+            Kind::HistoricalLocation | Kind::Observation => Vec::new(),
+        }
+    }
+
+    pub fn find(catalog: &Catalog, kind: Kind, id: &str) -> Option<Self> {
+        match kind {
+            Kind::Thing => catalog.find_site(id).map(Self::Thing),
+            Kind::Location => catalog
+                .find_site(id)
+                .filter(|site| catalog.sites[*site].coordinates.is_some())
+                .map(Self::Location),
+            Kind::FeatureOfInterest => catalog.find_site(id).map(Self::FeatureOfInterest),
+            Kind::Sensor => catalog.registry.find_sensor(id).map(Self::Sensor),
+            Kind::ObservedProperty => catalog.find_variable(id).map(Self::ObservedProperty),
+            Kind::Datastream => Datastream::find(catalog, id).map(Self::Datastream),
+            Kind::HistoricalLocation | Kind::Observation => None,
+        }
+    }
+}
+
+impl Entity<'_> {
+    pub fn get_kind(self) -> Kind {
+        match self {
+            Self::Thing(_) => Kind::Thing,
+            Self::Location(_) => Kind::Location,
+            Self::FeatureOfInterest(_) => Kind::FeatureOfInterest,
+            Self::Sensor(_) => Kind::Sensor,
+            Self::ObservedProperty(_) => Kind::ObservedProperty,
+            Self::Datastream(_) => Kind::Datastream,
+            Self::Observation(..) => Kind::Observation,
+        }
+    }
+
+    pub fn format_id(self, catalog: &Catalog) -> String {
+        match self {
+            Self::Thing(site) | Self::Location(site) | Self::FeatureOfInterest(site) => {
+                catalog.sites[site].name.clone()
+            }
+            Self::Sensor(sensor) => catalog.get_sensor(sensor).name.clone(),
+            Self::ObservedProperty(variable) => catalog.variables[variable].clone(),
+            Self::Datastream(Datastream { sensor, channel }) => {
+                format!("{}:{channel}", catalog.get_sensor(sensor).name)
+            }
+            Self::Observation(datastream, reading) => {
+                let ReadingKey {
+                    timestamp_ms,
+                    index,
+                    payload_digest,
+                } = ReadingKey::new(reading);
+                format!(
+                    "{}:{timestamp_ms}-{index}-{payload_digest:08x}",
+                    Self::Datastream(datastream).format_id(catalog)
+                )
+            }
+        }
+    }
+
+    /// Returns the related entities of kind `target`, which is not [`Kind::Observation`].
+    pub fn list_related(self, catalog: &Catalog, target: Kind) -> Vec<Entity<'static>> {
+        let list_datastreams = |sensors| Datastream::list_all(catalog, sensors);
+        match (self, target) {
+            (Self::Thing(site), Kind::Location) => catalog.sites[site]
+                .coordinates
+                .iter()
+                .map(|_| Entity::Location(site))
+                .collect(),
+            (Self::Location(site), Kind::Thing) => vec![Entity::Thing(site)],
+            (Self::Thing(site), Kind::Datastream) => list_datastreams(&catalog.sites[site].sensors)
+                .map(Entity::Datastream)
+                .collect(),
+            (Self::Sensor(sensor), Kind::Datastream) => Datastream::list_all(catalog, &[sensor])
+                .map(Entity::Datastream)
+                .collect(),
+            (Self::ObservedProperty(variable), Kind::Datastream) => {
+                (list_datastreams(&catalog.sensors))
+                    .filter(|datastream| {
+                        datastream.get_variable(catalog).name == catalog.variables[variable]
+                    })
+                    .map(Entity::Datastream)
+                    .collect()
+            }
+            (Self::Datastream(datastream), Kind::Thing) => datastream
+                .get_site(catalog)
+                .into_iter()
+                .map(Entity::Thing)
+                .collect(),
+            (Self::Datastream(datastream), Kind::Sensor) => vec![Entity::Sensor(datastream.sensor)],
+            (Self::Datastream(datastream), Kind::ObservedProperty) => catalog
+                .find_variable(&datastream.get_variable(catalog).name)
+                .into_iter()
+                .map(Entity::ObservedProperty)
+                .collect(),
+            (Self::Observation(datastream, _), Kind::Datastream) => {
+                vec![Entity::Datastream(datastream)]
+            }
+            // The datastream stands for all its observations when a filter is applied before they are read.
+            (
+                Self::Observation(datastream, _) | Self::Datastream(datastream),
+                Kind::FeatureOfInterest,
+            ) => datastream
+                .get_site(catalog)
+                .into_iter()
+                .map(Entity::FeatureOfInterest)
+                .collect(),
+            (Self::Datastream(datastream), Kind::Datastream) => {
+                vec![Entity::Datastream(datastream)]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns the value of `id` or of one of [`Kind::list_properties`].
+    pub fn get_property(self, catalog: &Catalog, name: &str) -> Value {
+        match (self, name) {
+            (Self::Observation(_, reading), "phenomenonTime" | "resultTime") => {
+                format_timestamp(reading.timestamp_ms).into()
+            }
+            (Self::Observation(datastream, reading), "result") => {
+                // Parsing the decimal text gives the nearest float, and keeps an integer exact.
+                let value = get_channel_value(reading, datastream.channel).flatten();
+                value
+                    .and_then(|value| value.to_string().parse().ok())
+                    .map_or(Value::Null, Value::Number)
+            }
+            (Self::Observation(_, reading), "parameters") => json!({
+                "verdict": reading.verdict.name(),
+                "reason": reading.verdict.reason(),
+                "index": reading.index,
+                "received_at": reading.received_at_s.map(|seconds| format_timestamp(u64::from(seconds) * 1000)),
+                "clock_error_ms": get_clock_error_ms(&reading.payload),
+            }),
+            (Self::Datastream(datastream), "name" | "description") => {
+                let sensor = catalog.get_sensor(datastream.sensor);
+                format!(
+                    "{} at {} ({})",
+                    datastream.get_variable(catalog).name,
+                    sensor.site,
+                    sensor.name
+                )
+                .into()
+            }
+            (Self::Datastream(datastream), "unitOfMeasurement") => {
+                let unit = &datastream.get_variable(catalog).unit;
+                json!({ "name": unit, "symbol": unit, "definition": "" })
+            }
+            (Self::Datastream(_), "observationType") => {
+                "http://www.opengis.net/def/observationType/OGC-OM/2.0/OM_Measurement".into()
+            }
+            (Self::Location(site) | Self::FeatureOfInterest(site), "location" | "feature") => {
+                match catalog.sites[site].coordinates {
+                    Some(point) => {
+                        json!({ "type": "Point", "coordinates": [point.longitude, point.latitude] })
+                    }
+                    None => json!({ "type": "Feature", "geometry": null, "properties": null }),
+                }
+            }
+            (Self::Location(_) | Self::FeatureOfInterest(_), "encodingType") => {
+                "application/geo+json".into()
+            }
+            (Self::Sensor(_), "encodingType") => "text/plain".into(),
+            (Self::Sensor(sensor), "metadata") => format!(
+                "One sample every {} ms",
+                catalog.get_sensor(sensor).sample_period_ms
+            )
+            .into(),
+            (Self::ObservedProperty(_), "definition") => format!(
+                "urn:pastnet:variable:{}",
+                encode_url_text(&self.format_id(catalog))
+            )
+            .into(),
+            (_, "id" | "name" | "description") => self.format_id(catalog).into(),
+            _ => Value::Null,
+        }
+    }
+}
+
+/// Percent-encodes `text` for a URL path.
+pub fn encode_url_text(text: &str) -> String {
+    const ESCAPED: &percent_encoding::AsciiSet = &percent_encoding::NON_ALPHANUMERIC
+        .remove(b'-')
+        .remove(b'_')
+        .remove(b'.')
+        .remove(b':');
+    percent_encoding::utf8_percent_encode(text, ESCAPED).to_string()
+}

@@ -1,0 +1,385 @@
+//! Follows a resource path and builds the JSON of entities, collections and their expansions.
+
+use std::cmp::Ordering;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pastnet_evidence::Reading;
+use serde_json::{Map, Value, json};
+
+use super::model::{Datastream, Entity, Kind, encode_url_text, parse_observation_id};
+use super::observations::MAX_DATASTREAM_READS;
+use super::options::{MAX_TOP, Options, Segment, SortKey};
+use crate::catalog::Catalog;
+use crate::error::{ApiError, ApiResult};
+use crate::parameters::{Parameters, encode_cursor};
+use crate::scan::ReadingKey;
+use crate::state::Gateway;
+
+/// In one response, expansions included.
+const MAX_ENTITY_COUNT: usize = 5 * MAX_TOP;
+/// The entities that one request may filter and sort, expansions included.
+const MAX_VISITED_COUNT: usize = 20_000_000;
+
+pub enum Resource {
+    Json(Value),
+    /// The result of `/$value`.
+    RawValue(Value),
+}
+
+/// The state of one request.
+pub struct Resolver<'a> {
+    pub gateway: &'a Gateway,
+    pub catalog: &'a Catalog,
+    /// False once any read has lacked a quorum.
+    pub has_quorum: bool,
+    pub remaining_reads: usize,
+    root_url: &'a str,
+    entity_count: usize,
+    visited_count: usize,
+    /// Replaces each entity by its self link, for `/$ref`.
+    is_reference: bool,
+}
+
+/// An entity that owns its reading.
+enum OwnedEntity {
+    Listed(Entity<'static>),
+    Observation(Datastream, Reading),
+}
+
+impl OwnedEntity {
+    fn as_entity(&self) -> Entity<'_> {
+        match self {
+            Self::Listed(entity) => *entity,
+            Self::Observation(datastream, reading) => Entity::Observation(*datastream, reading),
+        }
+    }
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(gateway: &'a Gateway, catalog: &'a Catalog, root_url: &'a str) -> Self {
+        let remaining_reads = MAX_DATASTREAM_READS;
+        Self {
+            gateway,
+            catalog,
+            has_quorum: true,
+            remaining_reads,
+            root_url,
+            entity_count: 0,
+            visited_count: 0,
+            is_reference: false,
+        }
+    }
+
+    /// Returns the resource at `segments`, whose URL without the query is `url`.
+    pub async fn resolve_path(
+        &mut self,
+        mut segments: &[Segment],
+        parameters: Parameters,
+        url: &str,
+    ) -> ApiResult<Resource> {
+        if let [prefix @ .., last] = segments
+            && last.name == "$ref"
+            && !prefix.is_empty()
+        {
+            (segments, self.is_reference) = (prefix, true);
+        }
+        let mut parent: Option<OwnedEntity> = None;
+        for (position, segment) in segments.iter().enumerate() {
+            let entity = parent.as_ref().map(OwnedEntity::as_entity);
+            let not_found = || {
+                ApiError::not_found(format!(
+                    "the path segment {:?} does not exist here",
+                    segment.name
+                ))
+            };
+            let (kind, is_collection) = match entity {
+                None => (
+                    Kind::from_set_name(&segment.name).ok_or_else(not_found)?,
+                    true,
+                ),
+                Some(entity) => match entity.get_kind().find_relation(&segment.name) {
+                    Some(relation) => (relation.target, relation.is_collection),
+                    None => {
+                        parameters.reject_unknown()?;
+                        return self
+                            .resolve_property(entity, &segments[position..])
+                            .ok_or_else(not_found);
+                    }
+                },
+            };
+            parent = Some(match (&segment.id, entity) {
+                (Some(id), _) if is_collection => self.find_entity(entity, kind, id).await?,
+                (None, Some(entity)) if !is_collection => OwnedEntity::Listed(
+                    entity
+                        .list_related(self.catalog, kind)
+                        .pop()
+                        .ok_or_else(not_found)?,
+                ),
+                (None, _) if position + 1 == segments.len() => {
+                    let options = Options::parse(kind, true, parameters)?;
+                    return Ok(Resource::Json(
+                        self.build_collection(entity, kind, &options, url, None)
+                            .await?
+                            .into(),
+                    ));
+                }
+                _ => {
+                    return Err(ApiError::invalid(format!(
+                        "the path segment {:?} needs an id only if it is a collection",
+                        segment.name
+                    )));
+                }
+            });
+        }
+        let entity = parent
+            .as_ref()
+            .ok_or_else(|| ApiError::not_found("the path is empty"))?
+            .as_entity();
+        let options = Options::parse(entity.get_kind(), false, parameters)?;
+        self.build_entity(entity, &options)
+            .await
+            .map(Resource::Json)
+    }
+
+    fn resolve_property(&self, entity: Entity<'_>, segments: &[Segment]) -> Option<Resource> {
+        let name = segments[0].name.as_str();
+        let value = (name == "id" || entity.get_kind().list_properties().contains(&name))
+            .then(|| entity.get_property(self.catalog, name))?;
+        match &segments[1..] {
+            [] => Some(Resource::Json(json!({ name: value }))),
+            [last] if last.name == "$value" => Some(Resource::RawValue(value)),
+            _ => None,
+        }
+    }
+
+    async fn find_entity(
+        &mut self,
+        parent: Option<Entity<'_>>,
+        kind: Kind,
+        id: &str,
+    ) -> ApiResult<OwnedEntity> {
+        let catalog = self.catalog;
+        let entity = if kind == Kind::Observation {
+            match parse_observation_id(catalog, id) {
+                Some((datastream, key))
+                    if parent.is_none()
+                        || list_datastreams(catalog, parent).contains(&datastream) =>
+                {
+                    self.find_observation(datastream, key)
+                        .await?
+                        .map(|reading| OwnedEntity::Observation(datastream, reading))
+                }
+                _ => None,
+            }
+        } else {
+            match parent {
+                None => Entity::find(catalog, kind, id),
+                Some(parent) => parent
+                    .list_related(catalog, kind)
+                    .into_iter()
+                    .find(|entity| entity.format_id(catalog) == id),
+            }
+            .map(OwnedEntity::Listed)
+        };
+        entity.ok_or_else(|| match self.has_quorum {
+            true => ApiError::not_found(format!(
+                "{} has no entity with id {id:?}",
+                kind.get_set_name()
+            )),
+            false => ApiError::no_quorum("the sensor's cell has no quorum"),
+        })
+    }
+
+    /// Returns the members that represent a collection: at the top level, or as the expansion `relation_name`.
+    async fn build_collection(
+        &mut self,
+        parent: Option<Entity<'_>>,
+        kind: Kind,
+        options: &Options,
+        url: &str,
+        relation_name: Option<&str>,
+    ) -> ApiResult<Map<String, Value>> {
+        let mut next_parameters = options.parameters.clone();
+        next_parameters
+            .0
+            .retain(|(name, _)| name != "$skip" && name != "$count");
+        let (entities, total_count, next_query): (Vec<OwnedEntity>, _, _) =
+            if kind == Kind::Observation {
+                let page = self
+                    .read_observations(list_datastreams(self.catalog, parent), options)
+                    .await?;
+                let last = page.observations.last().filter(|_| page.has_more);
+                let token = last.map(|(datastream, reading)| {
+                    encode_cursor(&(datastream, ReadingKey::new(reading)))
+                });
+                let entities = page
+                    .observations
+                    .into_iter()
+                    .map(|(datastream, reading)| OwnedEntity::Observation(datastream, reading));
+                (
+                    entities.collect(),
+                    page.total_count,
+                    token.map(|token| next_parameters.encode_with("$skiptoken", &token)),
+                )
+            } else {
+                let entities = self.list_entities(parent, kind, options)?;
+                let next_skip = Some(options.skip + options.top)
+                    .filter(|skip| options.top > 0 && *skip < entities.len());
+                let page = entities
+                    .iter()
+                    .skip(options.skip)
+                    .take(options.top)
+                    .copied()
+                    .map(OwnedEntity::Listed);
+                let total_count = options.has_count.then_some(entities.len() as u64);
+                (
+                    page.collect(),
+                    total_count,
+                    next_skip.map(|skip| next_parameters.encode_with("$skip", &skip.to_string())),
+                )
+            };
+        let mut values = Vec::with_capacity(entities.len());
+        for entity in &entities {
+            values.push(self.build_entity(entity.as_entity(), options).await?);
+        }
+        let prefix = relation_name.unwrap_or_default();
+        let mut members =
+            Map::from_iter([(relation_name.unwrap_or("value").into(), values.into())]);
+        members.extend(total_count.map(|count| (format!("{prefix}@iot.count"), count.into())));
+        members.extend(next_query.map(|query| {
+            (
+                format!("{prefix}@iot.nextLink"),
+                format!("{url}?{}", query.replace('+', "%20")).into(),
+            )
+        }));
+        Ok(members)
+    }
+
+    fn list_entities(
+        &mut self,
+        parent: Option<Entity<'_>>,
+        kind: Kind,
+        options: &Options,
+    ) -> ApiResult<Vec<Entity<'static>>> {
+        let catalog = self.catalog;
+        let mut entities = parent.map_or_else(
+            || Entity::list_all(catalog, kind),
+            |parent| parent.list_related(catalog, kind),
+        );
+        self.visited_count += if matches!(parent, Some(Entity::ObservedProperty(_))) {
+            catalog.sensors.len()
+        } else {
+            entities.len()
+        };
+        if self.visited_count > MAX_VISITED_COUNT {
+            return Err(ApiError::limit_exceeded(format!(
+                "$expand visits more than {MAX_VISITED_COUNT} entities; lower $top"
+            )));
+        }
+        entities.retain(|entity| options.filter.matches(catalog, *entity));
+        // Stable sorts from the last key to the first order by all keys.
+        for SortKey {
+            path,
+            is_descending,
+        } in options.sort_keys.iter().rev()
+        {
+            let mut keyed: Vec<_> = entities
+                .into_iter()
+                .map(|entity| (path.list_values(catalog, entity), entity))
+                .collect();
+            keyed.sort_by(|left, right| {
+                let order = left.0.partial_cmp(&right.0).unwrap_or(Ordering::Equal);
+                if *is_descending {
+                    order.reverse()
+                } else {
+                    order
+                }
+            });
+            entities = keyed.into_iter().map(|(_, entity)| entity).collect();
+        }
+        Ok(entities)
+    }
+
+    fn build_entity<'s>(
+        &'s mut self,
+        entity: Entity<'s>,
+        options: &'s Options,
+    ) -> BoxFuture<'s, ApiResult<Value>> {
+        async move {
+            self.entity_count += 1;
+            if self.entity_count > MAX_ENTITY_COUNT {
+                return Err(ApiError::limit_exceeded(format!(
+                    "the response has more than {MAX_ENTITY_COUNT} entities; lower $top"
+                )));
+            }
+            let (catalog, kind) = (self.catalog, entity.get_kind());
+            let id = entity.format_id(catalog);
+            let self_link = format!(
+                "{}/{}('{}')",
+                self.root_url,
+                kind.get_set_name(),
+                encode_url_text(&id.replace('\'', "''"))
+            );
+            if self.is_reference {
+                return Ok(json!({ "@iot.selfLink": self_link }));
+            }
+            let mut members = Map::new();
+            for (name, value) in [("id", &id), ("selfLink", &self_link)]
+                .into_iter()
+                .filter(|(name, _)| options.is_selected(name))
+            {
+                members.insert(format!("@iot.{name}"), value.as_str().into());
+            }
+            for name in kind
+                .list_properties()
+                .iter()
+                .filter(|name| options.is_selected(name))
+            {
+                members.insert((*name).into(), entity.get_property(catalog, name));
+            }
+            for relation in kind
+                .list_relations()
+                .filter(|relation| options.is_selected(relation.name))
+            {
+                members.insert(
+                    format!("{}@iot.navigationLink", relation.name),
+                    format!("{self_link}/{}", relation.name).into(),
+                );
+            }
+            for (relation, nested) in &options.expansions {
+                if relation.is_collection {
+                    let url = format!("{self_link}/{}", relation.name);
+                    members.extend(
+                        self.build_collection(
+                            Some(entity),
+                            relation.target,
+                            nested,
+                            &url,
+                            Some(relation.name),
+                        )
+                        .await?,
+                    );
+                } else if let Some(related) = entity.list_related(catalog, relation.target).pop() {
+                    members.insert(
+                        relation.name.into(),
+                        self.build_entity(related, nested).await?,
+                    );
+                }
+            }
+            Ok(members.into())
+        }
+        .boxed()
+    }
+}
+
+/// Returns the datastreams whose Observations belong to `parent`, or all if there is none.
+fn list_datastreams(catalog: &Catalog, parent: Option<Entity<'_>>) -> Vec<Datastream> {
+    match parent {
+        Some(Entity::Datastream(datastream)) => vec![datastream],
+        Some(Entity::FeatureOfInterest(site)) => {
+            Datastream::list_all(catalog, &catalog.sites[site].sensors).collect()
+        }
+        _ => Datastream::list_all(catalog, &catalog.sensors).collect(),
+    }
+}

@@ -1,0 +1,208 @@
+//! The listener, TLS, and the policy that applies to every request.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use pastnet_archive::{Archive, get_tls_provider};
+use pastnet_client::Client;
+use pastnet_deployment::Deployment;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use crate::access::{AccessPolicy, read_secret_file};
+use crate::error::ApiError;
+use crate::state::Gateway;
+use crate::{Config, api, assets, limits, sensor_things};
+
+const LIVENESS_PATH: &str = "/healthz";
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const RESPONSE_HEADERS: [(HeaderName, &str); 3] = [
+    // A declaration can change any verdict, so no response may be reused.
+    (header::CACHE_CONTROL, "no-store"),
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'self'; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'",
+    ),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+];
+
+/// Serves `deployment` until SIGINT or SIGTERM. Needs a multi-threaded tokio runtime.
+pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()> {
+    let address = config.listen.unwrap_or(deployment.get_gateway_address());
+    config.validate(address)?;
+    let tls = config
+        .tls_certificate
+        .as_deref()
+        .zip(config.tls_key.as_deref())
+        .map(load_tls_acceptor)
+        .transpose()?;
+    let policy = config
+        .tokens_file
+        .as_deref()
+        .map_or(Ok(AccessPolicy::Loopback), AccessPolicy::load_tokens)?;
+    let archive = config
+        .get_archive_location()
+        .map(|location| open_archive(location, deployment))
+        .transpose()?;
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let gateway = Arc::new(Gateway::new(Client::open(deployment)?, archive, scheme));
+
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    let listener = TcpListener::bind(address)
+        .await
+        .with_context(|| format!("cannot listen on {address}"))?;
+    tracing::info!("serving {scheme}://{}/", listener.local_addr()?);
+    tokio::select! {
+        result = accept_connections(listener, tls, build_router(gateway, policy)) => result,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+fn open_archive(location: &str, deployment: &Deployment) -> Result<Archive> {
+    if !location.contains("://") {
+        std::fs::create_dir_all(location)
+            .with_context(|| format!("cannot create the archive directory {location}"))?;
+    }
+    Archive::open(location, deployment.get_root_fingerprint())
+}
+
+fn load_tls_acceptor((certificate_path, key_path): (&Path, &Path)) -> Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(certificate_path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read tls_certificate {}", certificate_path.display()))?;
+    let key = PrivateKeyDer::from_pem_slice(read_secret_file(key_path)?.as_bytes())
+        .with_context(|| format!("cannot read tls_key {}", key_path.display()))?;
+    let config = ServerConfig::builder_with_provider(get_tls_provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key);
+    Ok(Arc::new(config.context("tls_certificate and tls_key are not a valid pair")?).into())
+}
+
+fn build_router(gateway: Arc<Gateway>, policy: AccessPolicy) -> Router {
+    let get_metrics = |State(gateway): State<Arc<Gateway>>| async move {
+        (
+            [(header::CONTENT_TYPE, "text/plain; version=0.0.4")],
+            gateway.metrics.encode_text(),
+        )
+    };
+    assets::build_router()
+        .merge(api::build_router())
+        .merge(sensor_things::build_router())
+        .route(LIVENESS_PATH, get(|| async { "ok\n" }))
+        .route("/metrics", get(get_metrics))
+        .fallback(|| async {
+            ApiError::not_found("the path does not exist; /openapi.json lists the paths")
+        })
+        .method_not_allowed_fallback(|| async {
+            ApiError::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "read_only",
+                "the gateway is read-only; expected GET or HEAD",
+            )
+        })
+        .layer(middleware::from_fn_with_state(
+            (gateway.clone(), Arc::new(policy)),
+            handle_request,
+        ))
+        .with_state(gateway)
+}
+
+async fn handle_request(
+    State((gateway, policy)): State<(Arc<Gateway>, Arc<AccessPolicy>)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let started_at = Instant::now();
+    let matched_path = request.extensions().get::<MatchedPath>().cloned();
+    let route = matched_path.as_ref().map_or("other", MatchedPath::as_str);
+    let mut response = match policy.check_request(request.headers()) {
+        Err(error) if route != LIVENESS_PATH => error.into_response(),
+        _ => timeout(limits::RESPONSE_TIMEOUT, next.run(request))
+            .await
+            .unwrap_or_else(|_| {
+                let message = format!(
+                    "the request took more than {:?}; select less data",
+                    limits::RESPONSE_TIMEOUT
+                );
+                ApiError::new(StatusCode::GATEWAY_TIMEOUT, "timeout", message).into_response()
+            }),
+    };
+    response
+        .headers_mut()
+        .extend(RESPONSE_HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    gateway
+        .metrics
+        .record_request(route, response.status().as_u16(), started_at.elapsed());
+    response
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+) -> Result<()> {
+    let connection_permits = Arc::new(Semaphore::new(limits::MAX_CONNECTIONS));
+    loop {
+        let permit = connection_permits.clone().acquire_owned().await?;
+        let stream = match listener
+            .accept()
+            .await
+            .and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream))
+        {
+            Ok(stream) => stream,
+            Err(error) => {
+                tracing::warn!("accept failed: {error}");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let (tls, router) = (tls.clone(), router.clone());
+        tokio::spawn(async move {
+            let _permit = permit;
+            match tls {
+                None => serve_connection(stream, router).await,
+                Some(tls) => {
+                    if let Ok(Ok(stream)) =
+                        timeout(limits::HEADER_TIMEOUT, tls.accept(stream)).await
+                    {
+                        serve_connection(stream, router).await;
+                    }
+                }
+            }
+        });
+    }
+}
+
+async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(limits::HEADER_TIMEOUT)
+        .max_buf_size(limits::MAX_HEADER_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    if let Err(error) = connection.await {
+        tracing::debug!("connection ended: {error}");
+    }
+}

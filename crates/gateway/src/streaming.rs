@@ -1,0 +1,173 @@
+//! Streams a response body from a blocking producer, so that a failure is always visible.
+//!
+//! The first [`BUFFERED_BYTES`] are held back. A failure within them becomes an error status. A later
+//! one ends the connection without the final chunk, which HTTP clients report as an incomplete read.
+
+use std::io::{self, Write};
+
+use axum::body::{Body, Bytes};
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode, Version};
+use axum::response::IntoResponse;
+use futures::{StreamExt, stream};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+
+use crate::error::{ApiError, ApiResult, get_quorum_status};
+use crate::limits;
+
+const BUFFERED_BYTES: usize = 1 << 20;
+const CHUNK_BYTES: usize = 256 << 10;
+const QUEUE_LENGTH: usize = 8;
+
+enum Message {
+    Chunk(Bytes),
+    QuorumLost,
+    End(ApiResult<()>),
+}
+
+/// The producer's end of a response body. Writes fail once the client has gone or stalls.
+#[derive(Clone)]
+pub struct BodyWriter(mpsc::Sender<Message>);
+
+impl BodyWriter {
+    fn send_message(&self, message: Message) -> io::Result<()> {
+        (Handle::current().block_on(self.0.send_timeout(message, limits::SEND_TIMEOUT)))
+            .map_err(|_| io::Error::new(io::ErrorKind::BrokenPipe, "the client stopped reading"))
+    }
+
+    /// Makes the status 503, or aborts the response if a status of 200 has been sent.
+    pub fn report_lost_quorum(&self) -> io::Result<()> {
+        self.send_message(Message::QuorumLost)
+    }
+
+    /// Runs `future` on the producer's thread, unless the client goes first.
+    pub fn wait_for<T>(&self, future: impl Future<Output = T>) -> io::Result<T> {
+        Handle::current().block_on(async {
+            tokio::select! {
+                output = future => Ok(output),
+                () = self.0.closed() => Err(io::ErrorKind::BrokenPipe.into()),
+            }
+        })
+    }
+}
+
+impl Write for BodyWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let chunk = &bytes[..bytes.len().min(CHUNK_BYTES)];
+        self.send_message(Message::Chunk(Bytes::copy_from_slice(chunk)))?;
+        Ok(chunk.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Runs `produce` on a blocking thread and returns its output as the response to `request`.
+pub async fn stream_body(
+    request: &Parts,
+    produce: impl FnOnce(BodyWriter) -> ApiResult<()> + Send + 'static,
+) -> ApiResult {
+    if request.method == Method::HEAD {
+        // Without a Content-Length, clients such as DuckDB download once instead of requesting byte ranges.
+        return Ok(Body::from_stream(stream::empty::<io::Result<Bytes>>()).into_response());
+    }
+    let (sender, mut receiver) = mpsc::channel(QUEUE_LENGTH);
+    tokio::task::spawn_blocking(move || {
+        let writer = BodyWriter(sender);
+        let result = produce(writer.clone());
+        // If this fails, the receiver sees a closed channel without `End` and aborts.
+        let _ = writer.send_message(Message::End(result));
+    });
+    let (mut prefix, mut has_quorum) = (Vec::new(), true);
+    while prefix.len() < BUFFERED_BYTES {
+        match receiver
+            .recv()
+            .await
+            .ok_or_else(|| ApiError::internal("the response producer stopped"))?
+        {
+            Message::Chunk(chunk) => prefix.extend_from_slice(&chunk),
+            Message::QuorumLost => has_quorum = false,
+            Message::End(result) => {
+                return result.map(|()| (get_quorum_status(has_quorum), prefix).into_response());
+            }
+        }
+    }
+    if request.version == Version::HTTP_10 {
+        let message = "a response above 1 MiB needs HTTP/1.1, because HTTP/1.0 cannot signal an incomplete body";
+        return Err(ApiError::new(
+            StatusCode::HTTP_VERSION_NOT_SUPPORTED,
+            "http_version",
+            message,
+        ));
+    }
+    let remainder = stream::try_unfold(receiver, move |mut receiver| async move {
+        let cause = match receiver.recv().await {
+            Some(Message::Chunk(chunk)) => return Ok(Some((chunk, receiver))),
+            Some(Message::QuorumLost) if !has_quorum => return Ok(Some((Bytes::new(), receiver))),
+            Some(Message::End(Ok(()))) => return Ok(None),
+            Some(Message::QuorumLost) => "a cell has no quorum".into(),
+            Some(Message::End(Err(error))) => error.message,
+            None => "the response producer stopped".into(),
+        };
+        tracing::warn!("response aborted: {cause}");
+        Err(io::Error::other(cause))
+    });
+    let body = Body::from_stream(stream::once(async { Ok(Bytes::from(prefix)) }).chain(remainder));
+    Ok((get_quorum_status(has_quorum), body).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the status and the body length, or `None` for an aborted body.
+    async fn run_producer(
+        version: Version,
+        prefix_bytes: usize,
+        finish: fn(BodyWriter) -> ApiResult<()>,
+    ) -> (u16, Option<usize>) {
+        let (request, ()) = axum::http::Request::builder()
+            .version(version)
+            .body(())
+            .unwrap()
+            .into_parts();
+        let produce = move |mut writer: BodyWriter| {
+            writer.write_all(&vec![0; prefix_bytes])?;
+            finish(writer)
+        };
+        let response = stream_body(&request, produce).await.into_response();
+        let status = response.status().as_u16();
+        (
+            status,
+            axum::body::to_bytes(response.into_body(), usize::MAX)
+                .await
+                .ok()
+                .map(|body| body.len()),
+        )
+    }
+
+    #[tokio::test]
+    async fn a_failure_is_a_status_before_the_headers_and_an_abort_after_them() {
+        let (version, large) = (Version::HTTP_11, 3 * BUFFERED_BYTES);
+        let lose_quorum = |writer: BodyWriter| Ok(writer.report_lost_quorum()?);
+        let fail = |_| Err(ApiError::internal("failure"));
+        assert_eq!(run_producer(version, 10, |_| Ok(())).await, (200, Some(10)));
+        assert_eq!(
+            run_producer(version, large, |_| Ok(())).await,
+            (200, Some(large))
+        );
+        assert_eq!(
+            run_producer(version, 10, lose_quorum).await,
+            (503, Some(10))
+        );
+        assert_eq!(run_producer(version, large, lose_quorum).await, (200, None));
+        assert_eq!(run_producer(version, 10, fail).await.0, 500);
+        assert_eq!(run_producer(version, large, fail).await, (200, None));
+        assert_eq!(
+            run_producer(Version::HTTP_10, large, |_| Ok(())).await.0,
+            505
+        );
+    }
+}

@@ -1,0 +1,47 @@
+//! `pastnet gateway`.
+
+use std::net::SocketAddr;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use pastnet_deployment::Deployment;
+use pastnet_gateway::{Config, run_gateway};
+
+use crate::arguments::DeploymentArgument;
+
+const EXAMPLES: &str = "\
+Examples:
+  pastnet gateway
+  pastnet gateway --listen 127.0.0.1:8080
+
+TLS, access tokens, the archive and timestamp authorities are set in gateway/gateway.toml in the
+deployment directory. See docs/api.md and docs/archive.md.";
+
+/// Serve the HTTP API and the dashboard, and fill the archive, in the foreground
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    /// Run an additional gateway on this address. Any but loopback requires TLS and tokens
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let deployment = Deployment::open(&arguments.deployment.directory)?;
+    let mut config = Config::load(&deployment.get_gateway_directory())?;
+    config.listen = arguments.listen.or(config.listen);
+    // `up`, `down` and `status` manage only the gateway that holds the lock.
+    let _lock = arguments
+        .listen
+        .is_none()
+        .then(|| pastnet_station::process::lock_gateway(&deployment))
+        .transpose()?;
+    pastnet_station::process::raise_descriptor_limit();
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(run_gateway(&deployment, &config));
+    // Streamed responses end as incomplete instead of delaying the exit.
+    runtime.shutdown_background();
+    result.map(|()| ExitCode::SUCCESS)
+}
