@@ -84,6 +84,15 @@ impl Deployment {
         directory: &Path,
         spec: &DeploymentSpec,
     ) -> Result<(Self, Option<PlanReport>)> {
+        Self::create_at(directory, spec, get_wall_time_ms())
+    }
+
+    /// Like [`Self::create_with_report`], with keys and records that date from `now_ms`.
+    pub fn create_at(
+        directory: &Path,
+        spec: &DeploymentSpec,
+        now_ms: u64,
+    ) -> Result<(Self, Option<PlanReport>)> {
         let spec_digest = blake3::hash(&postcard::to_stdvec(spec)?)
             .to_hex()
             .to_string();
@@ -118,7 +127,7 @@ impl Deployment {
 
         let mut spec = spec.clone();
         assign_local_addresses(&directory, &mut spec.stations)?;
-        let provisioned = provision(&spec, &mut OsRng.unwrap_err(), get_wall_time_ms())?;
+        let provisioned = provision(&spec, &mut OsRng.unwrap_err(), now_ms)?;
         let config = Config {
             root_fingerprint: provisioned.registry.fingerprint(),
             gateway_address: allocate_gateway_address(&directory)?,

@@ -1,0 +1,183 @@
+//! Creates a one-cell deployment with years of hourly seals, to measure reads of long histories.
+//!
+//! The deployment is provisioned in the past. A virtual clock then steps through the hours: each
+//! station's real signing key evolves and signs that hour's segment, which the production encoder
+//! builds and the production store writes. The messages of the save and seal protocols are not run.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::{Deployment, DeploymentSpec, SensorClass};
+use pastnet_evidence::{KEY_PERIOD_MS, LeafWriter, Signer, get_key_period, get_period_start_ms};
+use pastnet_fleet::generate_value;
+use pastnet_notary::{SIGNER_FILE, get_segment_directory};
+use pastnet_protocol::{CellId, ClockError, Payload, ReadingRef, SensorId};
+use pastnet_storage::{FileSystem, OsFileSystem, Segment, SegmentStore};
+use rayon::prelude::*;
+
+const CELL: CellId = CellId(0);
+const STATION_COUNT: usize = 7;
+const SAMPLE_PERIOD_MS: u64 = 10_000;
+/// Hours whose segments are built in parallel before they are signed in order.
+const BATCH_HOURS: usize = 256;
+
+/// Creates a deployment of 7 stations whose sensors have a sealed history; start it with `pastnet up`
+///
+/// Do not run `pastnet fleet` on it, which would restart the historical sensors at index 0. For
+/// ingest, run `pastnet sensor --id` for the live sensors, which are numbered after them.
+#[derive(Parser)]
+struct Arguments {
+    /// The deployment directory to create
+    directory: PathBuf,
+    /// The length of the history
+    #[arg(long, default_value_t = 365)]
+    days: u32,
+    /// Sensors with a leaf in every segment
+    #[arg(long, default_value_t = 1000)]
+    sensors: u32,
+    /// How many of them, from sensor-0, have a reading every 10 s; the others have one per hour
+    #[arg(long, default_value_t = 4)]
+    full_sensors: u32,
+    /// Further sensors without a history, which sample every 100 ms
+    #[arg(long, default_value_t = 10)]
+    live_sensors: usize,
+}
+
+fn build_segment(arguments: &Arguments, first_period: u32, hour: u32) -> Result<Segment> {
+    let start_ms = get_period_start_ms(first_period + hour);
+    let mut leaves = Vec::new();
+    for number in 0..arguments.sensors {
+        let sensor = SensorId::new(CELL, number);
+        let count = if number < arguments.full_sensors {
+            (KEY_PERIOD_MS / SAMPLE_PERIOD_MS) as u32
+        } else {
+            1
+        };
+        let mut leaf = LeafWriter::new(sensor);
+        for offset in 0..count {
+            let index = hour * count + offset;
+            let timestamp_ms = start_ms
+                + sensor.get_phase_ms() % SAMPLE_PERIOD_MS
+                + u64::from(offset) * SAMPLE_PERIOD_MS;
+            let payload = Payload::encode(
+                ClockError::from_ms(4100),
+                0,
+                &[Some(generate_value(sensor, index, 0))],
+            )?;
+            leaf.push(
+                ReadingRef {
+                    index,
+                    timestamp_ms,
+                    payload: &payload,
+                },
+                ((timestamp_ms + 50) / 1000) as u32,
+            );
+        }
+        leaves.push(leaf.finish());
+    }
+    Ok(Segment::build(CELL, &leaves)?)
+}
+
+/// Mirrors the directory `source` at `target` with hard links, so that all stations share the files.
+fn link_directory(source: &Path, target: &Path) -> Result<()> {
+    OsFileSystem::open(target)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            link_directory(&entry.path(), &target.join(entry.file_name()))?;
+        } else {
+            fs::hard_link(entry.path(), target.join(entry.file_name()))?;
+        }
+    }
+    Ok(())
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    ensure!(
+        !arguments.directory.exists(),
+        "{} exists already",
+        arguments.directory.display()
+    );
+    ensure!(
+        (1..=7300).contains(&arguments.days),
+        "--days is {}; expected 1 to 7300",
+        arguments.days
+    );
+    let hours: Vec<u32> = (0..24 * arguments.days).collect();
+    let first_period = get_key_period(get_wall_time_ms()) - hours.len() as u32;
+    let classes = [
+        SensorClass {
+            count: arguments.sensors as usize,
+            ..SensorClass::default()
+        },
+        SensorClass {
+            count: arguments.live_sensors,
+            sample_period_ms: 100,
+            ..SensorClass::default()
+        },
+    ];
+    let spec = DeploymentSpec::generate_with_classes(STATION_COUNT, &classes);
+    let (deployment, _) = Deployment::create_at(
+        &arguments.directory,
+        &spec,
+        get_period_start_ms(first_period),
+    )?;
+
+    let stations = deployment.list_local_stations()?;
+    let mut signers = Vec::new();
+    for station in &stations {
+        let keys = OsFileSystem::open(station.get_keys_directory())?;
+        let signer = Signer::from_bytes(
+            &keys
+                .read_file(SIGNER_FILE)?
+                .context("the station has no signing key")?,
+        )?;
+        signers.push((signer, keys));
+    }
+    let data = Arc::new(OsFileSystem::open(stations[0].get_data_directory())?);
+    let directory = get_segment_directory(CELL);
+    for batch in hours.chunks(BATCH_HOURS) {
+        let mut segments: Vec<Segment> = batch
+            .par_iter()
+            .map(|hour| build_segment(&arguments, first_period, *hour))
+            .collect::<Result<_>>()?;
+        for (hour, segment) in batch.iter().zip(&mut segments) {
+            signers
+                .iter_mut()
+                .try_for_each(|(signer, _)| signer.evolve_to(first_period + hour + 1))?;
+            // A seal keeps `q + 1` signatures.
+            let digest = segment
+                .statement()
+                .digest(&deployment.get_root_fingerprint());
+            let quorum = signers
+                .iter()
+                .cycle()
+                .skip(*hour as usize % STATION_COUNT)
+                .take(spec.parameters.quorum.size() + 1);
+            segment.set_signatures(quorum.map(|(signer, _)| signer.sign(&digest)).collect());
+        }
+        segments
+            .par_iter()
+            .try_for_each(|segment| SegmentStore::open(data.clone(), &directory).insert(segment))?;
+    }
+    for (signer, keys) in &signers {
+        keys.replace_secret_file(SIGNER_FILE, &signer.to_bytes())?;
+    }
+    for station in &stations[1..] {
+        link_directory(
+            &data.path().join(&directory),
+            &station.get_data_directory().join(&directory),
+        )?;
+    }
+    println!(
+        "{} seals; root fingerprint {}",
+        hours.len(),
+        deployment.get_root_fingerprint()
+    );
+    Ok(())
+}
