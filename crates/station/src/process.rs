@@ -192,7 +192,7 @@ impl Service {
     }
 
     /// Returns the last error in the log, or else its last line.
-    fn read_last_error(&self) -> String {
+    pub fn read_last_error(&self) -> String {
         let log = std::fs::read_to_string(&self.log_path).unwrap_or_default();
         let error = log
             .lines()

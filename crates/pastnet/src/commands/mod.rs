@@ -4,6 +4,7 @@
 use std::process::ExitCode;
 
 mod add;
+mod bench;
 mod completions;
 mod declare;
 mod demo;
@@ -75,5 +76,6 @@ define_commands! {
     Key => key,
     Publish => publish,
     Gateway => gateway,
+    Bench => bench,
     Completions => completions,
 }
