@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use pastnet_protocol::StationId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Excerpt, Hash, Signature, Statement};
+use crate::{Excerpt, Hash, KEY_PROOF_BYTES, Signature, Statement};
 
 /// [`ExcerptList::into_vec`] stops at this size, since every excerpt gets its own copy of the
 /// signatures and a short hostile message could otherwise expand to gigabytes.
@@ -127,7 +127,8 @@ impl ExcerptList {
                 period,
                 proof,
             } = self.keys.get(signature.key_index as usize)?;
-            remaining_bytes = remaining_bytes.checked_sub(size_of::<Signature>() + proof.len())?;
+            remaining_bytes = remaining_bytes
+                .checked_sub(size_of::<Signature>() + proof.len().max(KEY_PROOF_BYTES))?;
             Some(Signature {
                 station: *station,
                 period: *period,

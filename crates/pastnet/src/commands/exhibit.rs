@@ -1,19 +1,20 @@
 //! `pastnet exhibit`.
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_archive::Archive;
-use pastnet_client::Client;
 use pastnet_deployment::Deployment;
 use pastnet_evidence::{Registry, RootFingerprint};
 use pastnet_exhibit::{Findings, export_archived_exhibit, export_exhibit};
 use pastnet_protocol::SensorId;
 
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
+use crate::connection::Connection;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -56,20 +57,33 @@ impl Arguments {
             sensors.push(
                 registry
                     .find_sensor(name)
-                    .with_context(|| format!("there is no sensor {name:?}"))?,
+                    .with_context(|| format!("sensor {name:?} is not in the registry"))?,
             );
         }
         for site in &self.sites {
             let site_sensors = registry.list_site_sensors(site);
-            ensure!(!site_sensors.is_empty(), "there is no site {site:?}");
+            ensure!(
+                !site_sensors.is_empty(),
+                "site {site:?} is not in the registry"
+            );
             sensors.extend(site_sensors);
         }
         Ok(sensors)
     }
 
-    async fn export_from_stations(&self) -> Result<Findings> {
-        let deployment = Deployment::open(&self.deployment.directory)?;
-        let client = Client::open(&deployment)?;
+    fn export_from_stations(&self, range_ms: Range<u64>) -> Result<Findings> {
+        let connection = Connection::open(&self.deployment.directory)?;
+        let Connection {
+            deployment,
+            client,
+            runtime,
+        } = &connection;
+        // A site can have a new device, in any cell, that the local registry lacks.
+        if (!self.sites.is_empty() || self.find_sensors(&client.get_registry()).is_err())
+            && let Err(error) = connection.refresh_registry()
+        {
+            tracing::warn!("recently added sensors may be unknown: {error}");
+        }
         let sensors = self.find_sensors(&client.get_registry())?;
         let local_archive =
             Some(deployment.get_gateway_directory().join("archive")).filter(|path| path.is_dir());
@@ -80,17 +94,16 @@ impl Arguments {
         let archive = location
             .map(|location| Archive::open(location, deployment.get_root_fingerprint()))
             .transpose()?;
-        export_exhibit(
-            &client,
+        runtime.block_on(export_exhibit(
+            client,
             archive.as_ref(),
             &sensors,
-            self.range.get_range_ms()?,
+            range_ms,
             &self.output,
-        )
-        .await
+        ))
     }
 
-    async fn export_from_archive(&self, location: &str) -> Result<Findings> {
+    async fn export_from_archive(&self, location: &str, range_ms: Range<u64>) -> Result<Findings> {
         // The deployment may hold declarations that were made after the archive's last update.
         let mut registry = match self.root {
             Some(root) => Registry::new(root),
@@ -110,7 +123,7 @@ impl Arguments {
             &archive,
             Arc::new(registry),
             &sensors,
-            self.range.get_range_ms()?,
+            range_ms,
             &self.output,
         )
         .await
@@ -118,10 +131,11 @@ impl Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    let range_ms = arguments.range.get_range_ms()?;
     let findings = match &arguments.archive {
-        Some(location) => runtime.block_on(arguments.export_from_archive(location))?,
-        None => runtime.block_on(arguments.export_from_stations())?,
+        Some(location) => tokio::runtime::Runtime::new()?
+            .block_on(arguments.export_from_archive(location, range_ms))?,
+        None => arguments.export_from_stations(range_ms)?,
     };
     writeln!(
         io::stdout(),

@@ -1,0 +1,426 @@
+//! The verdict function against honest, captured, declared and retired notaries (f = 3, k = 2).
+
+use std::sync::LazyLock;
+
+use pastnet_evidence::Verdict::*;
+use pastnet_evidence::read::{Listing, SensorRange};
+use pastnet_evidence::test_support::*;
+use pastnet_evidence::*;
+use proptest::collection::{btree_set, vec};
+use proptest::prelude::*;
+use proptest::sample::subsequence;
+
+static TEST_CELL: LazyLock<TestCell> = LazyLock::new(|| TestCell::new(1));
+const ALL_TIME: SensorRange = SensorRange {
+    sensor: SENSOR,
+    from_ms: 0,
+    to_ms: u64::MAX,
+};
+const START_S: u32 = (START_MS / 1000) as u32;
+const NEXT_PERIOD_MS: u64 = START_MS + KEY_PERIOD_MS;
+
+fn evaluate_slots(
+    cell: &TestCell,
+    range: SensorRange,
+    listings: &[(u8, u64, Listing)],
+    excerpts: &[Excerpt],
+) -> Evaluation {
+    let results = verify_excerpts(
+        &cell.registry,
+        &mut SignatureVerifier::default(),
+        excerpts.to_vec(),
+    );
+    let excerpts: Vec<&VerifiedExcerpt> = results
+        .iter()
+        .map(|result| result.as_ref().unwrap())
+        .collect();
+    let listings: Vec<SlotListing<'_>> = listings
+        .iter()
+        .map(|(slot, as_of_ms, listing)| SlotListing {
+            slot: *slot,
+            as_of_ms: *as_of_ms,
+            listing,
+        })
+        .collect();
+    evaluate_sensor(&cell.registry, range, &listings, &excerpts)
+}
+
+/// Evaluates with slot `i` listing the unsealed readings `listed[i]`.
+fn evaluate_listed(
+    cell: &TestCell,
+    listed: &[Vec<TestReading>],
+    excerpts: &[Excerpt],
+) -> Evaluation {
+    let listings: Vec<_> = (0..)
+        .zip(listed)
+        .map(|(slot, readings)| (slot, START_MS, create_listing(readings, &[])))
+        .collect();
+    evaluate_slots(cell, ALL_TIME, &listings, excerpts)
+}
+
+/// Returns the verdicts when five slots list `readings`.
+fn compute_verdicts(
+    cell: &TestCell,
+    readings: &[TestReading],
+    excerpts: &[Excerpt],
+) -> Vec<Verdict> {
+    list_verdicts(&evaluate_listed(
+        cell,
+        &vec![readings.to_vec(); 5],
+        excerpts,
+    ))
+}
+
+fn list_verdicts(evaluation: &Evaluation) -> Vec<Verdict> {
+    evaluation
+        .readings
+        .iter()
+        .map(|reading| reading.verdict)
+        .collect()
+}
+
+/// Returns reading 0 as received `delay_s` after its timestamp.
+fn receive_after(delay_s: u32) -> Vec<TestReading> {
+    vec![TestReading::new(0).with_received_s(START_S + delay_s)]
+}
+
+fn create_uncertified() -> Vec<TestReading> {
+    vec![TestReading::new(0).with_received_s(UNCERTIFIED)]
+}
+
+/// Returns testimony for reading 0 in which station `i` states `delays_s[i]`.
+fn sign_delays(cell: &TestCell, delays_s: &[u32]) -> Vec<Excerpt> {
+    (0..)
+        .zip(delays_s)
+        .flat_map(|(station, delay_s)| cell.sign_testimony([station], &receive_after(*delay_s)))
+        .collect()
+}
+
+#[test]
+fn certificate_needs_q_distinct_member_slots() {
+    let (cell, readings) = (&*TEST_CELL, receive_after(1));
+    assert_eq!(
+        compute_verdicts(cell, &readings, &cell.sign_testimony(0..5, &readings)),
+        [Verified]
+    );
+    for stations in [
+        vec![0, 1, 2, 3],
+        vec![0, 1, 2, 3, 3, 3],
+        vec![0, 1, 2, 3, 7, 8],
+    ] {
+        let evaluation = evaluate_listed(
+            cell,
+            &vec![readings.clone(); 5],
+            &cell.sign_testimony(stations, &readings),
+        );
+        assert_eq!(
+            (list_verdicts(&evaluation), evaluation.undelivered_slots),
+            (vec![NoQuorum], vec![0, 1, 2, 3, 4])
+        );
+    }
+}
+
+#[test]
+fn seal_counts_without_listings_but_not_without_a_quorum_of_them() {
+    let seals = [TEST_CELL.sign_seal(0..5, &receive_after(1))];
+    assert_eq!(compute_verdicts(&TEST_CELL, &[], &seals), [Verified]);
+    let listings = [0, 1, 2, 3, 3, 7].map(|slot| (slot, START_MS, create_listing(&[], &seals)));
+    let evaluation = evaluate_slots(&TEST_CELL, ALL_TIME, &listings, &seals);
+    assert_eq!(
+        (evaluation.has_quorum, list_verdicts(&evaluation)),
+        (false, vec![NoQuorum])
+    );
+}
+
+#[test]
+fn certificate_that_fewer_than_q_slots_list_is_written_back() {
+    let mut listed = vec![receive_after(1); 5];
+    listed[4] = create_uncertified();
+    let mut excerpts = vec![TEST_CELL.sign_seal(0..5, &create_readings(1..2))];
+    excerpts.extend(sign_delays(&TEST_CELL, &[1; 5]));
+    let evaluation = evaluate_listed(&TEST_CELL, &listed, &excerpts);
+    assert_eq!(
+        (list_verdicts(&evaluation), evaluation.write_back),
+        (vec![AwaitingWitnesses, Verified], vec![1, 2, 3, 4, 5])
+    );
+}
+
+#[test]
+fn listing_that_is_not_delivered_adds_no_reading() {
+    let mut listed = vec![receive_after(5); 7];
+    listed[0] = receive_after(4);
+    listed[1].push(TestReading::new(1));
+    let evaluation = evaluate_listed(&TEST_CELL, &listed, &sign_delays(&TEST_CELL, &[5; 5]));
+    assert_eq!(
+        (list_verdicts(&evaluation), evaluation.undelivered_slots),
+        (vec![Verified], vec![0, 1])
+    );
+}
+
+#[test]
+fn taint_starts_exactly_at_the_compromise_time() {
+    let readings = [
+        TestReading::at_time(0, START_MS + 999).with_received_s(START_S),
+        TestReading::at_time(1, START_MS + 999),
+        TestReading::at_time(2, START_MS + 1000),
+    ];
+    let mut cell = TEST_CELL.clone();
+    let seals = [cell.sign_seal(0..5, &readings)];
+    let declaration = cell.declare_sensor(START_MS + 1000);
+    assert_eq!(
+        compute_verdicts(&cell, &[], &seals),
+        [Verified, ReceivedAfterCompromise, AfterCompromise]
+    );
+    cell.withdraw_declaration(&declaration);
+    assert_eq!(compute_verdicts(&cell, &[], &seals), [Verified; 3]);
+}
+
+#[test]
+fn k_captured_notaries_cannot_backdate_a_receipt() {
+    let mut cell = TEST_CELL.clone();
+    cell.declare_sensor(START_MS + 50_000);
+    let excerpts = sign_delays(&cell, &[0, 0, 90, 91, 92, 93, 94]);
+    assert_eq!(
+        compute_verdicts(&cell, &receive_after(90), &excerpts),
+        [ReceivedAfterCompromise]
+    );
+}
+
+#[test]
+fn declared_notaries_cannot_backdate_a_receipt() {
+    let mut cell = TEST_CELL.clone();
+    cell.declare_sensor(START_MS + 50_000);
+    cell.declare_stations(0..4, START_MS, None);
+    let testimony = sign_delays(&cell, &[0, 0, 0, 0, 90, 91, 92]);
+    assert_eq!(
+        compute_verdicts(&cell, &receive_after(0), &testimony),
+        [ReceivedAfterCompromise]
+    );
+    let seals = [
+        cell.sign_seal(0..5, &receive_after(0)),
+        cell.sign_seal(2..7, &receive_after(90)),
+    ];
+    assert_eq!(
+        compute_verdicts(&cell, &[], &seals),
+        [ReceivedAfterCompromise]
+    );
+}
+
+#[test]
+fn earlier_certificate_overrides_a_late_seal_once_q_slots_list_it() {
+    let mut cell = TEST_CELL.clone();
+    cell.declare_sensor(START_MS + 50_000);
+    let mut excerpts = sign_delays(&cell, &[1, 1, 1, 90, 90]);
+    excerpts.push(cell.sign_seal(0..5, &receive_after(90)));
+    let mut listed = vec![receive_after(1); 5];
+    assert_eq!(
+        list_verdicts(&evaluate_listed(&cell, &listed, &excerpts)),
+        [Verified]
+    );
+    for last_listing in [receive_after(90), Vec::new()] {
+        listed[4] = last_listing;
+        let evaluation = evaluate_listed(&cell, &listed, &excerpts);
+        assert_eq!(
+            (list_verdicts(&evaluation), evaluation.write_back.len()),
+            (vec![AwaitingWitnesses], 5)
+        );
+    }
+}
+
+#[test]
+fn declaring_stations_affects_only_the_exposed_key_periods() {
+    let mut cell = TEST_CELL.clone();
+    let earlier_seal = cell.sign_seal(0..5, &create_readings(0..1));
+    cell.evolve_keys(NEXT_PERIOD_MS);
+    let seals = [earlier_seal, cell.sign_seal(0..5, &create_readings(1..2))];
+    cell.declare_stations(0..2, NEXT_PERIOD_MS + 1, None);
+    assert_eq!(compute_verdicts(&cell, &[], &seals), [Verified, Verified]);
+    cell.declare_stations(2..7, NEXT_PERIOD_MS + 1, None);
+    assert_eq!(
+        compute_verdicts(&cell, &[], &seals),
+        [Verified, NotariesCompromised]
+    );
+    cell.declare_stations(0..3, NEXT_PERIOD_MS + 1, Some(get_key_period(START_MS)));
+    assert_eq!(
+        compute_verdicts(&cell, &[], &seals),
+        [NotariesCompromised; 2]
+    );
+}
+
+#[test]
+fn signature_counts_only_within_the_retention() {
+    let mut cell = TEST_CELL.clone();
+    let signing_time_ms = NEXT_PERIOD_MS + Parameters::default().witness_retention_ms;
+    cell.evolve_keys(signing_time_ms);
+    let readings = [
+        TestReading::at_time(0, NEXT_PERIOD_MS - 1),
+        TestReading::at_time(1, NEXT_PERIOD_MS),
+    ];
+    let seals = [cell.sign_seal(0..7, &readings)];
+    let evaluate_at = |as_of_times: [u64; 6]| {
+        let listings: Vec<_> = (0..)
+            .zip(as_of_times)
+            .map(|(slot, as_of_ms)| (slot, as_of_ms, create_listing(&[], &seals)))
+            .collect();
+        list_verdicts(&evaluate_slots(&cell, ALL_TIME, &listings, &seals))
+    };
+    assert_eq!(evaluate_at([signing_time_ms; 6]), [Expired, Verified]);
+    assert_eq!(
+        evaluate_at([START_MS, START_MS, START_MS, START_MS, u64::MAX, u64::MAX]),
+        [AwaitingWitnesses, Verified]
+    );
+}
+
+#[test]
+fn retired_keys_verify_only_erased_periods_and_listed_roots() {
+    let mut cell = TEST_CELL.clone();
+    let erased = cell.sign_seal(0..5, &create_readings(0..1));
+    cell.evolve_keys(NEXT_PERIOD_MS);
+    let (listed, unlisted) = (
+        cell.sign_seal(0..5, &create_readings(1..2)),
+        cell.sign_seal(0..5, &create_readings(2..3)),
+    );
+    // The station died long before its retirement, so its last key was never erased.
+    cell.replace_station(0, 7, NEXT_PERIOD_MS + 100 * KEY_PERIOD_MS, &[&listed]);
+    assert_eq!(
+        compute_verdicts(&cell, &[], &[erased, listed, unlisted]),
+        [Verified, Verified]
+    );
+}
+
+#[test]
+fn slot_counts_once_and_only_within_each_tenure() {
+    let mut cell = TEST_CELL.clone();
+    let readings = create_readings(0..2);
+    let testimony = cell.sign_testimony([0, 7, 1, 2, 3, 4], &readings);
+    cell.replace_station(0, 7, readings[1].timestamp_ms, &[&testimony[0]]);
+    let list_certified = |excerpts: &[Excerpt]| {
+        Vec::from_iter(
+            evaluate_listed(&cell, &[], excerpts)
+                .readings
+                .iter()
+                .map(|reading| reading.index),
+        )
+    };
+    assert_eq!(list_certified(&testimony), [0, 1]);
+    assert_eq!(list_certified(&testimony[1..]), [1]);
+    assert_eq!(
+        list_certified(&[&testimony[..1], &testimony[2..]].concat()),
+        [0]
+    );
+    assert_eq!(list_certified(&testimony[..5]), [0_u32; 0]);
+    assert_eq!(
+        list_certified(&[cell.sign_seal([0, 7, 1, 2, 3], &readings)]),
+        [0_u32; 0]
+    );
+}
+
+#[test]
+fn witness_mismatch_needs_an_honest_report() {
+    let mut listed = vec![create_uncertified(); 5];
+    for (slot, expected) in [AwaitingWitnesses, AwaitingWitnesses, WitnessMismatch]
+        .into_iter()
+        .enumerate()
+    {
+        listed[slot][0].received_s = WITNESS_MISMATCH;
+        assert_eq!(
+            list_verdicts(&evaluate_listed(&TEST_CELL, &listed, &[])),
+            [expected]
+        );
+    }
+}
+
+#[test]
+fn range_includes_its_start_and_excludes_its_end() {
+    let readings = create_readings(0..4);
+    let range = SensorRange {
+        sensor: SENSOR,
+        from_ms: readings[1].timestamp_ms,
+        to_ms: readings[3].timestamp_ms,
+    };
+    let evaluation = evaluate_slots(
+        &TEST_CELL,
+        range,
+        &[],
+        &[TEST_CELL.sign_seal(0..5, &readings)],
+    );
+    assert_eq!(
+        Vec::from_iter(evaluation.readings.iter().map(|reading| reading.index)),
+        [1, 2]
+    );
+}
+
+/// Returns the `received_s` that an honest station lists if it holds the testimony `delays_s`.
+fn compute_listed(mut delays_s: Vec<u32>) -> Vec<TestReading> {
+    delays_s.sort_unstable();
+    if delays_s.len() >= 5 {
+        receive_after(delays_s[2])
+    } else {
+        create_uncertified()
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(300))]
+
+    /// Even if the whole cell seals forks, exactly the readings without a contradiction verify.
+    #[test]
+    fn verified_readings_are_strictly_ordered(positions in btree_set((0..6_u32, 0..6_u64), 0..6)) {
+        let readings: Vec<_> = positions.iter().map(|(index, offset_ms)| TestReading::at_time(*index, START_MS + offset_ms)).collect();
+        let seals: Vec<_> = readings.chunks(1).map(|reading| TEST_CELL.sign_seal(0..5, reading)).collect();
+        let expected = positions.iter().map(|own| {
+            let contradicts = |other: &(u32, u64)| other != own && (other.0 == own.0 || own.min(other).1 > own.max(other).1);
+            if positions.iter().any(contradicts) { Conflict } else { Verified }
+        });
+        prop_assert_eq!(compute_verdicts(&TEST_CELL, &[], &seals), expected.collect::<Vec<_>>());
+    }
+
+    /// Stations 0 and 1 are captured. They sign and list anything, and two honest stations have
+    /// vouched for the forgery too, as they may for one branch of a fork.
+    #[test]
+    fn forgery_below_a_quorum_never_verifies(
+        seal_signers in vec(vec(prop::sample::select(vec![0, 1, 7, 8]), 1..8), 0..3),
+        testimony_signers in vec(prop::sample::select(vec![0, 1, 2, 3, 7, 8]), 0..12),
+        hostile_received_s in prop::sample::select(vec![UNCERTIFIED, WITNESS_MISMATCH, 2, START_S]),
+    ) {
+        let (cell, genuine) = (&*TEST_CELL, receive_after(1));
+        let forged = [TestReading::new(0).with_values(&[None]), TestReading::new(1)];
+        let mut excerpts = cell.sign_testimony(2..7, &genuine);
+        excerpts.extend(cell.sign_testimony(testimony_signers, &forged));
+        excerpts.extend(seal_signers.into_iter().map(|signers| cell.sign_seal(signers, &forged)));
+        let mut listed = vec![genuine.clone(); 7];
+        listed[..2].fill(forged.map(|reading| reading.with_received_s(hostile_received_s)).to_vec());
+        let evaluation = evaluate_listed(cell, &listed, &excerpts);
+        let verified = evaluation.readings.iter().filter(|reading| reading.verdict == Verified);
+        prop_assert_eq!(Vec::from_iter(verified.map(|reading| reading.payload.to_vec())), [genuine[0].payload.clone()]);
+    }
+
+    /// Stations hold different subsets of the testimony. Stations 0 and 1 are captured: they show
+    /// everything to the first reader and nothing to the second.
+    #[test]
+    fn reading_that_one_quorum_verifies_is_never_tainted_for_another(
+        delays_s in vec(prop::sample::select(vec![1, 90]), 7),
+        holdings in vec(subsequence(Vec::from_iter(0..7_usize), 4..=7), 7),
+        quorums in vec(subsequence(Vec::from_iter(0..7_u8), 5), 2),
+    ) {
+        let mut cell = TEST_CELL.clone();
+        cell.declare_sensor(START_MS + 50_000);
+        let testimony = sign_delays(&cell, &delays_s);
+        let read = |slots: &[u8], captured_holding: Vec<usize>| {
+            let (mut listings, mut excerpts) = (Vec::new(), Vec::new());
+            for &slot in slots {
+                let held = if slot < 2 { &captured_holding } else { &holdings[usize::from(slot)] };
+                let listed = compute_listed(held.iter().map(|signer| delays_s[*signer]).collect());
+                listings.push((slot, START_MS, create_listing(&listed, &[])));
+                excerpts.extend(held.iter().filter(|_| held.len() >= 5).map(|signer| testimony[*signer].clone()));
+            }
+            evaluate_slots(&cell, ALL_TIME, &listings, &excerpts)
+        };
+        let (first, second) = (read(&quorums[0], Vec::from_iter(0..7)), read(&quorums[1], Vec::new()));
+        prop_assert!(first.has_quorum && second.has_quorum);
+        if list_verdicts(&first) == [Verified] {
+            prop_assert!(delays_s[2..].contains(&1), "an honest station received it in time");
+            prop_assert!(list_verdicts(&second) == [Verified] || !second.write_back.is_empty(), "{second:?}");
+        }
+    }
+}
