@@ -76,7 +76,13 @@ impl LeafWriter {
                 .into_iter()
                 .for_each(|field| write_varint(&mut self.bytes, field));
         }
-        self.bytes.extend_from_slice(reading.payload);
+        // A call to `memcpy` costs more than the rest of this function, and most payloads are short.
+        match *reading.payload {
+            [a, b] => self.bytes.extend_from_slice(&[a, b]),
+            [a, b, c] => self.bytes.extend_from_slice(&[a, b, c]),
+            [a, b, c, d] => self.bytes.extend_from_slice(&[a, b, c, d]),
+            _ => self.bytes.extend_from_slice(reading.payload),
+        }
         self.predecessor = Predecessor {
             index: reading.index,
             timestamp_ms: reading.timestamp_ms,

@@ -28,6 +28,7 @@ impl ClockError {
     const MIN_BITS: u32 = 7;
 
     /// Rounds `error_ms` up to a power of two from 128 ms to 2^21 ms; above that it is unknown.
+    #[inline]
     pub fn from_ms(error_ms: u64) -> Self {
         let bits = u64::BITS - error_ms.saturating_sub(1).leading_zeros();
         Self(bits.saturating_sub(Self::MIN_BITS).min(15) as u8)
@@ -53,6 +54,15 @@ pub struct PayloadBuffer {
     length: usize,
 }
 
+impl Default for PayloadBuffer {
+    fn default() -> Self {
+        Self {
+            bytes: [0; MAX_PAYLOAD_BYTES],
+            length: 0,
+        }
+    }
+}
+
 impl core::ops::Deref for PayloadBuffer {
     type Target = [u8];
 
@@ -74,43 +84,63 @@ pub struct Payload<'a> {
 impl<'a> Payload<'a> {
     /// Encodes a reading. `None` is a missing value. Empty `values` make a closing block, which
     /// carries no `skipped_count`.
+    #[inline]
     pub fn encode(
         clock_error: ClockError,
         skipped_count: u32,
         values: &[Option<Decimal>],
     ) -> Result<PayloadBuffer> {
+        let mut buffer = PayloadBuffer::default();
+        Self::encode_into(clock_error, skipped_count, values, &mut buffer)?;
+        Ok(buffer)
+    }
+
+    /// Like [`Self::encode`], but overwrites `buffer`, which is several times faster in a loop.
+    #[inline]
+    pub fn encode_into(
+        clock_error: ClockError,
+        skipped_count: u32,
+        values: &[Option<Decimal>],
+        buffer: &mut PayloadBuffer,
+    ) -> Result<()> {
+        let (form, zigzag) = match (values, skipped_count) {
+            ([], _) => (FORM_CLOSING, 0),
+            ([None], 0) => (FORM_MISSING, 0),
+            ([Some(value)], 0) if value.scale <= MAX_SHORT_SCALE => {
+                (value.scale, encode_zigzag(value.mantissa))
+            }
+            _ => return Self::encode_general(clock_error, skipped_count, values, buffer),
+        };
+        buffer.bytes[0] = clock_error.0 << 4 | form;
+        buffer.bytes[1..9].copy_from_slice(&zigzag.to_le_bytes());
+        buffer.length = 9 - zigzag.leading_zeros() as usize / 8;
+        Ok(())
+    }
+
+    fn encode_general(
+        clock_error: ClockError,
+        skipped_count: u32,
+        values: &[Option<Decimal>],
+        buffer: &mut PayloadBuffer,
+    ) -> Result<()> {
         if values.len() > MAX_CHANNELS {
             return Err(Error::TooManyChannels);
         }
         if values.iter().flatten().any(|value| value.scale > MAX_SCALE) {
             return Err(Error::DecimalOutOfRange);
         }
-        let mut bytes = [0; MAX_PAYLOAD_BYTES];
-        let mut writer = ByteWriter::new(&mut bytes);
-        let class = clock_error.0 << 4;
-        match (values, skipped_count) {
-            ([], _) => writer.write_u8(class | FORM_CLOSING),
-            ([None], 0) => writer.write_u8(class | FORM_MISSING),
-            ([Some(value)], 0) if value.scale <= MAX_SHORT_SCALE => {
-                let zigzag = encode_zigzag(value.mantissa);
-                writer.write_u8(class | value.scale);
-                writer
-                    .write_bytes(&zigzag.to_le_bytes()[..8 - zigzag.leading_zeros() as usize / 8]);
-            }
-            _ => {
-                writer.write_u8(class | FORM_GENERAL);
-                writer.write_varint(skipped_count.into());
-                writer.write_u8(values.len() as u8);
-                for value in values {
-                    writer.write_u8(value.map_or(SCALE_MISSING, |value| value.scale));
-                    if let Some(value) = value {
-                        writer.write_varint(encode_zigzag(value.mantissa));
-                    }
-                }
+        let mut writer = ByteWriter::new(&mut buffer.bytes);
+        writer.write_u8(clock_error.0 << 4 | FORM_GENERAL);
+        writer.write_varint(skipped_count.into());
+        writer.write_u8(values.len() as u8);
+        for value in values {
+            writer.write_u8(value.map_or(SCALE_MISSING, |value| value.scale));
+            if let Some(value) = value {
+                writer.write_varint(encode_zigzag(value.mantissa));
             }
         }
-        let length = writer.position();
-        Ok(PayloadBuffer { bytes, length })
+        buffer.length = writer.position();
+        Ok(())
     }
 
     /// Validates `bytes`, rejecting every encoding that [`Self::encode`] does not produce.

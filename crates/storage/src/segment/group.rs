@@ -4,13 +4,16 @@ use std::io;
 
 use pastnet_evidence::{LeafRef, LeafWriter};
 use pastnet_protocol::{
-    ClockError, Decimal, Error, MAX_CHANNELS, Payload, ReadingRef, Result, SensorId,
+    ClockError, Decimal, Error, MAX_CHANNELS, Payload, PayloadBuffer, ReadingRef, Result, SensorId,
 };
 
 use super::channel::{decode_channel, encode_channel};
 use super::streams::{StreamReader, StreamWriter, Streams};
 use super::{Leaf, MAX_LEAF_BYTES, MAX_LEAF_READINGS};
 use crate::file_system::create_data_error;
+
+/// The canonical size of a single-channel reading.
+const TYPICAL_READING_BYTES: usize = 8;
 
 /// The columns of one leaf. The first two hold differences from the previous reading.
 #[derive(Default)]
@@ -145,7 +148,9 @@ fn create_leaf(sensor: SensorId, leaf: &LeafColumns) -> Result<Leaf> {
         .map(|channel| channel.iter())
         .collect();
     let mut values = [None; MAX_CHANNELS];
-    let mut writer = LeafWriter::new(sensor);
+    let mut payload = PayloadBuffer::default();
+    let capacity = columns.channel_counts.len() * TYPICAL_READING_BYTES + 32;
+    let mut writer = LeafWriter::with_buffer(sensor, Vec::with_capacity(capacity));
     let (mut index, mut timestamp_ms) = (leaf.first_index, leaf.first_timestamp_ms);
     let (mut first_ms, mut last_ms) = (u64::MAX, 0);
     for (row, &channel_count) in columns.channel_counts.iter().enumerate() {
@@ -161,7 +166,12 @@ fn create_leaf(sensor: SensorId, leaf: &LeafColumns) -> Result<Leaf> {
             *value = *channel.next().ok_or(Error::Malformed)?;
         }
         let clock_error = ClockError::from_ms(columns.clock_errors[row] as u64);
-        let payload = Payload::encode(clock_error, columns.skipped_counts[row] as u32, values)?;
+        Payload::encode_into(
+            clock_error,
+            columns.skipped_counts[row] as u32,
+            values,
+            &mut payload,
+        )?;
         let receipt_base = get_receipt_base(leaf.is_certified, timestamp_ms);
         let received_s = receipt_base.wrapping_add(columns.receipt_delays[row]) as u32;
         writer.push(

@@ -73,11 +73,11 @@ impl StreamWriter {
             .zip(&values[1..])
             .filter(|(a, b)| a != b)
             .count();
-        let majority = if change_count == 0 {
-            first
-        } else {
-            find_majority(values)
-        };
+        if change_count == 0 {
+            self.write_unsigned(0);
+            return self.write_signed(first);
+        }
+        let majority = find_majority(values);
         let outlier_count = values.iter().filter(|&&value| value != majority).count();
         let follows_previous = change_count < outlier_count;
         let exception_count = change_count.min(outlier_count);
