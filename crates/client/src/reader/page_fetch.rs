@@ -133,7 +133,7 @@ impl PageFetch {
         let failed_slots = self
             .slots
             .iter()
-            .filter(|slot| slot.failure_count > 0 || slot.get_usable_summary().is_none());
+            .filter(|slot| slot.failure_count > 0 || slot.held.is_none());
         let failures = failed_slots.map(|slot| {
             (
                 slot.station,

@@ -1,0 +1,422 @@
+//! Mock stations, honest or lying, on a virtual clock.
+
+#![allow(dead_code, reason = "each test binary uses a part of the mock")]
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pastnet_client::{CellReader, ClientError, Operation, Page, Query, ReaderOptions, Reading};
+use pastnet_evidence::read::{
+    Cursor, Listing, Refusal, Request, Response, Selection, SensorRange, Summary, SummaryBody,
+};
+use pastnet_evidence::test_support::*;
+use pastnet_evidence::{Excerpt, LeafRef, Record, Registry, UNCERTIFIED, hash_leaf};
+
+pub const READINGS_PER_SEAL: u32 = 300;
+pub const LATENCY_MS: u64 = 10;
+const MAX_EVENT_COUNT: usize = 100_000;
+
+/// How a station deviates from the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Connections fail at once.
+    Down,
+    Silent,
+    CatchingUp,
+    Garbage,
+    /// Signs a summary with another nonce.
+    StaleNonce,
+    /// Lists no reading and no record, and acknowledges writes without storing them.
+    Omit,
+    /// Lists a sealed leaf that does not exist.
+    PhantomSeal,
+    /// Lists a certificate that does not exist.
+    PhantomCertificate,
+    /// Lists a record that does not exist.
+    PhantomRecord,
+    /// Answers everything but requests for evidence.
+    WithholdEvidence,
+    /// Changes a byte of every leaf that it delivers.
+    CorruptEvidence,
+    /// Ends each summary one millisecond after its start.
+    TinySummaries,
+    /// Ends each evidence response one millisecond after its start.
+    EndlessEvidence,
+    /// Lists everything in one summary, and then withholds the evidence.
+    OversizedSummaries,
+}
+
+pub const FAULTY_BEHAVIORS: [Behavior; 14] = {
+    use Behavior::*;
+    [
+        Down,
+        Silent,
+        CatchingUp,
+        Garbage,
+        StaleNonce,
+        Omit,
+        PhantomSeal,
+        PhantomCertificate,
+        PhantomRecord,
+        WithholdEvidence,
+        CorruptEvidence,
+        TinySummaries,
+        EndlessEvidence,
+        OversizedSummaries,
+    ]
+};
+
+#[derive(Clone)]
+pub struct MockStation {
+    pub behavior: Behavior,
+    pub latency_ms: u64,
+    pub registry: Registry,
+    /// The most sealed leaves in one response.
+    pub page_leaf_count: usize,
+    /// Whether the station holds the certificates of the unsealed readings.
+    pub has_certificates: bool,
+}
+
+#[derive(Clone)]
+pub struct MockCell {
+    pub keys: TestCell,
+    /// The registry that readers start with.
+    pub initial_registry: Arc<Registry>,
+    pub stations: Vec<MockStation>,
+    pub seals: Vec<Excerpt>,
+    pub unsealed: Vec<TestReading>,
+    pub testimony: Vec<Excerpt>,
+    pub now_ms: u64,
+    pub evidence_request_count: usize,
+    responses: BTreeMap<(u64, u64), Option<Vec<u8>>>,
+}
+
+pub struct ReadResult {
+    pub pages: Vec<Page>,
+    pub error: Option<ClientError>,
+}
+
+impl ReadResult {
+    pub fn list_readings(&self) -> impl Iterator<Item = &Reading> {
+        self.pages
+            .iter()
+            .flat_map(|page| &page.series)
+            .flat_map(|series| &series.readings)
+    }
+}
+
+impl MockCell {
+    /// Creates honest stations that hold `seal_count` seals and then ten certified readings.
+    pub fn new(seal_count: u32) -> Self {
+        let keys = TestCell::new(1);
+        let create_seal = |number| {
+            keys.sign_seal(
+                0..5,
+                &create_readings(number * READINGS_PER_SEAL..(number + 1) * READINGS_PER_SEAL),
+            )
+        };
+        let unsealed =
+            create_readings(seal_count * READINGS_PER_SEAL..seal_count * READINGS_PER_SEAL + 10);
+        let station = MockStation {
+            behavior: Behavior::Honest,
+            latency_ms: LATENCY_MS,
+            registry: keys.registry.clone(),
+            page_leaf_count: 4,
+            has_certificates: true,
+        };
+        Self {
+            initial_registry: Arc::new(keys.registry.clone()),
+            stations: vec![station; STATION_COUNT.into()],
+            seals: (0..seal_count).map(create_seal).collect(),
+            testimony: keys.sign_testimony(0..5, &unsealed),
+            unsealed,
+            keys,
+            now_ms: 0,
+            evidence_request_count: 0,
+            responses: BTreeMap::new(),
+        }
+    }
+
+    /// Makes `station` faulty, and faster than the honest ones so that readers prefer it.
+    pub fn set_behavior(&mut self, station: usize, behavior: Behavior) {
+        self.stations[station].behavior = behavior;
+        self.stations[station].latency_ms = 1;
+    }
+
+    pub fn store_record(&mut self, stations: std::ops::Range<usize>, record: &Record) {
+        for station in &mut self.stations[stations] {
+            station.registry.insert_all(vec![record.clone()]).unwrap();
+        }
+    }
+
+    /// Drops the responses to an earlier operation, whose request identifiers the next one reuses.
+    pub fn discard_responses(&mut self) {
+        self.responses.clear();
+    }
+
+    pub fn start_reader(&mut self, query: Query) -> CellReader {
+        self.discard_responses();
+        let seed = [self.now_ms as u8; 32];
+        let mut reader = CellReader::new(
+            Arc::clone(&self.initial_registry),
+            CELL,
+            query,
+            ReaderOptions::default(),
+            seed,
+        );
+        reader.handle_timeout(self.now_ms);
+        reader
+    }
+
+    pub fn read_all(&mut self) -> ReadResult {
+        let mut reader = self.start_reader(Query::new(vec![SENSOR], 0, u64::MAX));
+        self.finish_read(&mut reader)
+    }
+
+    pub fn finish_read(&mut self, reader: &mut CellReader) -> ReadResult {
+        let mut result = ReadResult {
+            pages: Vec::new(),
+            error: None,
+        };
+        self.run_until(reader, |reader| {
+            while let Some(item) = reader.poll_page() {
+                match item {
+                    Ok(page) => result.pages.push(page),
+                    Err(error) => result.error = Some(error),
+                }
+            }
+            reader.is_finished()
+        });
+        result
+    }
+
+    /// Delivers requests, responses and timeouts in time order until `is_done` holds.
+    pub fn run_until<O: Operation>(
+        &mut self,
+        operation: &mut O,
+        mut is_done: impl FnMut(&mut O) -> bool,
+    ) {
+        operation.handle_timeout(self.now_ms);
+        for _ in 0..MAX_EVENT_COUNT {
+            if is_done(operation) {
+                return;
+            }
+            while let Some(request) = operation.poll_request() {
+                let station = usize::from(request.station.0);
+                if let Some(response) = self.answer_message(station, &request.message) {
+                    self.responses.insert(
+                        (
+                            self.now_ms + self.stations[station].latency_ms,
+                            request.request_id,
+                        ),
+                        response,
+                    );
+                }
+            }
+            let timeout_ms = operation.get_next_timeout();
+            match self
+                .responses
+                .first_entry()
+                .filter(|entry| timeout_ms.is_none_or(|timeout_ms| entry.key().0 <= timeout_ms))
+            {
+                Some(entry) => {
+                    let ((time_ms, request_id), response) = entry.remove_entry();
+                    self.now_ms = self.now_ms.max(time_ms);
+                    operation.handle_response(self.now_ms, request_id, response.as_deref());
+                }
+                None => {
+                    self.now_ms = self
+                        .now_ms
+                        .max(timeout_ms.expect("the operation waits for nothing"));
+                    operation.handle_timeout(self.now_ms);
+                }
+            }
+        }
+        panic!("the operation did not end within {MAX_EVENT_COUNT} events");
+    }
+
+    /// Returns `None` for silence and `Some(None)` for a failed connection.
+    fn answer_message(&mut self, station: usize, message: &[u8]) -> Option<Option<Vec<u8>>> {
+        let behavior = self.stations[station].behavior;
+        let response = match (behavior, Request::decode(message).unwrap()) {
+            (Behavior::Down, _) => return Some(None),
+            (Behavior::Garbage, _) => return Some(Some(vec![1, 0, 0xff, 0xff])),
+            (Behavior::Silent, _)
+            | (
+                Behavior::WithholdEvidence | Behavior::OversizedSummaries,
+                Request::Evidence { .. },
+            ) => return None,
+            (Behavior::CatchingUp, _) => Response::Refused(Refusal::CatchingUp),
+            (Behavior::Omit, Request::WriteBack { .. } | Request::PutRecords { .. }) => {
+                Response::Stored
+            }
+            (Behavior::Omit, Request::ListRecords { .. }) => Response::RecordIds(Vec::new()),
+            (Behavior::PhantomRecord, Request::ListRecords { .. }) => {
+                Response::RecordIds(vec![[9; 32]])
+            }
+            (_, Request::Summary { nonce, selection }) => {
+                Response::Summary(self.create_summary(station, nonce, selection))
+            }
+            (_, Request::Evidence { selection, .. }) => self.create_evidence(station, &selection),
+            (_, request) => self.stations[station].answer_request(request, &self.testimony),
+        };
+        Some(Some(response.encode()))
+    }
+
+    fn list_seals(&self, range: SensorRange) -> impl Iterator<Item = (u64, &Excerpt)> {
+        self.seals
+            .iter()
+            .filter(move |_| range.sensor == SENSOR)
+            .filter_map(move |seal| {
+                let mut timestamps = LeafRef::parse(&seal.leaf)
+                    .unwrap()
+                    .iter()
+                    .map(|(reading, _)| reading.timestamp_ms);
+                Some((
+                    timestamps.find(|&timestamp_ms| range.contains(timestamp_ms))?,
+                    seal,
+                ))
+            })
+    }
+
+    fn compute_cursor(&self, station: usize, selection: &Selection, is_tiny: bool) -> Cursor {
+        let first = selection.sensors[0];
+        if is_tiny && first.to_ms - first.from_ms > 1 {
+            return Cursor {
+                sensor_position: 0,
+                until_ms: first.from_ms + 1,
+            };
+        }
+        let leaf_count = self.stations[station].page_leaf_count;
+        let find_cut = |(sensor_position, &range)| {
+            Some(Cursor {
+                sensor_position,
+                until_ms: self.list_seals(range).nth(leaf_count)?.0,
+            })
+        };
+        let cut = (0..).zip(&selection.sensors).find_map(find_cut);
+        cut.filter(|_| self.stations[station].behavior != Behavior::OversizedSummaries)
+            .unwrap_or(selection.get_end_cursor())
+    }
+
+    fn create_listing(&self, station: &MockStation, range: SensorRange) -> Listing {
+        let mut unsealed = self.unsealed.clone();
+        unsealed.retain(|reading| range.sensor == SENSOR && range.contains(reading.timestamp_ms));
+        let mut sealed: Vec<_> = self
+            .list_seals(range)
+            .map(|(_, seal)| hash_leaf(&seal.leaf))
+            .collect();
+        if !station.has_certificates {
+            unsealed
+                .iter_mut()
+                .for_each(|reading| reading.received_s = UNCERTIFIED);
+        }
+        match station.behavior {
+            Behavior::Omit => (unsealed, sealed) = Default::default(),
+            Behavior::PhantomSeal => sealed.push([9; 32]),
+            Behavior::PhantomCertificate => {
+                unsealed.push(TestReading::at_time(999_999, range.from_ms).with_received_s(5))
+            }
+            _ => {}
+        }
+        Listing {
+            unsealed: encode_leaf(range.sensor, &unsealed),
+            sealed,
+        }
+    }
+
+    fn create_summary(&self, index: usize, mut nonce: [u8; 16], selection: Selection) -> Summary {
+        let station = &self.stations[index];
+        let complete = self.compute_cursor(
+            index,
+            &selection,
+            station.behavior == Behavior::TinySummaries,
+        );
+        let listings = selection
+            .list_covered_ranges(complete)
+            .map(|range| self.create_listing(station, range))
+            .collect();
+        let mut record_ids = station.registry.list_relevant_record_ids(CELL, &[SENSOR]);
+        match station.behavior {
+            Behavior::Omit => record_ids.clear(),
+            Behavior::PhantomRecord => record_ids.push([9; 32]),
+            Behavior::StaleNonce => nonce = [0; 16],
+            _ => {}
+        }
+        let body = SummaryBody {
+            nonce,
+            selection,
+            as_of_ms: START_MS + self.now_ms,
+            complete,
+            record_ids,
+            listings,
+        };
+        let signature =
+            self.keys.signers[index].sign(&body.digest(&self.keys.registry.fingerprint()));
+        Summary { body, signature }
+    }
+
+    fn create_evidence(&mut self, index: usize, selection: &Selection) -> Response {
+        self.evidence_request_count += 1;
+        let station = &self.stations[index];
+        let complete = self.compute_cursor(
+            index,
+            selection,
+            station.behavior == Behavior::EndlessEvidence,
+        );
+        let mut excerpts = Vec::new();
+        for range in selection
+            .list_covered_ranges(complete)
+            .filter(|range| range.sensor == SENSOR)
+        {
+            excerpts.extend(self.list_seals(range).map(|(_, seal)| seal.clone()));
+            if station.has_certificates
+                && self
+                    .unsealed
+                    .iter()
+                    .any(|reading| range.contains(reading.timestamp_ms))
+            {
+                excerpts.extend(self.testimony.clone());
+            }
+        }
+        match station.behavior {
+            Behavior::Omit => excerpts.clear(),
+            Behavior::CorruptEvidence => excerpts
+                .iter_mut()
+                .for_each(|excerpt| *excerpt.leaf.last_mut().unwrap() ^= 1),
+            _ => {}
+        }
+        Response::Evidence {
+            excerpts: excerpts.into(),
+            complete,
+        }
+    }
+}
+
+impl MockStation {
+    fn answer_request(&mut self, request: Request, testimony: &[Excerpt]) -> Response {
+        match request {
+            Request::WriteBack { excerpts, .. } => {
+                self.has_certificates |= testimony.iter().all(|excerpt| excerpts.contains(excerpt));
+                Response::Stored
+            }
+            // One record per response exercises fetches whose dependencies arrive late.
+            Request::GetRecords { ids } => Response::Records(
+                ids.iter()
+                    .filter_map(|id| self.registry.get_record(id))
+                    .take(1)
+                    .cloned()
+                    .collect(),
+            ),
+            Request::ListRecords { scope } => {
+                Response::RecordIds(self.registry.list_record_ids(scope))
+            }
+            Request::PutRecords { records } => match self.registry.insert_all(records) {
+                Ok(_) => Response::Stored,
+                Err(error) => Response::Refused(Refusal::Invalid(error.to_string())),
+            },
+            request => panic!("unexpected request {request:?}"),
+        }
+    }
+}

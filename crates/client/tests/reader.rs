@@ -1,0 +1,310 @@
+//! The quorum reader against failing and lying stations. Times are virtual.
+
+mod mock;
+
+use mock::{Behavior, FAULTY_BEHAVIORS, LATENCY_MS, MockCell, READINGS_PER_SEAL, ReadResult};
+use pastnet_client::{ClientError, Operation, Query, ReaderOptions, VerdictChanges};
+use pastnet_evidence::test_support::{CELL, SENSOR, TestReading};
+use pastnet_evidence::{StatementKind, UNCERTIFIED, Verdict};
+use pastnet_protocol::{SensorId, StationId};
+
+const SEAL_COUNT: u32 = 10;
+const READING_COUNT: u32 = SEAL_COUNT * READINGS_PER_SEAL + 10;
+
+/// Asserts that `result` holds every reading once, in order, tainted from `tainted_index` on.
+#[track_caller]
+fn assert_complete(result: &ReadResult, tainted_index: u32, context: &str) {
+    assert_eq!(result.error, None, "{context}");
+    let get_verdict = |index| {
+        if index < tainted_index {
+            Verdict::Verified
+        } else {
+            Verdict::AfterCompromise
+        }
+    };
+    let expected = (0..READING_COUNT).map(|index| (index, get_verdict(index)));
+    assert!(
+        result
+            .list_readings()
+            .map(|reading| (reading.index, reading.verdict))
+            .eq(expected),
+        "{context}"
+    );
+}
+
+#[test]
+fn honest_cell_sends_each_page_of_evidence_once() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let result = cell.read_all();
+    assert_complete(&result, READING_COUNT, "honest");
+    assert_eq!((result.pages.len(), cell.evidence_request_count), (3, 3));
+    // Three summary rounds in sequence and one for evidence: the pages are pipelined.
+    assert_eq!(cell.now_ms, 4 * LATENCY_MS);
+}
+
+#[test]
+fn any_two_faulty_stations_hide_nothing_and_cause_no_timeout() {
+    let mut template = MockCell::new(SEAL_COUNT);
+    // The declaration and the certificates are on the smallest quorum that includes both faults.
+    let declaration = template
+        .keys
+        .declare_sensor(TestReading::new(READING_COUNT - 5).timestamp_ms);
+    template.store_record(0..5, &declaration);
+    template.stations[5..]
+        .iter_mut()
+        .for_each(|station| station.has_certificates = false);
+    for (index, first) in FAULTY_BEHAVIORS.into_iter().enumerate() {
+        for second in FAULTY_BEHAVIORS.into_iter().skip(index) {
+            let mut cell = template.clone();
+            cell.set_behavior(0, first);
+            cell.set_behavior(1, second);
+            let context = format!("{first:?} and {second:?}");
+            assert_complete(&cell.read_all(), READING_COUNT - 5, &context);
+            assert!(cell.now_ms < 1_500, "{context} took {} ms", cell.now_ms);
+        }
+    }
+}
+
+#[test]
+fn stations_with_different_page_sizes_agree_on_ranges() {
+    for behavior in FAULTY_BEHAVIORS {
+        let mut cell = MockCell::new(SEAL_COUNT);
+        cell.stations
+            .iter_mut()
+            .zip(1..)
+            .for_each(|(station, leaf_count)| station.page_leaf_count = leaf_count);
+        cell.set_behavior(5, behavior);
+        cell.set_behavior(6, behavior);
+        let sensors = vec![
+            SensorId(SENSOR.0 + 1),
+            SENSOR,
+            SensorId(SENSOR.0 - 1),
+            SENSOR,
+        ];
+        let mut reader = cell.start_reader(Query::new(sensors, 0, u64::MAX));
+        let result = cell.finish_read(&mut reader);
+        assert_complete(&result, READING_COUNT, &format!("{behavior:?}"));
+        let series: Vec<_> = result.pages.iter().flat_map(|page| &page.series).collect();
+        let is_adjacent =
+            |first: &&pastnet_client::Series, second: &&pastnet_client::Series| match first.to_ms {
+                u64::MAX => (second.sensor.0, second.from_ms) == (first.sensor.0 + 1, 0),
+                to_ms => (second.sensor, second.from_ms) == (first.sensor, to_ms),
+            };
+        assert!(series.is_sorted_by(is_adjacent), "{behavior:?}");
+        assert!(
+            cell.now_ms < ReaderOptions::default().request_timeout_ms,
+            "{behavior:?} took {} ms",
+            cell.now_ms
+        );
+    }
+}
+
+#[test]
+fn certificate_held_by_one_station_is_written_back_to_a_quorum() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    cell.stations[1..]
+        .iter_mut()
+        .for_each(|station| station.has_certificates = false);
+    cell.set_behavior(5, Behavior::Silent);
+    cell.set_behavior(6, Behavior::Silent);
+    assert_complete(&cell.read_all(), READING_COUNT, "first read");
+    cell.set_behavior(0, Behavior::Down);
+    cell.set_behavior(6, Behavior::Honest);
+    assert_complete(&cell.read_all(), READING_COUNT, "without the first holder");
+}
+
+#[test]
+fn reading_without_a_certificate_is_pending() {
+    let mut cell = MockCell::new(0);
+    cell.unsealed
+        .push(TestReading::new(10).with_received_s(UNCERTIFIED));
+    let result = cell.read_all();
+    assert_eq!(result.error, None);
+    assert_eq!(
+        result.list_readings().last().unwrap().verdict,
+        Verdict::AwaitingWitnesses
+    );
+}
+
+#[test]
+fn three_faulty_stations_give_pending_rows_and_an_error() {
+    use Behavior::*;
+    for behavior in [
+        Down,
+        Silent,
+        CatchingUp,
+        StaleNonce,
+        PhantomSeal,
+        PhantomRecord,
+    ] {
+        let mut cell = MockCell::new(SEAL_COUNT);
+        cell.set_behavior(0, Down);
+        cell.set_behavior(1, Silent);
+        cell.set_behavior(2, behavior);
+        let result = cell.read_all();
+        let Some(ClientError::NoQuorum {
+            cell: CELL,
+            failures,
+            ..
+        }) = &result.error
+        else {
+            panic!("{behavior:?}: {:?}", result.error)
+        };
+        assert_eq!(
+            failures
+                .iter()
+                .map(|failure| failure.station.0)
+                .collect::<Vec<_>>(),
+            [0, 1, 2],
+            "{behavior:?}"
+        );
+        assert!(
+            result
+                .list_readings()
+                .all(|reading| reading.verdict == Verdict::NoQuorum),
+            "{behavior:?}"
+        );
+        assert_eq!(
+            result.list_readings().count(),
+            READING_COUNT as usize,
+            "{behavior:?}"
+        );
+        assert!(cell.now_ms < 15_000, "{behavior:?} took {} ms", cell.now_ms);
+    }
+}
+
+#[test]
+fn read_ends_when_a_quorum_needs_a_station_that_sends_tiny_pages() {
+    for down_count in [2, 6] {
+        let mut cell = MockCell::new(SEAL_COUNT);
+        (0..down_count).for_each(|station| cell.set_behavior(station, Behavior::Down));
+        cell.set_behavior(6, Behavior::TinySummaries);
+        assert!(
+            matches!(cell.read_all().error, Some(ClientError::NoQuorum { .. })),
+            "{down_count} down"
+        );
+    }
+}
+
+#[test]
+fn unreachable_cell_gives_an_error_and_no_rows() {
+    let mut cell = MockCell::new(1);
+    (0..7).for_each(|station| cell.set_behavior(station, Behavior::Down));
+    let result = cell.read_all();
+    assert_eq!(result.list_readings().count(), 0);
+    assert!(
+        result
+            .error
+            .unwrap()
+            .to_string()
+            .contains("station-3: connection failed")
+    );
+}
+
+#[test]
+fn reader_follows_a_replacement_that_it_learns_from_summaries() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let listed: Vec<_> = cell.seals.iter().chain(&cell.testimony).collect();
+    let replacement =
+        cell.keys
+            .replace_station(0, 7, TestReading::new(READING_COUNT).timestamp_ms, &listed);
+    cell.store_record(1..8, &replacement);
+    cell.set_behavior(1, Behavior::Down);
+    cell.set_behavior(2, Behavior::Down);
+    let mut reader = cell.start_reader(Query {
+        keep_evidence: true,
+        ..Query::new(vec![SENSOR], 0, u64::MAX)
+    });
+    let result = cell.finish_read(&mut reader);
+    assert_complete(&result, READING_COUNT, "replacement");
+    for page in &result.pages {
+        let summaries = &page.evidence.as_ref().unwrap().summaries;
+        assert_eq!(
+            summaries
+                .iter()
+                .map(|summary| summary.get_station().0)
+                .collect::<Vec<_>>(),
+            [7, 3, 4, 5, 6]
+        );
+    }
+}
+
+/// Fetches all pages ahead, and then lets more than the maximum summary age pass.
+fn start_slow_consumer(cell: &mut MockCell) -> pastnet_client::CellReader {
+    let mut reader = cell.start_reader(Query::new(vec![SENSOR], 0, u64::MAX));
+    cell.run_until(&mut reader, |reader| reader.get_next_timeout().is_none());
+    cell.now_ms += 5_000;
+    reader
+}
+
+#[test]
+fn pages_fetched_ahead_reflect_a_later_declaration() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let mut reader = start_slow_consumer(&mut cell);
+    let declaration = cell.keys.declare_sensor(TestReading::new(7).timestamp_ms);
+    cell.store_record(2..7, &declaration);
+    assert_complete(&cell.finish_read(&mut reader), 7, "slow consumer");
+}
+
+#[test]
+fn pages_fetched_ahead_become_pending_when_the_quorum_is_lost() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let mut reader = start_slow_consumer(&mut cell);
+    (0..3).for_each(|station| cell.set_behavior(station, Behavior::Silent));
+    let result = cell.finish_read(&mut reader);
+    assert!(matches!(result.error, Some(ClientError::NoQuorum { .. })));
+    assert_eq!(
+        result
+            .list_readings()
+            .filter(|reading| reading.verdict == Verdict::NoQuorum)
+            .count(),
+        READING_COUNT as usize
+    );
+}
+
+#[test]
+fn cell_with_a_three_second_round_trip_is_readable() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    cell.stations
+        .iter_mut()
+        .for_each(|station| station.latency_ms = 3_000);
+    assert_complete(&cell.read_all(), READING_COUNT, "slow links");
+}
+
+#[test]
+fn evidence_gives_vouches_and_a_preview() {
+    let mut cell = MockCell::new(1);
+    let from_ms = TestReading::new(READINGS_PER_SEAL - 1).timestamp_ms;
+    let mut reader = cell.start_reader(Query {
+        keep_evidence: true,
+        ..Query::new(vec![SENSOR], from_ms, u64::MAX)
+    });
+    let page = cell.finish_read(&mut reader).pages.remove(0);
+    for (reading, kind) in page.series[0]
+        .readings
+        .iter()
+        .zip([StatementKind::Seal, StatementKind::Testimony])
+    {
+        let vouches = page.list_vouches(SENSOR, reading);
+        assert!(
+            vouches
+                .iter()
+                .map(|vouch| (vouch.station, vouch.kind))
+                .eq((0..5).map(|id| (StationId(id), kind)))
+        );
+    }
+    let mut changes = VerdictChanges::default();
+    changes.add_page(
+        &page,
+        &[cell
+            .keys
+            .declare_sensor(TestReading::new(READINGS_PER_SEAL + 6).timestamp_ms)],
+    );
+    assert_eq!(
+        changes,
+        VerdictChanges {
+            examined_count: 11,
+            changed_counts: [(("verified", "tainted"), 4)].into()
+        }
+    );
+}

@@ -1,0 +1,80 @@
+//! Registry writes and refreshes against failing and lying stations.
+
+mod mock;
+
+use std::sync::Arc;
+
+use mock::{Behavior, FAULTY_BEHAVIORS, MockCell};
+use pastnet_client::{ClientError, RegistrySync, RegistryWriter};
+use pastnet_evidence::test_support::{CELL, START_MS, TestCell};
+use pastnet_evidence::{Record, Registry, Scope};
+
+fn write_records(
+    cell: &mut MockCell,
+    registry: Arc<Registry>,
+    records: Vec<Record>,
+) -> Result<(), ClientError> {
+    let mut writer = RegistryWriter::new(registry, records);
+    cell.run_until(&mut writer, |writer| writer.poll_result().is_some());
+    writer.poll_result().unwrap()
+}
+
+fn refresh_registry(cell: &mut MockCell) -> Result<Arc<Registry>, ClientError> {
+    let mut sync = RegistrySync::new(Arc::clone(&cell.initial_registry), vec![Scope::Cell(CELL)]);
+    cell.run_until(&mut sync, |sync| sync.poll_result().is_some());
+    sync.poll_result().unwrap()
+}
+
+#[test]
+fn acknowledged_records_are_found_despite_two_faulty_stations() {
+    let mut template = MockCell::new(0);
+    let declaration = template.keys.declare_sensor(START_MS);
+    let withdrawal = template.keys.withdraw_declaration(&declaration);
+    for behavior in FAULTY_BEHAVIORS {
+        let mut cell = template.clone();
+        cell.set_behavior(0, behavior);
+        cell.set_behavior(1, behavior);
+        // The stations lack the declaration, so the writer must send it along.
+        let registry = Arc::new(cell.keys.registry.clone());
+        write_records(&mut cell, registry, vec![withdrawal.clone()]).unwrap();
+        cell.discard_responses();
+        let registry = refresh_registry(&mut cell).unwrap();
+        assert_eq!(
+            registry.list_withdrawals(&declaration.id()),
+            std::slice::from_ref(&withdrawal),
+            "{behavior:?}"
+        );
+    }
+}
+
+#[test]
+fn four_stations_are_no_quorum() {
+    let mut cell = MockCell::new(0);
+    (0..3).for_each(|station| cell.set_behavior(station, Behavior::Silent));
+    let (registry, declaration) = (
+        Arc::clone(&cell.initial_registry),
+        cell.keys.declare_sensor(START_MS),
+    );
+    assert!(matches!(
+        write_records(&mut cell, registry, vec![declaration]),
+        Err(ClientError::NoQuorum { .. })
+    ));
+    assert!(matches!(
+        refresh_registry(&mut cell),
+        Err(ClientError::NoQuorum { .. })
+    ));
+}
+
+#[test]
+fn record_of_another_deployment_is_not_sent() {
+    let mut cell = MockCell::new(0);
+    let (registry, declaration) = (
+        Arc::clone(&cell.initial_registry),
+        TestCell::new(2).declare_sensor(START_MS),
+    );
+    assert!(matches!(
+        write_records(&mut cell, registry, vec![declaration]),
+        Err(ClientError::InvalidRecord(_))
+    ));
+    assert_eq!(cell.now_ms, 0);
+}
