@@ -5,6 +5,7 @@
 
 mod access;
 mod api;
+mod archiver;
 mod assets;
 mod catalog;
 mod config;

@@ -28,6 +28,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::access::{AccessPolicy, read_secret_file};
+use crate::archiver::Archiver;
 use crate::error::ApiError;
 use crate::state::Gateway;
 use crate::{Config, api, assets, limits, sensor_things};
@@ -65,6 +66,8 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
     let scheme = if tls.is_some() { "https" } else { "http" };
     let gateway = Arc::new(Gateway::new(Client::open(deployment)?, archive, scheme));
 
+    let archiver = gateway.archive.clone().map(|archive| Archiver::new(gateway.clone(), archive, config, deployment.get_gateway_directory())).transpose()?;
+
     let (mut interrupt, mut terminate) = (
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,
@@ -73,6 +76,11 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         .await
         .with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("serving {scheme}://{}/", listener.local_addr()?);
+    // The set cancels the archiver when this function returns.
+    let mut tasks = tokio::task::JoinSet::new();
+    if let Some(archiver) = archiver {
+        tasks.spawn(archiver.run_forever());
+    }
     tokio::select! {
         result = accept_connections(listener, tls, build_router(gateway, policy)) => result,
         _ = interrupt.recv() => Ok(()),

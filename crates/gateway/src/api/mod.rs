@@ -3,6 +3,7 @@
 mod changes;
 mod declarations;
 mod evidence;
+mod exhibit;
 mod health;
 mod listings;
 mod plot;
@@ -29,6 +30,7 @@ pub fn build_router() -> Router<Arc<Gateway>> {
         .route("/api/v1/readings", get(readings::get_readings))
         .route("/api/v1/export", get(readings::export_day))
         .route("/api/v1/summaries", get(summaries::get_summaries))
+        .route("/api/v1/exhibit", get(exhibit::get_exhibit))
         .route("/api/v1/plot", get(plot::get_plot))
         .route("/api/v1/evidence", get(evidence::get_evidence))
         .route("/api/v1/changes", get(changes::get_changes))
