@@ -55,7 +55,7 @@ impl Token {
             .signer_certificate
             .tbs_certificate
             .get::<ExtendedKeyUsage>()?;
-        if !usage.is_some_and(|(_, usage)| usage.0 == [ID_KP_TIME_STAMPING]) {
+        if usage.is_none_or(|(_, usage)| usage.0 != [ID_KP_TIME_STAMPING]) {
             return Err(AnchorError::UntrustedCertificate(
                 "its extended key usage is not timeStamping".into(),
             ));

@@ -16,7 +16,7 @@ const BUCKET_BITS: u32 = 30;
 pub struct CheckpointId {
     pub first_ms: u64,
     pub last_ms: u64,
-    /// The root of the seal after which it was taken.
+    /// The root of the seal after which it was taken, or zero if another checkpoint of that seal follows.
     pub seal_root: Hash,
     pub as_of_ms: u64,
 }

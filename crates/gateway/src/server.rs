@@ -66,7 +66,18 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
     let scheme = if tls.is_some() { "https" } else { "http" };
     let gateway = Arc::new(Gateway::new(Client::open(deployment)?, archive, scheme));
 
-    let archiver = gateway.archive.clone().map(|archive| Archiver::new(gateway.clone(), archive, config, deployment.get_gateway_directory())).transpose()?;
+    let archiver = gateway
+        .archive
+        .clone()
+        .map(|archive| {
+            Archiver::new(
+                gateway.clone(),
+                archive,
+                config,
+                deployment.get_gateway_directory(),
+            )
+        })
+        .transpose()?;
 
     let (mut interrupt, mut terminate) = (
         signal(SignalKind::interrupt())?,

@@ -20,25 +20,49 @@ use crate::parameters::Parameters;
 use crate::state::Gateway;
 use crate::streaming::stream_body;
 
-pub async fn get_exhibit(State(gateway): State<Arc<Gateway>>, mut parameters: Parameters, request: Parts) -> ApiResult {
+pub async fn get_exhibit(
+    State(gateway): State<Arc<Gateway>>,
+    mut parameters: Parameters,
+    request: Parts,
+) -> ApiResult {
     let selection = Selection::resolve(&gateway, &mut parameters).await?;
     parameters.reject_unknown()?;
     if selection.variable.is_some() {
-        return Err(ApiError::unsupported("variable is not supported: an exhibit has all variables of its sensors"));
+        return Err(ApiError::unsupported(
+            "variable is not supported: an exhibit has all variables of its sensors",
+        ));
     }
     if selection.range_ms.is_empty() {
-        return Err(ApiError::invalid("from equals to, so the time range is empty"));
+        return Err(ApiError::invalid(
+            "from equals to, so the time range is empty",
+        ));
     }
     let permit = selection.acquire_permit(&gateway).await?;
     let response = stream_body(&request, move |body| {
         let _permit = permit;
         let temporary_directory = tempfile::tempdir()?;
         let directory = temporary_directory.path().join("exhibit");
-        let export = export_exhibit(&gateway.client, gateway.archive.as_ref(), &selection.sensors, selection.range_ms, &directory);
-        body.wait_for(export)?.map_err(|error| error.downcast::<ClientError>().map_or_else(ApiError::internal, ApiError::from))?;
+        let export = export_exhibit(
+            &gateway.client,
+            gateway.archive.as_ref(),
+            &selection.sensors,
+            selection.range_ms,
+            &directory,
+        );
+        body.wait_for(export)?.map_err(|error| {
+            error
+                .downcast::<ClientError>()
+                .map_or_else(ApiError::internal, ApiError::from)
+        })?;
         Ok(write_zip(&directory, body)?)
     });
-    let headers = [(header::CONTENT_TYPE, "application/zip"), (header::CONTENT_DISPOSITION, "attachment; filename=\"exhibit.zip\"")];
+    let headers = [
+        (header::CONTENT_TYPE, "application/zip"),
+        (
+            header::CONTENT_DISPOSITION,
+            "attachment; filename=\"exhibit.zip\"",
+        ),
+    ];
     Ok((headers, response.await?).into_response())
 }
 
@@ -51,7 +75,10 @@ fn write_zip(directory: &Path, output: impl Write) -> io::Result<()> {
             .compression_method(CompressionMethod::Deflated)
             .compression_level(Some(1))
             .large_file(entry.metadata()?.len() >= u64::from(u32::MAX));
-        zip.start_file(format!("exhibit/{}", entry.file_name().to_string_lossy()), options)?;
+        zip.start_file(
+            format!("exhibit/{}", entry.file_name().to_string_lossy()),
+            options,
+        )?;
         io::copy(&mut File::open(entry.path())?, &mut zip)?;
     }
     zip.finish()?.flush()

@@ -22,28 +22,66 @@ impl Archiver {
     pub(super) async fn take_checkpoints(&self, cell: CellId, from_ms: u64) -> Result<()> {
         let mut seals = self.archive.list_segments(cell, from_ms..u64::MAX).await?;
         seals.retain(|id| id.is_signed);
-        let mut checkpoints = self.archive.list_checkpoints(cell, seals.first().map_or(from_ms, |id| id.first_ms)..u64::MAX).await?;
+        let mut checkpoints = self
+            .archive
+            .list_checkpoints(
+                cell,
+                seals.first().map_or(from_ms, |id| id.first_ms)..u64::MAX,
+            )
+            .await?;
         self.renew_checkpoints(cell, &checkpoints).await?;
         let finished_roots: BTreeSet<Hash> = checkpoints.iter().map(|id| id.seal_root).collect();
         let newest_ms = seals.iter().map(|id| id.last_ms).max().unwrap_or(0);
-        let seal_interval_ms = self.gateway.client.get_registry().parameters().seal_interval_ms;
+        let seal_interval_ms = self
+            .gateway
+            .client
+            .get_registry()
+            .parameters()
+            .seal_interval_ms;
         // Until the next seal, the end of a seal's range has unsealed readings, whose testimony is
         // many times larger than the segment.
-        let is_settled = |id: &SegmentId| id.last_ms < newest_ms || id.last_ms + 2 * seal_interval_ms + SETTLING_DELAY_MS < get_now_ms();
+        let is_settled = |id: &SegmentId| {
+            id.last_ms < newest_ms
+                || id.last_ms + 2 * seal_interval_ms + SETTLING_DELAY_MS < get_now_ms()
+        };
         seals.retain(|id| !finished_roots.contains(&id.root) && is_settled(id));
         if checkpoints.is_empty() && !seals.is_empty() {
             checkpoints = self.archive.list_checkpoints(cell, 0..u64::MAX).await?;
         }
-        let mut covered_until_ms = checkpoints.iter().map(|id| id.last_ms + 1).max().unwrap_or(0);
+        let mut covered_until_ms = checkpoints
+            .iter()
+            .map(|id| id.last_ms + 1)
+            .max()
+            .unwrap_or(0);
         seals.sort_by_key(|id| id.last_ms);
         for seal in seals {
             let leaves = self.list_leaf_ranges(cell, &seal).await?;
             let (late, main_range_ms) = plan_reads(&leaves, covered_until_ms, seal_interval_ms);
-            let late_queries = late.iter().map(|range| Query::new(vec![range.sensor], range.from_ms, range.to_ms));
-            self.take_checkpoint(cell, seal.root, late_queries.collect()).await?;
+            let late_queries = late
+                .iter()
+                .map(|range| Query::new(vec![range.sensor], range.from_ms, range.to_ms));
+            // Only the last checkpoint written names the seal, so an interrupted seal is repeated.
+            let late_root = if main_range_ms.is_empty() {
+                seal.root
+            } else {
+                Hash::default()
+            };
+            self.take_checkpoint(cell, late_root, late_queries.collect())
+                .await?;
             if !main_range_ms.is_empty() {
-                let sensors = self.gateway.client.get_registry().list_cell_sensors(cell).map(|(id, _)| id).collect();
-                self.take_checkpoint(cell, seal.root, vec![Query::new(sensors, main_range_ms.start, main_range_ms.end)]).await?;
+                let sensors = self
+                    .gateway
+                    .client
+                    .get_registry()
+                    .list_cell_sensors(cell)
+                    .map(|(id, _)| id)
+                    .collect();
+                self.take_checkpoint(
+                    cell,
+                    seal.root,
+                    vec![Query::new(sensors, main_range_ms.start, main_range_ms.end)],
+                )
+                .await?;
                 covered_until_ms = covered_until_ms.max(main_range_ms.end);
             }
         }
@@ -54,14 +92,40 @@ impl Archiver {
     async fn renew_checkpoints(&self, cell: CellId, checkpoints: &[CheckpointId]) -> Result<()> {
         let registry = self.gateway.client.get_registry();
         // The list ascends, so the latest checkpoint of each range and seal remains.
-        let latest: BTreeMap<_, _> = checkpoints.iter().map(|id| ((id.first_ms, id.last_ms, id.seal_root), id)).collect();
-        for id in latest.into_values().filter(|id| is_near_replacement(&registry, cell, id.as_of_ms)) {
+        let latest: BTreeMap<_, _> = checkpoints
+            .iter()
+            .map(|id| ((id.first_ms, id.last_ms, id.seal_root), id))
+            .collect();
+        for id in latest
+            .into_values()
+            .filter(|id| is_near_replacement(&registry, cell, id.as_of_ms))
+        {
             let pages = self.archive.read_checkpoint(cell, id).await?.pages;
-            let mut signatures = pages.iter().flat_map(|page| &page.summaries).map(|summary| &summary.signature);
+            let mut signatures = pages
+                .iter()
+                .flat_map(|page| &page.summaries)
+                .map(|summary| &summary.signature);
             // A replacement lists no summary, so any root gives the same answer.
-            if signatures.any(|signature| registry.get_signer_tenure(cell, signature, &Hash::default()).is_none()) {
-                let sensors: BTreeSet<SensorId> = pages.iter().flat_map(|page| &page.ranges).map(|range| range.sensor).collect();
-                self.take_checkpoint(cell, id.seal_root, vec![Query::new(Vec::from_iter(sensors), id.first_ms, id.last_ms + 1)]).await?;
+            if signatures.any(|signature| {
+                registry
+                    .get_signer_tenure(cell, signature, &Hash::default())
+                    .is_none()
+            }) {
+                let sensors: BTreeSet<SensorId> = pages
+                    .iter()
+                    .flat_map(|page| &page.ranges)
+                    .map(|range| range.sensor)
+                    .collect();
+                self.take_checkpoint(
+                    cell,
+                    id.seal_root,
+                    vec![Query::new(
+                        Vec::from_iter(sensors),
+                        id.first_ms,
+                        id.last_ms + 1,
+                    )],
+                )
+                .await?;
             }
         }
         Ok(())
@@ -72,56 +136,126 @@ impl Archiver {
         let compute_range = |leaf: &Vec<u8>| {
             let leaf = LeafRef::parse(leaf)?;
             let (from_ms, to_ms) = (leaf.iter().map(|(reading, _)| reading.timestamp_ms))
-                .fold((u64::MAX, 0), |(from_ms, to_ms), time_ms| (from_ms.min(time_ms), to_ms.max(time_ms + 1)));
-            Ok(SensorRange { sensor: leaf.sensor(), from_ms, to_ms })
+                .fold((u64::MAX, 0), |(from_ms, to_ms), time_ms| {
+                    (from_ms.min(time_ms), to_ms.max(time_ms + 1))
+                });
+            Ok(SensorRange {
+                sensor: leaf.sensor(),
+                from_ms,
+                to_ms,
+            })
         };
-        SegmentReader::from_bytes(&bytes)?.read_all_leaves()?.iter().map(compute_range).collect()
+        SegmentReader::from_bytes(&bytes)?
+            .read_all_leaves()?
+            .iter()
+            .map(compute_range)
+            .collect()
     }
 
     /// Runs `queries` and stores their evidence as one checkpoint, if there are any.
-    async fn take_checkpoint(&self, cell: CellId, seal_root: Hash, queries: Vec<Query>) -> Result<()> {
-        let (Some(first_ms), Some(to_ms)) = (queries.iter().map(|query| query.from_ms).min(), queries.iter().map(|query| query.to_ms).max()) else {
+    async fn take_checkpoint(
+        &self,
+        cell: CellId,
+        seal_root: Hash,
+        queries: Vec<Query>,
+    ) -> Result<()> {
+        let (Some(first_ms), Some(to_ms)) = (
+            queries.iter().map(|query| query.from_ms).min(),
+            queries.iter().map(|query| query.to_ms).max(),
+        ) else {
             return Ok(());
         };
-        let (mut checkpoint, mut as_of_ms, mut needed_roots) = (Checkpoint::default(), u64::MAX, BTreeSet::new());
+        let (mut checkpoint, mut as_of_ms, mut needed_roots) =
+            (Checkpoint::default(), u64::MAX, BTreeSet::new());
         for query in queries {
-            let mut pages = self.gateway.client.read(Query { keep_evidence: true, ..query });
+            let mut pages = self.gateway.client.read(Query {
+                keep_evidence: true,
+                ..query
+            });
             while let Some(page) = pages.next().await.transpose()? {
                 let evidence = page.evidence.context("the cell has no quorum")?;
-                let excerpts = evidence.excerpts.into_iter().map(|excerpt| excerpt.into_inner());
-                let (sealed, testimony): (Vec<_>, Vec<_>) = excerpts.partition(|excerpt| excerpt.statement.kind == StatementKind::Seal);
+                let excerpts = evidence
+                    .excerpts
+                    .into_iter()
+                    .map(|excerpt| excerpt.into_inner());
+                let (sealed, testimony): (Vec<_>, Vec<_>) =
+                    excerpts.partition(|excerpt| excerpt.statement.kind == StatementKind::Seal);
                 needed_roots.extend(sealed.iter().map(|excerpt| excerpt.statement.root));
                 as_of_ms = as_of_ms.min(page.as_of_ms);
-                let ranges = page.series.iter().map(|series| SensorRange { sensor: series.sensor, from_ms: series.from_ms, to_ms: series.to_ms });
-                checkpoint.pages.push(CheckpointPage { ranges: ranges.collect(), summaries: evidence.summaries, testimony: testimony.into() });
+                let ranges = page.series.iter().map(|series| SensorRange {
+                    sensor: series.sensor,
+                    from_ms: series.from_ms,
+                    to_ms: series.to_ms,
+                });
+                checkpoint.pages.push(CheckpointPage {
+                    ranges: ranges.collect(),
+                    summaries: evidence.summaries,
+                    testimony: testimony.into(),
+                });
             }
         }
         // A checkpoint is usable only with every seal and record that its summaries list.
         if !self.has_seals(cell, first_ms..to_ms, &needed_roots).await? {
             self.copy_segments(cell, first_ms).await?;
-            ensure!(self.has_seals(cell, first_ms..to_ms, &needed_roots).await?, "a seal that the stations list is not archived yet");
+            ensure!(
+                self.has_seals(cell, first_ms..to_ms, &needed_roots).await?,
+                "a seal that the stations list is not archived yet"
+            );
         }
         self.save_registry().await?;
-        self.archive.save_checkpoint(cell, &CheckpointId { first_ms, last_ms: to_ms - 1, seal_root, as_of_ms }, &checkpoint).await?;
+        self.archive
+            .save_checkpoint(
+                cell,
+                &CheckpointId {
+                    first_ms,
+                    last_ms: to_ms - 1,
+                    seal_root,
+                    as_of_ms,
+                },
+                &checkpoint,
+            )
+            .await?;
         self.count_object("checkpoint");
         Ok(())
     }
 
-    async fn has_seals(&self, cell: CellId, range_ms: Range<u64>, roots: &BTreeSet<Hash>) -> Result<bool> {
+    async fn has_seals(
+        &self,
+        cell: CellId,
+        range_ms: Range<u64>,
+        roots: &BTreeSet<Hash>,
+    ) -> Result<bool> {
         let ids = self.archive.list_segments(cell, range_ms).await?;
-        Ok(roots.is_subset(&ids.iter().filter(|id| id.is_signed).map(|id| id.root).collect()))
+        Ok(roots.is_subset(
+            &ids.iter()
+                .filter(|id| id.is_signed)
+                .map(|id| id.root)
+                .collect(),
+        ))
     }
 }
 
 /// Returns what to read for a seal with `leaves`: the old ranges of single sensors with late readings,
 /// and a range for all sensors that continues from `covered_until_ms`.
-fn plan_reads(leaves: &[SensorRange], covered_until_ms: u64, seal_interval_ms: u64) -> (Vec<SensorRange>, Range<u64>) {
+fn plan_reads(
+    leaves: &[SensorRange],
+    covered_until_ms: u64,
+    seal_interval_ms: u64,
+) -> (Vec<SensorRange>, Range<u64>) {
     let threshold_ms = covered_until_ms.saturating_sub(seal_interval_ms);
     let recent = || leaves.iter().filter(|leaf| leaf.to_ms > threshold_ms);
-    let starts = recent().map(|leaf| leaf.from_ms).filter(|from_ms| *from_ms >= threshold_ms);
+    let starts = recent()
+        .map(|leaf| leaf.from_ms)
+        .filter(|from_ms| *from_ms >= threshold_ms);
     let from_ms = starts.fold(covered_until_ms, u64::min);
     let to_ms = recent().map(|leaf| leaf.to_ms).max().unwrap_or(0);
-    let late = leaves.iter().filter(|leaf| leaf.from_ms < from_ms).map(|leaf| SensorRange { to_ms: leaf.to_ms.min(from_ms), ..*leaf });
+    let late = leaves
+        .iter()
+        .filter(|leaf| leaf.from_ms < from_ms)
+        .map(|leaf| SensorRange {
+            to_ms: leaf.to_ms.min(from_ms),
+            ..*leaf
+        });
     (late.collect(), from_ms..to_ms)
 }
 
@@ -130,20 +264,43 @@ mod tests {
     use super::*;
 
     fn create_range(sensor: u32, from_ms: u64, to_ms: u64) -> SensorRange {
-        SensorRange { sensor: SensorId(sensor), from_ms, to_ms }
+        SensorRange {
+            sensor: SensorId(sensor),
+            from_ms,
+            to_ms,
+        }
     }
 
     #[test]
     fn a_late_reading_does_not_widen_the_read_of_all_sensors() {
-        let leaves = [create_range(0, 995, 1100), create_range(1, 10, 1090), create_range(2, 20, 30)];
-        assert_eq!(plan_reads(&leaves, 1000, 100), (vec![create_range(1, 10, 995), create_range(2, 20, 30)], 995..1100));
+        let leaves = [
+            create_range(0, 995, 1100),
+            create_range(1, 10, 1090),
+            create_range(2, 20, 30),
+        ];
+        assert_eq!(
+            plan_reads(&leaves, 1000, 100),
+            (
+                vec![create_range(1, 10, 995), create_range(2, 20, 30)],
+                995..1100
+            )
+        );
         let (late, main_range_ms) = plan_reads(&leaves[2..], 1000, 100);
-        assert_eq!((late.as_slice(), main_range_ms.is_empty()), (&leaves[2..], true));
+        assert_eq!(
+            (late.as_slice(), main_range_ms.is_empty()),
+            (&leaves[2..], true)
+        );
     }
 
     #[test]
     fn coverage_continues_across_an_outage() {
-        assert_eq!(plan_reads(&[create_range(0, 5000, 5100)], 1000, 100), (vec![], 1000..5100));
-        assert_eq!(plan_reads(&[create_range(0, 5000, 5100)], 0, 100), (vec![], 0..5100));
+        assert_eq!(
+            plan_reads(&[create_range(0, 5000, 5100)], 1000, 100),
+            (vec![], 1000..5100)
+        );
+        assert_eq!(
+            plan_reads(&[create_range(0, 5000, 5100)], 0, 100),
+            (vec![], 0..5100)
+        );
     }
 }

@@ -52,11 +52,28 @@ struct CellProgress {
 }
 
 impl Archiver {
-    pub fn new(gateway: Arc<Gateway>, archive: Archive, config: &Config, directory: PathBuf) -> Result<Self> {
-        let authorities = config.timestamp_authorities.iter().map(Authority::load).collect::<Result<_>>()?;
-        let saved_progress = std::fs::read(directory.join(ArchiveProgress::FILE_NAME)).unwrap_or_default();
+    pub fn new(
+        gateway: Arc<Gateway>,
+        archive: Archive,
+        config: &Config,
+        directory: PathBuf,
+    ) -> Result<Self> {
+        let authorities = config
+            .timestamp_authorities
+            .iter()
+            .map(Authority::load)
+            .collect::<Result<_>>()?;
+        let saved_progress =
+            std::fs::read(directory.join(ArchiveProgress::FILE_NAME)).unwrap_or_default();
         let progress = Mutex::new(serde_json::from_slice(&saved_progress).unwrap_or_default());
-        Ok(Self { gateway, archive, authorities, directory, progress, saved_record_count: Default::default() })
+        Ok(Self {
+            gateway,
+            archive,
+            authorities,
+            directory,
+            progress,
+            saved_record_count: Default::default(),
+        })
     }
 
     /// Runs a pass twice per seal interval, within the limits above. Failed steps are retried in the next.
@@ -65,10 +82,18 @@ impl Archiver {
         sleep(MIN_PASS_INTERVAL).await;
         loop {
             if self.run_pass(&mut cells).await {
-                self.gateway.metrics.set_gauge(LAST_ARCHIVE_PASS, get_now_ms() as f64 / 1000.0);
+                self.gateway
+                    .metrics
+                    .set_gauge(LAST_ARCHIVE_PASS, get_now_ms() as f64 / 1000.0);
                 self.update_progress(|progress| progress.last_archived_ms = Some(get_now_ms()));
             }
-            let seal_interval = Duration::from_millis(self.gateway.client.get_registry().parameters().seal_interval_ms);
+            let seal_interval = Duration::from_millis(
+                self.gateway
+                    .client
+                    .get_registry()
+                    .parameters()
+                    .seal_interval_ms,
+            );
             sleep((seal_interval / 2).clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL)).await;
         }
     }
@@ -78,18 +103,44 @@ impl Archiver {
         let (catalog, has_quorum) = self.gateway.refresh_catalog(CATALOG_MAX_AGE).await;
         let save_registry = async {
             self.save_registry().await?;
-            ensure!(has_quorum, "some cell has no quorum, so records may be missing");
+            ensure!(
+                has_quorum,
+                "some cell has no quorum, so records may be missing"
+            );
             Ok(())
         };
         let mut is_complete = self.report_step("registry", None, save_registry.await);
-        let recent_ms = catalog.registry.parameters().seal_interval_ms.saturating_mul(RECENT_SEAL_INTERVALS);
+        let recent_ms = catalog
+            .registry
+            .parameters()
+            .seal_interval_ms
+            .saturating_mul(RECENT_SEAL_INTERVALS);
         let now_ms = get_now_ms();
-        let jobs: Vec<_> = catalog.registry.list_cells().into_iter().map(|cell| (cell, *cells.entry(cell).or_default())).collect();
+        let jobs: Vec<_> = catalog
+            .registry
+            .list_cells()
+            .into_iter()
+            .map(|cell| (cell, *cells.entry(cell).or_default()))
+            .collect();
         let mut results = (stream::iter(jobs).map(|(cell, progress)| async move {
             let is_full = now_ms >= progress.last_full_pass_ms + FULL_PASS_INTERVAL_MS;
-            let from_ms = if is_full { 0 } else { progress.last_pass_ms.saturating_sub(recent_ms) };
-            let last_full_pass_ms = if is_full { now_ms } else { progress.last_full_pass_ms };
-            self.archive_cell(cell, from_ms).await.then_some((cell, CellProgress { last_pass_ms: now_ms, last_full_pass_ms }))
+            let from_ms = if is_full {
+                0
+            } else {
+                progress.last_pass_ms.saturating_sub(recent_ms)
+            };
+            let last_full_pass_ms = if is_full {
+                now_ms
+            } else {
+                progress.last_full_pass_ms
+            };
+            self.archive_cell(cell, from_ms).await.then_some((
+                cell,
+                CellProgress {
+                    last_pass_ms: now_ms,
+                    last_full_pass_ms,
+                },
+            ))
         }))
         .buffer_unordered(CONCURRENT_CELL_COUNT);
         while let Some(result) = results.next().await {
@@ -101,18 +152,32 @@ impl Archiver {
 
     /// Archives what overlaps the time from `from_ms` on. A failed step does not stop the others.
     async fn archive_cell(&self, cell: CellId, from_ms: u64) -> bool {
-        let mut is_complete = self.report_step("segments", Some(cell), self.copy_segments(cell, from_ms).await);
+        let mut is_complete = self.report_step(
+            "segments",
+            Some(cell),
+            self.copy_segments(cell, from_ms).await,
+        );
         for authority in &self.authorities {
-            is_complete &= self.report_step("tokens", Some(cell), self.anchor_seals(cell, from_ms, authority).await);
+            is_complete &= self.report_step(
+                "tokens",
+                Some(cell),
+                self.anchor_seals(cell, from_ms, authority).await,
+            );
         }
-        is_complete & self.report_step("checkpoints", Some(cell), self.take_checkpoints(cell, from_ms).await)
+        is_complete
+            & self.report_step(
+                "checkpoints",
+                Some(cell),
+                self.take_checkpoints(cell, from_ms).await,
+            )
     }
 
     async fn save_registry(&self) -> Result<()> {
         let mut saved_record_count = self.saved_record_count.lock().await;
         let registry = self.gateway.client.get_registry();
         if registry.len() > *saved_record_count {
-            (0..self.archive.save_registry(&registry).await?).for_each(|_| self.count_object("record"));
+            (0..self.archive.save_registry(&registry).await?)
+                .for_each(|_| self.count_object("record"));
             *saved_record_count = registry.len();
         }
         Ok(())
@@ -121,19 +186,29 @@ impl Archiver {
     /// Logs and counts a failure, and returns whether `result` is a success.
     fn report_step(&self, step: &str, cell: Option<CellId>, result: Result<()>) -> bool {
         if let Err(error) = &result {
-            tracing::warn!(cell = cell.map(|cell| cell.0), "cannot archive {step}: {error:#}");
-            self.gateway.metrics.increment_counter(ARCHIVE_FAILURES, "step", step);
+            tracing::warn!(
+                cell = cell.map(|cell| cell.0),
+                "cannot archive {step}: {error:#}"
+            );
+            self.gateway
+                .metrics
+                .increment_counter(ARCHIVE_FAILURES, "step", step);
         }
         result.is_ok()
     }
 
     fn count_object(&self, kind: &str) {
-        self.gateway.metrics.increment_counter(ARCHIVED_OBJECTS, "kind", kind);
+        self.gateway
+            .metrics
+            .increment_counter(ARCHIVED_OBJECTS, "kind", kind);
     }
 
     /// Updates the file that `pastnet status` reads. It is informational, so it is not synced.
     fn update_progress(&self, update: impl FnOnce(&mut ArchiveProgress)) {
-        let mut progress = self.progress.lock().expect("no panic occurs under this lock");
+        let mut progress = self
+            .progress
+            .lock()
+            .expect("no panic occurs under this lock");
         update(&mut progress);
         let write_file = || -> Result<()> {
             std::fs::create_dir_all(&self.directory)?;

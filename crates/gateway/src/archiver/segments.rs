@@ -24,11 +24,18 @@ impl Archiver {
     pub(super) async fn copy_segments(&self, cell: CellId, from_ms: u64) -> Result<()> {
         let registry = self.gateway.client.get_registry();
         let members = registry.get_members(cell).unwrap_or_default();
-        let listings = join_all(members.iter().map(|member| self.list_station_segments(member.station, cell, from_ms))).await;
+        let listings = join_all(
+            members
+                .iter()
+                .map(|member| self.list_station_segments(member.station, cell, from_ms)),
+        )
+        .await;
         let answer_count = listings.iter().flatten().count();
         let mut holders: BTreeMap<SegmentId, Vec<StationId>> = BTreeMap::new();
         for (member, ids) in members.iter().zip(listings) {
-            ids.into_iter().flatten().for_each(|id| holders.entry(id).or_default().push(member.station));
+            ids.into_iter()
+                .flatten()
+                .for_each(|id| holders.entry(id).or_default().push(member.station));
         }
         for id in self.archive.list_segments(cell, from_ms..u64::MAX).await? {
             if self.is_archived_copy_valid(&registry, cell, &id).await? {
@@ -44,7 +51,10 @@ impl Archiver {
         for (id, mut stations) in holders {
             let rotation = usize::from(id.root[0]) % stations.len();
             stations.rotate_left(rotation);
-            match self.download_from_any(cell, id, &stations, &mut failure_counts).await {
+            match self
+                .download_from_any(cell, id, &stations, &mut failure_counts)
+                .await
+            {
                 Some(segment) => {
                     self.archive.save_segment(cell, &segment).await?;
                     self.count_object("segment");
@@ -53,19 +63,32 @@ impl Archiver {
                 None => missing_count += usize::from(stations.len() > usize::from(quorum.k)),
             }
         }
-        ensure!(missing_count == 0, "no station delivered a valid copy of {missing_count} segments");
-        ensure!(answer_count >= quorum.size(), "{answer_count} stations listed their segments; a quorum is {}", quorum.size());
+        ensure!(
+            missing_count == 0,
+            "no station delivered a valid copy of {missing_count} segments"
+        );
+        ensure!(
+            answer_count >= quorum.size(),
+            "{answer_count} stations listed their segments; a quorum is {}",
+            quorum.size()
+        );
         Ok(())
     }
 
     /// A replacement can invalidate one signature of a recent seal. The stations then sign it again.
-    async fn is_archived_copy_valid(&self, registry: &Registry, cell: CellId, id: &SegmentId) -> Result<bool> {
+    async fn is_archived_copy_valid(
+        &self,
+        registry: &Registry,
+        cell: CellId,
+        id: &SegmentId,
+    ) -> Result<bool> {
         if !id.is_signed || !is_near_replacement(registry, cell, id.last_ms) {
             return Ok(true);
         }
         let bytes = self.archive.read_segment(cell, id).await?;
         let has_quorum = |reader: SegmentReader<'_>| {
-            registry.count_signer_slots(&reader.statement(), reader.signatures()) >= registry.parameters().quorum.size()
+            registry.count_signer_slots(&reader.statement(), reader.signatures())
+                >= registry.parameters().quorum.size()
         };
         Ok(SegmentReader::from_bytes(&bytes).is_ok_and(has_quorum))
     }
@@ -75,16 +98,30 @@ impl Archiver {
         Ok(SegmentReader::from_bytes(&self.archive.read_segment(cell, id).await?)?.statement())
     }
 
-    async fn list_station_segments(&self, station: StationId, cell: CellId, mut from_ms: u64) -> Result<BTreeSet<SegmentId>> {
+    async fn list_station_segments(
+        &self,
+        station: StationId,
+        cell: CellId,
+        mut from_ms: u64,
+    ) -> Result<BTreeSet<SegmentId>> {
         let mut ids = BTreeSet::new();
         for _ in 0..MAX_LIST_PAGES {
-            let request = Request::ListSegments { cell, from_ms, to_ms: u64::MAX };
-            let Response::Segments { segments, has_more } = self.gateway.client.request(station, &request).await? else {
+            let request = Request::ListSegments {
+                cell,
+                from_ms,
+                to_ms: u64::MAX,
+            };
+            let Response::Segments { segments, has_more } =
+                self.gateway.client.request(station, &request).await?
+            else {
                 bail!("the station refused to list its segments");
             };
             from_ms = segments.last().map_or(from_ms, |id| id.first_ms);
             ids.extend(segments);
-            ensure!(ids.len() <= MAX_LIST_PAGES * 4096, "the station lists too many segments");
+            ensure!(
+                ids.len() <= MAX_LIST_PAGES * 4096,
+                "the station lists too many segments"
+            );
             if !has_more {
                 return Ok(ids);
             }
@@ -104,26 +141,46 @@ impl Archiver {
             if *failure_count >= MAX_STATION_FAILURES {
                 continue;
             }
-            match timeout(DOWNLOAD_TIMEOUT, self.download_segment(station, cell, id)).await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            match timeout(DOWNLOAD_TIMEOUT, self.download_segment(station, cell, id))
+                .await
+                .unwrap_or_else(|elapsed| Err(elapsed.into()))
+            {
                 Ok(segment) => return Some(segment),
                 Err(error) => {
                     *failure_count += 1;
                     let name = get_station_name(&self.gateway.client.get_registry(), station);
-                    tracing::warn!("{name} did not deliver segment {}: {error:#}", hex::encode(id.root));
+                    tracing::warn!(
+                        "{name} did not deliver segment {}: {error:#}",
+                        hex::encode(id.root)
+                    );
                 }
             }
         }
         None
     }
 
-    async fn download_segment(&self, station: StationId, cell: CellId, id: SegmentId) -> Result<Segment> {
+    async fn download_segment(
+        &self,
+        station: StationId,
+        cell: CellId,
+        id: SegmentId,
+    ) -> Result<Segment> {
         let mut file = Vec::new();
         loop {
-            let request = Request::GetSegment { cell, id, offset: file.len() as u64 };
-            let Response::SegmentChunk { bytes, size_bytes } = self.gateway.client.request(station, &request).await? else {
+            let request = Request::GetSegment {
+                cell,
+                id,
+                offset: file.len() as u64,
+            };
+            let Response::SegmentChunk { bytes, size_bytes } =
+                self.gateway.client.request(station, &request).await?
+            else {
                 bail!("the station refused");
             };
-            ensure!(!bytes.is_empty() && size_bytes <= MAX_SEGMENT_BYTES as u64, "the chunk is empty or the segment is too large");
+            ensure!(
+                !bytes.is_empty() && size_bytes <= MAX_SEGMENT_BYTES as u64,
+                "the chunk is empty or the segment is too large"
+            );
             file.extend(bytes);
             if file.len() as u64 >= size_bytes {
                 break;
@@ -139,21 +196,43 @@ impl Archiver {
 pub(super) fn is_near_replacement(registry: &Registry, cell: CellId, time_ms: u64) -> bool {
     let margin_ms = pastnet_evidence::KEY_PERIOD_MS + 3 * registry.parameters().seal_interval_ms;
     let members = registry.get_members(cell).unwrap_or_default();
-    members.iter().any(|member| member.generation > 0 && member.since_ms.abs_diff(time_ms) <= margin_ms)
+    members
+        .iter()
+        .any(|member| member.generation > 0 && member.since_ms.abs_diff(time_ms) <= margin_ms)
 }
 
 /// Parses `file`, recomputes its root, and keeps only the signatures that are valid and count.
-fn verify_segment(registry: &Registry, cell: CellId, id: SegmentId, file: &[u8]) -> Result<Segment> {
+fn verify_segment(
+    registry: &Registry,
+    cell: CellId,
+    id: SegmentId,
+    file: &[u8],
+) -> Result<Segment> {
     let (mut segment, _) = Segment::parse(file).context("the segment is malformed")?;
     let statement = segment.statement();
-    ensure!(segment.id() == id && statement.cell == cell, "the segment is not the requested one");
-    let (digest, mut verifier) = (statement.digest(&registry.fingerprint()), SignatureVerifier::default());
+    ensure!(
+        segment.id() == id && statement.cell == cell,
+        "the segment is not the requested one"
+    );
+    let (digest, mut verifier) = (
+        statement.digest(&registry.fingerprint()),
+        SignatureVerifier::default(),
+    );
     let mut signatures = segment.signatures().to_vec();
     signatures.retain(|signature| {
-        registry.get_signer_tenure(cell, signature, &statement.root).is_some() && verifier.verify(registry, &digest, signature).is_ok()
+        registry
+            .get_signer_tenure(cell, signature, &statement.root)
+            .is_some()
+            && verifier.verify(registry, &digest, signature).is_ok()
     });
-    let (slot_count, quorum_size) = (registry.count_signer_slots(&statement, &signatures), registry.parameters().quorum.size());
-    ensure!(!id.is_signed || slot_count >= quorum_size, "the seal has {slot_count} valid signatures; a quorum is {quorum_size}");
+    let (slot_count, quorum_size) = (
+        registry.count_signer_slots(&statement, &signatures),
+        registry.parameters().quorum.size(),
+    );
+    ensure!(
+        !id.is_signed || slot_count >= quorum_size,
+        "the seal has {slot_count} valid signatures; a quorum is {quorum_size}"
+    );
     segment.set_signatures(signatures);
     Ok(segment)
 }
