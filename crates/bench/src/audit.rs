@@ -47,7 +47,10 @@ struct SensorAudit {
 
 impl SensorAudit {
     fn new(record: &SensorRecord) -> Self {
-        Self { counts: Audit::default(), is_returned: vec![false; record.readings.len()] }
+        Self {
+            counts: Audit::default(),
+            is_returned: vec![false; record.readings.len()],
+        }
     }
 
     fn check_reading(&mut self, sensor: SensorId, record: &SensorRecord, reading: &Reading) {
@@ -71,7 +74,9 @@ impl SensorAudit {
 
     fn finish(mut self, record: &SensorRecord) -> Audit {
         let readings = record.readings.iter().zip(self.is_returned);
-        self.counts.lost = readings.filter(|(reading, is_returned)| reading.is_acked && !is_returned).count() as u64;
+        self.counts.lost = readings
+            .filter(|(reading, is_returned)| reading.is_acked && !is_returned)
+            .count() as u64;
         self.counts
     }
 }
@@ -80,23 +85,33 @@ pub(crate) async fn audit_readings(client: &Client, recorder: &Recorder) -> Audi
     let started_at = Instant::now();
     let mut cells = BTreeMap::<CellId, BTreeMap<SensorId, SensorRecord>>::new();
     for (sensor, record) in &recorder.sensors {
-        cells.entry(sensor.cell()).or_default().insert(*sensor, record.clone());
+        cells
+            .entry(sensor.cell())
+            .or_default()
+            .insert(*sensor, record.clone());
     }
     let concurrency = std::thread::available_parallelism().map_or(1, usize::from);
-    let tasks = cells.into_values().map(|records| tokio::spawn(audit_cell(client.clone(), records)));
+    let tasks = cells
+        .into_values()
+        .map(|records| tokio::spawn(audit_cell(client.clone(), records)));
     let mut results = futures::stream::iter(tasks).buffer_unordered(concurrency);
     let mut audit = Audit::default();
     while let Some(result) = results.next().await {
         audit.add_counts(&result.expect("the audit does not panic"));
     }
-    Audit { duration_s: started_at.elapsed().as_secs_f64(), ..audit }
+    Audit {
+        duration_s: started_at.elapsed().as_secs_f64(),
+        ..audit
+    }
 }
 
 async fn audit_cell(client: Client, mut records: BTreeMap<SensorId, SensorRecord>) -> Audit {
     let mut total = Audit::default();
     for read_count in 1..=MAX_READ_COUNT {
-        let mut audits: BTreeMap<_, _> =
-            records.iter().map(|(sensor, record)| (*sensor, SensorAudit::new(record))).collect();
+        let mut audits: BTreeMap<_, _> = records
+            .iter()
+            .map(|(sensor, record)| (*sensor, SensorAudit::new(record)))
+            .collect();
         let mut pages = client.read(Query::new(records.keys().copied().collect(), 0, u64::MAX));
         let mut has_failed = false;
         while let Some(result) = pages.next().await {
@@ -105,7 +120,10 @@ async fn audit_cell(client: Client, mut records: BTreeMap<SensorId, SensorRecord
             for series in page.iter().flat_map(|page| &page.series) {
                 let (audit, record) = (audits.get_mut(&series.sensor), records.get(&series.sensor));
                 if let (Some(audit), Some(record)) = (audit, record) {
-                    series.readings.iter().for_each(|reading| audit.check_reading(series.sensor, record, reading));
+                    series
+                        .readings
+                        .iter()
+                        .for_each(|reading| audit.check_reading(series.sensor, record, reading));
                 }
             }
         }
@@ -136,13 +154,23 @@ mod tests {
     #[test]
     fn audit_detects_each_kind_of_deviation() {
         let sensor = SensorId(3);
-        let taken = TakenRecord { timestamp_offset_ms: 50, taken_offset_ms: 50, is_acked: true };
+        let taken = TakenRecord {
+            timestamp_offset_ms: 50,
+            taken_offset_ms: 50,
+            is_acked: true,
+        };
         let mut record = SensorRecord::default();
         record.readings = vec![taken; 5];
         let create_reading = |index, timestamp_ms, value_sensor, verdict| {
             let values = [Some(generate_value(value_sensor, index, 0))];
             let payload = Payload::encode(ClockError::from_ms(1), 0, &values).unwrap();
-            Reading { index, timestamp_ms, payload: payload[..].into(), verdict, received_at_s: None }
+            Reading {
+                index,
+                timestamp_ms,
+                payload: payload[..].into(),
+                verdict,
+                received_at_s: None,
+            }
         };
         let mut audit = SensorAudit::new(&record);
         for reading in [
@@ -155,7 +183,13 @@ mod tests {
         ] {
             audit.check_reading(sensor, &record, &reading);
         }
-        let expected = Audit { verified: 1, unverified: 1, lost: 3, wrong: 4, duration_s: 0.0 };
+        let expected = Audit {
+            verified: 1,
+            unverified: 1,
+            lost: 3,
+            wrong: 4,
+            duration_s: 0.0,
+        };
         assert_eq!(audit.finish(&record), expected);
     }
 }

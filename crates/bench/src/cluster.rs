@@ -52,14 +52,25 @@ impl Cluster {
     pub fn start(executable: &Path, options: &BenchOptions, spec: &DeploymentSpec) -> Result<Self> {
         let started_at = Instant::now();
         let directory = TempDir::with_prefix_in("pastnet-bench-", &options.directory)
-            .with_context(|| format!("cannot create a directory in {}", options.directory.display()))?;
+            .with_context(|| {
+                format!(
+                    "cannot create a directory in {}",
+                    options.directory.display()
+                )
+            })?;
         let deployment = Deployment::create(&directory.path().join("deployment"), spec)?;
         let provisioning_time = started_at.elapsed();
         let registry = deployment.load_registry()?;
         let mut services = BTreeMap::new();
         for station in deployment.list_local_stations()? {
-            std::fs::write(station.get_directory().join(TUNING_FILE_NAME), options.tuning.join("\n"))?;
-            services.insert(station.station, Service::for_station(&deployment, &station, Some(&registry)));
+            std::fs::write(
+                station.get_directory().join(TUNING_FILE_NAME),
+                options.tuning.join("\n"),
+            )?;
+            services.insert(
+                station.station,
+                Service::for_station(&deployment, &station, Some(&registry)),
+            );
         }
         let mut cluster = Self {
             deployment,
@@ -71,11 +82,19 @@ impl Cluster {
             children: Vec::new(),
             _directory: directory,
         };
-        tracing::info!("starting {} stations in {}", options.station_count, cluster.deployment.get_directory().display());
+        tracing::info!(
+            "starting {} stations in {}",
+            options.station_count,
+            cluster.deployment.get_directory().display()
+        );
         let started_at = Instant::now();
         let outcome = start_services(executable, &cluster.list_services(), START_TIMEOUT)?;
         (cluster.children, cluster.start_time) = (outcome.children, started_at.elapsed());
-        ensure!(outcome.catching_up.is_empty(), "not serving: {}", outcome.catching_up.join(", "));
+        ensure!(
+            outcome.catching_up.is_empty(),
+            "not serving: {}",
+            outcome.catching_up.join(", ")
+        );
         Ok(cluster)
     }
 
@@ -84,14 +103,21 @@ impl Cluster {
         let fetch_report = |(station, service): (&StationId, &Service)| {
             let report = match self.killed.get(station) {
                 Some(report) => report.clone(),
-                None => service
-                    .fetch_report(REPORT_TIMEOUT)
-                    .with_context(|| format!("{} failed ({})", service.name, service.read_last_error()))?,
+                None => service.fetch_report(REPORT_TIMEOUT).with_context(|| {
+                    format!("{} failed ({})", service.name, service.read_last_error())
+                })?,
             };
             Ok((*station, report))
         };
         let at_ms = get_wall_time_ms();
-        Ok(Snapshot { at_ms, reports: self.services.par_iter().map(fetch_report).collect::<Result<_>>()? })
+        Ok(Snapshot {
+            at_ms,
+            reports: self
+                .services
+                .par_iter()
+                .map(fetch_report)
+                .collect::<Result<_>>()?,
+        })
     }
 
     /// Kills the `count` relays that have heard the most frames, passing over any whose loss would
@@ -105,7 +131,8 @@ impl Cluster {
         let groups = self.list_failure_groups()?;
         for (station, report) in candidates {
             let is_tolerated = |(stations, max_failures): &(Vec<StationId>, usize)| {
-                let is_down = |member: &&StationId| **member == station || self.killed.contains_key(member);
+                let is_down =
+                    |member: &&StationId| **member == station || self.killed.contains_key(member);
                 stations.iter().filter(is_down).count() <= *max_failures
             };
             if self.killed.len() < count && groups.iter().all(is_tolerated) {
@@ -114,7 +141,10 @@ impl Cluster {
             }
         }
         let killed_count = self.killed.len();
-        ensure!(killed_count == count, "only {killed_count} stations can fail; expected {count}");
+        ensure!(
+            killed_count == count,
+            "only {killed_count} stations can fail; expected {count}"
+        );
         Ok(())
     }
 
@@ -128,16 +158,27 @@ impl Cluster {
         let cell_groups = self.registry.list_cells().into_iter().map(|cell| {
             let members = self.registry.get_members(cell).unwrap_or_default();
             let stations = members.iter().map(|member| member.station).collect();
-            (stations, usize::from(self.registry.parameters().quorum.f) - 1)
+            (
+                stations,
+                usize::from(self.registry.parameters().quorum.f) - 1,
+            )
         });
         Ok(relay_groups.chain(cell_groups).collect())
     }
 
     /// Returns the counters once no reading has been certified for more than a testimony interval.
     pub fn wait_for_certificates(&self, stop: &AtomicBool) -> Result<Snapshot> {
-        let interval = Duration::from_millis(self.registry.parameters().testimony_interval_ms + 1000);
+        let interval =
+            Duration::from_millis(self.registry.parameters().testimony_interval_ms + 1000);
         let count_certified = |snapshot: &Snapshot| {
-            snapshot.sum_counter(|report| report.status.slots.iter().map(|slot| slot.certified_readings as f64).sum())
+            snapshot.sum_counter(|report| {
+                report
+                    .status
+                    .slots
+                    .iter()
+                    .map(|slot| slot.certified_readings as f64)
+                    .sum()
+            })
         };
         let deadline = Instant::now() + SETTLE_TIMEOUT;
         let mut snapshot = self.take_snapshot()?;
@@ -161,6 +202,8 @@ impl Drop for Cluster {
         if let Err(error) = stop_services(&self.list_services()) {
             tracing::warn!("cannot stop the stations: {error:#}");
         }
-        self.children.iter_mut().for_each(|child| drop(child.wait()));
+        self.children
+            .iter_mut()
+            .for_each(|child| drop(child.wait()));
     }
 }

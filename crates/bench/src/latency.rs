@@ -48,7 +48,17 @@ impl LatencyHistogram {
 
 impl std::fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { p50, p90, p99, p999, max, .. } = self;
-        write!(formatter, "p50 {p50}, p90 {p90}, p99 {p99}, p99.9 {p999}, max {max}")
+        let Self {
+            p50,
+            p90,
+            p99,
+            p999,
+            max,
+            ..
+        } = self;
+        write!(
+            formatter,
+            "p50 {p50}, p90 {p90}, p99 {p99}, p99.9 {p999}, max {max}"
+        )
     }
 }

@@ -55,11 +55,24 @@ pub fn run_benchmark(executable: &Path, options: &BenchOptions) -> Result<BenchR
     let load = run_load(&mut cluster, &mut fleet, &traffic, options)?;
     let settled = cluster.wait_for_certificates(&options.stop)?;
     let verification = observer.finish(&runtime, &load.recorder);
-    ensure!(!options.stop.load(Ordering::Relaxed), "the benchmark was interrupted");
+    ensure!(
+        !options.stop.load(Ordering::Relaxed),
+        "the benchmark was interrupted"
+    );
 
-    tracing::info!("checking {} readings through quorum reads", load.fleet.taken_count);
+    tracing::info!(
+        "checking {} readings through quorum reads",
+        load.fleet.taken_count
+    );
     let audit = runtime.block_on(audit::audit_readings(&client, &load.recorder));
-    Ok(BenchReport::new(options, &cluster, &load, &settled, &verification, audit))
+    Ok(BenchReport::new(
+        options,
+        &cluster,
+        &load,
+        &settled,
+        &verification,
+        audit,
+    ))
 }
 
 /// Runs the fleet, and meanwhile takes the snapshots and kills stations on schedule.
@@ -88,7 +101,9 @@ fn run_load(
     };
     std::thread::scope(|scope| {
         let generator = scope.spawn(|| {
-            let result = fleet.run(&run_options, |_| Recorder::new(traffic, start_ms, kill_at_ms));
+            let result = fleet.run(&run_options, |_| {
+                Recorder::new(traffic, start_ms, kill_at_ms)
+            });
             (result, started_at.elapsed())
         });
         let snapshots = (|| {
@@ -104,7 +119,10 @@ fn run_load(
         let ((warmed_up, finished), (fleet, recorders)) = (snapshots?, result?);
         Ok(LoadOutcome {
             fleet,
-            recorder: recorders.into_iter().reduce(Recorder::merge).expect("a fleet has a worker"),
+            recorder: recorders
+                .into_iter()
+                .reduce(Recorder::merge)
+                .expect("a fleet has a worker"),
             elapsed,
             generator_cpu_seconds: ProcessUsage::measure().cpu_seconds - initial_cpu_seconds,
             initial,
@@ -115,5 +133,8 @@ fn run_load(
 }
 
 fn get_wall_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_millis() as u64
 }

@@ -49,7 +49,11 @@ pub(crate) struct Observer {
 impl Observer {
     /// Starts one task per cell. The observed sensors are evenly spaced over all sensors.
     pub fn start(runtime: &Runtime, client: &Client, options: &BenchOptions) -> Self {
-        let sensors: Vec<SensorId> = client.get_registry().list_sensors().map(|(id, _)| id).collect();
+        let sensors: Vec<SensorId> = client
+            .get_registry()
+            .list_sensors()
+            .map(|(id, _)| id)
+            .collect();
         let count = options.observed_sensor_count.min(sensors.len());
         let mut cells = BTreeMap::<CellId, Vec<SensorId>>::new();
         for sensor in (0..count).map(|index| sensors[index * sensors.len() / count]) {
@@ -59,9 +63,18 @@ impl Observer {
         let (cell_count, interval) = (cells.len() as u32, options.poll_interval);
         let spawn_task = |(sensors, index): (Vec<SensorId>, u32)| {
             let delay = interval * index / cell_count;
-            runtime.spawn(observe_cell(client.clone(), sensors, delay, interval, is_finishing.clone()))
+            runtime.spawn(observe_cell(
+                client.clone(),
+                sensors,
+                delay,
+                interval,
+                is_finishing.clone(),
+            ))
         };
-        Self { tasks: cells.into_values().zip(0..).map(spawn_task).collect(), is_finishing }
+        Self {
+            tasks: cells.into_values().zip(0..).map(spawn_task).collect(),
+            is_finishing,
+        }
     }
 
     /// Polls once more and compares the observations with what the sensors took.
@@ -70,7 +83,11 @@ impl Observer {
         let mut verification = Verification::default();
         for task in self.tasks {
             for (sensor, progress) in runtime.block_on(task).expect("the observer does not panic") {
-                for index in 0..recorder.sensors.get(&sensor).map_or(0, |record| record.readings.len()) {
+                for index in 0..recorder
+                    .sensors
+                    .get(&sensor)
+                    .map_or(0, |record| record.readings.len())
+                {
                     let latency_ms = progress.latencies_ms.get(index).copied().flatten();
                     let latency_ms = latency_ms.map_or(MAX_LOOKBACK_MS, u64::from);
                     verification.reading_count += 1;
@@ -90,25 +107,40 @@ async fn observe_cell(
     interval: Duration,
     is_finishing: Arc<AtomicBool>,
 ) -> BTreeMap<SensorId, Progress> {
-    let mut progress: BTreeMap<_, _> = sensors.iter().map(|sensor| (*sensor, Progress::default())).collect();
+    let mut progress: BTreeMap<_, _> = sensors
+        .iter()
+        .map(|sensor| (*sensor, Progress::default()))
+        .collect();
     let mut timer = tokio::time::interval_at(Instant::now() + delay, interval);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         timer.tick().await;
         let is_last_poll = is_finishing.load(Ordering::Relaxed);
-        let settled_ms = progress.values().map(|progress| progress.settled_ms).min().unwrap_or(0);
+        let settled_ms = progress
+            .values()
+            .map(|progress| progress.settled_ms)
+            .min()
+            .unwrap_or(0);
         let from_ms = settled_ms.max(get_wall_time_ms() - MAX_LOOKBACK_MS);
         let mut pages = client.read(Query::new(sensors.clone(), from_ms, u64::MAX));
         while let Some(Ok(page)) = pages.next().await {
             let now_ms = get_wall_time_ms();
             for series in &page.series {
                 let progress = progress.entry(series.sensor).or_default();
-                for reading in series.readings.iter().filter(|reading| reading.verdict == Verdict::Verified) {
+                for reading in series
+                    .readings
+                    .iter()
+                    .filter(|reading| reading.verdict == Verdict::Verified)
+                {
                     let index = reading.index as usize;
-                    progress.latencies_ms.resize(progress.latencies_ms.len().max(index + 1), None);
-                    progress.latencies_ms[index].get_or_insert(now_ms.saturating_sub(reading.timestamp_ms) as u32);
+                    progress
+                        .latencies_ms
+                        .resize(progress.latencies_ms.len().max(index + 1), None);
+                    progress.latencies_ms[index]
+                        .get_or_insert(now_ms.saturating_sub(reading.timestamp_ms) as u32);
                     if index == progress.next_index {
-                        (progress.next_index, progress.settled_ms) = (index + 1, reading.timestamp_ms);
+                        (progress.next_index, progress.settled_ms) =
+                            (index + 1, reading.timestamp_ms);
                     }
                 }
             }

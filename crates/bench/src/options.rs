@@ -47,16 +47,28 @@ pub struct BenchOptions {
 
 impl BenchOptions {
     pub(crate) fn validate(&self) -> Result<()> {
-        ensure!(self.sensor_count > 0, "the sensor count is 0; expected at least 1");
-        ensure!(self.blocks_per_frame > 0, "the blocks per frame are 0; expected at least 1");
+        ensure!(
+            self.sensor_count > 0,
+            "the sensor count is 0; expected at least 1"
+        );
+        ensure!(
+            self.blocks_per_frame > 0,
+            "the blocks per frame are 0; expected at least 1"
+        );
         let loss = self.radio_loss;
-        ensure!((0.0..1.0).contains(&loss), "the radio loss is {loss}; expected 0 up to 1");
+        ensure!(
+            (0.0..1.0).contains(&loss),
+            "the radio loss is {loss}; expected 0 up to 1"
+        );
         let duration = self.duration;
         ensure!(
             (1..=86_400).contains(&duration.as_secs()),
             "the duration is {duration:?}; expected 1 s to 24 h"
         );
-        if let Load::Paced { readings_per_second: rate } = self.load {
+        if let Load::Paced {
+            readings_per_second: rate,
+        } = self.load
+        {
             let limit = self.sensor_count as f64 * 10.0;
             ensure!(
                 rate > 0.0 && rate <= limit,
@@ -70,7 +82,9 @@ impl BenchOptions {
     pub(crate) fn get_thread_count(&self) -> usize {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         self.thread_count.unwrap_or(match self.load {
-            Load::Paced { readings_per_second } => (readings_per_second / 20_000.0).ceil() as usize,
+            Load::Paced {
+                readings_per_second,
+            } => (readings_per_second / 20_000.0).ceil() as usize,
             Load::Saturated => (self.station_count / 3).min(core_count / 3).max(1),
         })
     }

@@ -66,17 +66,30 @@ impl SteadyRates {
         let (first, last) = (&load.warmed_up, &load.finished);
         let seconds = (last.at_ms - first.at_ms) as f64 / 1000.0;
         let reading_count = load.recorder.count_taken(first.at_ms, last.at_ms) as f64;
-        let get_increase = |get_counter: fn(&StationReport) -> f64| last.sum_counter(get_counter) - first.sum_counter(get_counter);
+        let get_increase = |get_counter: fn(&StationReport) -> f64| {
+            last.sum_counter(get_counter) - first.sum_counter(get_counter)
+        };
         let report_pairs = first.reports.values().zip(last.reports.values());
-        let max_fsyncs = report_pairs.map(|(first, last)| last.process.fsyncs - first.process.fsyncs).max();
+        let max_fsyncs = report_pairs
+            .map(|(first, last)| last.process.fsyncs - first.process.fsyncs)
+            .max();
         Self {
             station_cores: get_increase(|report| report.process.cpu_seconds) / seconds,
-            mean_fsyncs_per_second: get_increase(|report| report.process.fsyncs as f64) / seconds / last.reports.len() as f64,
+            mean_fsyncs_per_second: get_increase(|report| report.process.fsyncs as f64)
+                / seconds
+                / last.reports.len() as f64,
             max_fsyncs_per_second: max_fsyncs.unwrap_or(0) as f64 / seconds,
-            backhaul_bytes_per_reading: get_increase(|report| report.backhaul.peer_wire_bytes as f64) / reading_count,
-            backhaul_message_bytes_per_reading: get_increase(|report| report.backhaul.peer_message_bytes as f64) / reading_count,
-            backhaul_packets_per_reading: get_increase(|report| report.backhaul.peer_segments as f64) / reading_count,
-            wakeups_per_reading: get_increase(|report| report.loop_iterations as f64) / reading_count,
+            backhaul_bytes_per_reading: get_increase(|report| {
+                report.backhaul.peer_wire_bytes as f64
+            }) / reading_count,
+            backhaul_message_bytes_per_reading: get_increase(|report| {
+                report.backhaul.peer_message_bytes as f64
+            }) / reading_count,
+            backhaul_packets_per_reading: get_increase(|report| {
+                report.backhaul.peer_segments as f64
+            }) / reading_count,
+            wakeups_per_reading: get_increase(|report| report.loop_iterations as f64)
+                / reading_count,
             dropped_peer_messages: get_increase(|report| report.backhaul.dropped_messages as f64),
         }
     }
@@ -93,11 +106,18 @@ impl BenchReport {
     ) -> Self {
         let (fleet, recorder) = (load.fleet, &load.recorder);
         let get_cpu_seconds = |report: &StationReport| report.process.cpu_seconds;
-        let cpu_seconds = settled.sum_counter(get_cpu_seconds) - load.initial.sum_counter(get_cpu_seconds);
-        let slots = settled.reports.values().flat_map(|report| &report.status.slots);
+        let cpu_seconds =
+            settled.sum_counter(get_cpu_seconds) - load.initial.sum_counter(get_cpu_seconds);
+        let slots = settled
+            .reports
+            .values()
+            .flat_map(|report| &report.status.slots);
         let sealed_count: u64 = slots.clone().map(|slot| slot.sealed_readings).sum();
         let certified_count: u64 = slots.map(|slot| slot.certified_readings).sum();
-        let peaks_mb = settled.reports.values().map(|report| report.process.peak_resident_bytes as f64 / 1e6);
+        let peaks_mb = settled
+            .reports
+            .values()
+            .map(|report| report.process.peak_resident_bytes as f64 / 1e6);
         let ack_seconds = recorder.last_ack_ms.saturating_sub(recorder.start_ms) as f64 / 1000.0;
         Self {
             is_correct: fleet.taken_count > 0
@@ -106,15 +126,23 @@ impl BenchReport {
             options: options.clone(),
             fleet,
             audit,
-            readings_per_second: audit.verified as f64 / ack_seconds.max(options.duration.as_secs_f64()),
+            readings_per_second: audit.verified as f64
+                / ack_seconds.max(options.duration.as_secs_f64()),
             readings_per_station_cpu_second: audit.verified as f64 / cpu_seconds,
             sealed_share: sealed_count as f64 / certified_count as f64,
-            share_verified_within_60s: (verification.reading_count > 0)
-                .then(|| verification.within_deadline_count as f64 / verification.reading_count as f64),
+            share_verified_within_60s: (verification.reading_count > 0).then(|| {
+                verification.within_deadline_count as f64 / verification.reading_count as f64
+            }),
             verification_latency_ms: verification.latency.compute_percentiles(),
             ack_latency_ms: recorder.ack_latency.compute_percentiles(),
-            quiet_ack_latency_ms: recorder.quiet_ack_latency.compute_percentiles().filter(|_| options.load == Load::Saturated),
-            ack_latency_after_kill_ms: recorder.ack_latency_after_kill.compute_percentiles().filter(|_| options.killed_station_count > 0),
+            quiet_ack_latency_ms: recorder
+                .quiet_ack_latency
+                .compute_percentiles()
+                .filter(|_| options.load == Load::Saturated),
+            ack_latency_after_kill_ms: recorder
+                .ack_latency_after_kill
+                .compute_percentiles()
+                .filter(|_| options.killed_station_count > 0),
             radio_uplink_bytes_per_reading: fleet.frame_bytes as f64 / fleet.taken_count as f64,
             radio_downlink_bytes_per_reading: fleet.reply_bytes as f64 / fleet.taken_count as f64,
             max_resident_mb: peaks_mb.clone().fold(0.0, f64::max),

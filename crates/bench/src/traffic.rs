@@ -32,15 +32,22 @@ pub(crate) fn build_spec(options: &BenchOptions) -> DeploymentSpec {
     };
     let total = options.sensor_count;
     let classes: Vec<SensorClass> = match options.load {
-        Load::Paced { readings_per_second } => {
+        Load::Paced {
+            readings_per_second,
+        } => {
             let mean_period_ms = 1000.0 * total as f64 / readings_per_second;
             let mut counts = PACED_CLASSES.map(|(share, _)| (share * total as f64) as usize);
             counts[1] = total - counts[0] - counts[2];
-            let periods_ms = PACED_CLASSES.map(|(_, factor)| (factor * mean_period_ms).round() as u64);
-            (0..3).map(|index| create_class(counts[index], periods_ms[index], options.window_length)).collect()
+            let periods_ms =
+                PACED_CLASSES.map(|(_, factor)| (factor * mean_period_ms).round() as u64);
+            (0..3)
+                .map(|index| create_class(counts[index], periods_ms[index], options.window_length))
+                .collect()
         }
         Load::Saturated => {
-            let window_length = options.window_length.or(Some(get_default_window_length(QUIET_PERIOD_MS)));
+            let window_length = options
+                .window_length
+                .or(Some(get_default_window_length(QUIET_PERIOD_MS)));
             vec![
                 create_class(total.div_ceil(2), SATURATING_PERIOD_MS, window_length),
                 create_class(total / 2, QUIET_PERIOD_MS, window_length),
@@ -51,9 +58,13 @@ pub(crate) fn build_spec(options: &BenchOptions) -> DeploymentSpec {
     spec.parameters.seal_interval_ms = options.seal_interval_ms;
     spec.parameters.witness_length = options.witness_length;
     if options.load != Load::Saturated {
-        let busy_station_count = (options.station_count as f64 * BUSY_STATION_SHARE).ceil() as usize;
+        let busy_station_count =
+            (options.station_count as f64 * BUSY_STATION_SHARE).ceil() as usize;
         let busy_stations = spec.stations[..busy_station_count].iter().cycle();
-        for (sensor, station) in spec.sensors[..classes[0].count].iter_mut().zip(busy_stations) {
+        for (sensor, station) in spec.sensors[..classes[0].count]
+            .iter_mut()
+            .zip(busy_stations)
+        {
             sensor.coordinates = station.coordinates;
         }
     }
@@ -72,7 +83,9 @@ impl Traffic {
     pub fn new(options: &BenchOptions, registry: &Registry) -> Self {
         let saturating_sensors = registry
             .list_sensors()
-            .filter(|(_, sensor)| options.load == Load::Saturated && sensor.sample_period_ms == SATURATING_PERIOD_MS)
+            .filter(|(_, sensor)| {
+                options.load == Load::Saturated && sensor.sample_period_ms == SATURATING_PERIOD_MS
+            })
             .map(|(id, _)| id);
         Self {
             saturating_sensors: Arc::new(saturating_sensors.collect()),
@@ -107,7 +120,8 @@ pub(crate) struct SensorRecord {
 
 impl SensorRecord {
     pub fn get_timestamp_ms(&self, reading: &TakenRecord) -> u64 {
-        self.start_ms.saturating_add_signed(reading.timestamp_offset_ms.into())
+        self.start_ms
+            .saturating_add_signed(reading.timestamp_offset_ms.into())
     }
 }
 
@@ -142,8 +156,10 @@ impl Recorder {
         self.sensors.extend(other.sensors);
         self.last_ack_ms = self.last_ack_ms.max(other.last_ack_ms);
         self.ack_latency.add_histogram(&other.ack_latency);
-        self.quiet_ack_latency.add_histogram(&other.quiet_ack_latency);
-        self.ack_latency_after_kill.add_histogram(&other.ack_latency_after_kill);
+        self.quiet_ack_latency
+            .add_histogram(&other.quiet_ack_latency);
+        self.ack_latency_after_kill
+            .add_histogram(&other.ack_latency_after_kill);
         self
     }
 
@@ -151,7 +167,9 @@ impl Recorder {
     pub fn count_taken(&self, from_ms: u64, to_ms: u64) -> u64 {
         let range = self.compute_offset_ms(from_ms)..self.compute_offset_ms(to_ms);
         let readings = self.sensors.values().flat_map(|sensor| &sensor.readings);
-        readings.filter(|reading| range.contains(&reading.taken_offset_ms)).count() as u64
+        readings
+            .filter(|reading| range.contains(&reading.taken_offset_ms))
+            .count() as u64
     }
 
     fn compute_offset_ms(&self, time_ms: u64) -> i32 {
@@ -162,22 +180,38 @@ impl Recorder {
 impl Workload for Recorder {
     fn get_pace(&mut self, sensor: &SensorInfo) -> Pace {
         let is_saturating = self.traffic.saturating_sensors.contains(&sensor.id);
-        let record = SensorRecord { start_ms: self.start_ms, readings: Vec::new(), is_saturating };
+        let record = SensorRecord {
+            start_ms: self.start_ms,
+            readings: Vec::new(),
+            is_saturating,
+        };
         self.sensors.insert(sensor.id, record);
         match is_saturating {
-            true => Pace::Saturate { readings_per_turn: self.traffic.blocks_per_frame.into() },
+            true => Pace::Saturate {
+                readings_per_turn: self.traffic.blocks_per_frame.into(),
+            },
             false => Pace::Grid,
         }
     }
 
-    fn on_taken(&mut self, sensor: &SensorInfo, reading: TakenReading, _: &[Option<Decimal>], at_ms: u64) {
+    fn on_taken(
+        &mut self,
+        sensor: &SensorInfo,
+        reading: TakenReading,
+        _: &[Option<Decimal>],
+        at_ms: u64,
+    ) {
         let record = TakenRecord {
             timestamp_offset_ms: self.compute_offset_ms(reading.timestamp_ms),
             taken_offset_ms: self.compute_offset_ms(at_ms),
             is_acked: false,
         };
         let readings = &mut self.sensors.entry(sensor.id).or_default().readings;
-        assert_eq!(reading.index as usize, readings.len(), "a new sensor's indices are consecutive");
+        assert_eq!(
+            reading.index as usize,
+            readings.len(),
+            "a new sensor's indices are consecutive"
+        );
         readings.push(record);
     }
 

@@ -84,7 +84,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         sensor_count: arguments.sensors,
         load: match arguments.saturate {
             true => Load::Saturated,
-            false => Load::Paced { readings_per_second: arguments.rate },
+            false => Load::Paced {
+                readings_per_second: arguments.rate,
+            },
         },
         duration: arguments.duration,
         blocks_per_frame: arguments.blocks_per_frame,
@@ -110,6 +112,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     } else {
         print!("{report}");
     }
-    ensure!(report.is_correct, "not every reading was acked and verified as taken");
+    ensure!(
+        report.is_correct,
+        "not every reading was acked and verified as taken"
+    );
     Ok(ExitCode::SUCCESS)
 }
