@@ -61,6 +61,8 @@ pub enum Event {
     Withdrawn { id: String, at_ms: u64 },
     /// A reader finished a query.
     Query(Query),
+    /// The driver sampled the stations' resource use.
+    Usage(Usage),
     /// A fault started or ended. Informational.
     Fault { description: String, at_ms: u64 },
     /// The driver saw a violation that queries cannot show, such as a panic or a leaked key.
@@ -160,6 +162,16 @@ pub enum Verdict {
     Pending,
 }
 
+/// The largest value of each resource over the stations that answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub resident_bytes: u64,
+    pub open_descriptors: u64,
+    pub unsealed_readings: u64,
+    pub log_bytes: u64,
+    pub at_ms: u64,
+}
+
 /// A property that the checker tests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -198,7 +210,7 @@ impl Event {
             | Self::Sensor(SensorFacts { at_ms, .. })
             | Self::Taken(Reading { at_ms, .. })
             | Self::Forged(Reading { at_ms, .. })
-            | Self::Query(Query { at_ms, .. })
+            | Self::Query(Query { at_ms, .. }) | Self::Usage(Usage { at_ms, .. })
             | Self::Acked { at_ms, .. }
             | Self::Skipped { at_ms, .. }
             | Self::Destroyed { at_ms, .. }

@@ -3,9 +3,11 @@
 pub mod checker;
 mod forgery;
 pub mod history;
+pub mod processes;
 mod recorder;
 pub mod scenario;
 mod schedule;
+mod settling;
 pub mod simulator;
 mod station;
 mod timeline;

@@ -248,6 +248,31 @@ impl Timeline {
             })
     }
 
+    /// Returns whether a fault other than a delay impairs `station` at `now_ms`.
+    pub fn is_impaired(&self, station: StationId, now_ms: u64) -> bool {
+        self.faults.iter().any(|fault| {
+            fault.is_active(now_ms) && fault.impairs_stations() && !matches!(fault.kind, FaultKind::Slow { .. }) && fault.stations.contains(&station)
+        })
+    }
+
+    /// Returns whether `station` has a delay or a fault that acts inside its process.
+    pub fn needs_wrapper(&self, station: StationId) -> bool {
+        let acts_inside = |fault: &ScheduledFault| {
+            fault.impairs_stations()
+                && !matches!(fault.kind, FaultKind::Crash {} | FaultKind::Pause {} | FaultKind::EmptyDisk {} | FaultKind::OldDisk { .. } | FaultKind::CorruptDisk { .. })
+        };
+        self.get_backhaul_delay_ms(station) > 0 || self.faults.iter().any(|fault| fault.stations.contains(&station) && acts_inside(fault))
+    }
+
+    /// Returns the timeline without the faults of other nodes. Each end of a cut link enforces its own faults.
+    pub fn extract_station_part(&self, station: StationId) -> Self {
+        Self {
+            faults: self.faults.iter().filter(|fault| fault.stations.contains(&station)).cloned().collect(),
+            backhaul_delays_ms: self.backhaul_delays_ms.clone(),
+            ..*self
+        }
+    }
+
     /// Returns whether no fault impairs `station` at any time.
     pub fn is_always_healthy(&self, station: StationId) -> bool {
         !self
@@ -258,21 +283,9 @@ impl Timeline {
 
     /// Returns whether faults without an end jam `sensor` or impair every station that it hears.
     pub fn is_isolated(&self, sensor: &SensorPlan) -> bool {
-        let list_permanent = || self.faults.iter().filter(|fault| fault.end_ms == NEVER);
-        let is_impaired = |station| {
-            list_permanent().any(|fault| {
-                fault.impairs_stations()
-                    && !matches!(fault.kind, FaultKind::Slow { .. })
-                    && fault.stations.contains(station)
-            })
-        };
-        sensor.audible_stations.iter().all(is_impaired)
-            || list_permanent().any(|fault| {
-                matches!(
-                    fault.kind,
-                    FaultKind::Jam { .. } | FaultKind::SensorPowerLoss { .. }
-                ) && fault.sensors.contains(&sensor.id)
-            })
+        let is_silencing = |fault: &ScheduledFault| matches!(fault.kind, FaultKind::Jam { .. } | FaultKind::SensorPowerLoss { .. });
+        sensor.audible_stations.iter().all(|station| self.is_impaired(*station, NEVER - 1))
+            || self.list_sensor_faults(sensor.id, NEVER - 1).any(is_silencing)
     }
 
     fn select_stations(

@@ -25,6 +25,8 @@ mod replace_sensor;
 mod replace_station;
 mod replay;
 mod sensor;
+mod scenario;
+mod scenario_station;
 mod station;
 mod status;
 mod up;
@@ -77,5 +79,7 @@ define_commands! {
     Publish => publish,
     Gateway => gateway,
     Bench => bench,
+    Scenario => scenario,
+    ScenarioStation => scenario_station,
     Completions => completions,
 }

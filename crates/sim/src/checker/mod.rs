@@ -15,11 +15,20 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::history::{Event, Rule, Setup};
+use crate::history::{Event, Rule, Setup, Usage, read_history};
 use declarations::Declarations;
 pub use report::{Percentiles, Report, Violation, Yield};
 use report::{QueryCounts, Violations};
 use sensor_log::SensorLog;
+
+/// Checks the history file at `path`.
+pub fn check_history(path: &std::path::Path) -> Result<Report> {
+    let mut checker = Checker::default();
+    for (position, event) in read_history(path)?.enumerate() {
+        checker.observe_event(&event?).with_context(|| format!("{} event {}", path.display(), position + 1))?;
+    }
+    checker.finish().with_context(|| path.display().to_string())
+}
 
 /// The state of a check in progress.
 #[derive(Default)]
@@ -29,7 +38,8 @@ pub struct Checker {
     declarations: Declarations,
     violations: Violations,
     query_counts: QueryCounts,
-    last_event_ms: u64,
+    usage: Vec<Usage>,
+last_event_ms: u64,
 }
 
 impl Checker {
@@ -111,7 +121,8 @@ impl Checker {
                     &mut self.query_counts,
                 );
             }
-            Event::Fault { .. } => {}
+            Event::Usage(usage) => self.usage.push(*usage),
+Event::Fault { .. } => {}
             Event::Violation {
                 rule,
                 detail,
@@ -145,8 +156,7 @@ impl Checker {
             setup.at_ms..self.last_event_ms,
             logs.values(),
             self.violations,
-            self.query_counts,
-        ))
+            self.query_counts, &self.usage))
     }
 
     fn get_log(&mut self, sensor: &str) -> Result<&mut SensorLog> {

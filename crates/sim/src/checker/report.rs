@@ -7,7 +7,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::sensor_log::SensorLog;
-use crate::history::Rule;
+use crate::history::{Rule, Usage};
 
 /// The number of violations of each rule that a report describes; the rest are only counted.
 const MAX_EXAMPLES_PER_RULE: u64 = 5;
@@ -137,6 +137,8 @@ pub struct Report {
     /// Forged readings that verified legitimately: after the theft and before its declaration.
     pub forged_verified_count: u64,
     pub queries: QueryCounts,
+/// The peak resource use of one station in each third of the run; empty for a simulation.
+pub peak_usage: Vec<Usage>,
     /// For each second in which honest readings were taken, when the last of them was first verified.
     #[serde(skip)]
     last_verified_ms_by_second: BTreeMap<u64, u64>,
@@ -147,8 +149,7 @@ impl Report {
         time_range_ms: Range<u64>,
         logs: impl Iterator<Item = &'a SensorLog>,
         violations: Violations,
-        queries: QueryCounts,
-    ) -> Self {
+        queries: QueryCounts, usage: &[Usage]) -> Self {
         let mut report = Self {
             started_ms: time_range_ms.start,
             duration_ms: time_range_ms.end.saturating_sub(time_range_ms.start),
@@ -161,7 +162,8 @@ impl Report {
             forged_count: 0,
             forged_verified_count: 0,
             queries,
-            last_verified_ms_by_second: BTreeMap::new(),
+            peak_usage: usage.chunks(usage.len().div_ceil(3).max(1)).map(find_peak_usage).collect(),
+last_verified_ms_by_second: BTreeMap::new(),
         };
         let (mut ack_samples_ms, mut verification_samples_ms) = (Vec::new(), Vec::new());
         for log in logs {
@@ -211,6 +213,16 @@ impl Report {
             .unwrap_or(0);
         (last_ms != u64::MAX).then(|| last_ms.saturating_sub(time_ms))
     }
+}
+
+fn find_peak_usage(samples: &[Usage]) -> Usage {
+    samples.iter().fold(Usage::default(), |peak, sample| Usage {
+        resident_bytes: peak.resident_bytes.max(sample.resident_bytes),
+        open_descriptors: peak.open_descriptors.max(sample.open_descriptors),
+        unsealed_readings: peak.unsealed_readings.max(sample.unsealed_readings),
+        log_bytes: peak.log_bytes.max(sample.log_bytes),
+        at_ms: sample.at_ms,
+    })
 }
 
 impl fmt::Display for Yield {
@@ -282,9 +294,18 @@ impl fmt::Display for Report {
             formatter,
             "queries               {total}, {incomplete} without a quorum, {cut_off} cut off; {rows} rows, {rows_pending_again} pending again"
         )?;
-        write!(
-            formatter,
-            "violations            {}",
+        for usage in &self.peak_usage {
+            writeln!(
+                formatter,
+                "station peak to {:>4} s {:.1} MB resident, {} descriptors, {} unsealed readings, {:.1} MB of log",
+                usage.at_ms.saturating_sub(self.started_ms) / 1000,
+                usage.resident_bytes as f64 / 1e6,
+                usage.open_descriptors,
+                usage.unsealed_readings,
+                usage.log_bytes as f64 / 1e6
+            )?;
+        }
+        write!(formatter, "violations            {}",
             self.violation_counts.values().sum::<u64>()
         )?;
         for (rule, count) in &self.violation_counts {

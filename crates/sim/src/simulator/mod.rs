@@ -22,6 +22,7 @@ use crate::history::{HistoryWriter, Rule};
 use crate::recorder::Recorder;
 use crate::scenario::{FaultKind, Scenario};
 use crate::schedule::Schedule;
+use crate::settling::list_unsettled_conditions;
 use crate::timeline::{Timeline, Transition};
 use crate::topology::Topology;
 use crate::workload::{CellReaders, Field, RunContext, issue_sensors};
@@ -185,7 +186,7 @@ impl World {
                     self.hosts[usize::from(station.0)].take_snapshot(position);
                 }
             }
-            Event::CheckCompletion if self.field.is_finished() && self.are_hosts_settled() => {
+            Event::CheckCompletion if self.field.is_finished() && self.list_unsettled_conditions().is_empty() => {
                 self.may_finish.store(true, Ordering::Release);
             }
             Event::CheckCompletion => self.events.push(
@@ -242,35 +243,18 @@ impl World {
         );
     }
 
-    fn count_unsealed_readings(&self, host: &Host) -> u64 {
-        if self.context.scenario.expect.is_sealed {
-            probes::count_unsealed_readings(&self.context, host, self.now_ms)
-        } else {
-            0
-        }
-    }
-
-    fn are_hosts_settled(&self) -> bool {
-        self.hosts.iter().all(|host| {
-            probes::is_caught_up(host, self.now_ms) && self.count_unsealed_readings(host) == 0
-        })
+    fn list_unsettled_conditions(&self) -> Vec<(Rule, String)> {
+        let statuses = self.hosts.iter().filter_map(|host| Some((host.station, host.get_status(self.now_ms)?)));
+        statuses.flat_map(|(station, status)| list_unsettled_conditions(&self.context, station, &status, self.now_ms)).collect()
     }
 
     fn check_hosts(&self) {
         for host in &self.hosts {
             probes::check_signing_keys(&self.context, host, self.now_ms);
-            if self.may_finish.load(Ordering::Acquire) {
-                continue;
-            }
-            probes::check_caught_up(&self.context, host, self.now_ms);
-            let unsealed_count = self.count_unsealed_readings(host);
-            if unsealed_count > 0 {
-                let name = self.context.topology.get_station_name(host.station);
-                let detail =
-                    format!("{name} still holds {unsealed_count} certified readings outside seals");
-                self.context
-                    .recorder
-                    .record_violation(Rule::Boundedness, detail, self.now_ms);
+        }
+        if !self.may_finish.load(Ordering::Acquire) {
+            for (rule, detail) in self.list_unsettled_conditions() {
+                self.context.recorder.record_violation(rule, detail, self.now_ms);
             }
         }
     }

@@ -7,6 +7,7 @@ use pastnet_deployment::{SensorIssuer, create_sensor_config};
 use pastnet_protocol::{Reply, StationId};
 use pastnet_sensor::{Sensor, SensorConfig};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 use super::RunContext;
 use super::device::{Device, Surroundings};
@@ -46,7 +47,7 @@ pub fn issue_sensors(
         };
         issuer.issue_configured_state(&topology.registry, config, plan.class.first_index, now_ms)
     };
-    topology.sensors.iter().map(issue_sensor).collect()
+    topology.sensors.par_iter().with_min_len(256).map(issue_sensor).collect()
 }
 
 impl Field {
