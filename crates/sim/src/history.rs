@@ -59,7 +59,9 @@ pub enum Event {
     Withdrawing { id: String, at_ms: u64 },
     /// The withdrawal of the declaration `id` was acknowledged.
     Withdrawn { id: String, at_ms: u64 },
-    /// A reader finished a query.
+    /// An operator signed a recovery record for the cell with this index into [`Setup::cells`].
+Recovered { cell: usize, at_ms: u64 },
+/// A reader finished a query.
     Query(Query),
     /// The driver sampled the stations' resource use.
     Usage(Usage),
@@ -219,7 +221,7 @@ impl Event {
             | Self::Declared { at_ms, .. }
             | Self::Withdrawing { at_ms, .. }
             | Self::Withdrawn { at_ms, .. }
-            | Self::Fault { at_ms, .. }
+            | Self::Recovered { at_ms, .. } | Self::Fault { at_ms, .. }
             | Self::Violation { at_ms, .. } => *at_ms,
         }
     }

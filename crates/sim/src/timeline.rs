@@ -54,10 +54,7 @@ impl ScheduledFault {
     }
 
     fn impairs_stations(&self) -> bool {
-        !matches!(
-            self.kind,
-            FaultKind::Declare { .. } | FaultKind::ReaderPartition {}
-        )
+        !self.kind.is_succession() && !matches!(self.kind, FaultKind::Declare { .. } | FaultKind::ReaderPartition {})
     }
 }
 
@@ -213,8 +210,8 @@ impl Timeline {
     }
 
     /// Returns whether one fault separates readers from `station` from `from_ms` to `to_ms` inclusive.
-    pub fn is_unreachable(&self, station: StationId, from_ms: u64, to_ms: u64) -> bool {
-        self.faults.iter().any(|fault| {
+    pub fn is_unreachable(&self, station: StationId, from_ms: u64, to_ms: u64) -> bool { let may_have_successor = self.list_station_faults(station, to_ms).any(FaultKind::is_succession);
+ !may_have_successor && self.faults.iter().any(|fault| {
             fault.is_active(from_ms)
                 && fault.is_active(to_ms)
                 && (fault.cuts_link(None, Some(station)) || fault.cuts_link(Some(station), None))

@@ -1,6 +1,6 @@
 //! The deployment that a scenario describes, and the scenario's view of it once it is provisioned.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Context, Result};
 use pastnet_deployment::{Coverage, DeploymentSpec};
@@ -54,7 +54,10 @@ pub struct SensorPlan {
 
 /// The stations, cells and sensors of a scenario.
 pub struct Topology {
-    pub registry: Arc<Registry>,
+    /// The registry as it was provisioned.
+pub registry: Arc<Registry>,
+/// With the replacements and recoveries published so far, but without declarations.
+latest_registry: Mutex<Arc<Registry>>,
     /// Ascending by id.
     pub sensors: Vec<SensorPlan>,
 }
@@ -85,8 +88,17 @@ impl Topology {
             });
         }
         sensors.sort_by_key(|sensor| sensor.id);
-        Ok(Self { registry, sensors })
-    }
+        Ok(Self { latest_registry: Mutex::new(registry.clone()), registry, sensors }) }
+
+/// Returns the registry with the changes of membership published so far.
+pub fn get_latest_registry(&self) -> Arc<Registry> {
+    self.latest_registry.lock().unwrap_or_else(PoisonError::into_inner).clone()
+}
+
+/// Notes that a change of membership has been published.
+pub fn update_registry(&self, registry: Arc<Registry>) {
+    *self.latest_registry.lock().unwrap_or_else(PoisonError::into_inner) = registry;
+}
 
     /// Returns the position of `sensor` in `sensors`.
     pub fn find_sensor(&self, sensor: SensorId) -> Option<usize> {
@@ -115,10 +127,8 @@ impl Topology {
             .map(|member| member.station)
     }
 
-    /// Returns the name of `station`, or an empty string if the registry has none.
+    /// Returns the name of a provisioned `station`, or a description of a later one.
     pub fn get_station_name(&self, station: StationId) -> &str {
-        self.registry
-            .get_station(station)
-            .map_or("", |station| &station.name)
+        self.registry.get_station(station).map_or("a successor station", |station| &station.name)
     }
 }

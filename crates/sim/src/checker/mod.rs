@@ -122,6 +122,9 @@ impl Checker {
                 );
             }
             Event::Usage(usage) => self.usage.push(*usage),
+Event::Recovered { cell, .. } => {
+ self.sensors.values_mut().filter(|log| log.facts.cell == *cell).for_each(|log| log.rekeyed_ms = Some(u64::MAX));
+}
 Event::Fault { .. } => {}
             Event::Violation {
                 rule,

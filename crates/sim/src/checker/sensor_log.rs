@@ -70,7 +70,9 @@ pub(super) struct SensorLog {
     /// Ascending by index.
     pub verified: Vec<VerifiedReading>,
     pub theft: Option<Theft>,
-    pub skipped_count: u64,
+    /// After a recovery of the cell: the time of the first ack since, or `u64::MAX` until then.
+pub rekeyed_ms: Option<u64>,
+pub skipped_count: u64,
     pub is_destroyed: bool,
     pub has_final_query: bool,
     /// Whether a declaration may have applied to one of the sensor's queries.
@@ -85,7 +87,7 @@ impl SensorLog {
             forged: BTreeMap::new(),
             verified: Vec::new(),
             theft: None,
-            skipped_count: 0,
+            rekeyed_ms: None, skipped_count: 0,
             is_destroyed: false,
             has_final_query: false,
             is_declared: false,
@@ -118,6 +120,7 @@ impl SensorLog {
             format!("{} index {index} is acked but not taken", self.facts.sensor)
         })?;
         self.taken[position].acked_ms.get_or_insert(at_ms);
+self.rekeyed_ms = self.rekeyed_ms.map(|time_ms| time_ms.min(at_ms));
         Ok(())
     }
 
@@ -150,7 +153,8 @@ impl SensorLog {
     ///
     /// A sensor may evict an unacked block that has a custody receipt, but only once later readings fill
     /// its buffer. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
-    /// series that starts above index 0 has incomplete first windows, and a thief can fork windows.
+    /// series that starts above index 0 has incomplete first windows, and a thief can fork windows. After a
+    /// recovery, too few notaries remain for the windows that a sensor opened with its previous keys.
     pub fn is_stranded(&self, position: usize) -> bool {
         let reach = self.facts.window_length.saturating_sub(1);
         let last_needed = position + reach as usize;
@@ -173,7 +177,9 @@ impl SensorLog {
                     }
                 });
         let lacks_predecessors = position < reach as usize && self.taken[0].key.index > 0;
-        is_truncated || has_hole || lacks_predecessors
+        let first_needed = &self.taken[position.saturating_sub(reach as usize)];
+let has_lost_notaries = self.rekeyed_ms.is_some_and(|time_ms| first_needed.taken_ms <= time_ms);
+is_truncated || has_hole || lacks_predecessors || has_lost_notaries
     }
 
     /// Returns the position of `index` in `taken`.

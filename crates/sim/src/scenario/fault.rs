@@ -114,6 +114,10 @@ pub enum FaultKind {
     /// duration; then a thief opens the sensor and supplies their witnesses.
     Plant {},
 
+    /// The operator replaces the station, which then stops for good, by a new one at its addresses.
+    Replace {},
+    /// The operator rebuilds a cell that has lost these stations, and its quorum, for good.
+    Recover {},
     /// The operator declares the sensors or stations compromised from `at + offset`, and withdraws
     /// the declaration when the fault ends.
     Declare {
@@ -225,6 +229,11 @@ impl FaultKind {
                 | Self::EmptyDisk {}
                 | Self::OldDisk { .. }
         )
+    }
+
+    /// Returns whether the fault gives the stations' slots to new stations.
+    pub fn is_succession(&self) -> bool {
+        matches!(self, Self::Replace {} | Self::Recover {})
     }
 
     /// Returns whether the fault makes disk calls fail, which stops the station at its next write.

@@ -230,7 +230,8 @@ impl Scenario {
                 age.ms,
                 fault.at.ms
             ),
-            FaultKind::Plant {} => ensure!(
+            FaultKind::Replace {} | FaultKind::Recover {} => ensure!(fault.duration.is_none(), "this kind takes no duration"),
+FaultKind::Plant {} => ensure!(
                 fault.duration.is_some(),
                 "plant needs a duration, at whose end the sensor is stolen"
             ),

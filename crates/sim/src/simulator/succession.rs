@@ -14,6 +14,7 @@ use pastnet_evidence::{Registry, SignatureVerifier};
 use pastnet_protocol::{CellId, StationId};
 
 use super::provisioning::SimulatedDeployment;
+use crate::history::Event;
 use crate::scenario::FaultKind;
 use crate::workload::RunContext;
 
@@ -164,6 +165,8 @@ impl Operator {
         if self.is_recovery {
             let cell = *list_station_cells(&self.registry, first_retired).first().context("the lost station holds no slot")?;
             builder.recover_cell(issuer, cell, &successions, "scenario", &mut random)?;
+let cell = self.registry.list_cells().partition_point(|other| *other < cell);
+self.context.recorder.record_event(Event::Recovered { cell, at_ms: now_ms });
         } else {
             for succession in &successions {
                 builder.replace_station(issuer, succession, "scenario", &mut random)?;

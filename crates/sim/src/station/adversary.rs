@@ -88,7 +88,7 @@ impl Adversary {
             }
             Input::Peer { message, .. } => {
                 if let Some(message) = PeerMessage::decode(message) {
-                    self.observe_message(registry, &message);
+                    self.observe_message(registry, now_ms, &message);
                 }
             }
             Input::Request {

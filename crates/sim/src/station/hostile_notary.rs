@@ -1,7 +1,7 @@
 //! What a captured station does on the backhaul.
 
 use pastnet_evidence::{Hash, RecordBody, Registry};
-use pastnet_notary::message::{CellMessage, PeerMessage, RegistryMessage};
+use pastnet_notary::message::{CellMessage, PeerMessage, RegistryMessage, SealMessage};
 use pastnet_notary::packed::iterate_items;
 use pastnet_protocol::{Frame, StationId, WindowLayout};
 use rand::Rng;
@@ -16,9 +16,10 @@ const LATE_SHARE_DELAY_MS: std::ops::Range<u64> = 400..950;
 const LATE_MESSAGE_DELAY_MS: std::ops::Range<u64> = 900..5_000;
 
 impl Adversary {
-    pub(super) fn observe_message(&mut self, registry: &Registry, message: &PeerMessage<'_>) {
+    pub(super) fn observe_message(&mut self, registry: &Registry, now_ms: u64, message: &PeerMessage<'_>) {
         match message {
-            PeerMessage::Forward { frame, .. } => self.observe_frame(registry, frame),
+            PeerMessage::Cell { cell, message: CellMessage::Seal(SealMessage::Propose { segment }) } => self.observe_proposal(registry, now_ms, *cell, segment),
+PeerMessage::Forward { frame, .. } => self.observe_frame(registry, frame),
             PeerMessage::Cell {
                 message: CellMessage::Save { frames, .. },
                 ..
@@ -107,7 +108,7 @@ impl Adversary {
     pub(super) fn intercept_message(
         &mut self,
         registry: &Registry,
-        _now_ms: u64,
+        now_ms: u64,
         station: StationId,
         bytes: &[u8],
     ) {
@@ -131,10 +132,9 @@ impl Adversary {
                 }
                 late_delay_ms = LATE_SHARE_DELAY_MS;
             }
-            PeerMessage::Cell {
-                message: CellMessage::Seal(_),
-                ..
-            } if self.has(Behaviour::Withhold) => return,
+            PeerMessage::Cell { message: CellMessage::Seal(seal), .. } => {
+ if !self.rewrite_seal_message(registry, now_ms, station, seal) { return; }
+}
             PeerMessage::Cell { message, .. } => {
                 if !self.rewrite_cell_message(message) {
                     return;

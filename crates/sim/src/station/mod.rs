@@ -5,6 +5,7 @@ mod adversary;
 mod hostile_notary;
 mod hostile_reads;
 mod hostile_relay;
+mod hostile_seals;
 mod testimony;
 
 use std::collections::VecDeque;

@@ -309,10 +309,10 @@ impl CellReaders {
         self.actions.push(now_ms + interval_ms, Action::Sweep);
     }
 
-    /// Every read starts from the provisioned registry, so the stations must supply each declaration.
+    /// Every read starts from a registry without declarations, so the stations must supply each declaration.
     fn start_read(&mut self, now_ms: u64, purpose: Purpose, query: Query) {
         let log = QueryLog::new(&self.context, purpose, &query, now_ms);
-        let registry = self.context.topology.registry.clone();
+        let registry = self.context.topology.get_latest_registry();
         let reader = CellReader::new(
             registry,
             self.cell,
@@ -338,8 +338,7 @@ impl CellReaders {
                     None => Event::Withdrawing { id, at_ms: now_ms },
                 });
         }
-        let writer = RegistryWriter::new(
-            self.context.topology.registry.clone(),
+        let writer = RegistryWriter::new(self.context.topology.get_latest_registry(),
             submission.records.clone(),
         );
         self.start_task(now_ms, Task::Write(Box::new(writer), submission));
