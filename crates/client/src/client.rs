@@ -101,8 +101,15 @@ impl Client {
     }
 
     /// Runs `operation` over this client's connections until `is_done` holds, and returns it.
-    pub async fn run_operation<O: Operation + Send + 'static>(self, operation: O, is_done: impl Fn(&O) -> bool) -> O {
-        Driver::start(self, operation).run_until(is_done).await.operation
+    pub async fn run_operation<O: Operation + Send + 'static>(
+        self,
+        operation: O,
+        is_done: impl Fn(&O) -> bool,
+    ) -> O {
+        Driver::start(self, operation)
+            .run_until(is_done)
+            .await
+            .operation
     }
 
     /// Sends one request to one station. The response, which may be a refusal, is not verified.

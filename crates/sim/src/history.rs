@@ -60,8 +60,8 @@ pub enum Event {
     /// The withdrawal of the declaration `id` was acknowledged.
     Withdrawn { id: String, at_ms: u64 },
     /// An operator signed a recovery record for the cell with this index into [`Setup::cells`].
-Recovered { cell: usize, at_ms: u64 },
-/// A reader finished a query.
+    Recovered { cell: usize, at_ms: u64 },
+    /// A reader finished a query.
     Query(Query),
     /// The driver sampled the stations' resource use.
     Usage(Usage),
@@ -212,7 +212,8 @@ impl Event {
             | Self::Sensor(SensorFacts { at_ms, .. })
             | Self::Taken(Reading { at_ms, .. })
             | Self::Forged(Reading { at_ms, .. })
-            | Self::Query(Query { at_ms, .. }) | Self::Usage(Usage { at_ms, .. })
+            | Self::Query(Query { at_ms, .. })
+            | Self::Usage(Usage { at_ms, .. })
             | Self::Acked { at_ms, .. }
             | Self::Skipped { at_ms, .. }
             | Self::Destroyed { at_ms, .. }
@@ -221,7 +222,8 @@ impl Event {
             | Self::Declared { at_ms, .. }
             | Self::Withdrawing { at_ms, .. }
             | Self::Withdrawn { at_ms, .. }
-            | Self::Recovered { at_ms, .. } | Self::Fault { at_ms, .. }
+            | Self::Recovered { at_ms, .. }
+            | Self::Fault { at_ms, .. }
             | Self::Violation { at_ms, .. } => *at_ms,
         }
     }

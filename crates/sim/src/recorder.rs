@@ -52,7 +52,7 @@ impl Recorder {
         for sensor in &topology.sensors {
             recorder.record_event(Event::Sensor(SensorFacts {
                 sensor: sensor.name.clone(),
-                cell: cells.partition_point(|cell| *cell < sensor.id.cell()),
+                cell: topology.find_cell(sensor.id.cell()),
                 window_length: sensor.window_length.into(),
                 has_healthy_relay: sensor
                     .audible_stations

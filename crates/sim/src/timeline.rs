@@ -54,7 +54,11 @@ impl ScheduledFault {
     }
 
     fn impairs_stations(&self) -> bool {
-        !self.kind.is_succession() && !matches!(self.kind, FaultKind::Declare { .. } | FaultKind::ReaderPartition {})
+        !self.kind.is_succession()
+            && !matches!(
+                self.kind,
+                FaultKind::Declare { .. } | FaultKind::ReaderPartition {}
+            )
     }
 }
 
@@ -97,8 +101,12 @@ impl Timeline {
                 .backhaul_delays_ms
                 .insert(station.id, scenario.backhaul.delay.ms + extra_ms);
         }
-        for (position, fault) in scenario.faults.iter().enumerate() {
-            let start_ms = start_ms + fault.at.ms;
+        let occurrences = (scenario.faults.iter().enumerate()).flat_map(|(position, fault)| {
+            fault
+                .list_start_times_ms(scenario.duration.ms)
+                .map(move |at_ms| (position, fault, start_ms + at_ms))
+        });
+        for (position, fault, start_ms) in occurrences {
             let mut scheduled = ScheduledFault {
                 start_ms,
                 end_ms: fault
@@ -210,12 +218,17 @@ impl Timeline {
     }
 
     /// Returns whether one fault separates readers from `station` from `from_ms` to `to_ms` inclusive.
-    pub fn is_unreachable(&self, station: StationId, from_ms: u64, to_ms: u64) -> bool { let may_have_successor = self.list_station_faults(station, to_ms).any(FaultKind::is_succession);
- !may_have_successor && self.faults.iter().any(|fault| {
-            fault.is_active(from_ms)
-                && fault.is_active(to_ms)
-                && (fault.cuts_link(None, Some(station)) || fault.cuts_link(Some(station), None))
-        })
+    pub fn is_unreachable(&self, station: StationId, from_ms: u64, to_ms: u64) -> bool {
+        let may_have_successor = self
+            .list_station_faults(station, to_ms)
+            .any(FaultKind::is_succession);
+        !may_have_successor
+            && self.faults.iter().any(|fault| {
+                fault.is_active(from_ms)
+                    && fault.is_active(to_ms)
+                    && (fault.cuts_link(None, Some(station))
+                        || fault.cuts_link(Some(station), None))
+            })
     }
 
     /// Returns the constant delay of what `station` sends on the backhaul.
@@ -248,7 +261,10 @@ impl Timeline {
     /// Returns whether a fault other than a delay impairs `station` at `now_ms`.
     pub fn is_impaired(&self, station: StationId, now_ms: u64) -> bool {
         self.faults.iter().any(|fault| {
-            fault.is_active(now_ms) && fault.impairs_stations() && !matches!(fault.kind, FaultKind::Slow { .. }) && fault.stations.contains(&station)
+            fault.is_active(now_ms)
+                && fault.impairs_stations()
+                && !matches!(fault.kind, FaultKind::Slow { .. })
+                && fault.stations.contains(&station)
         })
     }
 
@@ -256,15 +272,31 @@ impl Timeline {
     pub fn needs_wrapper(&self, station: StationId) -> bool {
         let acts_inside = |fault: &ScheduledFault| {
             fault.impairs_stations()
-                && !matches!(fault.kind, FaultKind::Crash {} | FaultKind::Pause {} | FaultKind::EmptyDisk {} | FaultKind::OldDisk { .. } | FaultKind::CorruptDisk { .. })
+                && !matches!(
+                    fault.kind,
+                    FaultKind::Crash {}
+                        | FaultKind::Pause {}
+                        | FaultKind::EmptyDisk {}
+                        | FaultKind::OldDisk { .. }
+                        | FaultKind::CorruptDisk { .. }
+                )
         };
-        self.get_backhaul_delay_ms(station) > 0 || self.faults.iter().any(|fault| fault.stations.contains(&station) && acts_inside(fault))
+        self.get_backhaul_delay_ms(station) > 0
+            || self
+                .faults
+                .iter()
+                .any(|fault| fault.stations.contains(&station) && acts_inside(fault))
     }
 
     /// Returns the timeline without the faults of other nodes. Each end of a cut link enforces its own faults.
     pub fn extract_station_part(&self, station: StationId) -> Self {
         Self {
-            faults: self.faults.iter().filter(|fault| fault.stations.contains(&station)).cloned().collect(),
+            faults: self
+                .faults
+                .iter()
+                .filter(|fault| fault.stations.contains(&station))
+                .cloned()
+                .collect(),
             backhaul_delays_ms: self.backhaul_delays_ms.clone(),
             ..*self
         }
@@ -280,9 +312,19 @@ impl Timeline {
 
     /// Returns whether faults without an end jam `sensor` or impair every station that it hears.
     pub fn is_isolated(&self, sensor: &SensorPlan) -> bool {
-        let is_silencing = |fault: &ScheduledFault| matches!(fault.kind, FaultKind::Jam { .. } | FaultKind::SensorPowerLoss { .. });
-        sensor.audible_stations.iter().all(|station| self.is_impaired(*station, NEVER - 1))
-            || self.list_sensor_faults(sensor.id, NEVER - 1).any(is_silencing)
+        let is_silencing = |fault: &ScheduledFault| {
+            matches!(
+                fault.kind,
+                FaultKind::Jam { .. } | FaultKind::SensorPowerLoss { .. }
+            )
+        };
+        sensor
+            .audible_stations
+            .iter()
+            .all(|station| self.is_impaired(*station, NEVER - 1))
+            || self
+                .list_sensor_faults(sensor.id, NEVER - 1)
+                .any(is_silencing)
     }
 
     fn select_stations(

@@ -55,9 +55,9 @@ pub struct SensorPlan {
 /// The stations, cells and sensors of a scenario.
 pub struct Topology {
     /// The registry as it was provisioned.
-pub registry: Arc<Registry>,
-/// With the replacements and recoveries published so far, but without declarations.
-latest_registry: Mutex<Arc<Registry>>,
+    pub registry: Arc<Registry>,
+    /// With the replacements and recoveries published so far.
+    latest_registry: Mutex<Arc<Registry>>,
     /// Ascending by id.
     pub sensors: Vec<SensorPlan>,
 }
@@ -88,23 +88,41 @@ impl Topology {
             });
         }
         sensors.sort_by_key(|sensor| sensor.id);
-        Ok(Self { latest_registry: Mutex::new(registry.clone()), registry, sensors }) }
+        Ok(Self {
+            latest_registry: Mutex::new(registry.clone()),
+            registry,
+            sensors,
+        })
+    }
 
-/// Returns the registry with the changes of membership published so far.
-pub fn get_latest_registry(&self) -> Arc<Registry> {
-    self.latest_registry.lock().unwrap_or_else(PoisonError::into_inner).clone()
-}
+    /// Returns the registry with the changes of membership published so far.
+    pub fn get_latest_registry(&self) -> Arc<Registry> {
+        self.latest_registry
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
+    }
 
-/// Notes that a change of membership has been published.
-pub fn update_registry(&self, registry: Arc<Registry>) {
-    *self.latest_registry.lock().unwrap_or_else(PoisonError::into_inner) = registry;
-}
+    /// Notes that a change of membership has been published.
+    pub fn update_registry(&self, registry: Arc<Registry>) {
+        *self
+            .latest_registry
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner) = registry;
+    }
 
     /// Returns the position of `sensor` in `sensors`.
     pub fn find_sensor(&self, sensor: SensorId) -> Option<usize> {
         self.sensors
             .binary_search_by_key(&sensor, |plan| plan.id)
             .ok()
+    }
+
+    /// Returns the position of `cell` among the deployment's cells.
+    pub fn find_cell(&self, cell: CellId) -> usize {
+        self.registry
+            .list_cells()
+            .partition_point(|other| *other < cell)
     }
 
     /// Returns the sensors of `cell`.
@@ -129,6 +147,8 @@ pub fn update_registry(&self, registry: Arc<Registry>) {
 
     /// Returns the name of a provisioned `station`, or a description of a later one.
     pub fn get_station_name(&self, station: StationId) -> &str {
-        self.registry.get_station(station).map_or("a successor station", |station| &station.name)
+        self.registry
+            .get_station(station)
+            .map_or("a successor station", |station| &station.name)
     }
 }

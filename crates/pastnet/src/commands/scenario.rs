@@ -51,7 +51,13 @@ pub struct Arguments {
     #[arg(long, value_name = "HISTORY", group = "mode", conflicts_with_all = ["directory", "history"])]
     check: Option<PathBuf>,
     /// Only provision the deployment, with its stations on these hosts in turn
-    #[arg(long, value_name = "IP,...", value_delimiter = ',', group = "mode", requires = "directory")]
+    #[arg(
+        long,
+        value_name = "IP,...",
+        value_delimiter = ',',
+        group = "mode",
+        requires = "directory"
+    )]
     provision: Vec<IpAddr>,
     /// Only run the stations of this host and their faults, until SIGTERM or Ctrl-C
     #[arg(long, value_name = "IP", groups = ["mode", "part"], requires_all = ["directory", "start"])]
@@ -66,7 +72,11 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let scenario = Scenario::load(&arguments.file)?;
-    let writer = arguments.history.as_deref().map(HistoryWriter::create).transpose()?;
+    let writer = arguments
+        .history
+        .as_deref()
+        .map(HistoryWriter::create)
+        .transpose()?;
     let report = if let Some(history) = &arguments.check {
         Some(check_history(history)?)
     } else if arguments.simulate {
@@ -75,16 +85,29 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         run_processes(&arguments, &scenario, directory, writer)?
     } else {
         let directory = tempfile::TempDir::with_prefix("pastnet-scenario-")?;
-        run_processes(&arguments, &scenario, &directory.path().join("deployment"), writer)?
+        run_processes(
+            &arguments,
+            &scenario,
+            &directory.path().join("deployment"),
+            writer,
+        )?
     };
-    report.map_or(Ok(ExitCode::SUCCESS), |report| print_report(&scenario, &report, arguments.json))
+    report.map_or(Ok(ExitCode::SUCCESS), |report| {
+        print_report(&scenario, &report, arguments.json)
+    })
 }
 
 /// Returns the report if this machine ran the clients.
-fn run_processes(arguments: &Arguments, scenario: &Scenario, directory: &Path, writer: Option<HistoryWriter>) -> Result<Option<Report>> {
+fn run_processes(
+    arguments: &Arguments,
+    scenario: &Scenario,
+    directory: &Path,
+    writer: Option<HistoryWriter>,
+) -> Result<Option<Report>> {
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGTERM, SIGINT, SIGHUP] {
-        signal_hook::flag::register(signal, is_interrupted.clone()).context("cannot handle signals")?;
+        signal_hook::flag::register(signal, is_interrupted.clone())
+            .context("cannot handle signals")?;
     }
     if arguments.stations_on.is_none() && !arguments.clients_only {
         provision_deployment(scenario, directory, &arguments.provision)?;
@@ -93,7 +116,9 @@ fn run_processes(arguments: &Arguments, scenario: &Scenario, directory: &Path, w
     let run = ProcessRun::open(scenario.clone(), directory, is_interrupted)?;
     match (arguments.stations_on, arguments.start) {
         _ if !arguments.provision.is_empty() => Ok(None),
-        (Some(host), Some(start_ms)) => run.run_stations(&executable, host, start_ms).map(|()| None),
+        (Some(host), Some(start_ms)) => {
+            run.run_stations(&executable, host, start_ms).map(|()| None)
+        }
         (_, start_ms) if arguments.clients_only => run.run_clients(start_ms, writer).map(Some),
         _ => run.run_all(&executable, writer).map(Some),
     }
@@ -114,8 +139,14 @@ fn print_report(scenario: &Scenario, report: &Report, is_json: bool) -> Result<E
         if let Some(delay_ms) = backlog_delay_ms {
             println!("backlog verified in   {:.1} s", delay_ms as f64 / 1000.0);
         }
-        misses.iter().for_each(|miss| println!("missed expectation    {miss}"));
+        misses
+            .iter()
+            .for_each(|miss| println!("missed expectation    {miss}"));
         println!("{}", if has_passed { "PASSED" } else { "FAILED" });
     }
-    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if has_passed {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }

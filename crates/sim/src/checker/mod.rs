@@ -25,7 +25,9 @@ use sensor_log::SensorLog;
 pub fn check_history(path: &std::path::Path) -> Result<Report> {
     let mut checker = Checker::default();
     for (position, event) in read_history(path)?.enumerate() {
-        checker.observe_event(&event?).with_context(|| format!("{} event {}", path.display(), position + 1))?;
+        checker
+            .observe_event(&event?)
+            .with_context(|| format!("{} event {}", path.display(), position + 1))?;
     }
     checker.finish().with_context(|| path.display().to_string())
 }
@@ -39,7 +41,7 @@ pub struct Checker {
     violations: Violations,
     query_counts: QueryCounts,
     usage: Vec<Usage>,
-last_event_ms: u64,
+    last_event_ms: u64,
 }
 
 impl Checker {
@@ -122,10 +124,13 @@ impl Checker {
                 );
             }
             Event::Usage(usage) => self.usage.push(*usage),
-Event::Recovered { cell, .. } => {
- self.sensors.values_mut().filter(|log| log.facts.cell == *cell).for_each(|log| log.rekeyed_ms = Some(u64::MAX));
-}
-Event::Fault { .. } => {}
+            Event::Recovered { cell, .. } => {
+                self.sensors
+                    .values_mut()
+                    .filter(|log| log.facts.cell == *cell)
+                    .for_each(|log| log.rekeyed_ms = Some(u64::MAX));
+            }
+            Event::Fault { .. } => {}
             Event::Violation {
                 rule,
                 detail,
@@ -159,7 +164,9 @@ Event::Fault { .. } => {}
             setup.at_ms..self.last_event_ms,
             logs.values(),
             self.violations,
-            self.query_counts, &self.usage))
+            self.query_counts,
+            &self.usage,
+        ))
     }
 
     fn get_log(&mut self, sensor: &str) -> Result<&mut SensorLog> {

@@ -137,8 +137,8 @@ pub struct Report {
     /// Forged readings that verified legitimately: after the theft and before its declaration.
     pub forged_verified_count: u64,
     pub queries: QueryCounts,
-/// The peak resource use of one station in each third of the run; empty for a simulation.
-pub peak_usage: Vec<Usage>,
+    /// The peak resource use of one station in each third of the run; empty for a simulation.
+    pub peak_usage: Vec<Usage>,
     /// For each second in which honest readings were taken, when the last of them was first verified.
     #[serde(skip)]
     last_verified_ms_by_second: BTreeMap<u64, u64>,
@@ -149,7 +149,9 @@ impl Report {
         time_range_ms: Range<u64>,
         logs: impl Iterator<Item = &'a SensorLog>,
         violations: Violations,
-        queries: QueryCounts, usage: &[Usage]) -> Self {
+        queries: QueryCounts,
+        usage: &[Usage],
+    ) -> Self {
         let mut report = Self {
             started_ms: time_range_ms.start,
             duration_ms: time_range_ms.end.saturating_sub(time_range_ms.start),
@@ -162,8 +164,11 @@ impl Report {
             forged_count: 0,
             forged_verified_count: 0,
             queries,
-            peak_usage: usage.chunks(usage.len().div_ceil(3).max(1)).map(find_peak_usage).collect(),
-last_verified_ms_by_second: BTreeMap::new(),
+            peak_usage: usage
+                .chunks(usage.len().div_ceil(3).max(1))
+                .map(find_peak_usage)
+                .collect(),
+            last_verified_ms_by_second: BTreeMap::new(),
         };
         let (mut ack_samples_ms, mut verification_samples_ms) = (Vec::new(), Vec::new());
         for log in logs {
@@ -305,7 +310,9 @@ impl fmt::Display for Report {
                 usage.log_bytes as f64 / 1e6
             )?;
         }
-        write!(formatter, "violations            {}",
+        write!(
+            formatter,
+            "violations            {}",
             self.violation_counts.values().sum::<u64>()
         )?;
         for (rule, count) in &self.violation_counts {

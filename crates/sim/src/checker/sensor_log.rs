@@ -71,8 +71,8 @@ pub(super) struct SensorLog {
     pub verified: Vec<VerifiedReading>,
     pub theft: Option<Theft>,
     /// After a recovery of the cell: the time of the first ack since, or `u64::MAX` until then.
-pub rekeyed_ms: Option<u64>,
-pub skipped_count: u64,
+    pub rekeyed_ms: Option<u64>,
+    pub skipped_count: u64,
     pub is_destroyed: bool,
     pub has_final_query: bool,
     /// Whether a declaration may have applied to one of the sensor's queries.
@@ -87,7 +87,8 @@ impl SensorLog {
             forged: BTreeMap::new(),
             verified: Vec::new(),
             theft: None,
-            rekeyed_ms: None, skipped_count: 0,
+            rekeyed_ms: None,
+            skipped_count: 0,
             is_destroyed: false,
             has_final_query: false,
             is_declared: false,
@@ -120,7 +121,7 @@ impl SensorLog {
             format!("{} index {index} is acked but not taken", self.facts.sensor)
         })?;
         self.taken[position].acked_ms.get_or_insert(at_ms);
-self.rekeyed_ms = self.rekeyed_ms.map(|time_ms| time_ms.min(at_ms));
+        self.rekeyed_ms = self.rekeyed_ms.map(|time_ms| time_ms.min(at_ms));
         Ok(())
     }
 
@@ -178,8 +179,10 @@ self.rekeyed_ms = self.rekeyed_ms.map(|time_ms| time_ms.min(at_ms));
                 });
         let lacks_predecessors = position < reach as usize && self.taken[0].key.index > 0;
         let first_needed = &self.taken[position.saturating_sub(reach as usize)];
-let has_lost_notaries = self.rekeyed_ms.is_some_and(|time_ms| first_needed.taken_ms <= time_ms);
-is_truncated || has_hole || lacks_predecessors || has_lost_notaries
+        let has_lost_notaries = self
+            .rekeyed_ms
+            .is_some_and(|time_ms| first_needed.taken_ms <= time_ms);
+        is_truncated || has_hole || lacks_predecessors || has_lost_notaries
     }
 
     /// Returns the position of `index` in `taken`.

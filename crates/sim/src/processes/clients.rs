@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use pastnet_client::{Client, Operation, OutgoingRequest};
-use pastnet_deployment::{Deployment};
+use pastnet_deployment::Deployment;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_sensor::Sensor;
@@ -24,38 +24,64 @@ const POLL_INTERVAL_MS: u64 = 100;
 const MAX_RECEIVE_CALLS: usize = 16;
 
 /// Runs the workload until every sensor has had its final query.
-pub(super) fn run_clients(context: &RunContext, deployment: &Deployment, sensors: Vec<Sensor>, is_interrupted: &AtomicBool) -> Result<()> {
+pub(super) fn run_clients(
+    context: &RunContext,
+    deployment: &Deployment,
+    sensors: Vec<Sensor>,
+    is_interrupted: &AtomicBool,
+) -> Result<()> {
     let may_finish = Arc::new(AtomicBool::new(false));
     let readers = CellReaders::create_all(context, &deployment.load_operator_key()?, &may_finish)?;
     let field = Field::new(context.clone(), sensors)?;
     let (is_drained, is_stopping) = (AtomicBool::new(false), AtomicBool::new(false));
     std::thread::scope(|scope| {
         let field_thread = scope.spawn(|| run_field(context, field, &is_drained, &is_stopping));
-        let monitor_thread = scope.spawn(|| monitor::monitor_stations(context, &is_drained, &may_finish, &is_stopping));
-        let result = run_readers(deployment, readers, || is_interrupted.load(Ordering::Acquire) || field_thread.is_finished());
+        let monitor_thread = scope
+            .spawn(|| monitor::monitor_stations(context, &is_drained, &may_finish, &is_stopping));
+        let result = run_readers(deployment, readers, || {
+            is_interrupted.load(Ordering::Acquire) || field_thread.is_finished()
+        });
         is_stopping.store(true, Ordering::Release);
         join_thread(monitor_thread);
         join_thread(field_thread).and(result)
     })
 }
 
-fn run_field(context: &RunContext, mut field: Field, is_drained: &AtomicBool, is_stopping: &AtomicBool) -> Result<()> {
+fn run_field(
+    context: &RunContext,
+    mut field: Field,
+    is_drained: &AtomicBool,
+    is_stopping: &AtomicBool,
+) -> Result<()> {
     let registry = &context.topology.registry;
-    let local_ip: IpAddr = match registry.list_stations().next().context("the deployment has no station")?.radio_address.ip() {
+    let local_ip: IpAddr = match registry
+        .list_stations()
+        .next()
+        .context("the deployment has no station")?
+        .radio_address
+        .ip()
+    {
         IpAddr::V4(ip) if ip.is_loopback() => Ipv4Addr::LOCALHOST.into(),
         IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
     };
-    let mut socket = BatchSocket::bind(SocketAddr::new(local_ip, 0), SOCKET_BUFFER_BYTES).context("cannot open the sensors' socket")?;
+    let mut socket = BatchSocket::bind(SocketAddr::new(local_ip, 0), SOCKET_BUFFER_BYTES)
+        .context("cannot open the sensors' socket")?;
     let mut next_check_ms = context.timeline.end_ms;
     while !is_stopping.load(Ordering::Acquire) {
-        let wait_ms = field.get_next_timeout().saturating_sub(get_wall_time_ms()).min(POLL_INTERVAL_MS);
+        let wait_ms = field
+            .get_next_timeout()
+            .saturating_sub(get_wall_time_ms())
+            .min(POLL_INTERVAL_MS);
         let timeout = Timespec::try_from(Duration::from_millis(wait_ms))?;
-        socket.is_readable = poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&timeout)).is_ok_and(|count| count > 0);
+        socket.is_readable = poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&timeout))
+            .is_ok_and(|count| count > 0);
         let now_ms = get_wall_time_ms();
         for _ in 0..MAX_RECEIVE_CALLS {
             if socket.is_readable {
-                socket.receive_datagrams().for_each(|(_, datagram)| field.handle_reply(now_ms, datagram));
+                socket
+                    .receive_datagrams()
+                    .for_each(|(_, datagram)| field.handle_reply(now_ms, datagram));
             }
         }
         field.handle_timeout(now_ms)?;
@@ -73,16 +99,29 @@ fn run_field(context: &RunContext, mut field: Field, is_drained: &AtomicBool, is
     Ok(())
 }
 
-fn run_readers(deployment: &Deployment, readers: Vec<CellReaders>, is_aborted: impl Fn() -> bool) -> Result<()> {
+fn run_readers(
+    deployment: &Deployment,
+    readers: Vec<CellReaders>,
+    is_aborted: impl Fn() -> bool,
+) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let client = Client::open(deployment)?;
         let mut tasks = tokio::task::JoinSet::new();
         for readers in readers {
-            let operation = WallClockOperation { readers, origin_ms: 0 };
-            tasks.spawn(client.clone().run_operation(operation, |operation| operation.readers.is_finished()));
+            let operation = WallClockOperation {
+                readers,
+                origin_ms: 0,
+            };
+            tasks.spawn(
+                client
+                    .clone()
+                    .run_operation(operation, |operation| operation.readers.is_finished()),
+            );
         }
         while !is_aborted() {
-            match tokio::time::timeout(Duration::from_millis(POLL_INTERVAL_MS), tasks.join_next()).await {
+            match tokio::time::timeout(Duration::from_millis(POLL_INTERVAL_MS), tasks.join_next())
+                .await
+            {
                 Ok(None) => return Ok(()),
                 Ok(Some(result)) => drop(result?),
                 Err(_) => {}
@@ -123,7 +162,9 @@ impl Operation for WallClockOperation {
     }
 
     fn get_next_timeout(&self) -> Option<u64> {
-        self.readers.get_next_timeout().map(|time_ms| time_ms.saturating_sub(self.origin_ms))
+        self.readers
+            .get_next_timeout()
+            .map(|time_ms| time_ms.saturating_sub(self.origin_ms))
     }
 
     fn get_registry(&self) -> &Arc<Registry> {

@@ -44,13 +44,23 @@ impl FaultyDisk {
     /// Starts a thread that cuts the power at the station's next power loss without `after_disk_calls`.
     pub fn start(timeline: Arc<Timeline>, station: StationId) -> Arc<Self> {
         let now_ms = get_wall_time_ms();
-        let next_power_loss = (timeline.faults.iter().filter(|fault| fault.stations.contains(&station) && fault.start_ms > now_ms))
-            .filter_map(|fault| match fault.kind {
-                FaultKind::PowerLoss { torn, after_disk_calls: None } => Some((fault.start_ms, torn)),
-                _ => None,
-            })
-            .min();
-        let disk = Arc::new(Self { timeline, station, state: Mutex::default() });
+        let next_power_loss = (timeline
+            .faults
+            .iter()
+            .filter(|fault| fault.stations.contains(&station) && fault.start_ms > now_ms))
+        .filter_map(|fault| match fault.kind {
+            FaultKind::PowerLoss {
+                torn,
+                after_disk_calls: None,
+            } => Some((fault.start_ms, torn)),
+            _ => None,
+        })
+        .min();
+        let disk = Arc::new(Self {
+            timeline,
+            station,
+            state: Mutex::default(),
+        });
         if let Some((time_ms, is_torn)) = next_power_loss {
             let disk = disk.clone();
             std::thread::spawn(move || {
@@ -62,7 +72,10 @@ impl FaultyDisk {
     }
 
     pub fn wrap_file_system(self: &Arc<Self>, inner: Arc<dyn FileSystem>) -> Arc<dyn FileSystem> {
-        Arc::new(FaultyFileSystem { disk: self.clone(), inner })
+        Arc::new(FaultyFileSystem {
+            disk: self.clone(),
+            inner,
+        })
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -70,10 +83,21 @@ impl FaultyDisk {
     }
 
     /// Counts a write or sync, and fails if an active fault satisfies `is_failing`.
-    fn begin_call(&self, is_failing: impl Fn(&FaultKind) -> bool, error: ErrorKind) -> io::Result<MutexGuard<'_, State>> {
+    fn begin_call(
+        &self,
+        is_failing: impl Fn(&FaultKind) -> bool,
+        error: ErrorKind,
+    ) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.lock();
-        for kind in self.timeline.list_station_faults(self.station, get_wall_time_ms()) {
-            if let FaultKind::PowerLoss { torn, after_disk_calls: Some(call_count) } = *kind {
+        for kind in self
+            .timeline
+            .list_station_faults(self.station, get_wall_time_ms())
+        {
+            if let FaultKind::PowerLoss {
+                torn,
+                after_disk_calls: Some(call_count),
+            } = *kind
+            {
                 state.call_count += 1;
                 if state.call_count > call_count {
                     self.lose_power(&state, torn);
@@ -86,17 +110,30 @@ impl FaultyDisk {
     }
 
     fn lose_power(&self, state: &State, is_torn: bool) -> ! {
-        let mut random = self.timeline.create_random("power loss", self.station.0.into());
+        let mut random = self
+            .timeline
+            .create_random("power loss", self.station.0.into());
         for write in state.unsynced_writes.iter().rev() {
-            let sectors = (write.offset..).step_by(SECTOR_BYTES).zip(write.previous_bytes.chunks(SECTOR_BYTES));
+            let sectors = (write.offset..)
+                .step_by(SECTOR_BYTES)
+                .zip(write.previous_bytes.chunks(SECTOR_BYTES));
             let result = (sectors.filter(|_| !is_torn || random.random()))
                 .try_for_each(|(offset, bytes)| write.file.write_at(offset, bytes))
-                .and_then(|()| if is_torn { Ok(()) } else { write.file.set_length(write.previous_length) });
+                .and_then(|()| {
+                    if is_torn {
+                        Ok(())
+                    } else {
+                        write.file.set_length(write.previous_length)
+                    }
+                });
             if let Err(error) = result {
                 tracing::error!("cannot undo an unsynced write: {error}");
             }
         }
-        tracing::warn!("injected power loss with {} unsynced writes", state.unsynced_writes.len());
+        tracing::warn!(
+            "injected power loss with {} unsynced writes",
+            state.unsynced_writes.len()
+        );
         std::process::exit(1)
     }
 }
@@ -108,7 +145,10 @@ struct FaultyFileSystem {
 
 impl FaultyFileSystem {
     fn wrap_file(&self, file: Box<dyn File>) -> Box<dyn File> {
-        Box::new(FaultyFile { disk: self.disk.clone(), inner: file.into() })
+        Box::new(FaultyFile {
+            disk: self.disk.clone(),
+            inner: file.into(),
+        })
     }
 }
 
@@ -153,11 +193,24 @@ impl File for FaultyFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut state = self.disk.begin_call(|kind| matches!(kind, FaultKind::FullDisk {}), ErrorKind::StorageFull)?;
+        let mut state = self.disk.begin_call(
+            |kind| matches!(kind, FaultKind::FullDisk {}),
+            ErrorKind::StorageFull,
+        )?;
         let previous_length = self.inner.get_length()?;
-        let mut previous_bytes = self.inner.read_range(offset, bytes.len().min(previous_length.saturating_sub(offset) as usize))?;
+        let mut previous_bytes = self.inner.read_range(
+            offset,
+            bytes
+                .len()
+                .min(previous_length.saturating_sub(offset) as usize),
+        )?;
         previous_bytes.resize(bytes.len(), 0);
-        state.unsynced_writes.push(UnsyncedWrite { file: self.inner.clone(), offset, previous_bytes, previous_length });
+        state.unsynced_writes.push(UnsyncedWrite {
+            file: self.inner.clone(),
+            offset,
+            previous_bytes,
+            previous_length,
+        });
         self.inner.write_at(offset, bytes)
     }
 
@@ -170,9 +223,14 @@ impl File for FaultyFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let mut state = self.disk.begin_call(|kind| matches!(kind, FaultKind::FailedFsync {}), ErrorKind::Other)?;
+        let mut state = self.disk.begin_call(
+            |kind| matches!(kind, FaultKind::FailedFsync {}),
+            ErrorKind::Other,
+        )?;
         self.inner.sync()?;
-        state.unsynced_writes.retain(|write| !Arc::ptr_eq(&write.file, &self.inner));
+        state
+            .unsynced_writes
+            .retain(|write| !Arc::ptr_eq(&write.file, &self.inner));
         Ok(())
     }
 }

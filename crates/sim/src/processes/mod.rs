@@ -4,6 +4,7 @@ mod clients;
 mod disk;
 mod monitor;
 mod station;
+mod succession;
 mod supervisor;
 
 use std::fs::File;
@@ -14,8 +15,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_deployment::{Deployment, StationAddresses, StationDirectory};
 use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::{Deployment, StationAddresses, StationDirectory};
+
+use pastnet_station::process::{Service, raise_descriptor_limit, stop_services};
 
 use crate::checker::Report;
 use crate::history::{HistoryWriter, Rule};
@@ -39,12 +42,34 @@ const START_DELAY_MS: (u64, u64) = (1_500, 25);
 
 /// Provisions the deployment of `scenario` in `directory`. Stations go to `hosts` in turn, or to this
 /// machine's loopback interface if there are none.
-pub fn provision_deployment(scenario: &Scenario, directory: &Path, hosts: &[IpAddr]) -> Result<Deployment> {
-    ensure!(!Deployment::exists(directory), "{} already holds a deployment", directory.display());
+pub fn provision_deployment(
+    scenario: &Scenario,
+    directory: &Path,
+    hosts: &[IpAddr],
+) -> Result<Deployment> {
+    ensure!(
+        !Deployment::exists(directory),
+        "{} already holds a deployment",
+        directory.display()
+    );
     let mut spec = create_deployment_spec(scenario)?;
-    for (position, (station, host)) in spec.stations.iter_mut().zip(hosts.iter().cycle()).enumerate() {
-        let create_address = |offset: usize| anyhow::Ok(SocketAddr::new(*host, u16::try_from(FIRST_PORT + 3 * (position / hosts.len()) + offset)?));
-        station.addresses = Some(StationAddresses { radio: create_address(0)?, backhaul: create_address(1)?, metrics: create_address(2)? });
+    for (position, (station, host)) in spec
+        .stations
+        .iter_mut()
+        .zip(hosts.iter().cycle())
+        .enumerate()
+    {
+        let create_address = |offset: usize| {
+            anyhow::Ok(SocketAddr::new(
+                *host,
+                u16::try_from(FIRST_PORT + 3 * (position / hosts.len()) + offset)?,
+            ))
+        };
+        station.addresses = Some(StationAddresses {
+            radio: create_address(0)?,
+            backhaul: create_address(1)?,
+            metrics: create_address(2)?,
+        });
     }
     let deployment = Deployment::create(directory, &spec)?;
     std::fs::write(directory.join(SCENARIO_FILE_NAME), scenario.to_toml()?)?;
@@ -61,18 +86,34 @@ pub struct ProcessRun {
 
 impl ProcessRun {
     /// Opens a result of [`provision_deployment`]. Setting `is_interrupted` ends a run with an error.
-    pub fn open(scenario: Scenario, directory: &Path, is_interrupted: Arc<AtomicBool>) -> Result<Self> {
-        let provisioned = Scenario::load(&directory.join(SCENARIO_FILE_NAME))
-            .with_context(|| format!("{} was not provisioned for a scenario", directory.display()))?;
+    pub fn open(
+        scenario: Scenario,
+        directory: &Path,
+        is_interrupted: Arc<AtomicBool>,
+    ) -> Result<Self> {
+        let provisioned =
+            Scenario::load(&directory.join(SCENARIO_FILE_NAME)).with_context(|| {
+                format!("{} was not provisioned for a scenario", directory.display())
+            })?;
         ensure!(
-            (&provisioned.deployment, &provisioned.sensors) == (&scenario.deployment, &scenario.sensors),
+            (&provisioned.deployment, &provisioned.sensors)
+                == (&scenario.deployment, &scenario.sensors),
             "{} was provisioned for other [deployment] or [[sensors]] tables",
             directory.display()
         );
         let deployment = Deployment::open(directory)?;
-        let topology = Topology::new(&scenario, Arc::new(deployment.load_registry()?), &deployment.load_coverage()?)?;
-        pastnet_station::process::raise_descriptor_limit();
-        Ok(Self { scenario: Arc::new(scenario), deployment, topology: Arc::new(topology), is_interrupted })
+        let topology = Topology::new(
+            &scenario,
+            Arc::new(deployment.load_registry()?),
+            &deployment.load_coverage()?,
+        )?;
+        raise_descriptor_limit();
+        Ok(Self {
+            scenario: Arc::new(scenario),
+            deployment,
+            topology: Arc::new(topology),
+            is_interrupted,
+        })
     }
 
     /// Runs the stations, as processes of `executable`, and the clients on this machine.
@@ -82,7 +123,13 @@ impl ProcessRun {
         let mut delay_ms = START_DELAY_MS.0 + START_DELAY_MS.1 * stations.len() as u64;
         let (mut supervisor, timeline) = loop {
             let timeline = self.create_timeline(get_wall_time_ms() + delay_ms)?;
-            let mut supervisor = Supervisor::new(executable, &self.deployment, &self.topology, timeline.clone(), stations.clone())?;
+            let mut supervisor = Supervisor::new(
+                executable,
+                &self.deployment,
+                &self.topology,
+                timeline.clone(),
+                stations.clone(),
+            )?;
             supervisor.start_stations()?;
             if get_wall_time_ms() < timeline.start_ms {
                 break (supervisor, timeline);
@@ -91,40 +138,85 @@ impl ProcessRun {
         };
         let context = self.create_context(timeline, writer);
         let is_finished = AtomicBool::new(false);
-let report_exit = |detail| context.recorder.record_violation(Rule::Liveness, detail, get_wall_time_ms());
-        std::thread::scope(|scope| {
-            
+        let report_exit = |detail| {
+            context
+                .recorder
+                .record_violation(Rule::Liveness, detail, get_wall_time_ms())
+        };
+        let result = std::thread::scope(|scope| {
             let supervision = scope.spawn(|| supervisor.supervise(&is_finished, report_exit));
-            let result = clients::run_clients(&context, &self.deployment, sensors, &self.is_interrupted);
+            let succession = scope.spawn(|| {
+                succession::perform_successions(&context, &self.deployment, || {
+                    is_finished.load(Ordering::Acquire)
+                })
+            });
+            let result =
+                clients::run_clients(&context, &self.deployment, sensors, &self.is_interrupted);
             is_finished.store(true, Ordering::Release);
-            join_thread(supervision).and(result)
-        })?;
-        context.recorder.finish()
+            join_thread(supervision)
+                .and(result)
+                .and(join_thread(succession))
+        });
+        drop(supervisor);
+        // Replacements start stations that the supervisor does not know.
+        stop_services(&Service::list_stations(&self.deployment, None)?)?;
+        result.and_then(|()| context.recorder.finish())
     }
 
     /// Runs the stations whose address is `host`, with their faults, until the run is interrupted.
     /// Faults that have already started are not repeated. Fails at the end if a station stopped without a fault.
     pub fn run_stations(&self, executable: &Path, host: IpAddr, start_ms: u64) -> Result<()> {
-        let definitions = self.topology.registry.list_stations().filter(|station| station.backhaul_address.ip() == host);
-        let stations: Vec<StationDirectory> = definitions.map(|station| self.deployment.open_station(&station.name)).collect::<Result<_>>()?;
+        let definitions = self
+            .topology
+            .registry
+            .list_stations()
+            .filter(|station| station.backhaul_address.ip() == host);
+        let stations: Vec<StationDirectory> = definitions
+            .map(|station| self.deployment.open_station(&station.name))
+            .collect::<Result<_>>()?;
         ensure!(!stations.is_empty(), "no station has the address {host}");
-        let mut supervisor = Supervisor::new(executable, &self.deployment, &self.topology, self.create_timeline(start_ms)?, stations)?;
+        let mut supervisor = Supervisor::new(
+            executable,
+            &self.deployment,
+            &self.topology,
+            self.create_timeline(start_ms)?,
+            stations,
+        )?;
         let mut exit_count = 0;
         supervisor.supervise(&self.is_interrupted, |detail| {
             tracing::error!("{detail}");
             exit_count += 1;
         })?;
-        ensure!(exit_count == 0, "{exit_count} station processes stopped without a fault");
-Ok(())
+        ensure!(
+            exit_count == 0,
+            "{exit_count} station processes stopped without a fault"
+        );
+        Ok(())
     }
 
     /// Runs the sensors and readers against stations that run elsewhere. Without `start_ms` the workload
     /// starts as soon as the sensors are ready.
-    pub fn run_clients(&self, start_ms: Option<u64>, writer: Option<HistoryWriter>) -> Result<Report> {
+    pub fn run_clients(
+        &self,
+        start_ms: Option<u64>,
+        writer: Option<HistoryWriter>,
+    ) -> Result<Report> {
+        ensure!(
+            !self
+                .scenario
+                .faults
+                .iter()
+                .any(|fault| fault.kind.is_succession()),
+            "`replace` and `recover` need all stations on this machine"
+        );
         let sensors = self.issue_sensors()?;
         let now_ms = get_wall_time_ms();
         let start_ms = start_ms.unwrap_or(now_ms + START_DELAY_MS.0);
-        ensure!(start_ms >= now_ms, "the start time passed {} ms before the sensors were ready", now_ms - start_ms);
+        ensure!(
+            start_ms >= now_ms,
+            "the start time passed {} ms before the sensors were ready",
+            now_ms - start_ms
+        );
         let context = self.create_context(self.create_timeline(start_ms)?, writer);
         clients::run_clients(&context, &self.deployment, sensors, &self.is_interrupted)?;
         context.recorder.finish()
@@ -132,9 +224,17 @@ Ok(())
 
     fn issue_sensors(&self) -> Result<Vec<pastnet_sensor::Sensor>> {
         let directory = self.deployment.get_directory();
-        File::create_new(directory.join(USED_FILE_NAME))
-            .with_context(|| format!("cannot claim the sensors of {}; a deployment serves one run", directory.display()))?;
-        issue_sensors(&self.topology, &self.deployment.load_issuer()?, get_wall_time_ms())
+        File::create_new(directory.join(USED_FILE_NAME)).with_context(|| {
+            format!(
+                "cannot claim the sensors of {}; a deployment serves one run",
+                directory.display()
+            )
+        })?;
+        issue_sensors(
+            &self.topology,
+            &self.deployment.load_issuer()?,
+            get_wall_time_ms(),
+        )
     }
 
     fn create_timeline(&self, start_ms: u64) -> Result<Arc<Timeline>> {
@@ -143,14 +243,23 @@ Ok(())
 
     fn create_context(&self, timeline: Arc<Timeline>, writer: Option<HistoryWriter>) -> RunContext {
         let recorder = Recorder::start(&self.topology, &timeline, writer, None);
-        RunContext { scenario: self.scenario.clone(), topology: self.topology.clone(), timeline, recorder }
+        RunContext {
+            scenario: self.scenario.clone(),
+            topology: self.topology.clone(),
+            timeline,
+            recorder,
+        }
     }
 }
 
 fn join_thread<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    thread
+        .join()
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn sleep_until(time_ms: u64) {
-    std::thread::sleep(Duration::from_millis(time_ms.saturating_sub(get_wall_time_ms())));
+    std::thread::sleep(Duration::from_millis(
+        time_ms.saturating_sub(get_wall_time_ms()),
+    ));
 }

@@ -19,7 +19,12 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs until `is_stopping`. Sets `may_finish` once the sensors have drained and the stations that
 /// answer have settled, and reports those that never do.
-pub(super) fn monitor_stations(context: &RunContext, is_drained: &AtomicBool, may_finish: &AtomicBool, is_stopping: &AtomicBool) {
+pub(super) fn monitor_stations(
+    context: &RunContext,
+    is_drained: &AtomicBool,
+    may_finish: &AtomicBool,
+    is_stopping: &AtomicBool,
+) {
     let mut next_sample_ms = context.timeline.start_ms;
     let mut unsettled = Vec::new();
     while !is_stopping.load(Ordering::Acquire) {
@@ -29,10 +34,14 @@ pub(super) fn monitor_stations(context: &RunContext, is_drained: &AtomicBool, ma
             let reports = fetch_reports(context, now_ms);
             if now_ms >= next_sample_ms {
                 next_sample_ms += SAMPLE_INTERVAL_MS;
-                context.recorder.record_event(Event::Usage(summarize_usage(&reports, now_ms)));
+                context
+                    .recorder
+                    .record_event(Event::Usage(summarize_usage(&reports, now_ms)));
             }
             if is_settling {
-                let list_conditions = |(station, report): &(_, StationReport)| list_unsettled_conditions(context, *station, &report.status, now_ms);
+                let list_conditions = |(station, report): &(_, StationReport)| {
+                    list_unsettled_conditions(context, *station, &report.status, now_ms)
+                };
                 unsettled = reports.iter().flat_map(list_conditions).collect();
                 may_finish.store(unsettled.is_empty(), Ordering::Release);
             }
@@ -40,25 +49,52 @@ pub(super) fn monitor_stations(context: &RunContext, is_drained: &AtomicBool, ma
         sleep_until(get_wall_time_ms() + POLL_INTERVAL_MS);
     }
     for (rule, detail) in unsettled {
-        context.recorder.record_violation(rule, detail, get_wall_time_ms());
+        context
+            .recorder
+            .record_violation(rule, detail, get_wall_time_ms());
     }
 }
 
 fn fetch_reports(context: &RunContext, now_ms: u64) -> Vec<(StationId, StationReport)> {
-    let is_paused = |station| context.timeline.list_station_faults(station, now_ms).any(|kind| matches!(kind, FaultKind::Pause {}));
+    let is_paused = |station| {
+        context
+            .timeline
+            .list_station_faults(station, now_ms)
+            .any(|kind| matches!(kind, FaultKind::Pause {}))
+    };
     (context.topology.registry.list_stations())
         .filter(|station| !is_paused(station.id))
-        .filter_map(|station| Some((station.id, StationReport::fetch(station.metrics_address, FETCH_TIMEOUT).ok()?)))
+        .filter_map(|station| {
+            Some((
+                station.id,
+                StationReport::fetch(station.metrics_address, FETCH_TIMEOUT).ok()?,
+            ))
+        })
         .collect()
 }
 
 fn summarize_usage(reports: &[(StationId, StationReport)], at_ms: u64) -> Usage {
-    let find_maximum = |measure: fn(&StationReport) -> u64| reports.iter().map(|(_, report)| measure(report)).max().unwrap_or(0);
+    let find_maximum = |measure: fn(&StationReport) -> u64| {
+        reports
+            .iter()
+            .map(|(_, report)| measure(report))
+            .max()
+            .unwrap_or(0)
+    };
     Usage {
         resident_bytes: find_maximum(|report| report.process.resident_bytes),
         open_descriptors: find_maximum(|report| report.process.open_descriptors),
-        unsealed_readings: find_maximum(|report| report.status.slots.iter().map(|slot| slot.unsealed_readings).sum()),
-        log_bytes: find_maximum(|report| report.status.slots.iter().map(|slot| slot.log_bytes).sum()),
+        unsealed_readings: find_maximum(|report| {
+            report
+                .status
+                .slots
+                .iter()
+                .map(|slot| slot.unsealed_readings)
+                .sum()
+        }),
+        log_bytes: find_maximum(|report| {
+            report.status.slots.iter().map(|slot| slot.log_bytes).sum()
+        }),
         at_ms,
     }
 }

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_deployment::{Deployment, StationDirectory};
 use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::{Deployment, StationDirectory};
 use pastnet_protocol::StationId;
 use pastnet_station::process::{Readiness, Service, Signal};
 use pastnet_storage::{FileSystem, OsFileSystem};
@@ -59,26 +59,58 @@ pub(super) struct Supervisor {
 
 impl Supervisor {
     /// Prepares `stations`. Those that the timeline does not impair from within run the production command.
-    pub fn new(executable: &Path, deployment: &Deployment, topology: &Topology, timeline: Arc<Timeline>, stations: Vec<StationDirectory>) -> Result<Self> {
+    pub fn new(
+        executable: &Path,
+        deployment: &Deployment,
+        topology: &Topology,
+        timeline: Arc<Timeline>,
+        stations: Vec<StationDirectory>,
+    ) -> Result<Self> {
         let mut processes = BTreeMap::new();
         for directory in stations {
-            let mut service = Service::for_station(deployment, &directory, Some(&topology.registry));
+            let mut service =
+                Service::for_station(deployment, &directory, Some(&topology.registry));
             if timeline.needs_wrapper(directory.station) {
                 let timeline_path = directory.get_directory().join("timeline.json");
-                fs::write(&timeline_path, serde_json::to_vec(&timeline.extract_station_part(directory.station))?)?;
-                service.arguments = vec!["scenario-station".into(), directory.get_directory().into(), timeline_path.into()];
+                fs::write(
+                    &timeline_path,
+                    serde_json::to_vec(&timeline.extract_station_part(directory.station))?,
+                )?;
+                service.arguments = vec![
+                    "scenario-station".into(),
+                    directory.get_directory().into(),
+                    timeline_path.into(),
+                ];
             }
-            let process = StationProcess { directory, service, child: None, is_paused: false, is_corrupted: false, has_failed: false };
+            let process = StationProcess {
+                directory,
+                service,
+                child: None,
+                is_paused: false,
+                is_corrupted: false,
+                has_failed: false,
+            };
             processes.insert(process.directory.station, process);
         }
         let mut actions = Schedule::default();
-        for (position, fault) in timeline.faults.iter().enumerate().filter(|(_, fault)| fault.start_ms >= get_wall_time_ms()) {
+        for (position, fault) in timeline
+            .faults
+            .iter()
+            .enumerate()
+            .filter(|(_, fault)| fault.start_ms >= get_wall_time_ms())
+        {
             if let FaultKind::OldDisk { age } = fault.kind {
                 actions.push(fault.start_ms - age.ms, Action::Snapshot(position));
             }
             actions.push(fault.start_ms, Action::StartFault(position));
         }
-        Ok(Self { executable: executable.to_owned(), random: timeline.create_random("supervisor", 0), timeline, processes, actions })
+        Ok(Self {
+            executable: executable.to_owned(),
+            random: timeline.create_random("supervisor", 0),
+            timeline,
+            processes,
+            actions,
+        })
     }
 
     /// Starts every station and waits until all serve.
@@ -86,11 +118,20 @@ impl Supervisor {
         for process in self.processes.values_mut() {
             process.child = Some(process.service.spawn_process(&self.executable)?);
         }
-        let services: Vec<_> = self.processes.values().map(|process| process.service.clone()).collect();
+        let services: Vec<_> = self
+            .processes
+            .values()
+            .map(|process| process.service.clone())
+            .collect();
         let deadline = std::time::Instant::now() + START_TIMEOUT;
         for service in &services {
             while service.probe_readiness()? != Readiness::Serving {
-                ensure!(std::time::Instant::now() < deadline, "{} does not serve after {START_TIMEOUT:?}; see {}", service.name, service.log_path.display());
+                ensure!(
+                    std::time::Instant::now() < deadline,
+                    "{} does not serve after {START_TIMEOUT:?}; see {}",
+                    service.name,
+                    service.log_path.display()
+                );
                 sleep_until(get_wall_time_ms() + POLL_INTERVAL_MS);
             }
         }
@@ -98,7 +139,11 @@ impl Supervisor {
     }
 
     /// Follows the timeline until `is_stopping`. Calls `report_exit` when a process ends without a fault.
-    pub fn supervise(&mut self, is_stopping: &AtomicBool, mut report_exit: impl FnMut(String)) -> Result<()> {
+    pub fn supervise(
+        &mut self,
+        is_stopping: &AtomicBool,
+        mut report_exit: impl FnMut(String),
+    ) -> Result<()> {
         while !is_stopping.load(Ordering::Acquire) {
             let now_ms = get_wall_time_ms();
             while let Some(action) = self.actions.pop_due(now_ms) {
@@ -118,12 +163,28 @@ impl Supervisor {
     fn perform_action(&mut self, action: Action) -> Result<()> {
         let (Action::Snapshot(position) | Action::StartFault(position)) = action;
         let fault = &self.timeline.faults[position];
-        if matches!((&action, &fault.kind), (Action::StartFault(_), FaultKind::PowerLoss { after_disk_calls: None, .. })) {
+        if matches!(
+            (&action, &fault.kind),
+            (
+                Action::StartFault(_),
+                FaultKind::PowerLoss {
+                    after_disk_calls: None,
+                    ..
+                }
+            )
+        ) {
             sleep_until(fault.start_ms + POWER_LOSS_GRACE_MS);
         }
-        for process in self.processes.values_mut().filter(|process| fault.stations.contains(&process.directory.station)) {
+        for process in self
+            .processes
+            .values_mut()
+            .filter(|process| fault.stations.contains(&process.directory.station))
+        {
             let data_directory = process.directory.get_data_directory();
-            let snapshot_directory = process.directory.get_directory().join(format!("data-snapshot-{position}"));
+            let snapshot_directory = process
+                .directory
+                .get_directory()
+                .join(format!("data-snapshot-{position}"));
             if matches!(action, Action::Snapshot(_)) {
                 process.set_paused(true)?;
                 copy_directory(&data_directory, &snapshot_directory)?;
@@ -152,22 +213,52 @@ impl Supervisor {
 impl StationProcess {
     /// Reaps the process if it has ended, and describes the exit if no fault explains it.
     fn collect_exit(&mut self, timeline: &Timeline, now_ms: u64) -> Result<Option<String>> {
-        let Some(status) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() else { return Ok(None) };
+        let Some(status) = self
+            .child
+            .as_mut()
+            .map(Child::try_wait)
+            .transpose()?
+            .flatten()
+        else {
+            return Ok(None);
+        };
         self.child = None;
         self.has_failed = timeline.faults.iter().any(|fault| {
             (fault.kind.fails_disk() || fault.kind.stops_station())
                 && fault.stations.contains(&self.directory.station)
                 && (fault.start_ms..fault.end_ms.saturating_add(EXIT_DELAY_MS)).contains(&now_ms)
         });
-        let is_expected = status.code() == Some(1) && (self.has_failed || std::mem::take(&mut self.is_corrupted));
-        Ok((!is_expected).then(|| format!("{} stopped without a fault ({status}): {}", self.service.name, self.service.read_last_error())))
+        let is_retired = status.success()
+            && timeline
+                .list_station_faults(self.directory.station, now_ms)
+                .any(FaultKind::is_succession);
+        let is_expected = is_retired
+            || (status.code() == Some(1)
+                && (self.has_failed || std::mem::take(&mut self.is_corrupted)));
+        Ok((!is_expected).then(|| {
+            format!(
+                "{} stopped without a fault ({status}): {}",
+                self.service.name,
+                self.service.read_last_error()
+            )
+        }))
     }
 
-    fn follow_timeline(&mut self, executable: &Path, timeline: &Timeline, now_ms: u64) -> Result<()> {
+    fn follow_timeline(
+        &mut self,
+        executable: &Path,
+        timeline: &Timeline,
+        now_ms: u64,
+    ) -> Result<()> {
         let station = self.directory.station;
-        let has_fault = |predicate: fn(&FaultKind) -> bool| timeline.list_station_faults(station, now_ms).any(predicate);
+        let has_fault = |predicate: fn(&FaultKind) -> bool| {
+            timeline.list_station_faults(station, now_ms).any(predicate)
+        };
         self.has_failed &= has_fault(FaultKind::fails_disk);
-        if self.child.is_none() && !self.has_failed && !has_fault(FaultKind::stops_station) {
+        if self.child.is_none()
+            && !self.has_failed
+            && !has_fault(|kind| kind.stops_station() || kind.is_succession())
+        {
             self.child = Some(self.service.spawn_process(executable)?);
             self.is_paused = false;
         }
@@ -175,7 +266,13 @@ impl StationProcess {
     }
 
     fn set_paused(&mut self, is_paused: bool) -> Result<()> {
-        if is_paused != self.is_paused && self.service.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })? {
+        if is_paused != self.is_paused
+            && self.service.send_signal(if is_paused {
+                Signal::STOP
+            } else {
+                Signal::CONT
+            })?
+        {
             self.is_paused = is_paused;
         }
         Ok(())
@@ -183,7 +280,10 @@ impl StationProcess {
 
     fn kill_child(&mut self) -> Result<()> {
         if let Some(mut child) = self.child.take() {
-            child.kill().and_then(|()| child.wait()).with_context(|| format!("cannot kill {}", self.service.name))?;
+            child
+                .kill()
+                .and_then(|()| child.wait())
+                .with_context(|| format!("cannot kill {}", self.service.name))?;
         }
         Ok(())
     }
@@ -199,12 +299,29 @@ impl Drop for StationProcess {
 
 /// Iterates over the paths of the files under `directory`, relative to it.
 fn list_files(directory: &Path) -> impl Iterator<Item = String> {
-    let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().flatten();
-    entries.filter(|entry| entry.file_type().is_file()).filter_map(move |entry| Some(entry.path().strip_prefix(directory).ok()?.to_str()?.to_owned()))
+    let entries = walkdir::WalkDir::new(directory)
+        .sort_by_file_name()
+        .into_iter()
+        .flatten();
+    entries
+        .filter(|entry| entry.file_type().is_file())
+        .filter_map(move |entry| {
+            Some(
+                entry
+                    .path()
+                    .strip_prefix(directory)
+                    .ok()?
+                    .to_str()?
+                    .to_owned(),
+            )
+        })
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    let (source_files, destination_files) = (OsFileSystem::open(source)?, OsFileSystem::open(destination)?);
+    let (source_files, destination_files) = (
+        OsFileSystem::open(source)?,
+        OsFileSystem::open(destination)?,
+    );
     for name in list_files(source) {
         if let Some(bytes) = source_files.read_file(&name)? {
             destination_files.create_file(&name)?.write_at(0, &bytes)?;
@@ -216,8 +333,18 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
 /// Inverts a random byte, before any trailing zeros, of a random file under `directory`.
 fn corrupt_random_byte(directory: &Path, random: &mut ChaCha8Rng) -> Result<()> {
     let files = OsFileSystem::open(directory)?;
-    let candidates: Vec<_> =
-        list_files(directory).filter_map(|name| Some((files.read_file(&name).ok()??.iter().rposition(|byte| *byte != 0)?, name))).collect();
+    let candidates: Vec<_> = list_files(directory)
+        .filter_map(|name| {
+            Some((
+                files
+                    .read_file(&name)
+                    .ok()??
+                    .iter()
+                    .rposition(|byte| *byte != 0)?,
+                name,
+            ))
+        })
+        .collect();
     if let Some((last_offset, name)) = candidates.choose(random)
         && let Some(file) = files.open_file(name)?
     {

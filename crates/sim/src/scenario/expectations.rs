@@ -18,6 +18,8 @@ pub struct Expectations {
     /// The least number of queries by a reader that was cut off from a quorum.
     pub min_cut_off_queries: Option<u64>,
     pub backlog: Option<Backlog>,
+    /// The largest ratio of a station resource's peak in the last third of the run to that in the first.
+    pub max_usage_growth: Option<f64>,
     /// Whether every honest station must have sealed and pruned its certified readings before the
     /// final queries.
     pub is_sealed: bool,
@@ -52,6 +54,27 @@ impl Expectations {
             misses.push(format!(
                 "{cut_off_count} queries were cut off, expected at least {minimum}"
             ));
+        }
+        if let (Some(maximum), [first, .., last]) = (self.max_usage_growth, &report.peak_usage[..])
+        {
+            for (name, before, after) in [
+                ("resident bytes", first.resident_bytes, last.resident_bytes),
+                (
+                    "open descriptors",
+                    first.open_descriptors,
+                    last.open_descriptors,
+                ),
+                (
+                    "unsealed readings",
+                    first.unsealed_readings,
+                    last.unsealed_readings,
+                ),
+                ("log bytes", first.log_bytes, last.log_bytes),
+            ] {
+                if after as f64 > before as f64 * maximum {
+                    misses.push(format!("{name} grew from {before} to {after}, expected a factor of at most {maximum}"));
+                }
+            }
         }
         let to_ms = |interval: Option<Interval>| interval.map(|interval| interval.ms);
         let upper_limits = [

@@ -11,10 +11,22 @@ pub struct Fault {
     pub at: Interval,
     /// The fault never ends without this.
     pub duration: Option<Interval>,
+    /// Repeats the fault at this interval, with a new selection, while it ends within the workload.
+    pub every: Option<Interval>,
     pub stations: Option<StationSelector>,
     pub sensors: Option<SensorSelector>,
     #[serde(flatten)]
     pub kind: FaultKind,
+}
+
+impl Fault {
+    /// Iterates over the start times in a workload of `duration_ms`, from the start of the workload.
+    pub fn list_start_times_ms(&self, duration_ms: u64) -> impl Iterator<Item = u64> {
+        let last_ms = duration_ms.saturating_sub(self.duration.unwrap_or_default().ms);
+        std::iter::successors(Some(self.at.ms), move |at_ms| {
+            Some(at_ms + self.every?.ms).filter(|at_ms| *at_ms <= last_ms)
+        })
+    }
 }
 
 /// Selects the stations that pass every given filter. An empty table selects all.

@@ -21,6 +21,9 @@ pub use random::generate_scenario;
 /// Version of the scenario format.
 pub const SCENARIO_VERSION: u32 = 1;
 
+/// The most times that one fault may recur.
+const MAX_REPETITIONS: u64 = 1_000;
+
 /// A scenario file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -198,6 +201,20 @@ impl Scenario {
             fault.at.ms,
             self.duration.ms
         );
+        if let Some(every) = fault.every {
+            ensure!(
+                fault
+                    .duration
+                    .is_some_and(|duration| duration.ms < every.ms),
+                "every is {} ms, expected more than the fault's duration",
+                every.ms
+            );
+            ensure!(
+                self.duration.ms / every.ms <= MAX_REPETITIONS,
+                "every is {} ms, which gives more than {MAX_REPETITIONS} repetitions",
+                every.ms
+            );
+        }
         let (takes_stations, takes_sensors) = fault.kind.get_target_kinds();
         ensure!(
             takes_stations || fault.stations.is_none(),
@@ -230,8 +247,10 @@ impl Scenario {
                 age.ms,
                 fault.at.ms
             ),
-            FaultKind::Replace {} | FaultKind::Recover {} => ensure!(fault.duration.is_none(), "this kind takes no duration"),
-FaultKind::Plant {} => ensure!(
+            FaultKind::Replace {} | FaultKind::Recover {} => {
+                ensure!(fault.duration.is_none(), "this kind takes no duration")
+            }
+            FaultKind::Plant {} => ensure!(
                 fault.duration.is_some(),
                 "plant needs a duration, at whose end the sensor is stolen"
             ),

@@ -148,10 +148,10 @@ impl Generator {
         let mut stations: Vec<usize> = (0..self.scenario.deployment.stations).collect();
         stations.shuffle(&mut self.random);
         if stations.len() == 2 * self.f + self.k - 1 && self.random.random_ratio(1, 15) {
- self.add_recovery(&stations);
- return self.add_unbudgeted_faults();
-}
-let has_theft = self.random.random_ratio(2, 5);
+            self.add_recovery(&stations);
+            return self.add_unbudgeted_faults();
+        }
+        let has_theft = self.random.random_ratio(2, 5);
         let captured_count =
             [0, self.random.random_range(1..=self.k), self.k][self.random.random_range(0..3)];
         let max_lost_count = if has_theft {
@@ -180,19 +180,24 @@ let has_theft = self.random.random_ratio(2, 5);
             self.add_station_fault((start_ms, None), &intact[..1], FaultKind::Crash {});
         }
         // A replacement loses a disk. It also costs the open windows a witness, so nothing else may be permanent.
-let replaced = lost.first().or(captured.first()).filter(|_| !allows_permanent_faults && self.random.random_ratio(1, 4));
-if let Some(station) = replaced {
- self.add_replacement(*station);
-}
-for station in lost.iter().filter(|station| Some(*station) != replaced) { self.add_data_loss(*station); }
+        let replaced = lost
+            .first()
+            .or(captured.first())
+            .filter(|_| !allows_permanent_faults && self.random.random_ratio(1, 4));
+        if let Some(station) = replaced {
+            self.add_replacement(*station);
+        }
+        for station in lost.iter().filter(|station| Some(*station) != replaced) {
+            self.add_data_loss(*station);
+        }
         if has_theft {
             self.add_theft(!captured.is_empty());
         }
         self.add_unbudgeted_faults();
-}
+    }
 
-fn add_unbudgeted_faults(&mut self) {
-for _ in 0..self.random.random_range(0..7) {
+    fn add_unbudgeted_faults(&mut self) {
+        for _ in 0..self.random.random_range(0..7) {
             self.add_outage();
         }
         for _ in 0..self.random.random_range(0..4) {
@@ -233,23 +238,27 @@ for _ in 0..self.random.random_range(0..7) {
     }
 
     fn add_replacement(&mut self, station: usize) {
- let start_ms = self.generate_period().0;
- if self.random.random() {
-  let crash_ms = self.random.random_range(0..=start_ms);
-  self.add_station_fault((crash_ms, None), &[station], FaultKind::Crash {});
- }
- self.add_station_fault((start_ms, None), &[station], FaultKind::Replace {});
-}
+        let start_ms = self.generate_period().0;
+        if self.random.random() {
+            let crash_ms = self.random.random_range(0..=start_ms);
+            self.add_station_fault((crash_ms, None), &[station], FaultKind::Crash {});
+        }
+        self.add_station_fault((start_ms, None), &[station], FaultKind::Replace {});
+    }
 
-/// Destroys the quorum of the only cell, but leaves a copy of every acked reading.
-fn add_recovery(&mut self, members: &[usize]) {
- let lost = &members[..self.random.random_range(self.f..self.f + self.k)];
- let (start_ms, duration_ms) = self.generate_period();
- self.add_station_fault((start_ms, None), lost, FaultKind::Crash {});
- self.add_station_fault((start_ms + duration_ms.unwrap_or(0), None), lost, FaultKind::Recover {});
-}
+    /// Destroys the quorum of the only cell, but leaves a copy of every acked reading.
+    fn add_recovery(&mut self, members: &[usize]) {
+        let lost = &members[..self.random.random_range(self.f..self.f + self.k)];
+        let (start_ms, duration_ms) = self.generate_period();
+        self.add_station_fault((start_ms, None), lost, FaultKind::Crash {});
+        self.add_station_fault(
+            (start_ms + duration_ms.unwrap_or(0), None),
+            lost,
+            FaultKind::Recover {},
+        );
+    }
 
-fn add_data_loss(&mut self, station: usize) {
+    fn add_data_loss(&mut self, station: usize) {
         let period = self.generate_period();
         let kind = match self.random.random_range(0..3) {
             0 => FaultKind::EmptyDisk {},
@@ -448,6 +457,7 @@ fn create_fault((start_ms, duration_ms): Period, kind: FaultKind) -> Fault {
     Fault {
         at: Interval { ms: start_ms },
         duration: duration_ms.map(|ms| Interval { ms }),
+        every: None,
         stations: None,
         sensors: None,
         kind,

@@ -47,8 +47,8 @@ pub struct Host {
     /// When to start the process if it is down; `u64::MAX` while a fault keeps it down.
     restart_ms: u64,
     is_paused: bool,
-/// The station that has taken over this one's addresses.
-pub successor: Option<StationId>,
+    /// The station that has taken over this one's addresses.
+    pub successor: Option<StationId>,
     /// Whether a corrupted byte excuses a fatal error.
     is_corrupted: bool,
     /// The data directories that `old_disk` faults restore, by fault position.
@@ -75,7 +75,8 @@ impl Host {
             process: None,
             boot_ms: 0,
             restart_ms: start_ms,
-            is_paused: false, successor: None,
+            is_paused: false,
+            successor: None,
             is_corrupted: false,
             snapshots: BTreeMap::new(),
             inbox: VecDeque::new(),
@@ -96,27 +97,32 @@ impl Host {
     }
 
     /// Returns whether the process would have a backhaul connection with `peer`.
-pub fn admits_peer(&self, peer: StationId) -> bool {
-    self.process.as_ref().map(StationLogic::get_registry).is_none_or(|registry| {
-        registry.get_station(peer).is_some_and(|station| !registry.is_key_revoked(&station.transport_key))
-    })
-}
+    pub fn admits_peer(&self, peer: StationId) -> bool {
+        self.process
+            .as_ref()
+            .map(StationLogic::get_registry)
+            .is_none_or(|registry| {
+                registry
+                    .get_station(peer)
+                    .is_some_and(|station| !registry.is_key_revoked(&station.transport_key))
+            })
+    }
 
-/// Stops the process for good.
-pub fn retire(&mut self, successor: StationId) {
-    self.stop_process();
-    self.successor = Some(successor);
-}
+    /// Stops the process for good.
+    pub fn retire(&mut self, successor: StationId) {
+        self.stop_process();
+        self.successor = Some(successor);
+    }
 
-/// Queues `packet`, or returns it if the process is down, does not admit the sender or has full sockets.
+    /// Queues `packet`, or returns it if the process is down, does not admit the sender or has full sockets.
     pub fn receive_packet(&mut self, now_ms: u64, packet: Packet) -> Option<Packet> {
         if self.process.is_none() || (self.is_paused && self.inbox.len() >= MAX_QUEUED_PACKETS) {
             return Some(packet);
         }
         if matches!(packet, Packet::Peer(sender, _) if !self.admits_peer(sender)) {
- return Some(packet);
-}
-self.inbox.push_back(packet);
+            return Some(packet);
+        }
+        self.inbox.push_back(packet);
         if !self.is_paused {
             self.next_timeout_ms = now_ms;
         }
@@ -248,8 +254,11 @@ self.inbox.push_back(packet);
     }
 
     /// Starts or ends a fault of this host.
-    pub fn apply_transition(&mut self, now_ms: u64, transition: Transition) { if self.successor.is_some() { return; }
- let timeline = self.context.timeline.clone();
+    pub fn apply_transition(&mut self, now_ms: u64, transition: Transition) {
+        if self.successor.is_some() {
+            return;
+        }
+        let timeline = self.context.timeline.clone();
         let kind = &timeline.faults[transition.position].kind;
         if transition.is_end {
             self.end_fault(kind);

@@ -63,8 +63,8 @@ struct World {
     link_arrivals_ms: BTreeMap<(StationId, StationId), u64>,
     field: Field,
     readers: Vec<CellReaders>,
-operators: Vec<Operator>,
-deployment: Arc<SimulatedDeployment>,
+    operators: Vec<Operator>,
+    deployment: Arc<SimulatedDeployment>,
     /// The client, as in [`Self::get_client`], and its request id of each request in progress.
     requests: BTreeMap<u64, (usize, u64)>,
     next_request_id: u64,
@@ -127,7 +127,9 @@ impl World {
             link_arrivals_ms: BTreeMap::new(),
             field: Field::new(context.clone(), sensors)?,
             readers: CellReaders::create_all(&context, &provisioned.operator_key, &may_finish)?,
-            operators: Operator::create_all(&context, &deployment), deployment: deployment.clone(), requests: BTreeMap::new(),
+            operators: Operator::create_all(&context, &deployment),
+            deployment: deployment.clone(),
+            requests: BTreeMap::new(),
             next_request_id: 0,
             may_finish,
             context,
@@ -138,7 +140,12 @@ impl World {
     fn step(&mut self) -> Result<()> {
         let timeouts = (self.hosts.iter().map(Host::get_next_timeout))
             .chain(self.readers.iter().filter_map(Operation::get_next_timeout))
-            .chain(self.operators.iter().filter_map(Operation::get_next_timeout)).chain([self.field.get_next_timeout(), self.events.get_next_due_ms()]);
+            .chain(
+                self.operators
+                    .iter()
+                    .filter_map(Operation::get_next_timeout),
+            )
+            .chain([self.field.get_next_timeout(), self.events.get_next_due_ms()]);
         self.now_ms = timeouts.min().unwrap_or(u64::MAX).max(self.now_ms + 1);
         let now_ms = self.now_ms;
         trace::set_time_ms(now_ms as i64 - self.context.timeline.start_ms as i64);
@@ -157,11 +164,14 @@ impl World {
         }
         self.field.handle_timeout(now_ms)?;
         while let Some((station, datagram)) = self.field.poll_frame() {
-            let station = self.hosts[usize::from(station.0)].successor.unwrap_or(station);
-self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
+            let station = self.hosts[usize::from(station.0)]
+                .successor
+                .unwrap_or(station);
+            self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
         }
         (0..self.operators.len()).try_for_each(|position| self.run_operator(position))?;
-(0..self.readers.len() + self.operators.len()).for_each(|position| self.run_client(position));
+        (0..self.readers.len() + self.operators.len())
+            .for_each(|position| self.run_client(position));
         Ok(())
     }
 
@@ -179,7 +189,11 @@ self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
             }
             Event::Respond(id, response) => {
                 if let Some((position, request_id)) = self.requests.remove(&id) {
-                    self.get_client(position).handle_response(now_ms, request_id, response.as_deref());
+                    self.get_client(position).handle_response(
+                        now_ms,
+                        request_id,
+                        response.as_deref(),
+                    );
                 }
             }
             Event::Reply(datagram) => self.field.handle_reply(now_ms, &datagram),
@@ -193,7 +207,11 @@ self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
                     self.hosts[usize::from(station.0)].take_snapshot(position);
                 }
             }
-            Event::CheckCompletion if self.field.is_finished() && self.operators.iter().all(Operator::is_finished) && self.list_unsettled_conditions().is_empty() => {
+            Event::CheckCompletion
+                if self.field.is_finished()
+                    && self.operators.iter().all(Operator::is_finished)
+                    && self.list_unsettled_conditions().is_empty() =>
+            {
                 self.may_finish.store(true, Ordering::Release);
             }
             Event::CheckCompletion => self.events.push(
@@ -213,13 +231,27 @@ self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
 
     fn run_operator(&mut self, position: usize) -> Result<()> {
         self.operators[position].advance(self.now_ms)?;
-        let Some((change, retired_stations)) = self.operators[position].poll_installation() else { return Ok(()) };
+        let Some((change, retired_stations)) = self.operators[position].poll_installation() else {
+            return Ok(());
+        };
         for (keys, retired) in change.stations.iter().zip(retired_stations) {
             let directory = MemoryFileSystem::new(0);
-            keys.write_files(&change.registry, &self.deployment.provisioned.issuer, &directory)?;
-            anyhow::ensure!(usize::from(keys.station.0) == self.hosts.len(), "two replacements or recoveries overlap in time");
+            keys.write_files(
+                &change.registry,
+                &self.deployment.provisioned.issuer,
+                &directory,
+            )?;
+            anyhow::ensure!(
+                usize::from(keys.station.0) == self.hosts.len(),
+                "two replacements or recoveries overlap in time"
+            );
             self.hosts[usize::from(retired.0)].retire(keys.station);
-            self.hosts.push(Host::new(self.context.clone(), keys.station, &directory.take_snapshot(), self.now_ms));
+            self.hosts.push(Host::new(
+                self.context.clone(),
+                keys.station,
+                &directory.take_snapshot(),
+                self.now_ms,
+            ));
         }
         Ok(())
     }
@@ -227,7 +259,10 @@ self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
     fn run_client(&mut self, position: usize) {
         let now_ms = self.now_ms;
         let client = self.get_client(position);
-        if client.get_next_timeout().is_some_and(|due_ms| due_ms <= now_ms) {
+        if client
+            .get_next_timeout()
+            .is_some_and(|due_ms| due_ms <= now_ms)
+        {
             client.handle_timeout(now_ms);
         }
         while let Some(request) = self.get_client(position).poll_request() {
@@ -251,8 +286,9 @@ self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
                 trace::log_response(sender, request_id, &message);
                 self.send_event(Event::Respond(request_id, Some(message)));
             }
-            Output::Peer { station, .. } if !self.hosts[usize::from(sender.0)].admits_peer(station) => {}
-Output::Peer { station, message } => {
+            Output::Peer { station, .. }
+                if !self.hosts[usize::from(sender.0)].admits_peer(station) => {}
+            Output::Peer { station, message } => {
                 let earliest_ms = self.now_ms + self.random.random_range(1..=MAX_LATENCY_MS);
                 let arrival_ms = self.link_arrivals_ms.entry((sender, station)).or_default();
                 *arrival_ms = earliest_ms.max(*arrival_ms);
@@ -272,20 +308,33 @@ Output::Peer { station, message } => {
     }
 
     fn list_unsettled_conditions(&self) -> Vec<(Rule, String)> {
-        let statuses = self.hosts.iter().filter_map(|host| Some((host.station, host.get_status(self.now_ms)?)));
-        statuses.flat_map(|(station, status)| list_unsettled_conditions(&self.context, station, &status, self.now_ms)).collect()
+        let statuses = self
+            .hosts
+            .iter()
+            .filter_map(|host| Some((host.station, host.get_status(self.now_ms)?)));
+        statuses
+            .flat_map(|(station, status)| {
+                list_unsettled_conditions(&self.context, station, &status, self.now_ms)
+            })
+            .collect()
     }
 
     fn check_hosts(&self) {
-if !self.operators.iter().all(Operator::is_finished) {
- self.context.recorder.record_violation(Rule::Liveness, "a replacement or recovery never finished".to_owned(), self.now_ms);
-}
+        if !self.operators.iter().all(Operator::is_finished) {
+            self.context.recorder.record_violation(
+                Rule::Liveness,
+                "a replacement or recovery never finished".to_owned(),
+                self.now_ms,
+            );
+        }
         for host in &self.hosts {
             probes::check_signing_keys(&self.context, host, self.now_ms);
         }
         if !self.may_finish.load(Ordering::Acquire) {
             for (rule, detail) in self.list_unsettled_conditions() {
-                self.context.recorder.record_violation(rule, detail, self.now_ms);
+                self.context
+                    .recorder
+                    .record_violation(rule, detail, self.now_ms);
             }
         }
     }

@@ -44,4 +44,3 @@ pub fn check_signing_keys(context: &RunContext, host: &Host, now_ms: u64) {
         }
     }
 }
-

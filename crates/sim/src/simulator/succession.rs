@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use pastnet_client::{Operation, OutgoingRequest, RegistryWriter};
-use pastnet_deployment::{Change, ChangeBuilder, SigningHistory, Succession, get_exposure_limit, list_station_cells};
+use pastnet_deployment::{
+    Change, ChangeBuilder, SigningHistory, Succession, get_exposure_limit, list_station_cells,
+};
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{Registry, SignatureVerifier};
 use pastnet_protocol::{CellId, StationId};
@@ -55,13 +57,21 @@ pub struct Operator {
 impl Operator {
     /// Creates an operator for each `replace` and `recover` fault.
     pub fn create_all(context: &RunContext, deployment: &Arc<SimulatedDeployment>) -> Vec<Self> {
-        let faults = context.timeline.faults.iter().filter(|fault| fault.kind.is_succession());
+        let faults = context
+            .timeline
+            .faults
+            .iter()
+            .filter(|fault| fault.kind.is_succession());
         faults
             .map(|fault| Self {
                 context: context.clone(),
                 deployment: deployment.clone(),
                 is_recovery: matches!(fault.kind, FaultKind::Recover {}),
-                histories: fault.stations.iter().map(|station| (*station, SigningHistory::default())).collect(),
+                histories: fault
+                    .stations
+                    .iter()
+                    .map(|station| (*station, SigningHistory::default()))
+                    .collect(),
                 registry: context.topology.registry.clone(),
                 stage: Stage::Waiting,
                 next_step_ms: fault.start_ms,
@@ -114,7 +124,12 @@ impl Operator {
 
     fn start_builder(&self, now_ms: u64) -> ChangeBuilder {
         let provisioned = &self.deployment.provisioned;
-        ChangeBuilder::new((*self.registry).clone(), provisioned.coverage.clone(), provisioned.root_key.clone(), now_ms)
+        ChangeBuilder::new(
+            (*self.registry).clone(),
+            provisioned.coverage.clone(),
+            provisioned.root_key.clone(),
+            now_ms,
+        )
     }
 
     fn start_revocation(&mut self, now_ms: u64) -> Result<()> {
@@ -122,7 +137,9 @@ impl Operator {
         self.stage = Stage::Revoking;
         if !self.is_recovery {
             let mut builder = self.start_builder(now_ms);
-            self.histories.keys().try_for_each(|station| builder.revoke_station(*station, "scenario"))?;
+            self.histories
+                .keys()
+                .try_for_each(|station| builder.revoke_station(*station, "scenario"))?;
             self.publish_change(now_ms, &builder.finish());
         }
         Ok(())
@@ -134,12 +151,25 @@ impl Operator {
         for &signer in self.histories.keys() {
             let from_period = get_exposure_limit(&self.registry, signer, now_ms);
             for cell in list_station_cells(&self.registry, signer) {
-                let message = Request::ListStatements { cell, signer, from_period, after: None }.encode();
+                let message = Request::ListStatements {
+                    cell,
+                    signer,
+                    from_period,
+                    after: None,
+                }
+                .encode();
                 let members = self.registry.get_members(cell).unwrap_or_default().iter();
-                for station in members.map(|member| member.station).filter(|station| !self.histories.contains_key(station)) {
+                for station in members
+                    .map(|member| member.station)
+                    .filter(|station| !self.histories.contains_key(station))
+                {
                     let request_id = self.first_request_id + self.unanswered.len() as u64;
                     self.unanswered.insert(request_id, (cell, signer, station));
-                    self.requests.push_back(OutgoingRequest { request_id, station, message: message.clone() });
+                    self.requests.push_back(OutgoingRequest {
+                        request_id,
+                        station,
+                        message: message.clone(),
+                    });
                 }
             }
         }
@@ -148,25 +178,53 @@ impl Operator {
     /// A replacement needs a quorum of each cell, and a recovery all survivors.
     fn has_enough_answers(&self) -> bool {
         let quorum = self.registry.parameters().quorum;
-        let max_silent_count = if self.is_recovery { 0 } else { (quorum.slot_count() - quorum.size()).saturating_sub(self.histories.len()) };
-        let count_silent = |cell| self.unanswered.values().filter(|entry| entry.0 == cell).map(|entry| entry.2).collect::<BTreeSet<_>>().len();
-        self.unanswered.values().all(|(cell, ..)| count_silent(*cell) <= max_silent_count)
+        let max_silent_count = if self.is_recovery {
+            0
+        } else {
+            (quorum.slot_count() - quorum.size()).saturating_sub(self.histories.len())
+        };
+        let count_silent = |cell| {
+            self.unanswered
+                .values()
+                .filter(|entry| entry.0 == cell)
+                .map(|entry| entry.2)
+                .collect::<BTreeSet<_>>()
+                .len()
+        };
+        self.unanswered
+            .values()
+            .all(|(cell, ..)| count_silent(*cell) <= max_silent_count)
     }
 
     fn start_publication(&mut self, now_ms: u64) -> Result<()> {
         let mut successions = Vec::new();
         for (station, history) in &self.histories {
-            let retired = self.registry.get_station(*station).context("the retired station is unknown")?;
-            successions.push(Succession::new(retired, &format!("{}-successor", retired.name), history.clone()));
+            let retired = self
+                .registry
+                .get_station(*station)
+                .context("the retired station is unknown")?;
+            successions.push(Succession::new(
+                retired,
+                &format!("{}-successor", retired.name),
+                history.clone(),
+            ));
         }
         let (issuer, first_retired) = (&self.deployment.provisioned.issuer, successions[0].retired);
-        let mut random = self.context.timeline.create_random("succession", first_retired.0.into());
+        let mut random = self
+            .context
+            .timeline
+            .create_random("succession", first_retired.0.into());
         let mut builder = self.start_builder(now_ms);
         if self.is_recovery {
-            let cell = *list_station_cells(&self.registry, first_retired).first().context("the lost station holds no slot")?;
+            let cell = *list_station_cells(&self.registry, first_retired)
+                .first()
+                .context("the lost station holds no slot")?;
             builder.recover_cell(issuer, cell, &successions, "scenario", &mut random)?;
-let cell = self.registry.list_cells().partition_point(|other| *other < cell);
-self.context.recorder.record_event(Event::Recovered { cell, at_ms: now_ms });
+            let cell = self.context.topology.find_cell(cell);
+            self.context.recorder.record_event(Event::Recovered {
+                cell,
+                at_ms: now_ms,
+            });
         } else {
             for succession in &successions {
                 builder.replace_station(issuer, succession, "scenario", &mut random)?;
@@ -186,19 +244,35 @@ self.context.recorder.record_event(Event::Recovered { cell, at_ms: now_ms });
     }
 
     fn start_write(&mut self, now_ms: u64) {
-        self.writer.insert(RegistryWriter::new(self.registry.clone(), self.records.clone())).handle_timeout(now_ms);
+        self.writer
+            .insert(RegistryWriter::new(
+                self.registry.clone(),
+                self.records.clone(),
+            ))
+            .handle_timeout(now_ms);
     }
 }
 
 impl Operation for Operator {
     fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
-        if let (Some(writer), Some(request_id)) = (&mut self.writer, request_id.checked_sub(self.first_request_id)) {
+        if let (Some(writer), Some(request_id)) = (
+            &mut self.writer,
+            request_id.checked_sub(self.first_request_id),
+        ) {
             writer.handle_response(now_ms, request_id, response);
-        } else if let Some(Ok(Response::Statements { statements, has_more: false })) = response.map(Response::decode)
+        } else if let Some(Ok(Response::Statements {
+            statements,
+            has_more: false,
+        })) = response.map(Response::decode)
             && let Some((_, signer, _)) = self.unanswered.remove(&request_id)
             && let Some(history) = self.histories.get_mut(&signer)
         {
-            history.add_statements(&self.registry, &mut SignatureVerifier::default(), signer, &statements);
+            history.add_statements(
+                &self.registry,
+                &mut SignatureVerifier::default(),
+                signer,
+                &statements,
+            );
         }
     }
 
@@ -211,7 +285,10 @@ impl Operation for Operator {
     fn poll_request(&mut self) -> Option<OutgoingRequest> {
         self.requests.pop_front().or_else(|| {
             let request = self.writer.as_mut()?.poll_request()?;
-            Some(OutgoingRequest { request_id: self.first_request_id + request.request_id, ..request })
+            Some(OutgoingRequest {
+                request_id: self.first_request_id + request.request_id,
+                ..request
+            })
         })
     }
 

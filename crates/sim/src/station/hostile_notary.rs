@@ -16,10 +16,18 @@ const LATE_SHARE_DELAY_MS: std::ops::Range<u64> = 400..950;
 const LATE_MESSAGE_DELAY_MS: std::ops::Range<u64> = 900..5_000;
 
 impl Adversary {
-    pub(super) fn observe_message(&mut self, registry: &Registry, now_ms: u64, message: &PeerMessage<'_>) {
+    pub(super) fn observe_message(
+        &mut self,
+        registry: &Registry,
+        now_ms: u64,
+        message: &PeerMessage<'_>,
+    ) {
         match message {
-            PeerMessage::Cell { cell, message: CellMessage::Seal(SealMessage::Propose { segment }) } => self.observe_proposal(registry, now_ms, *cell, segment),
-PeerMessage::Forward { frame, .. } => self.observe_frame(registry, frame),
+            PeerMessage::Cell {
+                cell,
+                message: CellMessage::Seal(SealMessage::Propose { segment }),
+            } => self.observe_proposal(registry, now_ms, *cell, segment),
+            PeerMessage::Forward { frame, .. } => self.observe_frame(registry, frame),
             PeerMessage::Cell {
                 message: CellMessage::Save { frames, .. },
                 ..
@@ -132,9 +140,14 @@ PeerMessage::Forward { frame, .. } => self.observe_frame(registry, frame),
                 }
                 late_delay_ms = LATE_SHARE_DELAY_MS;
             }
-            PeerMessage::Cell { message: CellMessage::Seal(seal), .. } => {
- if !self.rewrite_seal_message(registry, now_ms, station, seal) { return; }
-}
+            PeerMessage::Cell {
+                message: CellMessage::Seal(seal),
+                ..
+            } => {
+                if !self.rewrite_seal_message(registry, now_ms, station, seal) {
+                    return;
+                }
+            }
             PeerMessage::Cell { message, .. } => {
                 if !self.rewrite_cell_message(message) {
                     return;

@@ -27,7 +27,13 @@ enum Tampering {
 
 impl Adversary {
     /// Signs whatever another slot proposes, so that colluding proposers get their signatures.
-    pub(super) fn observe_proposal(&mut self, registry: &Registry, now_ms: u64, cell: CellId, bytes: &[u8]) {
+    pub(super) fn observe_proposal(
+        &mut self,
+        registry: &Registry,
+        now_ms: u64,
+        cell: CellId,
+        bytes: &[u8],
+    ) {
         if self.has(Behaviour::HostileSeals)
             && let Ok((segment, _)) = Segment::parse(bytes)
         {
@@ -40,11 +46,19 @@ impl Adversary {
     }
 
     /// Rewrites a message of the node to `peer`, and returns whether it is sent.
-    pub(super) fn rewrite_seal_message(&mut self, registry: &Registry, now_ms: u64, peer: StationId, message: &mut SealMessage) -> bool {
+    pub(super) fn rewrite_seal_message(
+        &mut self,
+        registry: &Registry,
+        now_ms: u64,
+        peer: StationId,
+        message: &mut SealMessage,
+    ) -> bool {
         if self.has(Behaviour::Withhold) {
             return false;
         }
-        if let (true, SealMessage::Segments { ids, .. }) = (self.has(Behaviour::OmitRows), &mut *message) {
+        if let (true, SealMessage::Segments { ids, .. }) =
+            (self.has(Behaviour::OmitRows), &mut *message)
+        {
             *ids = self.random.random::<bool>().then(Vec::new);
         }
         if !self.has(Behaviour::HostileSeals) {
@@ -59,13 +73,20 @@ impl Adversary {
             }
             SealMessage::Segment { bytes, .. } => {
                 if let Some(mut segment) = self.tamper_with_segment(now_ms, bytes) {
-                    let signature = self.sign_digest(now_ms, &segment.statement().digest(&registry.fingerprint()));
-                    let copy_count = self.random.random_range(0..=registry.parameters().quorum.size());
-                    segment.set_signatures(signature.map_or_else(Vec::new, |signature| vec![signature; copy_count]));
+                    let signature = self
+                        .sign_digest(now_ms, &segment.statement().digest(&registry.fingerprint()));
+                    let copy_count = self
+                        .random
+                        .random_range(0..=registry.parameters().quorum.size());
+                    segment.set_signatures(
+                        signature.map_or_else(Vec::new, |signature| vec![signature; copy_count]),
+                    );
                     *bytes = segment.to_bytes();
                 }
             }
-            SealMessage::Endorse { signature, .. } if self.random.random() => crate::invert_random_bit(&mut signature.bytes, &mut self.random),
+            SealMessage::Endorse { signature, .. } if self.random.random() => {
+                crate::invert_random_bit(&mut signature.bytes, &mut self.random)
+            }
             SealMessage::Announce { id } if self.random.random() => id.root = self.random.random(),
             SealMessage::Segments { ids: Some(ids), .. } => {
                 if let Some(id) = ids.last_mut().filter(|_| self.random.random()) {
@@ -78,10 +99,25 @@ impl Adversary {
         self.random.random_ratio(7, 8)
     }
 
-    fn send_endorsement(&mut self, registry: &Registry, now_ms: u64, peer: StationId, segment: &Segment) {
+    fn send_endorsement(
+        &mut self,
+        registry: &Registry,
+        now_ms: u64,
+        peer: StationId,
+        segment: &Segment,
+    ) {
         let statement = segment.statement();
-        if let Some(signature) = self.sign_digest(now_ms, &statement.digest(&registry.fingerprint())) {
-            self.send_cell_message(peer, statement.cell, CellMessage::Seal(SealMessage::Endorse { root: statement.root, signature }));
+        if let Some(signature) =
+            self.sign_digest(now_ms, &statement.digest(&registry.fingerprint()))
+        {
+            self.send_cell_message(
+                peer,
+                statement.cell,
+                CellMessage::Seal(SealMessage::Endorse {
+                    root: statement.root,
+                    signature,
+                }),
+            );
         }
     }
 
@@ -89,10 +125,17 @@ impl Adversary {
     /// change at one time, unless the station also equivocates.
     fn tamper_with_segment(&mut self, now_ms: u64, bytes: &[u8]) -> Option<Segment> {
         let variants = <Tampering as strum::VariantArray>::VARIANTS;
-        let choice = if self.has(Behaviour::Equivocate) { self.random.random() } else { now_ms };
+        let choice = if self.has(Behaviour::Equivocate) {
+            self.random.random()
+        } else {
+            now_ms
+        };
         let tampering = *variants.get((choice % (variants.len() as u64 + 2)) as usize)?;
         let (segment, leaves) = Segment::parse(bytes).ok()?;
-        let leaves: Vec<_> = leaves.iter().filter_map(|leaf| Some(tamper_with_leaf(LeafRef::parse(leaf).ok()?, tampering))).collect();
+        let leaves: Vec<_> = leaves
+            .iter()
+            .filter_map(|leaf| Some(tamper_with_leaf(LeafRef::parse(leaf).ok()?, tampering)))
+            .collect();
         Segment::build(segment.statement().cell, &leaves).ok()
     }
 }
@@ -102,7 +145,10 @@ fn tamper_with_leaf(leaf: LeafRef<'_>, tampering: Tampering) -> Vec<u8> {
     for (position, (reading, received_s)) in leaf.iter().enumerate() {
         match tampering {
             Tampering::ForgeValue if position == 0 => {
-                writer.push(OwnedReading::forge(reading.index, reading.timestamp_ms, 0).as_reading(), received_s);
+                writer.push(
+                    OwnedReading::forge(reading.index, reading.timestamp_ms, 0).as_reading(),
+                    received_s,
+                );
             }
             Tampering::ReceiveEarlier => writer.push(reading, received_s.saturating_sub(3_600)),
             Tampering::ReceiveLater => writer.push(reading, received_s.saturating_add(3_600)),

@@ -47,7 +47,12 @@ pub fn issue_sensors(
         };
         issuer.issue_configured_state(&topology.registry, config, plan.class.first_index, now_ms)
     };
-    topology.sensors.par_iter().with_min_len(256).map(issue_sensor).collect()
+    topology
+        .sensors
+        .par_iter()
+        .with_min_len(256)
+        .map(issue_sensor)
+        .collect()
 }
 
 impl Field {

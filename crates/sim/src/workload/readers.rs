@@ -338,7 +338,8 @@ impl CellReaders {
                     None => Event::Withdrawing { id, at_ms: now_ms },
                 });
         }
-        let writer = RegistryWriter::new(self.context.topology.get_latest_registry(),
+        let writer = RegistryWriter::new(
+            self.context.topology.get_latest_registry(),
             submission.records.clone(),
         );
         self.start_task(now_ms, Task::Write(Box::new(writer), submission));

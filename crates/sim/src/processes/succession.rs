@@ -1,0 +1,90 @@
+//! Replaces stations and recovers cells with the code of the operator's commands.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use pastnet_admin::{NewStation, ReplacementOptions, Session};
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::{Deployment, list_station_cells};
+
+use super::sleep_until;
+use crate::history::Event;
+use crate::scenario::FaultKind;
+use crate::timeline::ScheduledFault;
+use crate::workload::RunContext;
+
+const RETRY_DELAY_MS: u64 = 3_000;
+const POLL_INTERVAL_MS: u64 = 100;
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Performs the `replace` and `recover` faults one after another, and repeats a failed attempt as an
+/// operator would. Fails if one is unfinished when `is_stopping` returns true.
+pub(super) fn perform_successions(
+    context: &RunContext,
+    deployment: &Deployment,
+    is_stopping: impl Fn() -> bool,
+) -> Result<()> {
+    let mut faults: Vec<_> = context
+        .timeline
+        .faults
+        .iter()
+        .filter(|fault| fault.kind.is_succession())
+        .collect();
+    faults.sort_by_key(|fault| fault.start_ms);
+    for fault in faults {
+        while get_wall_time_ms() < fault.start_ms && !is_stopping() {
+            sleep_until(get_wall_time_ms() + POLL_INTERVAL_MS);
+        }
+        anyhow::ensure!(
+            !is_stopping(),
+            "the run ended before a replacement or recovery started"
+        );
+        while let Err(error) = perform_succession(context, deployment, fault) {
+            if is_stopping() {
+                return Err(error);
+            }
+            tracing::warn!("repeating a failed replacement or recovery: {error:#}");
+            sleep_until(get_wall_time_ms() + RETRY_DELAY_MS);
+        }
+    }
+    Ok(())
+}
+
+fn perform_succession(
+    context: &RunContext,
+    deployment: &Deployment,
+    fault: &ScheduledFault,
+) -> Result<()> {
+    let topology = &context.topology;
+    let session = Session::open(deployment)?;
+    let describe_successor = |station: &_| NewStation {
+        retired_name: topology.get_station_name(*station).to_owned(),
+        name: None,
+        addresses: None,
+    };
+    let successors: Vec<_> = fault.stations.iter().map(describe_successor).collect();
+    if fault.kind == (FaultKind::Recover {}) {
+        session.recover_cell(&successors, "scenario")?;
+        for cell in fault
+            .stations
+            .iter()
+            .take(1)
+            .flat_map(|station| list_station_cells(&topology.registry, *station))
+        {
+            context.recorder.record_event(Event::Recovered {
+                cell: topology.find_cell(cell),
+                at_ms: get_wall_time_ms(),
+            });
+        }
+    } else {
+        let options = ReplacementOptions {
+            timeout: REPLACEMENT_TIMEOUT,
+            skips_wait: false,
+        };
+        for successor in &successors {
+            session.replace_station(successor, "scenario", options)?;
+        }
+    }
+    topology.update_registry(session.get_registry());
+    Ok(())
+}
