@@ -7,6 +7,7 @@
 mod client;
 mod driver;
 mod error;
+mod key_period;
 mod operation;
 mod page;
 mod preview;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use pastnet_client::rows::format_timestamp;
 use pastnet_client::{Query, VerdictChanges};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::{Declaration, Record, RecordBody, Registry, Subject};
+use pastnet_evidence::{Declaration, Record, RecordBody, Registry, Subject, get_period_start_ms};
 use pastnet_protocol::{SensorId, StationId};
 
 use crate::confirmation::require_confirmation;
@@ -71,10 +71,18 @@ pub fn describe_declaration(registry: &Registry, declaration: &Declaration) -> S
         "station"
     };
     let names = describe_names(noun, &list_subject_names(registry, &declaration.subject));
-    format!(
+    let mut description = format!(
         "{names} compromised from {}",
         format_timestamp(declaration.at_ms)
-    )
+    );
+    if noun == "station" {
+        let exposed_ms = get_period_start_ms(declaration.get_capture_period());
+        description += &format!(
+            ", with its signing keys from {}",
+            format_timestamp(exposed_ms)
+        );
+    }
+    description
 }
 
 /// Signs `bodies` with the operator key.

@@ -251,6 +251,34 @@ fn list_is_declared_previewed_logged_and_withdrawn() {
 }
 
 #[test]
+fn dead_station_is_exposed_from_its_last_signature() {
+    let cluster = Cluster::start(7, 1, FAST_TESTIMONY);
+    ["station-5", "station-6"]
+        .iter()
+        .for_each(|station| cluster.kill_station(station));
+    // With five stations left, the verdicts prove that each of them has signed.
+    replay_values(&cluster, "sensor-0");
+    cluster.start_stations();
+    cluster.kill_station("station-0");
+    let now_ms = get_wall_time_ms();
+    let at = format_timestamp(now_ms + 86_400_000);
+    cluster.run_ok(&[
+        "declare",
+        "--station",
+        "station-0",
+        "--at",
+        &at,
+        "--reason",
+        "stolen",
+        "--yes",
+    ]);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let capture_period = registry.get_capture_period(registry.find_station("station-0").unwrap());
+    assert!(capture_period.unwrap() <= pastnet_evidence::get_key_period(now_ms));
+    assert_eq!(list_verdicts(&cluster, "sensor-0"), ["verified"; 3]);
+}
+
+#[test]
 fn without_a_quorum_rows_are_pending_and_commands_fail() {
     let cluster = Cluster::start(7, 1, FAST_TESTIMONY);
     replay_values(&cluster, "sensor-0");

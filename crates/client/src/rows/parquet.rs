@@ -121,7 +121,7 @@ impl<W: Write + Send> RowEncoder for ParquetEncoder<W> {
     fn encode_labels(&self, labels: &ChannelLabels) -> Labels {
         Arc::new(
             [&labels.site, &labels.sensor, &labels.variable, &labels.unit]
-                .map(|text| text.as_str().into()),
+                .map(|text| convert_label(text)),
         )
     }
 
@@ -171,6 +171,17 @@ impl<W: Write + Send> RowGroup<'_, W> {
                 .write_batch(&values, Some(&definition_levels), None)?;
         }
         column.close()
+    }
+}
+
+fn convert_label(text: &str) -> ByteArray {
+    // An empty `Vec` points to an unmapped page. The encoder compares every value, and glibc's
+    // AVX-512 `memcmp` takes a slow microcode assist there, which tripled the encoding time.
+    const EMPTY_WITH_MAPPED_POINTER: &[u8] = b"-".split_at(0).0;
+    if text.is_empty() {
+        Bytes::from_static(EMPTY_WITH_MAPPED_POINTER).into()
+    } else {
+        text.into()
     }
 }
 

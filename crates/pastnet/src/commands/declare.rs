@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
@@ -17,6 +18,7 @@ use crate::declaration::{
     describe_declaration, group_sensor_declarations, parse_reason, submit_records,
 };
 
+const KEY_PERIOD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PRINTED_LINES: usize = 20;
 const EXAMPLES: &str = "\
 Examples:
@@ -56,7 +58,7 @@ pub struct Arguments {
     /// The earliest time at which the keys can have been taken: RFC 3339 with an offset, or `now`
     #[arg(long = "at", value_name = "TIME", value_parser = parse_time_ms, required_unless_present = "at_column")]
     at_ms: Option<u64>,
-    /// For a station that was off before --at: when it last ran, and so last erased a signing key
+    /// When the station last ran, and so last erased a key [default: its latest known signature]
     #[arg(long = "last-running", value_name = "TIME", value_parser = parse_time_ms, requires = "stations")]
     last_running_ms: Option<u64>,
     /// Why; it becomes part of the permanent record
@@ -113,9 +115,19 @@ fn create_declarations(connection: &Connection, arguments: &Arguments) -> Result
         group_sensor_declarations(&sensors.collect::<Result<Vec<_>>>()?, &arguments.reason);
     for name in &arguments.stations {
         let station = connection.find_station(name)?;
+        let last_proven_period = match arguments.last_running_ms {
+            Some(time_ms) => Some(get_key_period(time_ms)),
+            None => connection
+                .runtime
+                .block_on(connection.client.find_latest_key_period(
+                    station,
+                    get_key_period(at_ms),
+                    KEY_PERIOD_TIMEOUT,
+                )),
+        };
         let subject = Subject::Station {
             station,
-            last_proven_period: arguments.last_running_ms.map(get_key_period),
+            last_proven_period,
         };
         declarations.push(Declaration {
             subject,
