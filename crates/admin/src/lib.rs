@@ -7,9 +7,11 @@ mod addition;
 mod keys;
 mod readiness;
 mod replacement;
+mod restore;
 mod session;
 
 pub use addition::Addition;
 pub use keys::{KeyEntry, KeyRole, list_keys};
 pub use replacement::{NewStation, ReplacementOptions};
+pub use restore::RestoreReport;
 pub use session::Session;

@@ -194,6 +194,7 @@ impl Node {
             Request::WriteBack { cell, .. }
             | Request::ListStatements { cell, .. }
             | Request::ListSegments { cell, .. }
+            | Request::PutSegment { cell, .. }
             | Request::GetSegment { cell, .. } => cell,
         };
         match self.notaries.get_mut(&cell) {

@@ -159,6 +159,14 @@ pub enum Request {
         from_period: u32,
         after: Option<Hash>,
     },
+    /// Hands over the file of a seal. The response is [`Response::Stored`] if the station then has
+    /// an intact copy, so empty `bytes` ask whether it needs one.
+    PutSegment {
+        cell: CellId,
+        id: SegmentId,
+        #[serde(with = "serde_bytes")]
+        bytes: Vec<u8>,
+    },
 }
 
 /// Names a stored segment.

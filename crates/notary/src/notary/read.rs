@@ -62,6 +62,15 @@ impl Notary {
                 after,
                 ..
             } => self.list_statements(shared, signer, from_period, after),
+            Request::PutSegment { id, bytes, .. } => {
+                Ok(match self.restore_seal(shared, id, &bytes)? {
+                    true => Response::Stored,
+                    false => Response::Refused(Refusal::Invalid(format!(
+                        "the file is not a seal of cell {} with a quorum of valid signatures",
+                        self.cell.0
+                    ))),
+                })
+            }
             Request::GetSegment { id, offset, .. } => store
                 .read_chunk(&id, offset, TARGET_RESPONSE_BYTES)
                 .map(|(bytes, size_bytes)| Response::SegmentChunk { bytes, size_bytes }),

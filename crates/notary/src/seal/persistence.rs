@@ -8,9 +8,10 @@ use std::io::ErrorKind;
 
 use pastnet_evidence::LeafRef;
 use pastnet_evidence::read::SegmentId;
-use pastnet_storage::Segment;
+use pastnet_storage::{Segment, SegmentReader};
 use serde::{Deserialize, Serialize};
 
+use super::endorsement::filter_signatures;
 use crate::message::{decode_value, encode_value};
 use crate::notary::{LogRecord, Notary};
 use crate::shared::Shared;
@@ -42,6 +43,44 @@ impl Notary {
     /// Returns true if there is no usable copy of the segment `id`.
     pub(super) fn is_missing(&self, id: &SegmentId) -> Result<bool> {
         Ok(self.list_unusable_segments().contains(id) || !self.sealer.store.contains(id)?)
+    }
+
+    /// Verifies and stores the file of the seal `id` from a peer or an archive, unless it is held
+    /// already. Returns false if it is needed and invalid.
+    pub fn restore_seal(
+        &mut self,
+        shared: &mut Shared,
+        id: SegmentId,
+        bytes: &[u8],
+    ) -> Result<bool> {
+        if !self.is_missing(&id)? {
+            return Ok(true);
+        }
+        let reader = SegmentReader::from_bytes(bytes).ok();
+        let Some(reader) =
+            reader.filter(|reader| reader.id() == id && reader.statement().cell == self.cell)
+        else {
+            return Ok(false);
+        };
+        // The signatures are checked first, because decoding costs far more.
+        let signatures = filter_signatures(
+            shared,
+            &reader.statement(),
+            id.first_ms,
+            reader.signatures(),
+        );
+        if signatures.len() < self.ledger.rules.quorum.size() {
+            return Ok(false);
+        }
+        let parsed = Segment::parse(bytes)
+            .ok()
+            .filter(|(segment, _)| segment.statement() == reader.statement());
+        let Some((mut segment, leaves)) = parsed else {
+            return Ok(false);
+        };
+        segment.set_signatures(signatures);
+        self.store_seal(shared, &segment, &leaves)?;
+        Ok(true)
     }
 
     /// Durably stores a valid seal with its canonical `leaves`, and prunes what it replaces.

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{Hash, hash_leaf};
-use pastnet_storage::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
+use pastnet_storage::Segment;
 
-use super::endorsement::filter_signatures;
+use super::expiry::is_uncertified;
 use super::{PageRequest, SealMessage};
 use crate::Result;
 use crate::message::encode_value;
@@ -403,24 +403,10 @@ impl Notary {
         id: SegmentId,
         bytes: &[u8],
     ) -> Result<bool> {
-        let reader = SegmentReader::from_bytes(bytes).ok().filter(|reader| {
-            reader.id() == id
-                && reader.statement().cell == self.cell
-                && bytes.len() <= MAX_SEGMENT_BYTES
-        });
-        let Some(reader) = reader else {
-            return Ok(false);
-        };
-        let signatures = filter_signatures(
-            shared,
-            &reader.statement(),
-            id.first_ms,
-            reader.signatures(),
-        );
-        if id.is_signed && signatures.len() < self.ledger.rules.quorum.size() {
-            return Ok(false);
+        if id.is_signed {
+            return self.restore_seal(shared, id, bytes);
         }
-        if !id.is_signed && !self.sealer.store.contains(&id)? {
+        if !self.sealer.store.contains(&id)? {
             let sync = &mut self.sealer.get_slot(slot).sync;
             sync.unsigned_bytes += bytes.len().max(MIN_UNSIGNED_COST_BYTES);
             if sync.unsigned_bytes > MAX_UNSIGNED_BYTES_PER_PEER {
@@ -428,20 +414,16 @@ impl Notary {
                 return Ok(true);
             }
         }
-        let parsed = Segment::parse(bytes)
-            .ok()
-            .filter(|(segment, _)| segment.statement() == reader.statement());
-        let Some((mut segment, leaves)) = parsed else {
-            return Ok(false);
-        };
-        segment.set_signatures(signatures);
-        if id.is_signed {
-            self.store_seal(shared, &segment, &leaves)?;
-        } else if super::expiry::is_uncertified(&leaves) {
-            self.sealer.store.insert(&segment)?;
-        } else {
-            return Ok(false);
+        match Segment::parse(bytes) {
+            Ok((segment, leaves))
+                if segment.id() == id
+                    && segment.statement().cell == self.cell
+                    && is_uncertified(&leaves) =>
+            {
+                self.sealer.store.insert(&segment)?;
+                Ok(true)
+            }
+            _ => Ok(false),
         }
-        Ok(true)
     }
 }

@@ -26,6 +26,7 @@ mod replace_station;
 mod replay;
 mod scenario;
 mod scenario_station;
+mod restore;
 mod sensor;
 mod station;
 mod status;
@@ -72,6 +73,7 @@ define_commands! {
     ReplaceSensor => replace_sensor,
     ReplaceStation => replace_station,
     RecoverCell => recover_cell,
+    Restore => restore,
     MoveStation => move_station,
     ExportStation => export_station,
     ExportSensor => export_sensor,

@@ -1,0 +1,339 @@
+//! One cell of production nodes and sensors, on a virtual clock and a network without delay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pastnet_deployment::{DeploymentSpec, Provisioned, SensorClass, provision};
+use pastnet_evidence::read::{Request, Response, SegmentId};
+use pastnet_evidence::{LeafRef, Parameters, Signature, Signer, Statement};
+use pastnet_notary::message::{CellMessage, PeerMessage, SealMessage};
+use pastnet_notary::{
+    Input, Node, NodeConfig, Now, Output, SIGNER_FILE, SlotStatus, StationLogic, Tuning,
+    get_segment_directory,
+};
+use pastnet_protocol::{CellId, Decimal, MAX_FRAME_BYTES, SensorId, StationId};
+use pastnet_sensor::Sensor;
+use pastnet_storage::{FileSystem, MemoryFileSystem, SegmentStore};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+pub const CELL: CellId = CellId(0);
+pub const STATION_COUNT: usize = 7;
+pub const SENSOR_COUNT: usize = 3;
+/// The start of a key period, and of a seal interval.
+const START_MS: u64 = 1_800_000_000_000;
+const STEP_MS: u64 = 100;
+
+/// Returns false to drop a message, given the positions of its sender and its receiver.
+pub type Filter = Box<dyn FnMut(usize, usize, &CellMessage<'_>) -> bool>;
+
+/// Each stored copy of a reading's `received_s`, by sensor and index.
+pub type StoredReadings = BTreeMap<(SensorId, u32), Vec<u32>>;
+
+pub struct Station {
+    pub node: Option<Node>,
+    pub keys: MemoryFileSystem,
+    pub data: MemoryFileSystem,
+}
+
+/// Stations are addressed by position, which is their id.
+pub struct TestCell {
+    pub provisioned: Provisioned,
+    pub stations: Vec<Station>,
+    pub now_ms: u64,
+    pub filter: Filter,
+    /// Whether each sensor takes a reading every second.
+    pub is_sampling: bool,
+    pub acked_count: usize,
+    sensors: Vec<Sensor>,
+    queue: VecDeque<(usize, Output)>,
+}
+
+impl TestCell {
+    pub fn start(parameters: Parameters) -> Self {
+        let class = SensorClass {
+            count: SENSOR_COUNT,
+            sample_period_ms: 1000,
+            window_length: Some(1),
+            ..SensorClass::default()
+        };
+        let spec = DeploymentSpec {
+            parameters,
+            ..DeploymentSpec::generate_with_classes(STATION_COUNT, &[class])
+        };
+        let provisioned = provision(&spec, &mut ChaCha8Rng::seed_from_u64(0), START_MS).unwrap();
+        let create_sensor = |number| {
+            let mut sensor = provisioned
+                .issuer
+                .issue_state(&provisioned.registry, SensorId::new(CELL, number), START_MS)
+                .unwrap();
+            sensor.set_clock(START_MS, START_MS, 1);
+            sensor
+        };
+        let create_station = |id| {
+            let keys = MemoryFileSystem::new(0);
+            provisioned
+                .write_station_keys(StationId(id), &keys)
+                .unwrap();
+            Station {
+                node: None,
+                keys,
+                data: MemoryFileSystem::new(id.into()),
+            }
+        };
+        let mut cell = Self {
+            sensors: (0..SENSOR_COUNT as u32).map(create_sensor).collect(),
+            stations: (0..STATION_COUNT as u16).map(create_station).collect(),
+            provisioned,
+            now_ms: START_MS,
+            filter: Box::new(|_, _, _| true),
+            is_sampling: true,
+            acked_count: 0,
+            queue: VecDeque::new(),
+        };
+        (0..STATION_COUNT).for_each(|position| cell.restart(position));
+        // The notaries catch up before a test installs its filter.
+        cell.deliver_outputs();
+        cell
+    }
+
+    pub fn restart(&mut self, position: usize) {
+        let root = self.provisioned.registry.fingerprint();
+        let config = NodeConfig {
+            station: StationId(position as u16),
+            root,
+            tuning: Tuning::default(),
+            seed: self.now_ms,
+        };
+        let (now, station) = (self.get_now(), &mut self.stations[position]);
+        station.node = Some(
+            Node::open(
+                config,
+                Arc::new(station.keys.clone()),
+                Arc::new(station.data.clone()),
+                now,
+            )
+            .unwrap(),
+        );
+        self.collect_outputs(position);
+    }
+
+    /// Returns the position of the station in `slot`.
+    pub fn find_holder(&self, slot: usize) -> usize {
+        self.provisioned.registry.get_members(CELL).unwrap()[slot]
+            .station
+            .0
+            .into()
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / STEP_MS {
+            self.now_ms += STEP_MS;
+            self.run_sensors();
+            while let Some(position) =
+                (0..self.stations.len()).find(|position| self.is_timeout_due(*position))
+            {
+                self.handle_input(position, Input::Timeout);
+                self.deliver_outputs();
+            }
+        }
+    }
+
+    /// Delivers `message` as if the station at `sender` had sent it.
+    pub fn inject(&mut self, sender: usize, receiver: usize, message: SealMessage) {
+        let message = PeerMessage::Cell {
+            cell: CELL,
+            message: CellMessage::Seal(message),
+        }
+        .encode();
+        self.handle_input(
+            receiver,
+            Input::Peer {
+                station: StationId(sender as u16),
+                message: &message,
+            },
+        );
+        self.deliver_outputs();
+    }
+
+    pub fn send_request(&mut self, position: usize, request: &Request) -> Response {
+        self.handle_input(
+            position,
+            Input::Request {
+                request_id: 0,
+                message: &request.encode(),
+            },
+        );
+        let response = self.queue.iter().find_map(|(_, output)| match output {
+            Output::Response { message, .. } => Response::decode(message).ok(),
+            _ => None,
+        });
+        self.deliver_outputs();
+        response.unwrap()
+    }
+
+    /// Signs with the present key of a station, as its captor could.
+    pub fn sign(&self, position: usize, statement: &Statement) -> Signature {
+        let signer = Signer::from_bytes(
+            &self.stations[position]
+                .keys
+                .read_file(SIGNER_FILE)
+                .unwrap()
+                .unwrap(),
+        )
+        .unwrap();
+        signer.sign(&statement.digest(&self.provisioned.registry.fingerprint()))
+    }
+
+    pub fn get_status(&self, position: usize) -> SlotStatus {
+        self.stations[position]
+            .node
+            .as_ref()
+            .unwrap()
+            .get_status(self.get_now())
+            .slots
+            .remove(0)
+    }
+
+    pub fn open_store(&self, position: usize) -> SegmentStore {
+        SegmentStore::open(
+            Arc::new(self.stations[position].data.clone()),
+            &get_segment_directory(CELL),
+        )
+    }
+
+    pub fn list_segments(&self, position: usize) -> Vec<SegmentId> {
+        self.open_store(position)
+            .list(0, u64::MAX, None, usize::MAX)
+            .unwrap()
+    }
+
+    /// Returns the readings in a station's signed or unsigned segments.
+    pub fn read_segments(&self, position: usize, is_signed: bool) -> StoredReadings {
+        let mut readings = StoredReadings::new();
+        for id in self
+            .list_segments(position)
+            .iter()
+            .filter(|id| id.is_signed == is_signed)
+        {
+            for leaf in self
+                .open_store(position)
+                .read_segment(id, |reader| reader.read_all_leaves())
+                .unwrap()
+            {
+                let leaf = LeafRef::parse(&leaf).unwrap();
+                leaf.iter().for_each(|(reading, received_s)| {
+                    readings
+                        .entry((leaf.sensor(), reading.index))
+                        .or_default()
+                        .push(received_s)
+                });
+            }
+        }
+        readings
+    }
+
+    fn get_now(&self) -> Now {
+        Now {
+            monotonic_ms: self.now_ms - START_MS,
+            wall_ms: self.now_ms,
+        }
+    }
+
+    fn is_timeout_due(&self, position: usize) -> bool {
+        self.stations[position]
+            .node
+            .as_ref()
+            .is_some_and(|node| node.get_next_timeout() <= self.get_now().monotonic_ms)
+    }
+
+    fn run_sensors(&mut self) {
+        let mut frame = [0; MAX_FRAME_BYTES];
+        for number in 0..self.sensors.len() {
+            if self.is_sampling && self.now_ms.is_multiple_of(1000) {
+                let value = Decimal::new((self.now_ms / 1000 % 97) as i64, 1);
+                self.sensors[number]
+                    .take_reading(self.now_ms, &[Some(value)])
+                    .unwrap();
+            }
+            self.sensors[number].handle_timeout(self.now_ms);
+            self.sensors[number].skip_persist();
+            while let Some(transmission) =
+                self.sensors[number].poll_transmit(self.now_ms, &mut frame)
+            {
+                let relay = self
+                    .stations
+                    .iter()
+                    .position(|station| station.node.is_some())
+                    .unwrap();
+                let source = SocketAddr::from(([127, 0, 0, 1], number as u16));
+                self.handle_input(
+                    relay,
+                    Input::Radio {
+                        source,
+                        datagram: &frame[..transmission.length],
+                    },
+                );
+            }
+        }
+        self.deliver_outputs();
+    }
+
+    /// A fatal error stops the station, as it stops a process.
+    fn handle_input(&mut self, position: usize, input: Input<'_>) {
+        let now = self.get_now();
+        let Some(station) = self.stations.get_mut(position) else {
+            return;
+        };
+        station
+            .node
+            .take_if(|node| node.handle_input(now, input).is_err());
+        self.collect_outputs(position);
+    }
+
+    fn collect_outputs(&mut self, position: usize) {
+        while let Some(output) = self.stations[position]
+            .node
+            .as_mut()
+            .and_then(Node::poll_output)
+        {
+            self.queue.push_back((position, output));
+        }
+    }
+
+    fn deliver_outputs(&mut self) {
+        while let Some((sender, output)) = self.queue.pop_front() {
+            match output {
+                Output::Peer { station, message } => {
+                    let is_delivered = match PeerMessage::decode(&message) {
+                        Some(PeerMessage::Cell { message, .. }) => {
+                            (self.filter)(sender, station.0.into(), &message)
+                        }
+                        _ => true,
+                    };
+                    if is_delivered {
+                        self.handle_input(
+                            station.0.into(),
+                            Input::Peer {
+                                station: StationId(sender as u16),
+                                message: &message,
+                            },
+                        );
+                    }
+                }
+                Output::Radio {
+                    destination,
+                    datagram,
+                } => {
+                    self.sensors[usize::from(destination.port())].handle_datagram(
+                        self.now_ms,
+                        &datagram,
+                        |_| self.acked_count += 1,
+                    );
+                }
+                Output::Response { .. } => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Seals, segment repair and restoring from the archive, on real processes.
+
+mod common;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use common::{Cluster, History, wait_for, wait_until};
+use pastnet_archive::Archive;
+use pastnet_evidence::read::SegmentId;
+use pastnet_notary::get_segment_directory;
+use pastnet_protocol::CellId;
+use pastnet_storage::{OsFileSystem, SegmentStore};
+
+const CELL: CellId = CellId(0);
+const PARAMETERS: [&str; 8] = [
+    "--sample-period",
+    "200ms",
+    "--window-length",
+    "1",
+    "--testimony-interval",
+    "500ms",
+    "--seal-interval",
+    "2s",
+];
+
+fn get_data_directory(cluster: &Cluster, station: &str) -> PathBuf {
+    cluster
+        .open_deployment()
+        .open_station(station)
+        .unwrap()
+        .get_data_directory()
+}
+
+fn open_store(cluster: &Cluster, station: &str) -> SegmentStore {
+    let file_system = OsFileSystem::open(get_data_directory(cluster, station)).unwrap();
+    SegmentStore::open(Arc::new(file_system), &get_segment_directory(CELL))
+}
+
+/// Runs the fleet, and waits until `station-0` has sealed every reading.
+fn create_sealed_history(cluster: &Cluster) -> (History, Vec<SegmentId>) {
+    let history = cluster.run_fleet("5s");
+    cluster.assert_all_verified(&history);
+    wait_until("every reading to be sealed", || {
+        let slot = &cluster.fetch_report("station-0").status.slots[0];
+        slot.sealed_readings >= history.taken.len() as u64 && slot.unsealed_readings == 0
+    });
+    (
+        history,
+        open_store(cluster, "station-0")
+            .list(0, u64::MAX, None, 1000)
+            .unwrap(),
+    )
+}
+
+fn list_files(directory: PathBuf) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths
+        .flat_map(|path| {
+            if path.is_dir() {
+                list_files(path)
+            } else {
+                vec![path]
+            }
+        })
+        .collect()
+}
+
+#[test]
+fn corrupt_and_lost_segments_are_copied_from_peers() {
+    let cluster = Cluster::start(7, 10, &PARAMETERS);
+    let (history, ids) = create_sealed_history(&cluster);
+    for path in
+        list_files(get_data_directory(&cluster, "station-0").join(get_segment_directory(CELL)))
+    {
+        let mut bytes = std::fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    cluster.kill_station("station-1");
+    std::fs::remove_dir_all(get_data_directory(&cluster, "station-1")).unwrap();
+    cluster.start_stations();
+    for station in ["station-0", "station-1"] {
+        let store = open_store(&cluster, station);
+        wait_until("intact segments", || {
+            ids.iter().all(|id| store.read_verified_bytes(id).is_ok())
+        });
+    }
+    // The repaired stations are now part of every quorum.
+    ["station-2", "station-3"]
+        .into_iter()
+        .for_each(|station| cluster.kill_station(station));
+    cluster.assert_all_verified(&history);
+}
+
+#[test]
+fn cell_that_lost_every_station_is_restored_from_the_archive() {
+    let cluster = Cluster::start(7, 10, &PARAMETERS);
+    cluster.run_ok(&["up"]);
+    let (history, ids) = create_sealed_history(&cluster);
+    let deployment = cluster.open_deployment();
+    let location = deployment.get_gateway_directory().join("archive");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_for("the archive to hold every seal", || {
+        let archive = Archive::open(
+            location.to_str().unwrap(),
+            deployment.get_root_fingerprint(),
+        );
+        let archived =
+            archive.and_then(|archive| runtime.block_on(archive.list_segments(CELL, 0..u64::MAX)));
+        let archived = archived.map_err(|error| error.to_string())?;
+        ids.iter()
+            .all(|id| archived.contains(id))
+            .then_some(())
+            .ok_or(format!("it has {}", archived.len()))
+    });
+    cluster.run_ok(&["down"]);
+    let names: Vec<String> = (0..7).map(|number| format!("station-{number}")).collect();
+    names
+        .iter()
+        .for_each(|name| std::fs::remove_dir_all(get_data_directory(&cluster, name)).unwrap());
+    assert!(cluster.run_failing(&["restore"]).contains("recover-cell"));
+
+    let mut recovery = vec!["recover-cell", "--reason", "flood", "--yes", "--lost"];
+    recovery.extend(names.iter().map(String::as_str));
+    cluster.run_ok(&recovery);
+    assert!(
+        wait_for("a quorum", || Some(cluster.query_rows(&["--all"]))
+            .filter(|result| result.1)
+            .ok_or(String::new()))
+        .0
+        .is_empty()
+    );
+
+    let is_seal = |path: &PathBuf| path.to_str().unwrap().contains("segments");
+    let path = list_files(location).into_iter().find(is_seal).unwrap();
+    let bytes = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    assert!(
+        cluster
+            .run_failing(&["restore"])
+            .contains("1 seals were not restored")
+    );
+    std::fs::write(&path, bytes).unwrap();
+    assert!(cluster.run_ok(&["restore"]).starts_with("Restored 1 of"));
+    cluster.assert_all_verified(&history);
+}
