@@ -1,10 +1,11 @@
 //! Loading a deployment's sensors and running them on worker threads.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pastnet_deployment::{Coverage, Deployment, create_sensor_config};
 use pastnet_evidence::Registry;
 use pastnet_protocol::SensorId;
@@ -33,15 +34,34 @@ impl Fleet {
         registry: &Registry,
         selection: Option<&[SensorId]>,
     ) -> Result<Self> {
-        let sensors = list_selected_sensors(registry, selection);
+        let mut sensors = list_selected_sensors(registry, selection);
         let (store, states) = Store::open(
             deployment.get_sensor_directory(),
             selection.map(|_| &sensors[..]),
         )?;
+        if let Some(&sensor) = selection.and(store.exported_sensors.iter().next()) {
+            let name = registry.get_sensor(sensor).map_or("", |entry| &entry.name);
+            bail!("the state of sensor {name:?} was exported to a device, so it cannot run here");
+        }
+        sensors.retain(|sensor| !store.exported_sensors.contains(sensor));
         Ok(Self {
             devices: load_devices(deployment, registry, &sensors, states)?,
             store: Some(store),
         })
+    }
+
+    /// Moves the state of this fleet's only sensor to the new file `path`, for a real device, and
+    /// returns the addresses of its relays in order. The sensor never runs on this machine again.
+    pub fn export_state(mut self, path: &Path) -> Result<Vec<SocketAddr>> {
+        let store = self.store.filter(|store| !store.owns_all_sensors());
+        let (Some(mut store), Some(device), true) =
+            (store, self.devices.pop(), self.devices.is_empty())
+        else {
+            bail!("only a fleet opened for one sensor can export its state");
+        };
+        let relays = device.relays.to_vec();
+        store.export_state(device, path)?;
+        Ok(relays)
     }
 
     /// Issues new states and never stores them, which saves the disk writes of a load generator.

@@ -10,8 +10,11 @@ pub const MIN_WITNESS_LENGTH: usize = 4;
 pub const MAX_WITNESS_LENGTH: usize = 16;
 
 /// The largest `window_length` whose witnesses follow a reading within 40 s.
-pub fn get_default_window_length(sample_period_ms: u64) -> u8 {
-    (40_000 / sample_period_ms.max(1) + 1).min(MAX_WINDOW_LENGTH as u64) as u8
+pub const fn get_default_window_length(sample_period_ms: u64) -> u8 {
+    match 40_000u64.checked_div(sample_period_ms) {
+        Some(period_count) if period_count < MAX_WINDOW_LENGTH as u64 => period_count as u8 + 1,
+        _ => MAX_WINDOW_LENGTH as u8,
+    }
 }
 
 /// The schedule of one sensor's witnesses.

@@ -16,7 +16,7 @@ const FLAG_FIRST_BYTE: u8 = 0x10;
 const LONG_LENGTH: u8 = 0x0f;
 
 /// The fields that the next entry is encoded against.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Context {
     pub next_index: u32,
     pub timestamp_ms: u64,
@@ -24,8 +24,20 @@ pub(crate) struct Context {
     pub first_byte: u8,
 }
 
+impl Context {
+    /// The context of a sensor that has no block yet.
+    pub const fn new(next_index: u32) -> Self {
+        Self {
+            next_index,
+            timestamp_ms: 0,
+            interval_ms: 0,
+            first_byte: 0,
+        }
+    }
+}
+
 /// The bookkeeping of the queue. Its bytes are in [`crate::memory::Memory`].
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Buffer {
     /// The context before the oldest entry.
     pub front: Context,
@@ -120,7 +132,7 @@ impl Cursor {
 }
 
 impl Buffer {
-    pub fn new(front: Context) -> Self {
+    pub const fn new(front: Context) -> Self {
         Self {
             front,
             back: front,

@@ -5,7 +5,7 @@ use pastnet_protocol::ClockError;
 use crate::SensorConfig;
 
 /// All offsets are Unix milliseconds minus the local monotonic time.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Clock {
     estimate_offset: i64,
     lower_offset: i64,
@@ -18,10 +18,13 @@ pub(crate) struct Clock {
 
 impl Clock {
     /// A clock that only knows that the time at `now` is at least `earliest_ms`.
-    pub fn new_unknown(now: u64, earliest_ms: u64) -> Self {
+    pub const fn new_unknown(now: u64, earliest_ms: u64) -> Self {
         Self {
             estimate_offset: earliest_ms as i64 - now as i64,
-            ..Self::default()
+            lower_offset: 0,
+            upper_offset: 0,
+            updated_at: 0,
+            is_known: false,
         }
     }
 

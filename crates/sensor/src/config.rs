@@ -39,7 +39,7 @@ pub struct SensorConfig {
 
 impl SensorConfig {
     /// The defaults for a sensor that hears one station.
-    pub fn new(sensor: SensorId, quorum: Quorum, sample_period_ms: u64) -> Self {
+    pub const fn new(sensor: SensorId, quorum: Quorum, sample_period_ms: u64) -> Self {
         Self {
             sensor,
             quorum,

@@ -22,9 +22,8 @@ const EXCLUSION_S: u16 = 600;
 /// All sensors of a cell prefer one origin for this long, which makes its batches larger.
 const ORIGIN_TURN_MS: u64 = 3_000;
 
-#[derive(Clone, Copy, Default, Eq, PartialEq)]
+#[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum AttemptState {
-    #[default]
     Unused,
     /// A late ack is still accepted, but the blocks are due for retransmission.
     TimedOut,
@@ -34,7 +33,7 @@ pub(crate) enum AttemptState {
 }
 
 /// One transmitted frame.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Attempt {
     pub digest: FrameDigest,
     pub link_tag: LinkTag,
@@ -48,6 +47,18 @@ pub(crate) struct Attempt {
 }
 
 impl Attempt {
+    pub const UNUSED: Self = Self {
+        digest: FrameDigest([0; 16]),
+        link_tag: [0; 4],
+        sent_at: 0,
+        first_index: 0,
+        block_count: 0,
+        timeout_ms: 0,
+        origin: 0,
+        relay: 0,
+        state: AttemptState::Unused,
+    };
+
     pub fn indices(&self) -> Range<u32> {
         self.first_index..self.first_index + u32::from(self.block_count)
     }
@@ -78,9 +89,9 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new() -> Self {
+    pub const fn new() -> Self {
         Self {
-            attempts: [Attempt::default(); MAX_IN_FLIGHT],
+            attempts: [Attempt::UNUSED; MAX_IN_FLIGHT],
             origins: Rotation::new(),
             relays: Rotation::new(),
             advanced_to_s: 0,

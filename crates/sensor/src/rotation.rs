@@ -12,7 +12,7 @@ pub(crate) struct Rotation<const N: usize> {
 }
 
 impl<const N: usize> Rotation<N> {
-    pub fn new() -> Self {
+    pub const fn new() -> Self {
         Self {
             failure_counts: [0; N],
             backoff_s: [0; N],

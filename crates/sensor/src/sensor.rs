@@ -1,7 +1,8 @@
 //! The sensor's state, its provisioning and its timers.
 
 use pastnet_protocol::{
-    BlockRef, MAX_PAYLOAD_BYTES, RekeyChain, RekeySecret, SlotKeys, SlotSecret, get_time_period,
+    BlockRef, MAX_PAYLOAD_BYTES, Quorum, RekeyChain, RekeySecret, SensorId, SlotKeys, SlotSecret,
+    get_time_period,
 };
 
 use crate::buffer::{Buffer, Context, Entry};
@@ -69,14 +70,12 @@ impl Sensor {
         if secrets.slot_secrets.len() != config.quorum.slot_count() {
             return Err(Error::InvalidConfig("expected one slot secret per slot"));
         }
-        let buffer = Buffer::new(Context {
-            next_index: first_index,
-            ..Context::default()
-        });
+        let buffer = Buffer::new(Context::new(first_index));
         let rekey_chain = secrets
             .rekey_secret
             .derive_chain(config.sensor, secrets.key_epoch);
-        let mut sensor = Self::new(config, buffer, rekey_chain);
+        let mut sensor = Self::BLANK;
+        sensor.reset(config, buffer, rekey_chain);
         sensor.time_period = get_time_period(wall_ms).ok_or(Error::Exhausted)?;
         let regions = sensor.memory.split_mut(&config.layout());
         SlotSecret::derive_chains(
@@ -91,27 +90,41 @@ impl Sensor {
         Ok(sensor)
     }
 
-    /// A sensor with zeroed memory and counters.
-    pub(crate) fn new(config: SensorConfig, buffer: Buffer, rekey_chain: RekeyChain) -> Self {
-        Self {
-            config,
-            memory: Memory([0; MEMORY_BYTES]),
-            buffer,
-            rekey_chain,
-            time_period: 0,
-            skipped_count: 0,
-            open_block_count: 0,
-            save_count: 0,
-            attempt: 0,
-            reserved_attempt_count: 0,
-            clock: Clock::default(),
-            link: Link::new(),
-            next_sample_ms: 0,
-            unsent_index: buffer.back.next_index,
-            is_started: false,
-            is_dirty: true,
-            is_closing: false,
-        }
+    /// A placeholder without keys, to be overwritten by [`Self::restore_state`].
+    pub const BLANK: Self = Self {
+        config: SensorConfig::new(SensorId(0), Quorum { f: 1, k: 0 }, 10_000),
+        memory: Memory([0; MEMORY_BYTES]),
+        buffer: Buffer::new(Context::new(0)),
+        rekey_chain: RekeyChain {
+            key: [0; 16],
+            key_epoch: 0,
+        },
+        time_period: 0,
+        skipped_count: 0,
+        open_block_count: 0,
+        save_count: 0,
+        attempt: 0,
+        reserved_attempt_count: 0,
+        clock: Clock::new_unknown(0, 0),
+        link: Link::new(),
+        next_sample_ms: 0,
+        unsent_index: 0,
+        is_started: false,
+        is_dirty: true,
+        is_closing: false,
+    };
+
+    /// Zeroes the memory, resets the volatile state, and sets the given fields.
+    pub(crate) fn reset(&mut self, config: SensorConfig, buffer: Buffer, rekey_chain: RekeyChain) {
+        self.config = config;
+        self.memory.0.fill(0);
+        self.buffer = buffer;
+        self.rekey_chain = rekey_chain;
+        self.reserved_attempt_count = 0;
+        self.clock = Clock::new_unknown(0, 0);
+        self.link = Link::new();
+        self.unsent_index = buffer.back.next_index;
+        (self.is_started, self.is_dirty, self.is_closing) = (false, true, false);
     }
 
     pub fn config(&self) -> &SensorConfig {

@@ -1,6 +1,7 @@
 //! The stored form of a sensor: a version byte, varint fields, the rekey key, the used part of its
-//! memory, and a checksum that detects torn writes.
+//! memory, and a CRC-32C that detects torn writes.
 
+use crc::{CRC_32_ISCSI, Crc};
 use pastnet_protocol::bytes::{ByteReader, ByteWriter};
 use pastnet_protocol::{MAX_TIMESTAMP_MS, Quorum, RekeyChain, SensorId};
 
@@ -13,16 +14,12 @@ pub const MAX_STATE_BYTES: usize = 4_096;
 
 const VERSION: u8 = 1;
 const FIELD_COUNT: usize = 23;
-const CHECKSUM_BYTES: usize = 8;
+const CHECKSUM_BYTES: usize = 4;
 const _: () = assert!(1 + FIELD_COUNT * 10 + 16 + MEMORY_BYTES + CHECKSUM_BYTES <= MAX_STATE_BYTES);
 /// Each stored state reserves this many attempt counter values, so a retransmission needs no write.
 const ATTEMPT_RESERVATION: u8 = 32;
 
-fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    let mut checksum = [0; CHECKSUM_BYTES];
-    checksum.copy_from_slice(&blake3::hash(bytes).as_bytes()[..CHECKSUM_BYTES]);
-    checksum
-}
+static CHECKSUM: Crc<u32> = Crc::<u32>::new(&CRC_32_ISCSI);
 
 impl Sensor {
     /// Whether the state must be saved before the next transmission.
@@ -46,6 +43,13 @@ impl Sensor {
     /// caller makes it durable before it sends another frame, and erases the previous copy, which
     /// holds keys that the sensor has erased.
     pub fn save_state(&mut self, output: &mut [u8; MAX_STATE_BYTES]) -> usize {
+        let mut writer = ByteWriter::new(output);
+        self.stream_state(|bytes| writer.write_bytes(bytes));
+        writer.position()
+    }
+
+    /// Like [`Self::save_state`] without a buffer: passes the state to `write_bytes` in pieces.
+    pub fn stream_state(&mut self, mut write_bytes: impl FnMut(&[u8])) {
         self.skip_persist();
         self.save_count += 1;
         let (config, front) = (&self.config, &self.buffer.front);
@@ -75,29 +79,77 @@ impl Sensor {
             self.rekey_chain.key_epoch.into(),
         ];
         let used_bytes = get_secret_bytes(&config.layout()) + usize::from(self.buffer.used_bytes);
-        let mut writer = ByteWriter::new(output);
+        let mut header = [0; 1 + FIELD_COUNT * 10];
+        let mut writer = ByteWriter::new(&mut header);
         writer.write_u8(VERSION);
         fields
             .into_iter()
             .for_each(|field| writer.write_varint(field));
-        writer.write_bytes(&self.rekey_chain.key);
-        writer.write_bytes(&self.memory.0[..used_bytes]);
-        let checksum = compute_checksum(writer.written());
-        writer.write_bytes(&checksum);
-        writer.position()
+        let mut checksum = CHECKSUM.digest();
+        for bytes in [
+            writer.written(),
+            &self.rekey_chain.key,
+            &self.memory.0[..used_bytes],
+        ] {
+            checksum.update(bytes);
+            write_bytes(bytes);
+        }
+        write_bytes(&checksum.finalize().to_le_bytes());
     }
 
     /// Restores a sensor after a restart. Its clock is unknown and all buffered blocks are due.
     pub fn load_state(bytes: &[u8]) -> Result<Self> {
+        let mut sensor = Self::BLANK;
+        sensor.restore_state(bytes)?;
+        Ok(sensor)
+    }
+
+    /// Like [`Self::load_state`] in place, for a device whose stack cannot hold a second sensor.
+    /// On `Err` the sensor is unchanged.
+    pub fn restore_state(&mut self, bytes: &[u8]) -> Result<()> {
         let (bytes, checksum) = bytes.split_last_chunk().ok_or(Error::CorruptState)?;
         match bytes.split_first() {
-            _ if compute_checksum(bytes) != *checksum => Err(Error::CorruptState),
-            Some((&VERSION, fields)) => {
-                read_sensor(ByteReader::new(fields)).map_err(|_| Error::CorruptState)
-            }
+            _ if CHECKSUM.checksum(bytes).to_le_bytes() != *checksum => Err(Error::CorruptState),
+            Some((&VERSION, fields)) => self
+                .read_fields(ByteReader::new(fields))
+                .map_err(|_| Error::CorruptState),
             Some((&version, _)) => Err(Error::UnsupportedStateVersion(version)),
             None => Err(Error::CorruptState),
         }
+    }
+
+    fn read_fields(&mut self, mut reader: ByteReader<'_>) -> Result<()> {
+        let config = read_config(&mut reader)?;
+        let front = Context {
+            next_index: reader.read_varint()?,
+            timestamp_ms: reader.read_varint()?,
+            interval_ms: reader.read_varint()?,
+            first_byte: reader.read_varint()?,
+        };
+        let time_period = reader.read_varint()?;
+        let skipped_count = reader.read_varint()?;
+        let open_block_count = reader.read_varint()?;
+        let save_count = reader.read_varint()?;
+        let attempt = reader.read_varint()?;
+        let rekey_chain = RekeyChain {
+            key_epoch: reader.read_varint()?,
+            key: reader.read_array()?,
+        };
+        let memory = reader.remaining();
+        reader.read_bytes(get_secret_bytes(&config.layout()))?;
+        let buffer = Buffer::restore(front, reader.remaining(), &config.layout())
+            .filter(|buffer| {
+                memory.len() <= MEMORY_BYTES && buffer.back.timestamp_ms <= MAX_TIMESTAMP_MS
+            })
+            .ok_or(Error::CorruptState)?;
+        self.reset(config, buffer, rekey_chain);
+        self.memory.0[..memory.len()].copy_from_slice(memory);
+        self.time_period = time_period;
+        self.skipped_count = skipped_count;
+        self.open_block_count = open_block_count;
+        self.save_count = save_count;
+        self.attempt = attempt;
+        Ok(())
     }
 }
 
@@ -118,38 +170,4 @@ fn read_config(reader: &mut ByteReader<'_>) -> Result<SensorConfig> {
     };
     config.validate()?;
     Ok(config)
-}
-
-fn read_sensor(mut reader: ByteReader<'_>) -> Result<Sensor> {
-    let config = read_config(&mut reader)?;
-    let front = Context {
-        next_index: reader.read_varint()?,
-        timestamp_ms: reader.read_varint()?,
-        interval_ms: reader.read_varint()?,
-        first_byte: reader.read_varint()?,
-    };
-    let time_period = reader.read_varint()?;
-    let skipped_count = reader.read_varint()?;
-    let open_block_count = reader.read_varint()?;
-    let save_count = reader.read_varint()?;
-    let attempt = reader.read_varint()?;
-    let rekey_chain = RekeyChain {
-        key_epoch: reader.read_varint()?,
-        key: reader.read_array()?,
-    };
-    let memory = reader.remaining();
-    reader.read_bytes(get_secret_bytes(&config.layout()))?;
-    let buffer = Buffer::restore(front, reader.remaining(), &config.layout())
-        .filter(|buffer| {
-            memory.len() <= MEMORY_BYTES && buffer.back.timestamp_ms <= MAX_TIMESTAMP_MS
-        })
-        .ok_or(Error::CorruptState)?;
-    let mut sensor = Sensor::new(config, buffer, rekey_chain);
-    sensor.memory.0[..memory.len()].copy_from_slice(memory);
-    sensor.time_period = time_period;
-    sensor.skipped_count = skipped_count;
-    sensor.open_block_count = open_block_count;
-    sensor.save_count = save_count;
-    sensor.attempt = attempt;
-    Ok(sensor)
 }

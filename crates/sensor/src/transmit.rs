@@ -77,7 +77,7 @@ impl Sensor {
             block_count,
             origin,
             relay,
-            ..Attempt::default()
+            ..Attempt::UNUSED
         });
         Some(Transmission {
             relay,

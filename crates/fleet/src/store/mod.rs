@@ -8,8 +8,9 @@
 mod state_file;
 mod state_log;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{File, OpenOptions, TryLockError};
+use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -31,6 +32,8 @@ pub(crate) struct Store {
     directory: OsFileSystem,
     _lock: File,
     ownership: Ownership,
+    /// The selected sensors whose states have moved to real devices.
+    pub exported_sensors: HashSet<SensorId>,
 }
 
 enum Ownership {
@@ -53,6 +56,20 @@ enum Destination<'a> {
     Log(StateLog),
     /// One file for each of the worker's devices, in their order.
     Files(Vec<&'a mut StateFile>),
+}
+
+const STATE_SUFFIX: &str = ".state";
+/// Marks a sensor that runs on a real device and must never be issued or run here again.
+const EXPORT_SUFFIX: &str = ".exported";
+
+fn format_file_name(sensor: SensorId, suffix: &str) -> String {
+    format!("{:08x}{suffix}", sensor.0)
+}
+
+fn parse_file_name(name: &str, suffix: &str) -> Option<SensorId> {
+    u32::from_str_radix(name.strip_suffix(suffix)?, 16)
+        .ok()
+        .map(SensorId)
 }
 
 fn open_secret_file(path: &Path) -> Result<File> {
@@ -102,7 +119,7 @@ impl Store {
                 let names = directory.list("")?;
                 names
                     .iter()
-                    .filter_map(|name| StateFile::parse_name(name))
+                    .filter_map(|name| parse_file_name(name, STATE_SUFFIX))
                     .collect()
             }
             Some(sensors) => {
@@ -119,7 +136,27 @@ impl Store {
                 .for_each(|state| keep_newest(&mut states, state));
             files.extend(selection.map(|_| (sensor, file)));
         }
-        let is_selected = |sensor| selection.is_none() || files.contains_key(&sensor);
+        // A marker is written under the sensor's lock, so it is read after taking that lock.
+        let exported_sensors: HashSet<_> = match selection {
+            None => directory
+                .list("")?
+                .iter()
+                .filter_map(|name| parse_file_name(name, EXPORT_SUFFIX))
+                .collect(),
+            Some(sensors) => {
+                let mut markers = HashSet::new();
+                for &sensor in sensors {
+                    let marker = directory.open_file(&format_file_name(sensor, EXPORT_SUFFIX))?;
+                    markers.extend(marker.map(|_| sensor));
+                }
+                markers
+            }
+        };
+        states.retain(|sensor, _| !exported_sensors.contains(sensor));
+        let is_selected = |sensor| {
+            (selection.is_none() || files.contains_key(&sensor))
+                && !exported_sensors.contains(&sensor)
+        };
         let log_records = state_log::load_states(&directory, is_selected, &mut states)?;
         let ownership = match selection {
             None => Ownership::AllSensors,
@@ -129,8 +166,37 @@ impl Store {
             directory,
             _lock: lock,
             ownership,
+            exported_sensors,
         };
         Ok((store, states))
+    }
+
+    pub fn owns_all_sensors(&self) -> bool {
+        matches!(self.ownership, Ownership::AllSensors)
+    }
+
+    /// Moves the state of `device` to the new file `path`.
+    pub fn export_state(&mut self, device: Device, path: &Path) -> Result<()> {
+        let context = || format!("cannot write {}", path.display());
+        let mut output = (OpenOptions::new()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path))
+        .with_context(context)?;
+        let id = device.info.id;
+        let mut partitions = [vec![device]];
+        self.create_writers(&mut partitions)?;
+        // After a failure from here on the sensor runs nowhere, which is safer than twice.
+        self.directory
+            .replace_file(&format_file_name(id, EXPORT_SUFFIX), &[])?;
+        let mut state = Zeroizing::new([0; MAX_STATE_BYTES]);
+        let length = partitions[0][0].sensor.save_state(&mut state);
+        (output
+            .write_all(&state[..length])
+            .and_then(|()| output.sync_all()))
+        .with_context(context)?;
+        Ok(self.directory.remove(&format_file_name(id, STATE_SUFFIX))?)
     }
 
     /// Saves every device, erases all older copies, and returns one writer per partition.
@@ -176,7 +242,7 @@ impl Store {
         self.directory.sync_directory("")?;
         for name in older_names
             .iter()
-            .filter(|name| StateFile::parse_name(name).is_some())
+            .filter(|name| parse_file_name(name, STATE_SUFFIX).is_some())
         {
             self.directory.remove(name)?;
         }

@@ -11,7 +11,7 @@ use pastnet_protocol::SensorId;
 use pastnet_sensor::{MAX_STATE_BYTES, Sensor};
 use zeroize::Zeroizing;
 
-use super::{open_secret_file, require_lock};
+use super::{STATE_SUFFIX, format_file_name, open_secret_file, require_lock};
 
 /// A copy is a 16-bit length and a state, which has its own version and checksum. Copies share no
 /// disk page.
@@ -24,16 +24,9 @@ pub(super) struct StateFile {
 }
 
 impl StateFile {
-    /// The sensor whose state file has `name`.
-    pub fn parse_name(name: &str) -> Option<SensorId> {
-        u32::from_str_radix(name.strip_suffix(".state")?, 16)
-            .ok()
-            .map(SensorId)
-    }
-
     /// Opens or creates the file of `sensor`, locks it, and returns the newest state in it.
     pub fn open(directory: &Path, sensor: SensorId) -> Result<(Self, Option<Sensor>)> {
-        let path = directory.join(format!("{:08x}.state", sensor.0));
+        let path = directory.join(format_file_name(sensor, STATE_SUFFIX));
         let mut file = open_secret_file(&path)?;
         require_lock(file.try_lock(), &path, "the sensor is")?;
         let mut bytes = Zeroizing::new(Vec::with_capacity(2 * COPY_BYTES + 1));

@@ -1,5 +1,6 @@
 //! `pastnet sensor`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +14,7 @@ const EXAMPLES: &str = "\
 Examples:
   pastnet sensor --id sensor-0
   pastnet sensor --id sensor-0 --duration 1m --history history.jsonl
+  pastnet sensor --id sensor-0 --export sensor-0.state
 
 The first SIGINT or SIGTERM ends the readings, closes the windows and waits for the acks. The
 second exits at once; unacked readings stay in the sensor's stored state.";
@@ -26,6 +28,10 @@ pub struct Arguments {
     /// Sensor identifier
     #[arg(long, value_name = "ID")]
     id: String,
+    /// Instead of running the sensor, move its secret state to the new FILE for a real device, and
+    /// print the addresses of its relays. The sensor can never run on this machine again
+    #[arg(long, value_name = "FILE", conflicts_with = "RunArguments")]
+    export: Option<PathBuf>,
     #[command(flatten)]
     run: RunArguments,
 }
@@ -37,7 +43,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .use_current_thread()
         .build_global()?;
     let name = &arguments.id;
-    arguments.run.run_fleet(1, || {
+    let open_fleet = || {
         let deployment = Deployment::open(&arguments.deployment.directory)?;
         let registry = deployment.load_registry()?;
         let sensor = (registry.find_sensor(name))
@@ -48,5 +54,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             "sensor {name:?} has been replaced"
         );
         Ok(fleet)
-    })
+    };
+    let Some(path) = arguments.export else {
+        return arguments.run.run_fleet(1, open_fleet);
+    };
+    open_fleet()?
+        .export_state(&path)?
+        .iter()
+        .for_each(|relay| println!("{relay}"));
+    Ok(ExitCode::SUCCESS)
 }

@@ -59,9 +59,9 @@ proptest! {
         changes in prop::collection::vec((prop_oneof![0usize..60, 1_100usize..1_300], any::<u8>()), 1..4),
     ) {
         let mut bytes = include_bytes!("state-v1.bin").to_vec();
-        bytes.truncate(bytes.len() - 8);
+        bytes.truncate(bytes.len() - 4);
         changes.into_iter().for_each(|(position, byte)| bytes[position] = byte);
-        bytes.extend(&blake3::hash(&bytes).as_bytes()[..8]);
+        bytes.extend(crc::Crc::<u32>::new(&crc::CRC_32_ISCSI).checksum(&bytes).to_le_bytes());
         if let Ok(mut sensor) = Sensor::load_state(&bytes) {
             sensor.handle_timeout(0);
             sensor.skip_persist();

@@ -1,0 +1,55 @@
+#!/usr/bin/env bash
+# Builds the Cortex-M0 firmware, runs it under QEMU with random resets against a real cluster, and
+# checks that every reading verifies with its exact value. Prints the firmware's footprint.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+work_directory=$(mktemp -d)
+export PASTNET_DEPLOYMENT=$work_directory/deployment
+trap '"$PASTNET" down > /dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
+target=thumbv6m-none-eabi
+
+if ! command -v arm-none-eabi-gcc > /dev/null || ! command -v qemu-system-arm > /dev/null; then
+    apt_options=()
+    # Debian 12's own QEMU conflicts with an installed qemu-utils from backports.
+    if dpkg-query --show qemu-utils 2> /dev/null | grep -q bpo12; then
+        echo 'deb http://deb.debian.org/debian bookworm-backports main' \
+            > /etc/apt/sources.list.d/bookworm-backports.list
+        apt_options=(--target-release bookworm-backports)
+    fi
+    apt-get update -qq || true
+    apt-get install -y -qq --no-install-recommends "${apt_options[@]}" \
+        gcc-arm-none-eabi make qemu-system-arm > /dev/null
+fi
+
+if [ -d "$(rustc --print target-libdir --target $target)" ]; then
+    make -C firmware CARGO_FLAGS=--locked
+else
+    # Without a prebuilt `core` for the target, build it from the compiler's source package.
+    source_prefix=$PWD/target/rust-src-$(rustc --version | cut -d ' ' -f 2)
+    [ -d "$source_prefix/lib/rustlib" ] ||
+        micromamba create -y -q -p "$source_prefix" -c conda-forge "rust-src=${source_prefix##*-}"
+    RUSTC_BOOTSTRAP=1 __CARGO_TESTS_ONLY_SRC_ROOT=$source_prefix/lib/rustlib/src/rust/library \
+        make -C firmware CARGO_FLAGS="--locked -Zbuild-std=core"
+fi
+
+"$PASTNET" init --stations 7 --sensors 1 --sample-period "${SAMPLE_PERIOD:-500ms}" > /dev/null
+"$PASTNET" up --no-gateway --timeout 120s
+mapfile -t relays < <("$PASTNET" sensor --id sensor-0 --export "$work_directory/state")
+python3 firmware/bridge.py "${CARGO_TARGET_DIR:-target}/$target/firmware/example.elf" \
+    "$work_directory/state" "${relays[@]}" --resets 30 | tee "$work_directory/report.json"
+
+# The firmware's value of reading i is (1000 + i % 1000) / 100.
+python3 - "$work_directory/report.json" > "$work_directory/expected" << 'PYTHON'
+import json, sys
+report = json.load(open(sys.argv[1]))
+assert report["stack_bytes"] < 8192, "the stack must leave a margin in 16 KiB of RAM"
+for index in range(max(report["acked"]) + 1):
+    print(f"{index},{(1000 + index % 1000) / 100:.2f},verified")
+PYTHON
+for _ in $(seq 120); do
+    "$PASTNET" query --sensor sensor-0 | tail -n +2 | cut -d , -f 3,6,8 > "$work_directory/actual" || true
+    cmp -s "$work_directory/expected" "$work_directory/actual" && break
+    sleep 1
+done
+diff "$work_directory/expected" "$work_directory/actual"
+echo "All $(wc -l < "$work_directory/actual") readings of the firmware are verified."

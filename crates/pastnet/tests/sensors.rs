@@ -1,0 +1,199 @@
+//! The `fleet` and `sensor` commands against real stations.
+
+mod common;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use common::{BackgroundProcess, Cluster, Signal, wait_until};
+
+const FAST_SAMPLING: &[&str] = &["--sample-period", "200ms"];
+
+fn spawn_sensor(cluster: &Cluster, name: &str) -> BackgroundProcess {
+    cluster.spawn_command(&["sensor", "--id", name, "--history", "history.jsonl"])
+}
+
+fn wait_for_more_acks(cluster: &Cluster, count: usize) {
+    let expected_count = cluster.read_history().acked.len() + count;
+    wait_until("more acks", || {
+        cluster.read_history().acked.len() >= expected_count
+    });
+}
+
+fn stop_gracefully(process: &mut BackgroundProcess) {
+    rustix::process::kill_process(rustix::process::Pid::from_child(&process.0), Signal::TERM)
+        .unwrap();
+    process.wait_for_success();
+}
+
+fn list_state_files(cluster: &Cluster, extension: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.get_path("deployment/sensors")).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths
+        .filter(|path| path.extension().is_some_and(|actual| actual == extension))
+        .collect()
+}
+
+/// Also asserts that each sensor's timestamps are ordered by index.
+fn assert_all_acked_and_verified(cluster: &Cluster) {
+    let history = cluster.read_history();
+    assert!(history.acked.iter().eq(history.taken.keys()));
+    assert!(
+        history
+            .taken
+            .iter()
+            .is_sorted_by_key(|((sensor, _), reading)| (sensor, reading.timestamp_ms))
+    );
+    cluster.assert_all_verified(&history);
+}
+
+#[test]
+fn sensor_processes_close_their_windows_on_sigterm() {
+    let cluster = Cluster::start(7, 40, &["--sample-period", "1s"]);
+    let mut processes: Vec<_> = (0..40)
+        .map(|number| spawn_sensor(&cluster, &format!("sensor-{number}")))
+        .collect();
+    wait_until("three acks for every sensor", || {
+        cluster
+            .read_history()
+            .acked
+            .iter()
+            .filter(|(_, index)| *index == 2)
+            .count()
+            == 40
+    });
+    processes.iter_mut().for_each(stop_gracefully);
+    assert_all_acked_and_verified(&cluster);
+}
+
+#[test]
+fn state_survives_sigkill_and_moves_between_fleet_and_sensor() {
+    let cluster = Cluster::start(7, 5, FAST_SAMPLING);
+    for _ in 0..3 {
+        let fleet = cluster.spawn_fleet("1h");
+        wait_for_more_acks(&cluster, 15);
+        drop(fleet);
+        let sensor = spawn_sensor(&cluster, "sensor-1");
+        wait_for_more_acks(&cluster, 4);
+        drop(sensor);
+    }
+    cluster.run_ok(&[
+        "fleet",
+        "--duration",
+        "1s",
+        "--history",
+        "history.jsonl",
+        "--threads",
+        "2",
+        "--radio-loss",
+        "0.1",
+    ]);
+    assert_all_acked_and_verified(&cluster);
+    assert_eq!(list_state_files(&cluster, "state"), Vec::<PathBuf>::new());
+    let logs = list_state_files(&cluster, "log");
+    assert_eq!(logs.len(), 2);
+    assert!(
+        logs.iter()
+            .all(|path| fs::metadata(path).unwrap().permissions().mode() & 0o777 == 0o600)
+    );
+}
+
+#[test]
+fn two_processes_cannot_run_one_sensor() {
+    let cluster = Cluster::start(7, 2, FAST_SAMPLING);
+    let assert_refused = |arguments: &[&str]| {
+        let error = cluster.run_failing(&[arguments, &["--duration", "0s"]].concat());
+        assert!(error.contains("already running"), "{error}");
+    };
+    let mut sensor = spawn_sensor(&cluster, "sensor-0");
+    wait_for_more_acks(&cluster, 1);
+    assert_refused(&["sensor", "--id", "sensor-0"]);
+    assert_refused(&["fleet"]);
+    cluster.run_ok(&["sensor", "--id", "sensor-1", "--duration", "0s"]);
+    stop_gracefully(&mut sensor);
+
+    let _fleet = cluster.spawn_fleet("1h");
+    wait_for_more_acks(&cluster, 1);
+    assert_refused(&["sensor", "--id", "sensor-1"]);
+    assert_refused(&["fleet"]);
+}
+
+#[test]
+fn readings_taken_without_stations_are_delivered_by_the_next_run() {
+    let cluster = Cluster::initialize(7, 3, FAST_SAMPLING);
+    let error = cluster.run_failing(&[
+        "fleet",
+        "--duration",
+        "2s",
+        "--drain-timeout",
+        "1s",
+        "--history",
+        "history.jsonl",
+    ]);
+    assert!(error.contains("3 of 3 sensors"), "{error}");
+    assert!(cluster.read_history().acked.is_empty());
+    cluster.start_stations();
+    cluster.run_fleet("0s");
+    assert_all_acked_and_verified(&cluster);
+}
+
+#[test]
+fn a_torn_state_write_is_ignored_and_a_corrupt_state_is_refused() {
+    let cluster = Cluster::initialize(7, 2, FAST_SAMPLING);
+    let run_fleet = ["fleet", "--duration", "0s"];
+    cluster.run_ok(&run_fleet);
+    let log = list_state_files(&cluster, "log").remove(0);
+    let bytes = fs::read(&log).unwrap();
+    fs::write(&log, [&bytes[..], &bytes[1..500]].concat()).unwrap();
+    cluster.run_ok(&run_fleet);
+
+    let assert_corruption_is_refused = |extension: &str, corrupt: fn(&mut [u8])| {
+        let path = list_state_files(&cluster, extension).remove(0);
+        let original = fs::read(&path).unwrap();
+        let mut corrupted = original.clone();
+        corrupt(&mut corrupted);
+        fs::write(&path, corrupted).unwrap();
+        let error = cluster.run_failing(&run_fleet);
+        assert!(
+            error.contains("reuse indices") && error.contains(path.to_str().unwrap()),
+            "{error}"
+        );
+        fs::write(&path, original).unwrap();
+    };
+    assert_corruption_is_refused("log", |bytes| bytes[5] ^= 1);
+    assert_corruption_is_refused("log", |bytes| bytes[100] ^= 1);
+    cluster.run_ok(&["sensor", "--id", "sensor-0", "--duration", "0s"]);
+    assert_corruption_is_refused("state", |bytes| {
+        bytes.iter_mut().step_by(100).for_each(|byte| *byte ^= 1)
+    });
+    cluster.run_ok(&run_fleet);
+}
+
+#[test]
+fn an_exported_sensor_never_runs_here_again() {
+    let cluster = Cluster::initialize(7, 2, FAST_SAMPLING);
+    cluster.run_ok(&["fleet", "--duration", "0s"]);
+    let export = |file| ["sensor", "--id", "sensor-1", "--export", file];
+    fs::write(cluster.get_path("existing"), "data").unwrap();
+    assert!(cluster.run_failing(&export("existing")).contains("exists"));
+    assert_eq!(cluster.run_ok(&export("first")).lines().count(), 3);
+    assert!(
+        pastnet_fleet::Sensor::load_state(&fs::read(cluster.get_path("first")).unwrap()).is_ok()
+    );
+    assert!(
+        cluster
+            .run_failing(&export("second"))
+            .contains("was exported")
+    );
+    assert!(
+        cluster
+            .run_failing(&["sensor", "--id", "sensor-1"])
+            .contains("was exported")
+    );
+    assert!(
+        cluster
+            .run_ok(&["fleet", "--duration", "0s", "--json"])
+            .contains(r#""sensor_count":1,"#)
+    );
+}
