@@ -363,13 +363,19 @@ fn batch_verification_rejects_exactly_the_bad_excerpts() {
     excerpts[41].signatures.clear();
     excerpts[42].leaf_index = 0;
     excerpts[82].signatures[2].station = StationId(99);
-    let mut verifier = SignatureVerifier::default();
-    for _cache_state in ["cold", "warm"] {
-        let results = verify_excerpts(&TEST_CELL.registry, &mut verifier, excerpts.clone());
-        assert_eq!(
-            Vec::from_iter((0..results.len()).filter(|position| results[*position].is_err())),
-            [1, 40, 41, 42, 82]
-        );
+    for mut verifier in [
+        SignatureVerifier::default(),
+        SignatureVerifier::with_batch_equation(),
+    ] {
+        for cache_state in ["cold", "warm"] {
+            let results = verify_excerpts(&TEST_CELL.registry, &mut verifier, excerpts.clone());
+            let rejected = (0..results.len()).filter(|position| results[*position].is_err());
+            assert_eq!(
+                Vec::from_iter(rejected),
+                [1, 40, 41, 42, 82],
+                "{cache_state}"
+            );
+        }
     }
 }
 

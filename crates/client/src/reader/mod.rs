@@ -107,7 +107,11 @@ impl CellReader {
                 options,
                 keep_evidence: query.keep_evidence,
                 requests: RequestTable::new(options.request_timeout_ms),
-                verifier: SignatureVerifier::default(),
+                verifier: if query.keep_evidence {
+                    SignatureVerifier::default()
+                } else {
+                    SignatureVerifier::with_batch_equation()
+                },
                 random: ChaCha20Rng::from_seed(nonce_seed),
                 penalties: BTreeMap::new(),
                 short_page_count: 0,
