@@ -1,7 +1,9 @@
 //! Adds stations, cells and sensors, replaces sensors, and changes station addresses.
 
 use anyhow::{Context, Result, ensure};
+use pastnet_client::Client;
 use pastnet_deployment::{ChangeBuilder, PlanReport, SensorSpec, StationAddresses, StationSpec};
+use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{RecordBody, Registry, Scope, Station};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -138,9 +140,24 @@ impl Session {
             ..self.find_station(name)?
         };
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
+        let id = station.id;
         builder.add_records(vec![RecordBody::Stations(vec![station])])?;
         require_distinct_addresses(&builder)?;
-        self.commit_change(builder.finish())?;
+        let change = builder.finish();
+        // The station must learn its new addresses while the client still knows the old ones.
+        let request = Request::PutRecords {
+            records: change.records.clone(),
+        };
+        let old_client = Client::open(&self.deployment)?;
+        self.commit_change(change)?;
+        if !matches!(
+            self.runtime.block_on(old_client.request(id, &request)),
+            Ok(Response::Stored)
+        ) {
+            tracing::warn!(
+                "station {name} does not answer; set its new addresses under [listen] in its station.toml"
+            );
+        }
         self.publish_changes().map(drop)
     }
 }

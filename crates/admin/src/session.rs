@@ -29,7 +29,7 @@ impl Session {
     pub fn open(deployment: &Deployment) -> Result<Self> {
         let editor = DeploymentEditor::open(deployment)?;
         let runtime = Runtime::new()?;
-        let client = runtime.block_on(async { Client::open(deployment) })?;
+        let client = Client::open(deployment)?;
         Ok(Self {
             deployment: deployment.clone(),
             editor,
@@ -111,7 +111,8 @@ impl Session {
         let changes = self.editor.list_unpublished_changes()?;
         let change_count = changes.len();
         self.retire_local_stations()?;
-        let services = self.list_new_services(changes.iter().flat_map(|change| &change.records))?;
+        let records: Vec<&Record> = changes.iter().flat_map(|change| &change.records).collect();
+        let services = self.list_new_services(&records)?;
         let executable = std::env::current_exe()?;
         let mut failures = Vec::new();
         // New stations are admitted only once the records arrive, and a new cell has a quorum only
@@ -157,22 +158,26 @@ impl Session {
         Ok(())
     }
 
-    /// Returns the local stations that `records` define.
-    fn list_new_services<'a>(
-        &self,
-        records: impl Iterator<Item = &'a Record>,
-    ) -> Result<Vec<Service>> {
-        let mut new_stations = BTreeSet::<StationId>::new();
-        for record in records {
-            if let RecordBody::Stations(stations) = record.get_body() {
-                new_stations.extend(stations.iter().map(|station| station.id));
-            }
-        }
+    /// Returns the local stations that `records` define for the first time.
+    fn list_new_services(&self, records: &[&Record]) -> Result<Vec<Service>> {
         let registry = self.get_registry();
+        let (new_records, earlier_records): (Vec<&Record>, Vec<&Record>) = registry
+            .list_scope_records(Scope::Global)
+            .partition(|record| records.contains(record));
+        let new_stations =
+            &list_defined_stations(&new_records) - &list_defined_stations(&earlier_records);
         let directories = self.deployment.list_local_stations()?.into_iter();
         let directories = directories.filter(|directory| new_stations.contains(&directory.station));
         Ok(directories
             .map(|directory| Service::for_station(&self.deployment, &directory, Some(&registry)))
             .collect())
     }
+}
+
+fn list_defined_stations(records: &[&Record]) -> BTreeSet<StationId> {
+    let definitions = records.iter().flat_map(|record| match record.get_body() {
+        RecordBody::Stations(stations) => stations.as_slice(),
+        _ => &[],
+    });
+    definitions.map(|station| station.id).collect()
 }

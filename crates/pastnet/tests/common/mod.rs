@@ -19,6 +19,7 @@ pub use pastnet_station::process::Signal;
 use pastnet_station::process::{Service, kill_service, stop_services};
 use pastnet_station::report::StationReport;
 use serde_json::Value;
+use serde_json::value::RawValue;
 use tempfile::TempDir;
 
 /// The binary under test.
@@ -161,14 +162,23 @@ impl Cluster {
     pub fn assert_all_verified(&self, history: &History) {
         assert!(!history.taken.is_empty(), "the history has no reading");
         let verified = wait_for("every reading to be verified", || {
-            let (rows, has_succeeded) = self.query_rows(&["--all"]);
+            let output = self.run_command(&["query", "--all", "--format", "jsonl"]);
+            let has_succeeded = output.status.success();
             let mut verified = BTreeMap::<ReadingKey, TakenReading>::new();
-            for row in rows.iter().filter(|row| row["verdict"] == "verified") {
+            for line in String::from_utf8(output.stdout).unwrap().lines() {
+                let row: Value = serde_json::from_str(line).unwrap();
+                if row["verdict"] != "verified" {
+                    continue;
+                }
+                // `Value` would drop a decimal's trailing zeros.
+                let fields: BTreeMap<&str, &RawValue> = serde_json::from_str(line).unwrap();
                 let timestamp: jiff::Timestamp =
                     row["timestamp"].as_str().unwrap().parse().unwrap();
-                let reading = verified.entry(get_reading_key(row)).or_default();
+                let reading = verified.entry(get_reading_key(&row)).or_default();
                 reading.timestamp_ms = timestamp.as_millisecond() as u64;
-                reading.values.push(format_value(&row["value"]));
+                reading
+                    .values
+                    .push(fields["value"].get().replace("null", ""));
             }
             let missing: Vec<_> = history
                 .taken

@@ -1,0 +1,197 @@
+//! Additions, sensor replacement and operator keys on real processes.
+
+mod common;
+
+use std::fs;
+
+use common::Cluster;
+
+const FAST_PARAMETERS: [&str; 4] = ["--sample-period", "200ms", "--testimony-interval", "500ms"];
+
+#[test]
+fn added_cell_and_sensors_deliver_verified_readings() {
+    let cluster = Cluster::start(7, 4, &FAST_PARAMETERS);
+    cluster.run_ok(&[
+        "add",
+        "--stations",
+        "8",
+        "--sensors",
+        "12",
+        "--sample-period",
+        "200ms",
+    ]);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let cells = registry.list_cells();
+    assert_eq!(
+        cells
+            .iter()
+            .map(|cell| registry.get_sensor_count(*cell))
+            .collect::<Vec<_>>(),
+        [8, 8]
+    );
+    let history = cluster.run_fleet("2s");
+    assert!(history.taken.contains_key(&("sensor-15".to_owned(), 0)));
+    cluster.assert_all_verified(&history);
+}
+
+#[test]
+fn replaced_sensor_continues_its_site_and_its_late_readings_land() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    cluster.run_fleet("1s");
+    // The old device buffers these readings, and transmits them after its replacement.
+    cluster.run_failing(&[
+        "fleet",
+        "--duration",
+        "1s",
+        "--radio-loss",
+        "0.999999",
+        "--drain-timeout",
+        "1s",
+        "--history",
+        "history.jsonl",
+    ]);
+    let history = cluster.read_history();
+    assert!(history.acked.len() < history.taken.len());
+    let replacement = [
+        "replace-sensor",
+        "--id",
+        "sensor-0",
+        "--new-id",
+        "successor",
+    ];
+    cluster.run_ok(&replacement);
+    cluster.run_ok(&replacement);
+    assert!(
+        cluster
+            .run_failing(&["replace-sensor", "--id", "sensor-0", "--new-id", "other"])
+            .contains("already replaced")
+    );
+    cluster.run_ok(&["sensor", "--id", "sensor-0", "--duration", "1s"]);
+    cluster.assert_all_verified(&cluster.run_fleet("1s"));
+    let (rows, _) = cluster.query_rows(&["--site", "site-0"]);
+    assert_eq!(
+        (&rows[0]["sensor"], &rows[rows.len() - 1]["sensor"]),
+        (&"sensor-0".into(), &"successor".into())
+    );
+}
+
+#[test]
+fn daily_work_needs_no_root_key_and_revocation_voids_later_records() {
+    let cluster = Cluster::start(7, 2, &FAST_PARAMETERS);
+    cluster.assert_all_verified(&cluster.run_fleet("1s"));
+    cluster.run_ok(&[
+        "key",
+        "issue",
+        "--role",
+        "operator",
+        "--name",
+        "field",
+        "--output",
+        "field.key",
+    ]);
+    for name in ["root", "authority"] {
+        fs::rename(
+            cluster.get_path("deployment").join(name),
+            cluster.get_path(name),
+        )
+        .unwrap();
+    }
+    let run_as_field = |arguments: &[&str]| {
+        cluster
+            .build_command(arguments)
+            .env("PASTNET_OPERATOR_KEY", "field.key")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    let declare_sensor = |name| {
+        run_as_field(&[
+            "declare",
+            "--sensor",
+            name,
+            "--at",
+            "2020-01-01T00:00:00Z",
+            "--reason",
+            "test",
+            "--yes",
+        ])
+    };
+    let get_verdict = |name| {
+        cluster.query_rows(&["--sensor", name]).0[0]["verdict"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    assert!(run_as_field(&["add", "--sensors", "1"]));
+    assert!(declare_sensor("sensor-0"));
+    let theft_time = jiff::Timestamp::now().to_string();
+    assert!(declare_sensor("sensor-1"));
+    assert_eq!(
+        [get_verdict("sensor-0"), get_verdict("sensor-1")],
+        ["tainted", "tainted"]
+    );
+
+    let revocation = [
+        "key",
+        "revoke",
+        "--name",
+        "field",
+        "--reason",
+        "stolen",
+        "--void-from",
+        &theft_time,
+        "--yes",
+    ];
+    assert!(
+        cluster
+            .run_failing(&revocation)
+            .contains("PASTNET_ROOT_KEY")
+    );
+    assert!(
+        cluster
+            .build_command(&revocation)
+            .env("PASTNET_ROOT_KEY", "root/root.key")
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_eq!(
+        [get_verdict("sensor-0"), get_verdict("sensor-1")],
+        ["tainted", "verified"]
+    );
+    assert!(!declare_sensor("sensor-1"));
+    assert!(
+        cluster
+            .run_ok(&["key", "list"])
+            .lines()
+            .any(|line| line.starts_with("field") && line.contains("revoked"))
+    );
+}
+
+#[test]
+fn exported_station_runs_from_its_bundle_at_a_new_address() {
+    let cluster = Cluster::start(7, 3, &FAST_PARAMETERS);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let ip = registry
+        .list_stations()
+        .next()
+        .unwrap()
+        .backhaul_address
+        .ip();
+    let export = ["export-station", "--id", "station-0", "--output", "bundle"];
+    assert!(cluster.run_failing(&export).contains("is running"));
+    let host = std::net::TcpListener::bind((ip, 0))
+        .unwrap()
+        .local_addr()
+        .unwrap()
+        .to_string();
+    cluster.run_ok(&["move-station", "--id", "station-0", "--host", &host]);
+    cluster.run_ok(&["down", "--station", "station-0"]);
+    cluster.run_ok(&export);
+    let _station = cluster.spawn_command(&["station", "--directory", "bundle"]);
+    // Without two other members, every ack and every verdict needs the moved station.
+    cluster.kill_station("station-1");
+    cluster.kill_station("station-2");
+    cluster.assert_all_verified(&cluster.run_fleet("2s"));
+}

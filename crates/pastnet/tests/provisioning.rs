@@ -1,0 +1,293 @@
+//! `init` and `add` with spreadsheets, reruns and bad input.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use common::Cluster;
+
+/// Returns the contents of every file below `directory`, except those of an uncommitted transaction.
+fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(directory).into_iter().flatten() {
+        let path = entry.unwrap().path();
+        if path
+            .file_name()
+            .unwrap()
+            .as_encoded_bytes()
+            .starts_with(b".")
+        {
+            continue;
+        }
+        assert_eq!(
+            path.metadata().unwrap().permissions().mode() & 0o077,
+            0,
+            "{} is not private",
+            path.display()
+        );
+        if path.is_dir() {
+            files.extend(read_tree(&path));
+        } else {
+            files.insert(path.clone(), fs::read(path).unwrap());
+        }
+    }
+    files
+}
+
+fn create_sensor_table(row_count: usize, replacements: &[(usize, &str)]) -> String {
+    let mut table = "Asset tag,Y,X,Sample period\n".to_owned();
+    for line in 2..row_count + 2 {
+        match replacements.iter().find(|(bad_line, _)| *bad_line == line) {
+            Some((_, row)) => writeln!(table, "{row}"),
+            None => writeln!(
+                table,
+                "{line:08},44.{:03},-114.{:03},10s",
+                line % 997,
+                line % 991
+            ),
+        }
+        .unwrap();
+    }
+    table
+}
+
+#[test]
+fn dry_run_names_every_bad_row_of_a_large_table() {
+    let bad_rows = [
+        (2, ",44.1,-114.1,10s", "Asset tag"),
+        (500, "00000003,44.1,-114.1,10s", "duplicate of line 3"),
+        (7_001, "a,144.1,-114.1,10s", "\"Y\""),
+        (12_345, "b,44.1,west,10s", "\"X\""),
+        (20_000, "c,44.1,-114.1,10", "Sample period"),
+        (33_333, "1.40812E+09,44.1,-114.1,10s", "Asset tag"),
+        (40_001, "d,44,1,-114,1,10s", "6 fields"),
+    ];
+    let cluster = Cluster::create_empty();
+    let path = cluster.get_path("sensors.csv");
+    let arguments = [
+        "init",
+        "--stations",
+        "14",
+        "--sensors-file",
+        "sensors.csv",
+        "--id-column",
+        "asset tag",
+        "--latitude-column",
+        "Y",
+        "--longitude-column",
+        "X",
+    ];
+    fs::write(
+        &path,
+        create_sensor_table(40_000, &bad_rows.map(|(line, row, _)| (line, row))),
+    )
+    .unwrap();
+    for extra_arguments in [&["--dry-run"][..], &[]] {
+        let error = cluster.run_failing(&[&arguments, extra_arguments].concat());
+        let problems: Vec<&str> = error
+            .lines()
+            .filter_map(|line| line.strip_prefix("  line "))
+            .collect();
+        assert_eq!(problems.len(), bad_rows.len(), "{error}");
+        for (problem, (line, _, expected)) in problems.iter().zip(bad_rows) {
+            assert!(
+                problem.starts_with(&line.to_string()) && problem.contains(expected),
+                "{problem}"
+            );
+        }
+    }
+    fs::write(&path, create_sensor_table(40_000, &[])).unwrap();
+    cluster.run_ok(&[&arguments[..], &["--dry-run"]].concat());
+    assert!(!cluster.get_path("deployment").exists());
+
+    cluster.run_ok(&arguments);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    assert_eq!(registry.list_sensors().count(), 40_000);
+    assert!(registry.find_sensor("00000002").is_some() && registry.find_sensor("2").is_none());
+}
+
+#[test]
+fn spreadsheet_dialects_give_the_same_sensors() {
+    let tables = [
+        "id,latitude,longitude\n007,44.5,-114.25\n\"a,b\",45,-114\n",
+        "\u{feff}Wilderbeck sensors;;\r\n;;\r\nSensor ID;LAT;Long\r\n007;44,5;-114,25\r\n;;\r\na,b;45;-114\r\n",
+        "# USGS\nagency_cd\tsite_no\tdec_lat_va\tdec_long_va\n5s\t15s\t16s\t16s\nUSGS\t007\t44.5\t-114.25\nUSGS\ta,b\t45\t-114\n",
+    ];
+    for table in tables {
+        let cluster = Cluster::create_empty();
+        fs::write(cluster.get_path("sensors.txt"), table).unwrap();
+        cluster.run_ok(&["init", "--stations", "7", "--sensors-file", "sensors.txt"]);
+        let registry = cluster.open_deployment().load_registry().unwrap();
+        let sensors = registry.list_sensors().map(|(_, sensor)| {
+            let coordinates = sensor.coordinates.unwrap();
+            (
+                sensor.name.as_str(),
+                coordinates.latitude,
+                coordinates.longitude,
+            )
+        });
+        assert_eq!(
+            sensors.collect::<Vec<_>>(),
+            [("007", 44.5, -114.25), ("a,b", 45.0, -114.0)],
+            "{table}"
+        );
+    }
+}
+
+#[test]
+fn ambiguous_or_missing_columns_are_named() {
+    let cluster = Cluster::create_empty();
+    for (table, options, expected) in [
+        (
+            "id,sensor id\n1,2\n",
+            &[][..],
+            "choose one with --id-column",
+        ),
+        ("id,lat\n1,2\n", &[], "--longitude-column"),
+        ("tag,depth\n1,2\n", &[], "--id-column"),
+        (
+            "id,depth\n1,2\n",
+            &["--id-column", "tag"],
+            "--id-column is \"tag\"",
+        ),
+        (
+            "id,audible stations\n1,station-0;ridge\n",
+            &[],
+            "no station has the id \"ridge\"",
+        ),
+        (
+            "id,variables,units\n1,stage;temperature,m\n",
+            &[],
+            "1 units for 2 variables",
+        ),
+    ] {
+        fs::write(cluster.get_path("sensors.csv"), table).unwrap();
+        let error = cluster.run_failing(
+            &[
+                &["init", "--stations", "7", "--sensors-file", "sensors.csv"],
+                options,
+            ]
+            .concat(),
+        );
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn killed_init_is_completed_by_a_rerun_without_changing_a_key() {
+    let arguments = ["init", "--stations", "14", "--sensors", "2000"];
+    for marker in [
+        ".staging",
+        ".staging/registry",
+        ".committed",
+        "reader.key",
+        "deployment.toml",
+    ] {
+        let cluster = Cluster::create_empty();
+        let directory = cluster.get_path("deployment");
+        let mut process = cluster.spawn_command(&arguments);
+        while !directory.join(marker).exists() && process.is_running() {
+            std::thread::sleep(Duration::from_micros(100));
+        }
+        drop(process);
+        let issued_files = read_tree(&directory);
+        cluster.run_ok(&arguments);
+        let files = read_tree(&directory);
+        for (path, bytes) in &issued_files {
+            assert!(
+                files[path] == *bytes,
+                "{} changed after a kill at {marker}",
+                path.display()
+            );
+        }
+        let deployment = cluster.open_deployment();
+        deployment.load_root_key().unwrap();
+        assert_eq!(
+            deployment.load_registry().unwrap().list_sensors().count(),
+            2000
+        );
+        assert_eq!(deployment.list_local_stations().unwrap().len(), 14);
+
+        assert!(
+            cluster
+                .run_failing(&["init", "--stations", "7", "--sensors", "1"])
+                .contains("other input")
+        );
+        assert!(read_tree(&directory) == files);
+    }
+}
+
+#[test]
+fn stations_with_hosts_become_bundles_that_are_moved_out() {
+    let cluster = Cluster::create_empty();
+    let rows: String = (1..=7)
+        .map(|number| format!("../mast {number},192.0.2.{number}\n"))
+        .collect();
+    fs::write(
+        cluster.get_path("stations.csv"),
+        format!("station,host\n{rows}"),
+    )
+    .unwrap();
+    cluster.run_ok(&["init", "--stations-file", "stations.csv", "--sensors", "3"]);
+    let deployment = cluster.open_deployment();
+    assert!(deployment.list_local_stations().unwrap().is_empty());
+    let registry = deployment.load_registry().unwrap();
+    let station = registry.list_stations().next().unwrap();
+    assert_eq!(station.backhaul_address.to_string(), "192.0.2.1:7400");
+    assert!(station.metrics_address.ip().is_loopback());
+
+    let source = deployment
+        .open_station("../mast 1")
+        .unwrap()
+        .get_directory()
+        .to_owned();
+    assert_eq!(
+        source.parent().unwrap(),
+        cluster.get_path("deployment/bundles")
+    );
+    let expected_contents: Vec<_> = read_tree(&source).into_values().collect();
+    cluster.run_ok(&["export-station", "--id", "../mast 1", "--output", "bundle"]);
+    let bundle = cluster.get_path("bundle");
+    let (paths, contents): (Vec<_>, Vec<_>) = read_tree(&bundle).into_iter().unzip();
+    let names: Vec<_> = paths
+        .iter()
+        .map(|path| path.strip_prefix(&bundle).unwrap().to_str().unwrap())
+        .collect();
+    assert_eq!(
+        names,
+        [
+            "keys/registry",
+            "keys/signer",
+            "keys/slot-0-0-0",
+            "station.toml",
+            "transport.key"
+        ]
+    );
+    assert!(contents == expected_contents && !source.exists());
+}
+
+#[test]
+fn repeated_import_adds_only_new_rows() {
+    let cluster = Cluster::initialize(7, 1, &[]);
+    let import_table = |table: &str| {
+        fs::write(cluster.get_path("sensors.csv"), table).unwrap();
+        cluster
+            .run_command(&["add", "--offline", "--sensors-file", "sensors.csv"])
+            .status
+            .success()
+    };
+    let list_ids = || {
+        let registry = cluster.open_deployment().load_registry().unwrap();
+        ["a", "b", "c"].map(|name| registry.find_sensor(name).map(|sensor| sensor.number()))
+    };
+    assert!(import_table("id,site\nb,weir\n"));
+    assert!(import_table("id,site\na,well\nb,weir\n"));
+    assert_eq!(list_ids(), [Some(2), Some(1), None]);
+    assert!(!import_table("id,site\nb,bridge\nc,ford\n"));
+    assert_eq!(list_ids(), [Some(2), Some(1), None]);
+}
