@@ -143,11 +143,12 @@ impl<Tag> RequestTable<Tag> {
 }
 
 pub(crate) fn decode_outcome(response: Option<&[u8]>) -> Outcome {
-    match Response::decode(response.ok_or("connection failed")?) {
+    match Response::decode(response.ok_or(CONNECTION_FAILED)?) {
         Ok(Response::Refused(refusal)) => Err(format!("refused: {refusal}")),
         Ok(response) => Ok(response),
         Err(error) => Err(format!("invalid response: {error}")),
     }
 }
 
+pub(crate) const CONNECTION_FAILED: &str = "connection failed";
 pub(crate) const UNEXPECTED_RESPONSE: &str = "the response does not match the request";

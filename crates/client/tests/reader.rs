@@ -187,6 +187,20 @@ fn read_ends_when_a_quorum_needs_a_station_that_sends_tiny_pages() {
 }
 
 #[test]
+fn cell_that_catches_up_for_five_seconds_is_awaited() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    (0..7).for_each(|station| cell.set_behavior(station, Behavior::CatchingUp));
+    let mut reader = cell.start_reader(Query::new(vec![SENSOR], 0, u64::MAX));
+    cell.run_until(&mut reader, |reader| {
+        reader
+            .get_next_timeout()
+            .is_none_or(|timeout_ms| (5_000..6_000).contains(&timeout_ms))
+    });
+    (0..7).for_each(|station| cell.set_behavior(station, Behavior::Honest));
+    assert_complete(&cell.finish_read(&mut reader), READING_COUNT, "caught up");
+}
+
+#[test]
 fn unreachable_cell_gives_an_error_and_no_rows() {
     let mut cell = MockCell::new(1);
     (0..7).for_each(|station| cell.set_behavior(station, Behavior::Down));

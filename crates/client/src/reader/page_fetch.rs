@@ -18,8 +18,8 @@ use crate::{ClientError, Page, PageEvidence, Series};
 
 /// A slot that has failed this often is no longer awaited, but it counts if it recovers.
 const MAX_AWAITED_FAILURES: u32 = 3;
-/// If too many slots have failed this often, the quorum timeout is not awaited.
-const MAX_FAILURES: u32 = 8;
+/// If too many slots are unreachable after this many attempts, the quorum timeout is not awaited.
+const MAX_CONNECTION_FAILURES: u32 = 8;
 /// Divides the quorum timeout once a page of the same read has had no quorum.
 const REPEATED_TIMEOUT_DIVISOR: u64 = 8;
 
@@ -573,9 +573,8 @@ impl PageFetch {
         let is_below_quorum = |is_viable: &dyn Fn(&Slot) -> bool| {
             self.slots.iter().filter(|slot| is_viable(slot)).count() < quorum_size
         };
-        let has_failed = is_below_quorum(&|slot| {
-            slot.failure_count < MAX_FAILURES / divisor as u32 || slot.held.is_some()
-        });
+        let has_failed =
+            is_below_quorum(&|slot| !slot.is_unreachable(MAX_CONNECTION_FAILURES / divisor as u32));
         let is_unanswered = is_below_quorum(&|slot| slot.held.is_some());
         has_failed
             || is_unanswered && self.has_waited(session, options.quorum_timeout_ms / divisor)

@@ -7,7 +7,7 @@ use pastnet_protocol::{CellId, StationId};
 use super::Session;
 use super::evidence_pool::{EvidencePool, get_size_bytes};
 use super::extent::{Extent, get_remainder};
-use crate::operation::{Outcome, UNEXPECTED_RESPONSE};
+use crate::operation::{CONNECTION_FAILED, Outcome, UNEXPECTED_RESPONSE};
 use crate::registry::RecordFetch;
 
 /// The most evidence that one station may add to one page, as expanded in memory.
@@ -84,6 +84,14 @@ impl Slot {
 
     pub(super) fn is_idle(&self) -> bool {
         self.request.is_none()
+    }
+
+    /// Returns whether the slot has failed `failure_count` times and cannot be connected to. A
+    /// refusal does not count, because a station that catches up answers again within seconds.
+    pub(super) fn is_unreachable(&self, failure_count: u32) -> bool {
+        self.held.is_none()
+            && self.failure_count >= failure_count
+            && self.failure_cause.as_deref() == Some(CONNECTION_FAILED)
     }
 
     /// Returns the summary if it covers exactly the page and its records have been delivered.
