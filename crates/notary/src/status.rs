@@ -61,6 +61,8 @@ pub struct SlotStatus {
     pub oldest_uncertified_ms: Option<u64>,
     /// When this notary last stored a sealed segment, in Unix milliseconds.
     pub last_seal_ms: Option<u64>,
+    /// Segments found corrupt that no peer has replaced yet.
+    pub damaged_segments: u64,
     pub log_bytes: u64,
     /// Sensors heard in the last ten minutes that have not applied their latest rekey message.
     pub sensors_awaiting_rekey: u64,

@@ -344,6 +344,7 @@ impl Notary {
             uncertified_readings,
             oldest_uncertified_ms: (uncertified_readings > 0).then_some(oldest_ms),
             last_seal_ms: self.sealer.get_last_seal_ms(),
+            damaged_segments: self.sealer.store().list_damaged().len() as u64,
             log_bytes: self.log.size_bytes(),
             sensors_awaiting_rekey: self.rekeys.count_awaiting_sensors(),
             peers: peers.collect(),

@@ -158,13 +158,21 @@ impl Notary {
         proposer: u8,
         required_count: usize,
     ) -> Result<()> {
+        let (now_ms, turn_ms) = (shared.now.monotonic_ms, self.sealer.schedule.turn_ms);
         let pending = &mut self.sealer.get_slot(proposer).proposal;
         let Some(mut proposal) =
             pending.take_if(|proposal| proposal.signatures.len() >= required_count)
         else {
             return Ok(());
         };
-        proposal.decode();
+        if !self
+            .sealer
+            .get_slot(proposer)
+            .try_decode(&mut proposal, now_ms, turn_ms)
+        {
+            self.sealer.get_slot(proposer).proposal = Some(proposal);
+            return Ok(());
+        }
         let Contents::Decoded {
             segment, leaves, ..
         } = &mut proposal.contents
@@ -190,8 +198,8 @@ impl Notary {
             return Ok(());
         }
         segment.set_signatures(signatures);
-        self.sealer.get_slot(proposer).decode_after_ms = 0;
         if self.is_missing(&segment.id())? {
+            self.sealer.get_slot(proposer).decode_after_ms = 0;
             self.store_seal(shared, segment, leaves)?;
             self.broadcast_seal_message(shared, SealMessage::Announce { id: segment.id() });
         }

@@ -15,13 +15,12 @@ mod sync;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{Hash, Signature};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentStore;
 
 pub use self::message::{PageRequest, SealMessage};
-use self::persistence::Rebuild;
+use self::persistence::{Rebuild, StoredSeal};
 use self::proposal::Proposal;
 use self::renewal::Renewal;
 use self::schedule::Schedule;
@@ -47,8 +46,7 @@ pub(crate) struct Sealer {
     renewals: Option<BTreeMap<Hash, Renewal>>,
     /// Seal records in the log, each of which costs a segment's decoding at start-up.
     logged_seal_count: usize,
-    last_seal_id: Option<SegmentId>,
-    last_seal_ms: Option<u64>,
+    last_seal: Option<StoredSeal>,
     /// The seal interval in which expiry last ran.
     expiry_epoch: Option<u64>,
     /// Monotonic times at which periodic work is due.
@@ -79,8 +77,7 @@ impl Sealer {
             rebuild: Rebuild::default(),
             renewals: None,
             logged_seal_count: 0,
-            last_seal_id: None,
-            last_seal_ms: None,
+            last_seal: None,
             expiry_epoch: None,
             scrub_ms: 0,
             repair_ms: 0,
@@ -92,9 +89,9 @@ impl Sealer {
         &self.store
     }
 
-    /// Returns the Unix time at which this notary last stored a seal, since it was opened.
+    /// Returns the Unix time at which this notary last stored a seal.
     pub fn get_last_seal_ms(&self) -> Option<u64> {
-        self.last_seal_ms
+        self.last_seal.map(|seal| seal.stored_ms)
     }
 
     /// Returns leaves of `sensor`, from signed and unsigned segments, that overlap `timestamps`.

@@ -23,13 +23,20 @@ const MAX_LOGGED_SEALS: usize = 16;
 const REBUILD_STEP_SEGMENTS: usize = 1024;
 const REBUILD_STEP_READINGS: usize = 2_000_000;
 
+/// A seal, and the Unix time at which this notary stored it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct StoredSeal {
+    id: SegmentId,
+    pub stored_ms: u64,
+}
+
 /// The contents of a [`LogRecord::Seal`].
 #[derive(Serialize, Deserialize)]
 enum SealRecord {
     /// The segment is about to be written, and its readings are sealed if it exists.
     Storing(SegmentId),
     /// The segment is durable, so its absence proves that the disk lost data.
-    Stored(SegmentId),
+    Stored(StoredSeal),
 }
 
 /// Progress in applying every stored seal, which is needed when the log lost data.
@@ -99,10 +106,14 @@ impl Notary {
             self.sealer.logged_seal_count += 1;
         }
         self.sealer.store.insert(segment)?;
-        self.append_seal_record(&SealRecord::Stored(id));
+        let seal = StoredSeal {
+            id,
+            stored_ms: shared.now.wall_ms,
+        };
+        self.append_seal_record(&SealRecord::Stored(seal));
         self.sealer.forget_renewal(&id);
-        self.sealer.last_seal_id = Some(id);
-        self.sealer.last_seal_ms = Some(shared.now.wall_ms);
+        self.sealer.last_seal = Some(seal);
+
         let previous_count = self.ledger.certified_count();
         self.mark_leaves_sealed(leaves);
         let sealed_count = previous_count.saturating_sub(self.ledger.certified_count());
@@ -145,9 +156,9 @@ impl Notary {
                 self.prune_memory();
                 Ok(true)
             }
-            Some(SealRecord::Stored(id)) => {
-                let exists = self.sealer.store.contains(&id)?;
-                self.sealer.last_seal_id = exists.then_some(id);
+            Some(SealRecord::Stored(seal)) => {
+                let exists = self.sealer.store.contains(&seal.id)?;
+                self.sealer.last_seal = exists.then_some(seal);
                 Ok(exists)
             }
             None => Err(FatalError::Format(format!(
@@ -160,8 +171,8 @@ impl Notary {
     /// Appends the seal record that outlives a checkpoint.
     pub fn append_seal_checkpoint(&mut self) {
         self.sealer.logged_seal_count = 0;
-        if let Some(id) = self.sealer.last_seal_id {
-            self.append_seal_record(&SealRecord::Stored(id));
+        if let Some(seal) = self.sealer.last_seal {
+            self.append_seal_record(&SealRecord::Stored(seal));
         }
     }
 

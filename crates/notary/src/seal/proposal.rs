@@ -5,11 +5,11 @@ use std::io::ErrorKind;
 use pastnet_evidence::{Signature, Statement, get_key_period};
 use pastnet_storage::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
 
-use super::SealMessage;
 use super::schedule::{BACKLOG_READINGS, Trigger};
 use super::selection::{
     Selection, TARGET_SEGMENT_BYTES, compare_leaves, is_near_limit, split_leaves,
 };
+use super::{SealMessage, SlotState};
 use crate::Result;
 use crate::notary::Notary;
 use crate::shared::Shared;
@@ -57,17 +57,23 @@ impl Proposal {
             is_awaiting_certificates: false,
         }
     }
+}
 
-    /// Decodes the contents if necessary. Returns false if they are invalid.
-    pub fn decode(&mut self) -> bool {
-        if let Contents::Encoded(bytes) = &self.contents {
-            let Some((segment, leaves)) = Segment::parse(bytes)
-                .ok()
-                .filter(|(segment, _)| segment.statement() == self.statement)
-            else {
-                return false;
-            };
-            self.contents = Contents::Decoded {
+impl SlotState {
+    /// Decodes `proposal`, which came from this slot and stays encoded if it is invalid. Returns
+    /// false if the slot must first wait out the turn since its last unsuccessful proposal.
+    pub fn try_decode(&mut self, proposal: &mut Proposal, now_ms: u64, turn_ms: u64) -> bool {
+        let Contents::Encoded(bytes) = &proposal.contents else {
+            return true;
+        };
+        if now_ms < self.decode_after_ms {
+            return false;
+        }
+        self.decode_after_ms = now_ms + turn_ms;
+        if let Ok((segment, leaves)) = Segment::parse(bytes)
+            && segment.statement() == proposal.statement
+        {
+            proposal.contents = Contents::Decoded {
                 size_bytes: segment.to_bytes().len(),
                 segment,
                 leaves,
@@ -254,13 +260,13 @@ impl Notary {
         if !(proposal.is_in_turn || is_backlogged) || !self.prepare_signer(shared)? {
             return Ok(Decision::Retry);
         }
-        if matches!(proposal.contents, Contents::Encoded(_)) {
-            if now.monotonic_ms < self.sealer.get_slot(slot).decode_after_ms {
-                return Ok(Decision::Retry);
-            }
-            self.sealer.get_slot(slot).decode_after_ms =
-                now.monotonic_ms + self.sealer.schedule.turn_ms;
-            proposal.decode();
+        let turn_ms = self.sealer.schedule.turn_ms;
+        if !self
+            .sealer
+            .get_slot(slot)
+            .try_decode(proposal, now.monotonic_ms, turn_ms)
+        {
+            return Ok(Decision::Retry);
         }
         let Contents::Decoded {
             segment,

@@ -32,6 +32,7 @@ const MIN_PASS_INTERVAL_MS: u64 = 10_000;
 const MAX_PASS_INTERVAL_MS: u64 = 600_000;
 /// One segment is scrubbed per this time: ten years of hourly seals in ten days.
 const MAX_SCRUB_INTERVAL_MS: u64 = 10_000;
+const INVALID_SEGMENT_PAUSE_MS: u64 = 5000;
 const REPAIR_INTERVAL_MS: u64 = 5000;
 const MAX_REPAIRS_PER_INTERVAL: usize = 64;
 /// Nothing authenticates an unsigned segment, so a peer may supply only this much per start.
@@ -69,6 +70,8 @@ pub(super) struct PeerSync {
     timeout_count: u32,
     /// True from a segment request that timed out or was not satisfied until one that is.
     has_failed: bool,
+    /// No request is sent before this, after an invalid segment, which is costly to detect.
+    resume_ms: u64,
     unsigned_bytes: usize,
 }
 
@@ -205,6 +208,9 @@ impl Notary {
     fn advance_sync(&mut self, shared: &mut Shared, slot: u8) -> Result<()> {
         let now_ms = shared.now.monotonic_ms;
         let sync = &mut self.sealer.get_slot(slot).sync;
+        if now_ms < sync.resume_ms {
+            return Ok(());
+        }
         if let Some((request, sent_ms)) = sync.request {
             if now_ms < sent_ms + (MIN_TIMEOUT_MS << sync.timeout_count.min(16)).min(MAX_TIMEOUT_MS)
             {
@@ -387,8 +393,8 @@ impl Notary {
         self.sealer.get_slot(slot).sync.has_failed = bytes.is_empty() || !is_valid;
         if !is_valid {
             self.note_invalid(slot);
-            // A peer that sends invalid segments gets its next request at the next maintenance.
-            return Ok(());
+            self.sealer.get_slot(slot).sync.resume_ms =
+                shared.now.monotonic_ms + INVALID_SEGMENT_PAUSE_MS;
         }
         // Peers that waited for this segment's claim can go on too.
         self.list_peer_slots()
