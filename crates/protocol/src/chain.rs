@@ -4,7 +4,7 @@
 //! The state at a position holds that position's key and, for each upper level, the successor of
 //! its ancestor, so nothing in it derives an earlier key. Any seek costs at most 1,023 hashes.
 
-use crate::hash::{Purpose, build_block, copy_prefix, erase_scratch, hash_blocks};
+use crate::hash::{Block, Output, Purpose, build_block, copy_prefix, erase_scratch, hash_blocks};
 use crate::keys::Key;
 
 /// The duration of one position of a time chain.
@@ -49,7 +49,14 @@ pub(crate) fn start_chain(seed: &[u8], position: u32) -> ChainState {
 /// Moves `states` from their seeds to `position`, `N` at a time.
 pub(crate) fn start_chains<const N: usize>(states: &mut [ChainState], position: u32) {
     for lanes in states.chunks_mut(N) {
-        descend::<N>(lanes, LEVEL_COUNT - 1, 0, position);
+        run_walk::<N>(
+            lanes,
+            Walk {
+                level: LEVEL_COUNT - 1,
+                node: 0,
+                position,
+            },
+        );
     }
 }
 
@@ -61,51 +68,91 @@ pub fn advance_chains(states: &mut [ChainState], from: u32, to: u32) {
 
 #[inline]
 pub(crate) fn advance_lanes<const N: usize>(states: &mut [ChainState], from: u32, to: u32) {
-    if from >= to {
-        return;
-    }
-    let level = (from ^ to).ilog2() as usize / 8;
-    let node = (from >> (8 * level)) + u32::from(level > 0);
-    for lanes in states.chunks_mut(N) {
-        descend::<N>(lanes, level, node, to);
+    if from < to {
+        states
+            .chunks_mut(N)
+            .for_each(|lanes| run_walk::<N>(lanes, Walk::new(from, to)));
     }
 }
 
-/// Walks from the stored `node` of `top_level` to the leaf at `position`.
 #[inline]
-fn descend<const N: usize>(
-    lanes: &mut [ChainState],
-    top_level: usize,
-    mut node: u32,
-    position: u32,
-) {
+fn run_walk<const N: usize>(lanes: &mut [ChainState], mut walk: Walk) {
     let mut blocks = [[0; 64]; N];
     let mut outputs = [[0; 32]; N];
-    for level in (0..=top_level).rev() {
-        let offset = level * KEY_BYTES;
-        let ancestor = position >> (8 * level);
-        // An upper level also hashes the ancestor itself, which yields the level below.
-        let end = ancestor + u32::from(level > 0);
-        for node in node..end {
-            for (block, state) in blocks.iter_mut().zip(lanes.iter()) {
-                *block = build_block(
-                    &state[offset..offset + KEY_BYTES],
-                    Purpose::ChainStep,
-                    &[&[level as u8], &node.to_le_bytes()],
-                );
-            }
-            hash_blocks(&blocks, lanes.len(), &mut outputs);
-            for (state, output) in lanes.iter_mut().zip(&outputs) {
-                state[offset..offset + KEY_BYTES].copy_from_slice(&output[..KEY_BYTES]);
-            }
+    while !walk.is_done() {
+        for (block, state) in blocks.iter_mut().zip(lanes.iter()) {
+            *block = walk.build_step(state);
         }
-        if level > 0 {
-            for (state, output) in lanes.iter_mut().zip(&outputs) {
-                state[offset - KEY_BYTES..offset].copy_from_slice(&output[KEY_BYTES..]);
-            }
-            node = ancestor << 8;
+        hash_blocks(&blocks, lanes.len(), &mut outputs);
+        for (state, output) in lanes.iter_mut().zip(&outputs) {
+            walk.apply_step(state, output);
         }
+        walk.advance();
     }
     erase_scratch(blocks.as_flattened_mut());
     erase_scratch(outputs.as_flattened_mut());
+}
+
+/// The remaining steps from a stored node to the leaf at `position`. The caller does the hashing,
+/// so it can put the steps of many chains in the lanes of one call.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Walk {
+    level: usize,
+    node: u32,
+    position: u32,
+}
+
+impl Walk {
+    /// The walk of a state at position `from` to `to`, which is not earlier.
+    #[inline]
+    pub fn new(from: u32, to: u32) -> Self {
+        let level = ((from ^ to) | 1).ilog2() as usize / 8;
+        Self {
+            level,
+            node: (from >> (8 * level)) + u32::from(level > 0),
+            position: to,
+        }
+    }
+
+    #[inline]
+    pub fn is_done(&self) -> bool {
+        self.level == 0 && self.node == self.position
+    }
+
+    /// Whether the node is an ancestor of the leaf, so that its step yields the level below.
+    #[inline]
+    fn is_at_ancestor(&self) -> bool {
+        self.level > 0 && self.node == self.position >> (8 * self.level)
+    }
+
+    #[inline(always)]
+    pub fn build_step(&self, state: &ChainState) -> Block {
+        let key = &state[self.level * KEY_BYTES..][..KEY_BYTES];
+        build_block(
+            key,
+            Purpose::ChainStep,
+            &[&[self.level as u8], &self.node.to_le_bytes()],
+        )
+    }
+
+    /// Stores the hash of [`Self::build_step`].
+    #[inline(always)]
+    pub fn apply_step(&self, state: &mut ChainState, output: &Output) {
+        let offset = self.level * KEY_BYTES;
+        state[offset..offset + KEY_BYTES].copy_from_slice(&output[..KEY_BYTES]);
+        if self.is_at_ancestor() {
+            state[offset - KEY_BYTES..offset].copy_from_slice(&output[KEY_BYTES..]);
+        }
+    }
+
+    /// Moves to the next step.
+    #[inline(always)]
+    pub fn advance(&mut self) {
+        if self.is_at_ancestor() {
+            self.level -= 1;
+            self.node <<= 8;
+        } else {
+            self.node += 1;
+        }
+    }
 }

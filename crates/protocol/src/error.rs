@@ -23,6 +23,8 @@ pub enum Error {
     Malformed,
     #[error("unsupported format version {0}")]
     UnsupportedVersion(u8),
+    #[error("a reading is behind the witness cursor or out of range")]
+    UnreachableReading,
     #[error("authentication failed")]
     AuthenticationFailed,
 }

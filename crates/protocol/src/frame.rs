@@ -4,7 +4,7 @@
 use subtle::ConstantTimeEq;
 
 use crate::bytes::ByteReader;
-use crate::hash::{Purpose, copy_prefix, hash_fields};
+use crate::hash::{Block, Purpose, copy_prefix, hash_fields};
 use crate::wire::{self, Kind, compact};
 use crate::{
     BlockRef, Error, LinkKey, MAX_TIMESTAMP_MS, Payload, ReadingRef, Result, SensorId, WindowLayout,
@@ -22,9 +22,27 @@ pub type LinkTag = [u8; 4];
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct FrameDigest(pub [u8; 16]);
 
+/// Separates the digests of padded frames from those of 64-byte frames.
+pub(crate) const SHORT_FRAME_KEY: &[u8; 32] = b"pastnet short frame digest, v. 1";
+
+/// Pads a frame that is shorter than a block, since multi-buffer hashing needs whole blocks.
+#[inline]
+pub(crate) fn pad_short_frame(authenticated_bytes: &[u8]) -> Option<Block> {
+    let mut block = [0; 64];
+    block[..63]
+        .get_mut(..authenticated_bytes.len())?
+        .copy_from_slice(authenticated_bytes);
+    block[63] = authenticated_bytes.len() as u8;
+    Some(block)
+}
+
 impl FrameDigest {
     pub(crate) fn compute(authenticated_bytes: &[u8]) -> Self {
-        Self(copy_prefix(blake3::hash(authenticated_bytes).as_bytes()))
+        let hash = match pad_short_frame(authenticated_bytes) {
+            Some(block) => blake3::keyed_hash(SHORT_FRAME_KEY, &block),
+            None => blake3::hash(authenticated_bytes),
+        };
+        Self(copy_prefix(hash.as_bytes()))
     }
 
     pub(crate) fn compute_link_tag(&self, link_key: &LinkKey) -> LinkTag {
@@ -136,7 +154,11 @@ impl<'a> Frame<'a> {
 
     /// Hashes the frame on every call.
     pub fn digest(&self) -> FrameDigest {
-        FrameDigest::compute(&self.bytes[..self.bytes.len() - size_of::<LinkTag>()])
+        FrameDigest::compute(self.authenticated_bytes())
+    }
+
+    pub(crate) fn authenticated_bytes(&self) -> &'a [u8] {
+        &self.bytes[..self.bytes.len() - size_of::<LinkTag>()]
     }
 
     /// Checks the link tag in constant time.

@@ -12,6 +12,8 @@ const DOMAIN_KEY: &[u8; 32] = b"pastnet radio protocol version 1";
 pub(crate) const DATA_OFFSET: usize = 33;
 /// The lane count that fills a 256-bit vector register.
 pub(crate) const LANE_COUNT: usize = 8;
+/// The lane count that fills a 512-bit vector register, for batches on a station.
+pub(crate) const WIDE_LANE_COUNT: usize = 16;
 
 const FLAG_CHUNK_START: u8 = 1;
 const FLAG_CHUNK_END: u8 = 2;
@@ -65,22 +67,31 @@ pub(crate) fn hash_fields(secret: &[u8], purpose: Purpose, data: &[&[u8]]) -> Ou
 }
 
 /// Hashes the first `used_count` of `blocks` in parallel; equal to [`hash_message`] on each.
-/// Vector units hash all `N` lanes, because a full vector is faster than a partial one.
 #[inline]
 pub(crate) fn hash_blocks<const N: usize>(
     blocks: &[Block; N],
     used_count: usize,
     outputs: &mut [Output; N],
 ) {
+    hash_blocks_with_key(DOMAIN_KEY, blocks, used_count, outputs);
+}
+
+/// Computes `blake3::keyed_hash(key, block)` for the first `used_count` of `blocks`. It may hash
+/// further blocks, because a full vector is faster than several narrower ones.
+#[inline]
+pub(crate) fn hash_blocks_with_key<const N: usize>(
+    key: &[u8; 32],
+    blocks: &[Block; N],
+    used_count: usize,
+    outputs: &mut [Output; N],
+) {
     let platform = Platform::detect();
-    let lane_count = if platform.simd_degree() > 1 {
-        N
-    } else {
-        used_count
-    };
+    let partial_count = used_count & (platform.simd_degree() - 1);
+    let padding_count = partial_count.next_power_of_two() - partial_count.max(1);
+    let lane_count = N.min(used_count + padding_count);
     platform.hash_many(
         &blocks.each_ref()[..lane_count],
-        &words_from_le_bytes_32(DOMAIN_KEY),
+        &words_from_le_bytes_32(key),
         0,
         IncrementCounter::No,
         FLAG_KEYED_HASH,
@@ -113,9 +124,12 @@ mod tests {
     /// `blake3::platform` is public but outside the crate's stability promise.
     #[test]
     fn parallel_hashing_equals_the_documented_function() {
-        let blocks: [Block; LANE_COUNT] = core::array::from_fn(|lane| [lane as u8; 64]);
-        let mut outputs = [[0; 32]; LANE_COUNT];
-        hash_blocks(&blocks, LANE_COUNT, &mut outputs);
-        assert_eq!(outputs, blocks.map(|block| hash_message(&block)));
+        let blocks: [Block; 32] = core::array::from_fn(|lane| [lane as u8; 64]);
+        let expected = blocks.map(|block| hash_message(&block));
+        for used_count in 0..=blocks.len() {
+            let mut outputs = [[0; 32]; 32];
+            hash_blocks(&blocks, used_count, &mut outputs);
+            assert_eq!(outputs[..used_count], expected[..used_count]);
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! The crate needs neither `std` nor an allocator. `docs/radio-protocol.md` specifies every byte.
 #![no_std]
 
+mod batch;
 pub mod bytes;
 pub mod chain;
 mod decimal;
@@ -21,6 +22,7 @@ mod window;
 mod wire;
 mod witness;
 
+pub use batch::{TagJob, compute_digests, compute_shares, compute_tags};
 pub use chain::{KEY_PERIOD_MS, MAX_TIMESTAMP_MS, get_time_period};
 pub use decimal::{Decimal, MAX_SCALE};
 pub use error::{Error, Result};

@@ -42,7 +42,11 @@ pub fn compute_share(link_key: &LinkKey, digest: &FrameDigest, stated_time_ms: u
 }
 
 #[inline(always)]
-fn build_share_block(link_key: &Key, digest: &FrameDigest, stated_time_ms: u64) -> Block {
+pub(crate) fn build_share_block(
+    link_key: &Key,
+    digest: &FrameDigest,
+    stated_time_ms: u64,
+) -> Block {
     build_block(
         link_key,
         Purpose::Share,

@@ -11,16 +11,16 @@ use crate::{MAX_PAYLOAD_BYTES, ReadingRef, SensorId, SlotKeys};
 
 const PAYLOAD_OFFSET: usize = DATA_OFFSET + 18;
 /// The longest payload whose tag takes a single block.
-const INLINE_PAYLOAD_BYTES: usize = size_of::<Block>() - PAYLOAD_OFFSET;
+pub(crate) const INLINE_PAYLOAD_BYTES: usize = size_of::<Block>() - PAYLOAD_OFFSET;
 
 /// A position in both chains of one sensor and slot. It only moves forward; to reach an earlier
 /// position, keep a clone or derive a new cursor.
 #[derive(Clone, Zeroize, ZeroizeOnDrop)]
 pub struct WitnessCursor {
-    index_chain: [ChainState; 1],
-    time_chain: [ChainState; 1],
-    index: u32,
-    time_period: u32,
+    pub(crate) index_chain: [ChainState; 1],
+    pub(crate) time_chain: [ChainState; 1],
+    pub(crate) index: u32,
+    pub(crate) time_period: u32,
 }
 
 impl WitnessCursor {
@@ -48,10 +48,7 @@ impl WitnessCursor {
     /// and its timestamp and payload are within their limits.
     #[inline]
     pub fn can_reach(&self, reading: &ReadingRef<'_>) -> bool {
-        reading.index >= self.index
-            && get_time_period(reading.timestamp_ms)
-                .is_some_and(|period| period >= self.time_period)
-            && reading.payload.len() <= MAX_PAYLOAD_BYTES
+        get_reachable_position((self.index, self.time_period), reading).is_some()
     }
 
     /// Moves to the positions of `reading` and returns its full tag. Returns `None` without moving
@@ -62,15 +59,55 @@ impl WitnessCursor {
         sensor: SensorId,
         reading: &ReadingRef<'_>,
     ) -> Option<u128> {
-        if !self.can_reach(reading) {
-            return None;
-        }
-        let time_period = get_time_period(reading.timestamp_ms)?;
+        let (_, time_period) = get_reachable_position((self.index, self.time_period), reading)?;
         advance_lanes::<1>(&mut self.index_chain, self.index, reading.index);
         advance_lanes::<1>(&mut self.time_chain, self.time_period, time_period);
         (self.index, self.time_period) = (reading.index, time_period);
         let [tag] = compute_lane_tags(&self.index_chain, &self.time_chain, slot, sensor, reading);
         Some(tag)
+    }
+}
+
+/// The index and time period of `reading`, if it is valid and neither is behind `position`.
+#[inline]
+pub(crate) fn get_reachable_position(
+    position: (u32, u32),
+    reading: &ReadingRef<'_>,
+) -> Option<(u32, u32)> {
+    let time_period = get_time_period(reading.timestamp_ms)?;
+    (reading.index >= position.0
+        && time_period >= position.1
+        && reading.payload.len() <= MAX_PAYLOAD_BYTES)
+        .then_some((reading.index, time_period))
+}
+
+/// Writes the first block of a tag's message.
+#[inline(always)]
+pub(crate) fn write_tag_block(
+    block: &mut Block,
+    [index_chain, time_chain]: [&ChainState; 2],
+    slot: u8,
+    sensor: SensorId,
+    reading: &ReadingRef<'_>,
+) {
+    *block = build_block(
+        &get_current_key(index_chain),
+        Purpose::ReadingTag,
+        &[
+            &[slot],
+            &sensor.0.to_le_bytes(),
+            &reading.index.to_le_bytes(),
+            &reading.timestamp_ms.to_le_bytes(),
+            &[reading.payload.len() as u8],
+        ],
+    );
+    block[16..32].copy_from_slice(&get_current_key(time_chain));
+    // The usual payload has a few bytes, for which this beats a call to `memcpy`.
+    for offset in 0..INLINE_PAYLOAD_BYTES {
+        let Some(&byte) = reading.payload.get(offset) else {
+            break;
+        };
+        block[PAYLOAD_OFFSET + offset] = byte;
     }
 }
 
@@ -104,26 +141,19 @@ fn compute_lane_tags<const N: usize>(
     sensor: SensorId,
     reading: &ReadingRef<'_>,
 ) -> [u128; N] {
-    let (inline_payload, excess_payload) = reading
+    let excess_payload = reading
         .payload
-        .split_at(reading.payload.len().min(INLINE_PAYLOAD_BYTES));
-    let template = build_block(
-        &[],
-        Purpose::ReadingTag,
-        &[
-            &[first_slot],
-            &sensor.0.to_le_bytes(),
-            &reading.index.to_le_bytes(),
-            &reading.timestamp_ms.to_le_bytes(),
-            &[reading.payload.len() as u8],
-            inline_payload,
-        ],
-    );
-    let mut blocks = [template; N];
+        .get(INLINE_PAYLOAD_BYTES..)
+        .unwrap_or_default();
+    let mut blocks = [[0; 64]; N];
     for (lane, (index_chain, time_chain)) in index_lanes.iter().zip(time_lanes).enumerate() {
-        blocks[lane][..16].copy_from_slice(&get_current_key(index_chain));
-        blocks[lane][16..32].copy_from_slice(&get_current_key(time_chain));
-        blocks[lane][DATA_OFFSET] = first_slot + lane as u8;
+        write_tag_block(
+            &mut blocks[lane],
+            [index_chain, time_chain],
+            first_slot + lane as u8,
+            sensor,
+            reading,
+        );
     }
     let mut outputs = [[0; 32]; N];
     if excess_payload.is_empty() {

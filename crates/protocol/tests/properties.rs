@@ -177,6 +177,50 @@ proptest! {
     }
 
     #[test]
+    fn batched_tags_equal_single_tags(
+        series in vec(vec((prop_oneof![0u32..2, 0u32..70_000], 0u64..30_000, create_payload_strategy()), 0..9), 0..40),
+    ) {
+        let readings: Vec<Vec<_>> = series.iter().map(|steps| {
+            let (mut index, mut timestamp_ms) = (0, 2_540_000);
+            steps.iter().map(|(index_step, interval_ms, payload)| {
+                (index, timestamp_ms) = (index + index_step, timestamp_ms + interval_ms);
+                ReadingRef { index, timestamp_ms, payload }
+            }).collect()
+        }).collect();
+        let mut cursors: Vec<_> = (0..readings.len() as u32).map(|sensor| SECRET.derive_cursor(SensorId(sensor))).collect();
+        let mut tags = vec![[0; 9]; readings.len()];
+        let mut jobs: Vec<_> = (0..).zip(&mut cursors).zip(&readings).zip(&mut tags)
+            .map(|(((sensor, cursor), readings), tags)| TagJob { cursor, sensor: SensorId(sensor), readings, tags })
+            .collect();
+        compute_tags(3, &mut jobs).unwrap();
+        for job in &mut jobs {
+            let mut cursor = SECRET.derive_cursor(job.sensor);
+            for (reading, &tag) in job.readings.iter().zip(&*job.tags) {
+                prop_assert_eq!(cursor.compute_tag(3, job.sensor, reading), Some(tag));
+            }
+            let later = ReadingRef { index: 1 << 20, timestamp_ms: 3_000_000, payload: &[] };
+            prop_assert_eq!(job.cursor.compute_tag(3, job.sensor, &later), cursor.compute_tag(3, job.sensor, &later));
+        }
+        let expected = if readings.iter().all(Vec::is_empty) { Ok(()) } else { Err(Error::UnreachableReading) };
+        prop_assert_eq!(compute_tags(3, &mut jobs), expected);
+    }
+
+    #[test]
+    fn batched_digests_and_shares_equal_single_ones(bodies in vec(vec(any::<u8>(), 14..90), 0..40)) {
+        let datagrams: Vec<_> = bodies.iter().map(|body| [&[0x40], &body[..]].concat()).collect();
+        let frames: Vec<_> = datagrams.iter().map(|datagram| Frame::parse(datagram).unwrap()).collect();
+        let mut digests = vec![FrameDigest::default(); frames.len()];
+        compute_digests(&frames, &mut digests);
+        prop_assert!(frames.iter().map(Frame::digest).eq(digests.iter().copied()));
+
+        let link_keys: Vec<_> = frames.iter().map(|frame| SECRET.derive_link_key(frame.sensor())).collect();
+        let inputs: Vec<_> = link_keys.iter().zip(digests).collect();
+        let mut shares = vec![Share::default(); inputs.len()];
+        compute_shares(&inputs, 700, &mut shares);
+        prop_assert!(inputs.iter().map(|(link_key, digest)| compute_share(link_key, digest, 700)).eq(shares));
+    }
+
+    #[test]
     fn a_cursor_refuses_earlier_positions(index in 1u32.., time_period in 1u64..1 << 32) {
         let timestamp_ms = time_period * KEY_PERIOD_MS;
         let reading = ReadingRef { index, timestamp_ms, payload: &[0x52, 1] };

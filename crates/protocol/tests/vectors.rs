@@ -232,7 +232,13 @@ fn tags_and_shares_follow_the_documented_formulas() {
         &[0x5c],
     );
     let (body, link_tag) = frame.split_at(frame.len() - 4);
-    let digest = FrameDigest(*blake3::hash(body).as_bytes().first_chunk().unwrap());
+    let padded = [body, &vec![0; 63 - body.len()], &[body.len() as u8]].concat();
+    let digest = FrameDigest(
+        *blake3::keyed_hash(b"pastnet short frame digest, v. 1", &padded)
+            .as_bytes()
+            .first_chunk()
+            .unwrap(),
+    );
     assert_eq!(link_tag, &hash(link_key, 3, &[&digest.0])[..4]);
     let share = compute_share(&get_secret(slot).derive_link_key(SENSOR), &digest, 1_200);
     assert_eq!(
