@@ -50,4 +50,4 @@ def test_writes_foreign_hosts_and_oversized_requests_are_refused(cluster: Cluste
     url = cluster.get_status()["gateway_url"]
     assert requests.post(f"{url}/sta/v1.1/Things", json={}).status_code == 405
     assert requests.get(url, headers={"Host": "gateway.example"}).status_code == 403
-    assert requests.get(f"{url}/api/v1/sensors?search={'a' * 40_000}").status_code == 431
+    assert requests.get(f"{url}/api/v1/sensors?search={'a' * 40_000}").status_code == 414

@@ -79,7 +79,9 @@ def test_duckdb_reads_the_daily_export_and_csv(basin: Basin, tmp_path: Path) -> 
     urlretrieve(f"{basin.url}/api/v1/readings?variable=value", tmp_path / "readings.csv")
     with duckdb.connect(config={"autoinstall_known_extensions": False}) as connection:
         for pattern in ["*.parquet", "readings.csv"]:
-            actual = connection.sql(f"FROM '{tmp_path / pattern}' ORDER BY sensor, index").df()
+            # DuckDB's direct conversion of a 128-bit decimal to a float can be off by one unit in the last place.
+            columns = "* REPLACE (value::VARCHAR::DOUBLE AS value)"
+            actual = connection.sql(f"SELECT {columns} FROM '{tmp_path / pattern}' ORDER BY sensor, index").df()
             assert_same_rows(actual, expected.sort_values(["sensor", "index"]))
 
 

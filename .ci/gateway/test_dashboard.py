@@ -132,6 +132,7 @@ def test_map_to_sensor_to_tainted_reading_to_exhibit(tmp_path: Path) -> None:
             expect(page.locator("#alert")).to_contain_text("no reachable quorum")
             expect(page.locator("#sensor-alert")).to_contain_text("pending")
             expect(page.locator("#plot-legend")).to_contain_text("0 verified")
+            expect(page.locator("#map-legend")).to_contain_text("11 stations unreachable")
             save_screenshot(page, "no-quorum")
 
 

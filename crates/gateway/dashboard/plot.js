@@ -2,6 +2,7 @@
 
 import { VERDICTS } from "./api.js";
 import { getColor, getElement } from "./dom.js";
+import { getRoute } from "./route.js";
 
 /**
  * @import {Plot, Point} from "./api.js"
@@ -62,6 +63,26 @@ function listMarkerIndices(chart, seriesIndex) {
   );
 }
 
+/** @param {uPlot} _chart @param {string[] | null} labels */
+function computeAxisWidth(_chart, labels) {
+  return 22 + 7.5 * Math.max(3, ...(labels ?? []).map((label) => label.length));
+}
+
+/** Circles the reading that the route selects. @param {uPlot} chart @param {Plot} plot */
+function drawSelection(chart, plot) {
+  const point = plot.points.find(({ index }) => String(index) === getRoute().index);
+  if (!point || point.value === null) return;
+  const { ctx: context } = chart;
+  const [x, y] = [chart.valToPos(point.timestamp_ms, "x", true), chart.valToPos(Number(point.value), "y", true)];
+  context.save();
+  context.strokeStyle = getColor("text");
+  context.lineWidth = 2 * devicePixelRatio;
+  context.beginPath();
+  context.arc(x, y, 8 * devicePixelRatio, 0, 2 * Math.PI);
+  context.stroke();
+  context.restore();
+}
+
 export class PlotView {
   #container = getElement("plot");
   /** @type {uPlot | undefined} */ #chart;
@@ -72,6 +93,7 @@ export class PlotView {
     this.#handlers = handlers;
     const resizeChart = () => this.#chart?.setSize({ width: this.#container.clientWidth, height: HEIGHT_PX });
     new ResizeObserver(resizeChart).observe(this.#container);
+    addEventListener("hashchange", () => this.#chart?.redraw(false));
   }
 
   /** Whether replacing the chart now would interrupt a zoom drag. */
@@ -112,11 +134,12 @@ export class PlotView {
       cursor: { y: false, drag: { x: true, setScale: false, dist: MIN_DRAG_PX } },
       axes: [
         { ...axis, values: TICK_FORMATS, space: 90 },
-        { ...axis, label: unit ? `${name} (${unit})` : name, size: 60 },
+        { ...axis, label: unit ? `${name} (${unit})` : name, size: computeAxisWidth },
       ],
       series: [{}, ...series],
       hooks: {
         drawAxes: [(chart) => drawAnnotations(chart, plot)],
+        draw: [(chart) => drawSelection(chart, plot)],
         setSelect: [(chart) => this.#handleSelection(chart)],
       },
     };

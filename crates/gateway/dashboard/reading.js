@@ -30,7 +30,7 @@ function createDetails(reading, evidence) {
       { class: "muted" },
       `Signatures of ${notaryCount} of the ${evidence.slot_count} notaries; a quorum is ${evidence.quorum_size}.`,
     ),
-    rows.length > 0 ? createTable(["Notary", "Signed", "Received (UTC)", "Signing key of the hour from"], rows) : "",
+    rows.length > 0 ? createTable(["Notary", "Evidence", "Received (UTC)", "Key period starts (UTC)"], rows) : "",
   ];
 }
 

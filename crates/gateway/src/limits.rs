@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 pub const MAX_CONNECTIONS: usize = 1024;
-/// The request line and headers together. No endpoint reads a request body.
-pub const MAX_HEADER_BYTES: usize = 32 * 1024;
+pub const MAX_URL_BYTES: usize = 32 * 1024;
+/// The size at which a connection stops buffering one request. No endpoint reads a request body.
+pub const MAX_HEADER_BYTES: usize = 64 * 1024;
 /// For the TLS handshake, for each request's headers, and for an idle connection.
 pub const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// From a request until its response headers.

@@ -23,7 +23,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, encode_cursor};
 use crate::state::Gateway;
 
-/// A response stops at the first page boundary after this many readings.
+/// A response stops at the first new timestamp after this many readings.
 const TARGET_READING_COUNT: usize = 50_000;
 const MAX_OPEN_RANGES: usize = 256;
 /// Open ranges that fewer readings separate are kept as one.
@@ -180,6 +180,8 @@ async fn read_range(
         .client
         .read(Query::new(vec![sensor], range.from_ms, range.to_ms));
     let (mut readings, mut until_ms, mut expiry_ms) = (Vec::<Reading>::new(), range.to_ms, 0);
+        // A range that was sent before is read whole, so that its digest can be compared.
+        let is_splittable = range.digest.is_none() || range.to_ms == u64::MAX;
     while let Some(page) = pages.next().await.transpose()? {
         if !page.has_quorum {
             return Err(ApiError::no_quorum(
@@ -194,8 +196,6 @@ async fn read_range(
             .last()
             .map_or(range.from_ms, |series| series.to_ms);
         readings.extend(page.series.into_iter().flat_map(|series| series.readings));
-        // A range that was sent before is read whole, so that its digest can be compared.
-        let is_splittable = range.digest.is_none() || range.to_ms == u64::MAX;
         if is_splittable
             && readings.len() >= TARGET_READING_COUNT
             && readings
@@ -207,6 +207,11 @@ async fn read_range(
         }
     }
     readings.sort_by_key(|reading| (reading.timestamp_ms, reading.index));
+    // A page can hold ten times the target.
+    if let Some(last) = readings.get(TARGET_READING_COUNT).filter(|last| is_splittable && last.timestamp_ms > range.from_ms) {
+        until_ms = last.timestamp_ms + 1;
+        readings.retain(|reading| reading.timestamp_ms < until_ms);
+    }
     Ok((readings, until_ms, expiry_ms))
 }
 

@@ -108,7 +108,7 @@ fn explain_verdict(registry: &Registry, sensor: SensorId, verdict: Verdict) -> S
     match verdict {
         Verdict::Verified => format!(
             "At least {quorum_size} of the {slot_count} notaries each checked a witness that only this sensor could compute, and signed \
-             for exactly this index, time and value. This proves where and when the reading was taken, not that the probe was accurate."
+             for exactly this index, time and value. This proves by which sensor and when the reading was taken, not that the probe was accurate."
         ),
         Verdict::AfterCompromise => format!(
             "This sensor was declared compromised from {compromise_time}, and the reading is dated at or after that time. Whoever \
