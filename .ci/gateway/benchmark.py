@@ -43,7 +43,9 @@ def measure_point_queries(url: str, duration_s: int) -> None:
             futures.append(pool.submit(send_query, sensor, scheduled_s))
     latencies_ms = [future.result() for future in futures]
     percentiles = statistics.quantiles(latencies_ms, n=100)
-    print(f"{len(futures)} point queries: p50 {percentiles[49]:.1f} ms, p99 {percentiles[98]:.1f} ms, max {max(latencies_ms):.1f} ms")
+    print(
+        f"{len(futures)} point queries: p50 {percentiles[49]:.1f} ms, p99 {percentiles[98]:.1f} ms, max {max(latencies_ms):.1f} ms"
+    )
 
 
 def measure_declaration(cluster: Cluster, url: str, sensor: str) -> None:
@@ -54,7 +56,9 @@ def measure_declaration(cluster: Cluster, url: str, sensor: str) -> None:
         f"/api/v1/changes?sensor={sensor}": lambda body: "benchmark" in body,
         f"/sta/v1.1/Datastreams('{sensor}:0')/Observations": lambda body: "tainted" in body,
         "/api/v1/declarations": lambda body: f'"{sensor}"' in body,
-        "/api/v1/map": lambda body: (layer := json.loads(body)["sensors"])["states"][layer["ids"].index(sensor)] == "declared",
+        "/api/v1/map": lambda body: (
+            (layer := json.loads(body)["sensors"])["states"][layer["ids"].index(sensor)] == "declared"
+        ),
     }
 
     def wait_for_path(path: str) -> float:
@@ -68,7 +72,9 @@ def measure_declaration(cluster: Cluster, url: str, sensor: str) -> None:
         futures = {path: pool.submit(wait_for_path, path) for path in checks}
         time.sleep(3)
         start_s = time.monotonic()
-        cluster.run_command("declare", "--sensor", sensor, "--at", "2020-01-01T00:00:00Z", "--reason", "benchmark", "--yes")
+        cluster.run_command(
+            "declare", "--sensor", sensor, "--at", "2020-01-01T00:00:00Z", "--reason", "benchmark", "--yes"
+        )
         print(f"declare returned after {time.monotonic() - start_s:.2f} s")
         page.wait_for_selector("#plot-legend >> text=/^0 verified/")
         page.wait_for_selector(f"#declarations >> text={sensor}")
@@ -90,7 +96,9 @@ def measure_map(url: str) -> None:
     }"""
     with open_dashboard(url) as page:
         page.wait_for_selector("#map-legend span")
-        print(f"{page.inner_text('#map-caption')}: median frame {statistics.median(page.evaluate(zoom_repeatedly)):.1f} ms")
+        print(
+            f"{page.inner_text('#map-caption')}: median frame {statistics.median(page.evaluate(zoom_repeatedly)):.1f} ms"
+        )
 
 
 def measure_history(url: str) -> None:
@@ -104,8 +112,12 @@ def measure_history(url: str) -> None:
             page.wait_for_selector("#map-legend span")
             start_s = time.monotonic()
             page.goto(f"{url}/#sensor={sensor}&range=1+y")
-            page.evaluate("async () => { while (!document.querySelector('#plot canvas')) await new Promise(requestAnimationFrame); }")
-            print(f"{sensor}: plot of {page.inner_text('#plot-legend >> nth=0').splitlines()[0]} in {time.monotonic() - start_s:.2f} s")
+            page.evaluate(
+                "async () => { while (!document.querySelector('#plot canvas')) await new Promise(requestAnimationFrame); }"
+            )
+            print(
+                f"{sensor}: plot of {page.inner_text('#plot-legend >> nth=0').splitlines()[0]} in {time.monotonic() - start_s:.2f} s"
+            )
 
 
 def main() -> None:

@@ -159,7 +159,11 @@ async fn handle_request(
     let route = matched_path.as_ref().map_or("other", MatchedPath::as_str);
     let mut response = match policy.check_request(request.headers()) {
         Err(error) if route != LIVENESS_PATH => error.into_response(),
-        _ if request.uri().path_and_query().is_some_and(|target| target.as_str().len() > limits::MAX_URL_BYTES) => {
+        _ if request
+            .uri()
+            .path_and_query()
+            .is_some_and(|target| target.as_str().len() > limits::MAX_URL_BYTES) =>
+        {
             let message = format!("the URL has more than {} bytes", limits::MAX_URL_BYTES);
             ApiError::new(StatusCode::URI_TOO_LONG, "limit_exceeded", message).into_response()
         }

@@ -180,8 +180,8 @@ async fn read_range(
         .client
         .read(Query::new(vec![sensor], range.from_ms, range.to_ms));
     let (mut readings, mut until_ms, mut expiry_ms) = (Vec::<Reading>::new(), range.to_ms, 0);
-        // A range that was sent before is read whole, so that its digest can be compared.
-        let is_splittable = range.digest.is_none() || range.to_ms == u64::MAX;
+    // A range that was sent before is read whole, so that its digest can be compared.
+    let is_splittable = range.digest.is_none() || range.to_ms == u64::MAX;
     while let Some(page) = pages.next().await.transpose()? {
         if !page.has_quorum {
             return Err(ApiError::no_quorum(
@@ -208,7 +208,10 @@ async fn read_range(
     }
     readings.sort_by_key(|reading| (reading.timestamp_ms, reading.index));
     // A page can hold ten times the target.
-    if let Some(last) = readings.get(TARGET_READING_COUNT).filter(|last| is_splittable && last.timestamp_ms > range.from_ms) {
+    if let Some(last) = readings
+        .get(TARGET_READING_COUNT)
+        .filter(|last| is_splittable && last.timestamp_ms > range.from_ms)
+    {
         until_ms = last.timestamp_ms + 1;
         readings.retain(|reading| reading.timestamp_ms < until_ms);
     }

@@ -58,14 +58,9 @@ struct BasinMap<'a> {
 }
 
 async fn refresh_health(gateway: &Gateway) -> Arc<Health> {
-    let collect = async {
-        let refresh = gateway.refresh_catalog(DECLARATION_MAX_AGE);
-        Arc::new(tokio::join!(refresh, collect_health(&gateway.client, STATION_TIMEOUT)).1)
-    };
-    gateway
-        .health
-        .get_or_compute(DECLARATION_MAX_AGE, collect)
-        .await
+    let collect = async { Arc::new(collect_health(&gateway.client, STATION_TIMEOUT).await) };
+    let health = gateway.health.get_or_compute(DECLARATION_MAX_AGE, collect);
+    tokio::join!(gateway.refresh_catalog(DECLARATION_MAX_AGE), health).1
 }
 
 pub async fn get_health(State(gateway): State<Arc<Gateway>>, parameters: Parameters) -> ApiResult {
