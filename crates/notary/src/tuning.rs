@@ -9,6 +9,9 @@ pub struct Tuning {
     /// An origin sends its batch at wall-clock multiples of this, so that all origins of a cell
     /// share one commit at each notary.
     pub batch_window_ms: u64,
+    /// A relay with moderate traffic reads its radio once per window, this long before the end. A
+    /// value of at least `batch_window_ms` makes it forward every frame on arrival.
+    pub relay_lead_ms: u64,
     /// A batch of at least this many frame bytes is sent without waiting for the window.
     pub early_batch_bytes: usize,
     /// The least time between two early batches.
@@ -23,6 +26,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             batch_window_ms: 100,
+            relay_lead_ms: 8,
             early_batch_bytes: 1000,
             early_batch_interval_ms: 10,
             commit_delay_ms: 2,

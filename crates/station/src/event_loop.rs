@@ -8,17 +8,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
 use pastnet_evidence::{RecordBody, Registry, Scope, TransportPeer};
-use pastnet_notary::{FatalError, Input, Output, StationLogic};
+use pastnet_notary::{FatalError, Input, Output, StationLogic, Tuning};
 use pastnet_protocol::StationId;
 use pastnet_transport::{Backhaul, Directory, Endpoint, FIRST_BACKHAUL_TOKEN, TransportKey};
 
 use crate::Clock;
 use crate::http::{HttpResponse, HttpServer};
 use crate::prometheus::encode_metrics;
-use crate::radio::Radio;
+use crate::radio::{RADIO_TOKEN, Radio};
 use crate::report::{ProcessUsage, REPORT_PATH, StationReport};
 
-const RADIO_TOKEN: Token = Token(0);
 /// The metrics server uses the tokens from here to [`FIRST_BACKHAUL_TOKEN`].
 const FIRST_HTTP_TOKEN: Token = Token(1);
 /// An iteration stops reading the radio after this many datagrams or bytes.
@@ -34,6 +33,7 @@ const DRAIN_TIME: Duration = Duration::from_millis(300);
 pub struct RuntimeConfig {
     pub station: StationId,
     pub transport_key: TransportKey,
+    pub tuning: Tuning,
     pub radio_address: SocketAddr,
     pub backhaul_address: SocketAddr,
     pub metrics_address: SocketAddr,
@@ -61,7 +61,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     pub fn bind(config: RuntimeConfig, logic: L, clock: C) -> Result<Self> {
         let poll = Poll::new().context("cannot create the event queue")?;
         let registry = poll.registry();
-        let radio = Radio::bind(config.radio_address, registry, RADIO_TOKEN)
+        let radio = Radio::bind(config.radio_address, config.tuning)
             .with_context(|| format!("cannot bind the radio address {}", config.radio_address))?;
         let address = config.backhaul_address;
         let backhaul = Backhaul::bind(address, config.station.0, config.transport_key, registry)
@@ -95,7 +95,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             self.radio.flush_datagrams();
             let now = Instant::now();
             self.backhaul.flush_output(now);
-            let mut timeout = self.get_poll_timeout(now);
+            let mut timeout = self.plan_wait(now)?;
             if is_stopping.load(Ordering::Relaxed) {
                 let deadline = *stop_deadline.get_or_insert(now + DRAIN_TIME);
                 if now >= deadline {
@@ -115,22 +115,28 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
                     token => self.serve_http(token),
                 }
             }
+            self.radio.handle_timeout(self.clock.get_now());
             self.radio.socket.is_readable &= stop_deadline.is_none();
             self.process_inputs()?;
         }
     }
 
-    fn get_poll_timeout(&self, now: Instant) -> Duration {
+    /// Returns how long the loop may wait for events.
+    fn plan_wait(&mut self, instant: Instant) -> Result<Duration> {
+        let now = self.clock.get_now();
+        let read_at_ms = self
+            .radio
+            .update_schedule(now, self.poll.registry())
+            .context("cannot register the radio socket")?;
         if self.radio.socket.is_readable {
-            return Duration::ZERO;
+            return Ok(Duration::ZERO);
         }
-        let logic_timeout_ms = self
+        let deadline_ms = self
             .logic
             .get_next_timeout()
-            .saturating_sub(self.clock.get_now().monotonic_ms);
-        self.backhaul
-            .get_poll_timeout(now)
-            .min(Duration::from_millis(logic_timeout_ms))
+            .min(read_at_ms.unwrap_or(u64::MAX));
+        let timeout = Duration::from_millis(deadline_ms.saturating_sub(now.monotonic_ms));
+        Ok(self.backhaul.get_poll_timeout(instant).min(timeout))
     }
 
     /// Gives each peer, the radio and the readers one quantum. The clock is read after the bytes,

@@ -59,11 +59,12 @@ pub fn run_station_with<L: StationLogic>(
         &data_directory.display().to_string(),
     )?;
     let transport_key = TransportKey::from_seed(&*directory.load_transport_key()?);
+    let tuning = load_tuning(directory)?;
     let logic = open_logic(NodeEnvironment {
         config: NodeConfig {
             station: directory.station,
             root: directory.root,
-            tuning: load_tuning(directory)?,
+            tuning,
             seed: getrandom::u64().map_err(|error| anyhow::anyhow!("no random seed: {error}"))?,
         },
         keys: Arc::new(OsFileSystem::open(directory.get_keys_directory())?),
@@ -82,6 +83,7 @@ pub fn run_station_with<L: StationLogic>(
     let config = RuntimeConfig {
         station: directory.station,
         transport_key,
+        tuning,
         radio_address: directory.listen.radio.unwrap_or(station.radio_address),
         backhaul_address: directory
             .listen
