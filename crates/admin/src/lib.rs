@@ -4,6 +4,7 @@
 //! publishes them to the stations. [`Session::publish_changes`] completes an interrupted one.
 
 mod addition;
+mod archived_statements;
 mod keys;
 mod readiness;
 mod replacement;

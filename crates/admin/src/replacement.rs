@@ -110,8 +110,14 @@ impl Session {
     }
 
     /// Replaces the lost members of a cell without a quorum, and returns the successors' names.
-    /// All other members must answer. Needs the root and authority keys.
-    pub fn recover_cell(&self, new_stations: &[NewStation], reason: &str) -> Result<Vec<String>> {
+    /// All other members must answer. The seals in the archive, if one is given, stay valid. Needs
+    /// the root and authority keys.
+    pub fn recover_cell(
+        &self,
+        new_stations: &[NewStation],
+        reason: &str,
+        archive_location: Option<&str>,
+    ) -> Result<Vec<String>> {
         let (root_key, issuer) = (
             self.deployment.load_root_key()?,
             self.deployment.load_issuer()?,
@@ -120,6 +126,9 @@ impl Session {
             .iter()
             .map(|station| self.find_station(&station.retired_name))
             .collect::<Result<_>>()?;
+        let archive = archive_location
+            .map(|location| self.import_archived_records(location))
+            .transpose()?;
         let cell = find_common_cell(&self.get_registry(), &lost)?;
         if let Err(error) = self.refresh_registry(&[Scope::Cell(cell)]) {
             tracing::info!("continuing with the survivors' records: {error:#}");
@@ -168,6 +177,9 @@ impl Session {
                 position,
                 history,
             ));
+        }
+        if let Some(archive) = &archive {
+            self.collect_archived_statements(archive, cell, &mut successions)?;
         }
         let mut builder = self.start_change(root_key)?;
         builder.recover_cell(&issuer, cell, &successions, reason, &mut OsRng.unwrap_err())?;

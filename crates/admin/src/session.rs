@@ -48,6 +48,13 @@ impl Session {
     pub fn refresh_registry(&self, scopes: &[Scope]) -> Result<()> {
         let previous = self.get_registry();
         let result = self.runtime.block_on(self.client.refresh_registry(scopes));
+        self.save_new_records(&previous)?;
+        result.context("cannot fetch the current registry")?;
+        Ok(())
+    }
+
+    /// Stores the records that the client has learned since its registry was `previous`.
+    pub(crate) fn save_new_records(&self, previous: &Registry) -> Result<()> {
         let registry = self.get_registry();
         let is_new = |record: &&Record| previous.get_record(&record.id()).is_none();
         self.deployment.save_records(
@@ -56,9 +63,7 @@ impl Session {
                 .filter(is_new)
                 .cloned()
                 .collect::<Vec<_>>(),
-        )?;
-        result.context("cannot fetch the current registry")?;
-        Ok(())
+        )
     }
 
     /// Calls [`Self::refresh_registry`] for the global records and those of every cell.

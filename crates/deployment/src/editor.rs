@@ -9,17 +9,14 @@ use pastnet_storage::{FileSystem, OsFileSystem};
 
 use crate::change::Change;
 use crate::deployment::{COVERAGE_FILE, Deployment, assign_local_addresses, write_stations};
-use crate::files::{list_directory, read_file, write_new_file};
-use crate::issuer::{SensorIssuer, create_sensor_config};
+use crate::files::{list_directory, read_file};
 use crate::registry_file::REGISTRY_FILE;
 use crate::spec::StationSpec;
 use crate::station_directory::StationDirectory;
-use crate::time::get_wall_time_ms;
 use crate::transaction::{Transaction, rename_durably};
 
 const OUTBOX_DIRECTORY: &str = "outbox";
 const RETIRED_DIRECTORY: &str = "retired";
-const EXPORTED_SENSORS_DIRECTORY: &str = "exported-sensors";
 
 /// The records of one committed change that no quorum has acknowledged yet.
 pub struct UnpublishedChange {
@@ -140,51 +137,6 @@ impl DeploymentEditor {
             leftover.replace_secret_file(&format!("exported/keys/{name}"), &[])?;
         }
         Ok(fs::remove_dir_all(leftover.path())?)
-    }
-
-    /// Writes the initial state of the sensor called `name` to `output_file`. A second export
-    /// fails, because two devices with one state would fork the sensor.
-    pub fn export_sensor(
-        &self,
-        name: &str,
-        issuer: &SensorIssuer,
-        output_file: &Path,
-    ) -> Result<()> {
-        let registry = self.deployment.load_registry()?;
-        let sensor = registry
-            .find_sensor(name)
-            .with_context(|| format!("no sensor has the id {name:?}"))?;
-        ensure!(
-            registry.get_successor(sensor).is_none(),
-            "sensor {name:?} has been replaced"
-        );
-        ensure!(
-            !output_file.exists(),
-            "{} already exists",
-            output_file.display()
-        );
-        let markers = OsFileSystem::open(
-            self.deployment
-                .get_directory()
-                .join(EXPORTED_SENSORS_DIRECTORY),
-        )?;
-        let marker_name = sensor.0.to_string();
-        ensure!(
-            markers.read_file(&marker_name)?.is_none(),
-            "sensor {name:?} was already exported; give a new device its own keys with `pastnet replace-sensor`"
-        );
-        let mut config = create_sensor_config(&registry, sensor)?;
-        config.relay_count = self
-            .deployment
-            .load_coverage()?
-            .get_audible_stations(sensor)
-            .len()
-            .max(1) as u8;
-        let mut state = issuer.issue_configured_state(&registry, config, 0, get_wall_time_ms())?;
-        let mut bytes = zeroize::Zeroizing::new([0; pastnet_sensor::MAX_STATE_BYTES]);
-        let length = state.save_state(&mut bytes);
-        write_new_file(output_file, &bytes[..length])?;
-        Ok(markers.replace_file(&marker_name, &[])?)
     }
 }
 

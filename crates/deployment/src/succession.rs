@@ -51,9 +51,9 @@ impl SigningHistory {
         }
     }
 
-    /// Returns the number of known statements.
-    pub fn count_statements(&self) -> usize {
-        self.periods.len()
+    /// Returns the latest key period in which the station is proven to have signed.
+    pub fn get_latest_period(&self) -> Option<u32> {
+        self.periods.values().copied().max()
     }
 
     /// Returns the first key period whose keys may still exist, which is at most `limit`, and the
@@ -61,10 +61,7 @@ impl SigningHistory {
     /// signed anything gets `default_period`.
     fn get_exposure(&self, cell: CellId, limit: u32, default_period: u32) -> (u32, Vec<Hash>) {
         let first_period = self
-            .periods
-            .values()
-            .copied()
-            .max()
+            .get_latest_period()
             .unwrap_or(default_period)
             .min(limit);
         let entries = self

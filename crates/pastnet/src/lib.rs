@@ -70,4 +70,18 @@ mod tests {
     fn command_definitions_are_consistent() {
         super::CommandLine::command().debug_assert();
     }
+
+    #[test]
+    fn every_command_has_help_with_examples() {
+        let mut command_line = super::CommandLine::command();
+        for command in command_line
+            .get_subcommands_mut()
+            .filter(|command| !command.is_hide_set())
+        {
+            let help = command.render_long_help().to_string();
+            let example = format!("pastnet {}", command.get_name());
+            let examples = help.split_once("Example").map_or("", |(_, rest)| rest);
+            assert!(examples.contains(&example), "{help}");
+        }
+    }
 }

@@ -181,11 +181,12 @@ fn exported_station_runs_from_its_bundle_at_a_new_address() {
         .ip();
     let export = ["export-station", "--id", "station-0", "--output", "bundle"];
     assert!(cluster.run_failing(&export).contains("is running"));
-    let host = std::net::TcpListener::bind((ip, 0))
-        .unwrap()
-        .local_addr()
-        .unwrap()
-        .to_string();
+    // Provisioning uses ports from 10,000 on, and the ephemeral ranges are higher still.
+    let is_free = |port| std::net::TcpListener::bind((ip, port)).is_ok();
+    let port = (9_000..9_999)
+        .find(|port| is_free(*port) && is_free(port + 1))
+        .unwrap();
+    let host = format!("{ip}:{port}");
     cluster.run_ok(&["move-station", "--id", "station-0", "--host", &host]);
     cluster.run_ok(&["down", "--station", "station-0"]);
     cluster.run_ok(&export);

@@ -10,7 +10,6 @@ mod declare;
 mod demo;
 mod down;
 mod exhibit;
-mod export_sensor;
 mod export_station;
 mod fleet;
 mod gateway;
@@ -76,7 +75,6 @@ define_commands! {
     Restore => restore,
     MoveStation => move_station,
     ExportStation => export_station,
-    ExportSensor => export_sensor,
     Key => key,
     Publish => publish,
     Gateway => gateway,

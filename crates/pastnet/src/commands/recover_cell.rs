@@ -26,13 +26,23 @@ pub struct Arguments {
     /// Why the cell is recovered; shown by `pastnet log` and in exhibits
     #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     reason: String,
+    /// The archive whose seals must stay valid: a directory or s3://BUCKET/PREFIX [default: the
+    /// local gateway's archive directory, if there is one]
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
     /// Skip the confirmation
     #[arg(long)]
     yes: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    let deployment = Deployment::open(&arguments.deployment.directory)?;
+    let local_archive =
+        Some(deployment.get_gateway_directory().join("archive")).filter(|path| path.is_dir());
+    let archive = arguments
+        .archive
+        .or(local_archive.map(|path| path.display().to_string()));
+    let session = Session::open(&deployment)?;
     let question = format!(
         "Retire {} permanently, and give up the proof that the cell's history is complete?",
         arguments.lost.join(", ")
@@ -47,7 +57,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     println!(
         "{}",
         session
-            .recover_cell(&new_stations, &arguments.reason)?
+            .recover_cell(&new_stations, &arguments.reason, archive.as_deref())?
             .join("\n")
     );
     Ok(ExitCode::SUCCESS)

@@ -64,7 +64,7 @@ fn perform_succession(
     };
     let successors: Vec<_> = fault.stations.iter().map(describe_successor).collect();
     if fault.kind == (FaultKind::Recover {}) {
-        session.recover_cell(&successors, "scenario")?;
+        session.recover_cell(&successors, "scenario", None)?;
         for cell in fault
             .stations
             .iter()

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Installs pastnet from a path and from a git URL, and runs each binary outside the checkout.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+repository=$PWD
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+
+install_options=(--quiet --locked --target-dir "$repository/target")
+cargo install "${install_options[@]}" --root from-path --path "$repository/crates/pastnet"
+cargo install "${install_options[@]}" --root from-git --git "file://$repository" pastnet
+for root in from-path from-git; do
+    "$root/bin/pastnet" demo > "$root.txt"
+    grep -q tainted "$root.txt"
+done
+
+from-git/bin/pastnet completions bash > completions.bash
+bash -n completions.bash
+grep -q replace-station completions.bash

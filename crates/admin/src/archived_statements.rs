@@ -1,0 +1,86 @@
+//! Takes from the archive what a recovery cannot learn from survivors.
+
+use anyhow::{Context, Result};
+use pastnet_archive::Archive;
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::{Succession, get_exposure_limit};
+use pastnet_evidence::SignatureVerifier;
+use pastnet_protocol::CellId;
+use pastnet_storage::SegmentReader;
+
+use crate::Session;
+
+impl Session {
+    /// Opens the archive at `location` and stores its registry records locally, so that the new
+    /// stations start with every archived declaration.
+    pub(crate) fn import_archived_records(&self, location: &str) -> Result<Archive> {
+        let archive = self
+            .runtime
+            .block_on(async { Archive::open(location, self.deployment.get_root_fingerprint()) })?;
+        let archived_registry = self.runtime.block_on(archive.load_registry())?;
+        let previous = self.get_registry();
+        self.client.merge_registry(&archived_registry.into());
+        self.save_new_records(&previous)?;
+        Ok(archive)
+    }
+
+    /// Adds the archived seals of `cell` to the history of each lost station. Without this, a seal
+    /// that no survivor holds would lose the signatures of their last key period.
+    pub(crate) fn collect_archived_statements(
+        &self,
+        archive: &Archive,
+        cell: CellId,
+        successions: &mut [Succession],
+    ) -> Result<()> {
+        let registry = self.get_registry();
+        let now_ms = get_wall_time_ms();
+        let get_earliest_ms = |succession: &Succession| {
+            let limit = get_exposure_limit(&registry, succession.retired, now_ms);
+            registry.get_earliest_timestamp_ms(
+                succession
+                    .history
+                    .get_latest_period()
+                    .unwrap_or(0)
+                    .min(limit),
+            )
+        };
+        let mut verifier = SignatureVerifier::default();
+        let ids = self
+            .runtime
+            .block_on(archive.list_segments(cell, 0..u64::MAX))?;
+        for id in ids.iter().rev().filter(|id| id.is_signed) {
+            if successions
+                .iter()
+                .all(|succession| id.last_ms < get_earliest_ms(succession))
+            {
+                continue;
+            }
+            let bytes = self
+                .runtime
+                .block_on(archive.read_segment(cell, id))
+                .context("cannot read an archived seal")?;
+            let reader = match SegmentReader::from_bytes(&bytes) {
+                Ok(reader) => reader,
+                Err(error) => {
+                    tracing::warn!(
+                        "skipping the archived seal {}: {error}",
+                        hex::encode(id.root)
+                    );
+                    continue;
+                }
+            };
+            let statements: Vec<_> = reader
+                .signatures()
+                .iter()
+                .map(|signature| (reader.statement(), signature.clone()))
+                .collect();
+            for Succession {
+                retired, history, ..
+            } in &mut *successions
+            {
+                history.add_statements(&registry, &mut verifier, *retired, &statements);
+            }
+        }
+        Ok(())
+    }
+}
