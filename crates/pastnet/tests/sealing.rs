@@ -138,11 +138,8 @@ fn cell_that_lost_every_station_is_restored_from_the_archive() {
     let path = list_files(location).into_iter().find(is_seal).unwrap();
     let bytes = std::fs::read(&path).unwrap();
     std::fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
-    assert!(
-        cluster
-            .run_failing(&["restore"])
-            .contains("1 seals were not restored")
-    );
+    let error = cluster.run_failing(&["restore"]);
+    assert!(error.contains(" 1 seals were not restored"), "{error}");
     std::fs::write(&path, bytes).unwrap();
     assert!(cluster.run_ok(&["restore"]).starts_with("Restored 1 of"));
     cluster.assert_all_verified(&history);
