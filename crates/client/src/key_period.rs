@@ -22,7 +22,7 @@ impl Client {
         timeout: Duration,
     ) -> Option<u32> {
         let registry = self.get_registry();
-        let mut responses = FuturesUnordered::new();
+        let responses = FuturesUnordered::new();
         for cell in registry
             .list_cells()
             .into_iter()

@@ -4,7 +4,7 @@ mod mock;
 
 use mock::{Behavior, FAULTY_BEHAVIORS, LATENCY_MS, MockCell, READINGS_PER_SEAL, ReadResult};
 use pastnet_client::{ClientError, Operation, Query, ReaderOptions, VerdictChanges};
-use pastnet_evidence::test_support::{CELL, SENSOR, TestReading};
+use pastnet_evidence::test_support::{CELL, SENSOR, TestReading, create_readings};
 use pastnet_evidence::{StatementKind, UNCERTIFIED, Verdict};
 use pastnet_protocol::{SensorId, StationId};
 
@@ -111,6 +111,30 @@ fn certificate_held_by_one_station_is_written_back_to_a_quorum() {
     cell.set_behavior(0, Behavior::Down);
     cell.set_behavior(6, Behavior::Honest);
     assert_complete(&cell.read_all(), READING_COUNT, "without the first holder");
+}
+
+#[test]
+fn seal_with_more_undeclared_signers_is_fetched_from_any_station() {
+    let mut cell = MockCell::new(1);
+    cell.keys.declare_stations(0..3, 0, None);
+    cell.initial_registry = cell.keys.registry.clone().into();
+    cell.stations[4].seals = Some(vec![
+        cell.keys
+            .sign_seal(0..7, &create_readings(0..READINGS_PER_SEAL)),
+    ]);
+    cell.set_behavior(6, Behavior::Silent);
+    let result = cell.read_all();
+    let count_verdict = |verdict| {
+        result
+            .list_readings()
+            .filter(|reading| reading.verdict == verdict)
+            .count()
+    };
+    assert_eq!(
+        [Verdict::Verified, Verdict::NotariesCompromised].map(count_verdict),
+        [READINGS_PER_SEAL as usize, 10]
+    );
+    assert!(cell.now_ms < 2_000, "took {} ms", cell.now_ms);
 }
 
 #[test]
@@ -282,6 +306,10 @@ fn cell_with_a_three_second_round_trip_is_readable() {
     cell.stations
         .iter_mut()
         .for_each(|station| station.latency_ms = 3_000);
+    cell.stations[2..]
+        .iter_mut()
+        .for_each(|station| station.has_certificates = false);
+    (5..7).for_each(|station| cell.set_behavior(station, Behavior::Silent));
     assert_complete(&cell.read_all(), READING_COUNT, "slow links");
 }
 

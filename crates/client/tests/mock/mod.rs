@@ -76,6 +76,8 @@ pub struct MockStation {
     pub page_leaf_count: usize,
     /// Whether the station holds the certificates of the unsealed readings.
     pub has_certificates: bool,
+    /// Replaces the cell's seals in the evidence that the station sends.
+    pub seals: Option<Vec<Excerpt>>,
 }
 
 #[derive(Clone)]
@@ -124,6 +126,7 @@ impl MockCell {
             registry: keys.registry.clone(),
             page_leaf_count: 4,
             has_certificates: true,
+            seals: None,
         };
         Self {
             initial_registry: Arc::new(keys.registry.clone()),
@@ -370,7 +373,11 @@ impl MockCell {
             .list_covered_ranges(complete)
             .filter(|range| range.sensor == SENSOR)
         {
-            excerpts.extend(self.list_seals(range).map(|(_, seal)| seal.clone()));
+            excerpts.extend(station.seals.clone().unwrap_or_else(|| {
+                self.list_seals(range)
+                    .map(|(_, seal)| seal.clone())
+                    .collect()
+            }));
             if station.has_certificates
                 && self
                     .unsealed

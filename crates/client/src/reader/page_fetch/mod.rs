@@ -1,15 +1,17 @@
-//! Decides, for one page, where it ends, whom to ask for evidence and when it is complete.
+//! The state of one page, from its first requests until it is complete.
+
+mod narrowing;
+mod no_quorum;
+mod requests;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pastnet_evidence::read::{Cursor, Selection, SensorRange};
+use pastnet_evidence::read::{Selection, SensorRange};
 use pastnet_evidence::{Excerpt, Verdict};
-use rand::Rng;
 
 use super::Session;
 use super::evidence_pool::{EvidencePool, needs_evidence};
-use super::extent::{Extent, get_remainder};
 use super::page_evaluation::{PageEvaluation, ReadingKey};
 use super::slot::{EvidenceState, Slot};
 use crate::operation::Outcome;
@@ -18,14 +20,13 @@ use crate::{ClientError, Page, PageEvidence, Series};
 
 /// A slot that has failed this often is no longer awaited, but it counts if it recovers.
 const MAX_AWAITED_FAILURES: u32 = 3;
-/// If too many slots are unreachable after this many attempts, the quorum timeout is not awaited.
-const MAX_CONNECTION_FAILURES: u32 = 8;
-/// Divides the quorum timeout once a page of the same read has had no quorum.
-const REPEATED_TIMEOUT_DIVISOR: u64 = 8;
+/// How long more undeclared signers are awaited, in hedge delays.
+const UNDECLARED_SIGNER_HEDGE_DELAYS: u64 = 8;
 
 /// The certificates that too few slots listed when the page first had a quorum. They include all
 /// that an earlier reader saw as verified, so later ones need not be awaited.
 struct WriteBack {
+    started_at_ms: u64,
     readings: BTreeSet<ReadingKey>,
     excerpts: Vec<Excerpt>,
 }
@@ -339,6 +340,7 @@ impl PageFetch {
         if evaluation.has_quorum && self.write_back.is_none() {
             let excerpts = evaluation.list_write_back_excerpts(&self.selection, &self.pool);
             self.write_back = Some(WriteBack {
+                started_at_ms: session.now_ms,
                 readings: evaluation.unstable_readings.clone(),
                 excerpts,
             });
@@ -370,14 +372,28 @@ impl PageFetch {
 
     /// Returns whether there is a quorum and nothing more can be expected from the other slots.
     fn has_exhausted_slots(&mut self, session: &Session) -> bool {
+        let evaluation = self
+            .evaluation
+            .as_ref()
+            .filter(|evaluation| evaluation.has_quorum);
+        let Some((evaluation, write_back)) = evaluation.zip(self.write_back.as_ref()) else {
+            return false;
+        };
+        // Giving up a write-back can show a once verified reading as pending, so it gets the time
+        // for its two requests. Undeclared signers are only awaited from stations that keep up.
+        let wait_ms = if evaluation
+            .unstable_readings
+            .is_disjoint(&write_back.readings)
+        {
+            UNDECLARED_SIGNER_HEDGE_DELAYS * self.get_hedge_delay_ms(session)
+        } else {
+            2 * session.options.request_timeout_ms
+        };
         let is_awaited = |slot: &Slot| {
             (!slot.is_idle() || slot.held.is_none()) && slot.failure_count < MAX_AWAITED_FAILURES
         };
-        self.evaluation
-            .as_ref()
-            .is_some_and(|evaluation| evaluation.has_quorum)
-            && (!self.slots.iter().any(is_awaited)
-                || self.has_waited(session, session.options.quorum_timeout_ms))
+        !self.slots.iter().any(is_awaited)
+            || self.is_due(session, write_back.started_at_ms + wait_ms)
     }
 
     fn mark_complete(&mut self, session: &Session) {
@@ -401,231 +417,14 @@ impl PageFetch {
             self.waiting_since_ms,
             self.next_timeout_ms,
         ) = (true, None, None);
-    }
-
-    fn send_requests(&mut self, session: &mut Session) {
-        for index in 0..self.slots.len() {
-            self.slots[index].send_summary_requests(session, &self.selection);
-            if let Some(due_at_ms) = self.slots[index].summary_due_at_ms {
-                self.is_due(session, due_at_ms);
+        // Testimony is about 50 times the size of its readings, and the page may wait for a long time.
+        // If a registry change reopens the page, the evidence is fetched again.
+        if !session.keep_evidence {
+            (self.pool, self.has_evidence) = (EvidencePool::default(), false);
+            for slot in &mut self.slots {
+                slot.abandon_request();
+                slot.evidence = EvidenceState::NotRequested;
             }
         }
-        let Some(evaluation) = &self.evaluation else {
-            self.request_first_evidence(session);
-            return;
-        };
-        for (slot_index, slot) in (0..).zip(&mut self.slots) {
-            let Some(held) = slot.get_usable_summary().filter(|_| slot.is_idle()) else {
-                continue;
-            };
-            let undelivered_positions = evaluation.undelivered_positions.get(&slot_index);
-            if slot.evidence == EvidenceState::NotRequested && evaluation.lacks_undeclared_signers {
-                slot.request_evidence(session, self.selection.clone());
-            } else if let Some(positions) = undelivered_positions {
-                let narrow_range = |&position: &usize| {
-                    self.pool.narrow_range(
-                        self.selection.sensors[position],
-                        &held.summary.body.listings[position],
-                    )
-                };
-                let sensors = positions.iter().map(narrow_range).collect();
-                slot.request_evidence(
-                    session,
-                    Selection {
-                        cell: self.selection.cell,
-                        sensors,
-                    },
-                );
-            } else if let Some(write_back) = &self.write_back {
-                slot.write_back(session, self.selection.cell, &write_back.excerpts);
-            }
-        }
-    }
-
-    /// Asks one slot for the evidence of the whole page, and one more after each hedge delay.
-    fn request_first_evidence(&mut self, session: &mut Session) {
-        let usable_count = self
-            .slots
-            .iter()
-            .filter(|slot| slot.get_usable_summary().is_some())
-            .count();
-        if usable_count < session.get_registry().parameters().quorum.size() {
-            return;
-        }
-        let hedge_delay_ms = self.get_hedge_delay_ms(session);
-        let sources = self.slots.iter().filter_map(|slot| match slot.evidence {
-            EvidenceState::Requested { started_at_ms } => Some((started_at_ms, slot.station)),
-            _ => None,
-        });
-        let latest_source = sources.max();
-        if latest_source
-            .is_some_and(|(started_at_ms, _)| !self.is_due(session, started_at_ms + hedge_delay_ms))
-        {
-            return;
-        }
-        let candidates = self
-            .slots
-            .iter_mut()
-            .filter(|slot| slot.is_idle() && slot.get_usable_summary().is_some());
-        let rank_slot = |slot: &&mut Slot| {
-            (
-                session.penalties.get(&slot.station).copied(),
-                session.random.random::<u32>(),
-            )
-        };
-        if let Some(slot) = candidates.min_by_key(rank_slot) {
-            slot.request_evidence(session, self.selection.clone());
-            if let Some((_, overtaken_station)) = latest_source {
-                *session.penalties.entry(overtaken_station).or_default() += 1;
-            }
-            self.is_due(session, session.now_ms + hedge_delay_ms);
-        }
-    }
-
-    /// Returns a generous estimate of the time that an honest station needs to send the evidence.
-    fn get_hedge_delay_ms(&self, session: &Session) -> u64 {
-        let estimate_ms = |slot: &Slot| {
-            let listings = slot.get_usable_summary()?.summary.body.listings.iter();
-            let weight: usize = listings
-                .map(|listing| listing.sealed.len() * 128 + listing.unsealed.len())
-                .sum();
-            Some(weight as u64 / 512)
-        };
-        // The minimum, so that a hostile listing cannot delay the hedge.
-        let transfer_ms = self.slots.iter().filter_map(estimate_ms).min().unwrap_or(0);
-        let latency_ms = self.first_quorum.map_or(0, |(_, latency_ms)| latency_ms);
-        session.options.min_hedge_delay_ms + 2 * latency_ms + transfer_ms
-    }
-
-    /// Returns, descending, how far the summaries of the slots that `is_included` accepts reach.
-    fn list_cursors(&self, is_included: impl Fn(&Slot) -> bool) -> Vec<Cursor> {
-        let summaries = self
-            .slots
-            .iter()
-            .filter(|slot| is_included(slot))
-            .filter_map(|slot| slot.held.as_ref());
-        let mut cursors: Vec<Cursor> = summaries
-            .map(|held| held.extent.get_cursor(&self.selection))
-            .collect();
-        cursors.sort_unstable_by(|first, second| second.cmp(first));
-        cursors
-    }
-
-    /// Ends the page at the `q`-th greatest cursor. Unless `k + 1` slots end there or earlier, the
-    /// cursor may be a hostile station's, so the other slots first get time to answer.
-    fn narrow_to_quorum(&mut self, session: &Session) -> Option<Selection> {
-        let quorum = session.get_registry().parameters().quorum;
-        self.list_cursors(|_| true).get(quorum.size() - 1)?;
-        let latency_ms = session.now_ms - self.waiting_since_ms.unwrap_or(session.now_ms);
-        let (quorum_at_ms, _) = *self
-            .first_quorum
-            .get_or_insert((session.now_ms, latency_ms));
-        let delay_ms = self.get_hedge_delay_ms(session);
-        // A slot that lists much and then withholds it must not keep the page too large for others.
-        let mut stalled_stations = Vec::new();
-        for index in 0..self.slots.len() {
-            if let EvidenceState::Requested { started_at_ms } = self.slots[index].evidence
-                && self.has_evidence
-                && self.is_due(session, started_at_ms + delay_ms)
-            {
-                stalled_stations.push(self.slots[index].station);
-            }
-        }
-        let cursors = self.list_cursors(|slot| !stalled_stations.contains(&slot.station));
-        let cursor = *cursors
-            .get(quorum.size() - 1)
-            .filter(|&&cursor| cursor < self.selection.get_end_cursor())?;
-        let is_corroborated =
-            cursors.iter().filter(|&&other| other <= cursor).count() > usize::from(quorum.k);
-        let wait_ms =
-            (delay_ms << session.short_page_count).min(session.options.quorum_timeout_ms / 2);
-        if !is_corroborated && !self.is_due(session, quorum_at_ms + wait_ms) {
-            return None;
-        }
-        self.has_uncorroborated_end = !is_corroborated;
-        self.first_quorum = self
-            .first_quorum
-            .map(|(_, latency_ms)| (session.now_ms, latency_ms));
-        Some(self.narrow_page(cursor))
-    }
-
-    /// Ends the page at `cursor` and returns the rest of its selection.
-    fn narrow_page(&mut self, cursor: Cursor) -> Selection {
-        let remainder = get_remainder(&self.selection, cursor);
-        self.selection.sensors = self.selection.list_covered_ranges(cursor).collect();
-        self.slots
-            .iter_mut()
-            .for_each(|slot| slot.handle_narrowed_page(&self.selection));
-        (self.evaluation, self.write_back) = (None, None);
-        remainder
-    }
-
-    fn is_quorum_lost(&mut self, session: &Session) -> bool {
-        let (options, quorum_size) = (
-            &session.options,
-            session.get_registry().parameters().quorum.size(),
-        );
-        let divisor = if session.has_lost_quorum {
-            REPEATED_TIMEOUT_DIVISOR
-        } else {
-            1
-        };
-        let is_below_quorum = |is_viable: &dyn Fn(&Slot) -> bool| {
-            self.slots.iter().filter(|slot| is_viable(slot)).count() < quorum_size
-        };
-        let has_failed =
-            is_below_quorum(&|slot| !slot.is_unreachable(MAX_CONNECTION_FAILURES / divisor as u32));
-        let is_unanswered = is_below_quorum(&|slot| slot.held.is_some());
-        has_failed
-            || is_unanswered && self.has_waited(session, options.quorum_timeout_ms / divisor)
-            || self.has_waited(session, options.page_timeout_ms)
-    }
-
-    /// Narrows the page to what the reachable slots list, and asks them all for the evidence.
-    fn give_up_quorum(&mut self, session: &mut Session) -> Option<Selection> {
-        self.error = Some(self.create_error(session, "no response"));
-        (
-            session.has_lost_quorum,
-            self.waiting_since_ms,
-            self.next_timeout_ms,
-        ) = (true, Some(session.now_ms), None);
-        let cursors = self.list_cursors(|_| true);
-        let cursor = cursors
-            .get(usize::from(session.get_registry().parameters().quorum.k))
-            .or(cursors.last());
-        let cursor = cursor.filter(|&&cursor| cursor < self.selection.get_end_cursor());
-        let remainder = cursor.map(|&cursor| self.narrow_page(cursor));
-        for slot in &mut self.slots {
-            if slot.held.is_some() && slot.is_idle() {
-                slot.request_evidence(session, self.selection.clone());
-            }
-        }
-        self.complete_without_quorum(session);
-        remainder
-    }
-
-    fn complete_without_quorum(&mut self, session: &Session) {
-        let is_fetching = self
-            .slots
-            .iter()
-            .any(|slot| matches!(slot.evidence, EvidenceState::Requested { .. }));
-        if self.is_complete
-            || is_fetching && !self.has_waited(session, session.options.quorum_timeout_ms / 4)
-        {
-            return;
-        }
-        let summaries: Vec<_> = (0..)
-            .zip(&self.slots)
-            .filter_map(|(index, slot)| Some((index, slot.held.as_ref()?)))
-            .filter(|(_, held)| !matches!(held.extent, Extent::Short(_)))
-            .map(|(index, held)| (index, &held.summary))
-            .collect();
-        self.evaluation = Some(PageEvaluation::compute(
-            session.get_registry(),
-            &self.selection,
-            &summaries,
-            &self.pool,
-        ));
-        self.is_complete = true;
     }
 }

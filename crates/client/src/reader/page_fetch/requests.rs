@@ -1,0 +1,104 @@
+//! Chooses the requests that a page still needs, and the station that sends its evidence.
+
+use pastnet_evidence::read::Selection;
+use rand::Rng;
+
+use super::PageFetch;
+use crate::reader::Session;
+use crate::reader::slot::{EvidenceState, Slot};
+
+impl PageFetch {
+    pub(super) fn send_requests(&mut self, session: &mut Session) {
+        for index in 0..self.slots.len() {
+            self.slots[index].send_summary_requests(session, &self.selection);
+            if let Some(due_at_ms) = self.slots[index].summary_due_at_ms {
+                self.is_due(session, due_at_ms);
+            }
+        }
+        let Some(evaluation) = &self.evaluation else {
+            self.request_first_evidence(session);
+            return;
+        };
+        for (slot_index, slot) in (0..).zip(&mut self.slots) {
+            let Some(held) = slot.get_usable_summary().filter(|_| slot.is_idle()) else {
+                continue;
+            };
+            let undelivered_positions = evaluation.undelivered_positions.get(&slot_index);
+            if slot.evidence == EvidenceState::NotRequested && evaluation.lacks_undeclared_signers {
+                slot.request_evidence(session, self.selection.clone());
+            } else if let Some(positions) = undelivered_positions {
+                let narrow_range = |&position: &usize| {
+                    self.pool.narrow_range(
+                        self.selection.sensors[position],
+                        &held.summary.body.listings[position],
+                    )
+                };
+                let sensors = positions.iter().map(narrow_range).collect();
+                slot.request_evidence(
+                    session,
+                    Selection {
+                        cell: self.selection.cell,
+                        sensors,
+                    },
+                );
+            } else if let Some(write_back) = &self.write_back {
+                slot.write_back(session, self.selection.cell, &write_back.excerpts);
+            }
+        }
+    }
+
+    /// Asks one slot for the evidence of the whole page, and one more after each hedge delay.
+    fn request_first_evidence(&mut self, session: &mut Session) {
+        let usable_count = self
+            .slots
+            .iter()
+            .filter(|slot| slot.get_usable_summary().is_some())
+            .count();
+        if usable_count < session.get_registry().parameters().quorum.size() {
+            return;
+        }
+        let hedge_delay_ms = self.get_hedge_delay_ms(session);
+        let sources = self.slots.iter().filter_map(|slot| match slot.evidence {
+            EvidenceState::Requested { started_at_ms } => Some((started_at_ms, slot.station)),
+            _ => None,
+        });
+        let latest_source = sources.max();
+        if latest_source
+            .is_some_and(|(started_at_ms, _)| !self.is_due(session, started_at_ms + hedge_delay_ms))
+        {
+            return;
+        }
+        let candidates = self
+            .slots
+            .iter_mut()
+            .filter(|slot| slot.is_idle() && slot.get_usable_summary().is_some());
+        let rank_slot = |slot: &&mut Slot| {
+            (
+                session.penalties.get(&slot.station).copied(),
+                session.random.random::<u32>(),
+            )
+        };
+        if let Some(slot) = candidates.min_by_key(rank_slot) {
+            slot.request_evidence(session, self.selection.clone());
+            if let Some((_, overtaken_station)) = latest_source {
+                *session.penalties.entry(overtaken_station).or_default() += 1;
+            }
+            self.is_due(session, session.now_ms + hedge_delay_ms);
+        }
+    }
+
+    /// Returns a generous estimate of the time that an honest station needs to send the evidence.
+    pub(super) fn get_hedge_delay_ms(&self, session: &Session) -> u64 {
+        let estimate_ms = |slot: &Slot| {
+            let listings = slot.get_usable_summary()?.summary.body.listings.iter();
+            let weight: usize = listings
+                .map(|listing| listing.sealed.len() * 128 + listing.unsealed.len())
+                .sum();
+            Some(weight as u64 / 512)
+        };
+        // The minimum, so that a hostile listing cannot delay the hedge.
+        let transfer_ms = self.slots.iter().filter_map(estimate_ms).min().unwrap_or(0);
+        let latency_ms = self.first_quorum.map_or(0, |(_, latency_ms)| latency_ms);
+        session.options.min_hedge_delay_ms + 2 * latency_ms + transfer_ms
+    }
+}
