@@ -1,6 +1,8 @@
 //! Forged blocks and frames, as thieves and captured stations make them.
 
-use pastnet_protocol::{
+use pastnet_deployment::create_sensor_config;
+use pastnet_evidence::Registry;
+use pastnet_protocol::{Frame, WindowLayout, 
     BlockRef, ClockError, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, Payload,
     ReadingRef, SensorId,
 };
@@ -106,4 +108,13 @@ pub fn encode_frames(
         frames.push(bytes[..length].to_vec());
     }
     frames
+}
+
+/// Decodes a frame of a sensor that `registry` defines, without checking its link tag.
+pub fn decode_frame<'a>(registry: &Registry, datagram: &'a [u8]) -> Option<(Frame<'a>, WindowLayout, Vec<OwnedBlock>)> {
+    let frame = Frame::parse(datagram).ok()?;
+    let layout = create_sensor_config(registry, frame.sensor()).ok()?.layout();
+    let mut blocks = Vec::new();
+    frame.decode_blocks(&layout, |block| blocks.push(OwnedBlock { reading: block.reading.into(), witnesses: block.witnesses.to_vec() })).ok()?;
+    Some((frame, layout, blocks))
 }

@@ -50,7 +50,7 @@ pub(super) fn check_query(
     for (key, row) in &rows {
         check.check_row(*key, row);
     }
-    if query.is_complete {
+    if query.is_complete || query.is_final {
         check.check_completeness(&rows);
     }
     if query.is_final {
@@ -359,7 +359,8 @@ impl QueryCheck<'_> {
                 Some(row) => match row.verdict {
                     Verdict::Verified | Verdict::Tainted => continue,
                     Verdict::Unverifiable if self.is_cell_declared => continue,
-                    Verdict::Pending if !query.is_final => {
+                    Verdict::Pending if !query.is_complete => continue,
+Verdict::Pending if !query.is_final => {
                         self.counts.rows_pending_again += 1;
                         continue;
                     }

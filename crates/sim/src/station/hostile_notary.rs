@@ -7,7 +7,7 @@ use pastnet_protocol::{Frame, StationId, WindowLayout};
 use rand::Rng;
 
 use super::adversary::{Adversary, Effect, INJECTION_SOURCE};
-use crate::forgery::{OwnedBlock, OwnedReading, encode_frames};
+use crate::forgery::{OwnedBlock, OwnedReading, decode_frame, encode_frames};
 use crate::scenario::Behaviour;
 
 /// Just below the sensors' initial retransmission timeout.
@@ -40,29 +40,9 @@ impl Adversary {
 
     /// Notes the readings of a frame for false testimony, and injects rivals of them.
     pub(super) fn observe_frame(&mut self, registry: &Registry, datagram: &[u8]) {
-        let Ok(frame) = Frame::parse(datagram) else {
-            return;
-        };
+        let Some((frame, layout, blocks)) = decode_frame(registry, datagram) else { return };
         let sensor = frame.sensor();
-        let Some(definition) = registry
-            .get_sensor(sensor)
-            .filter(|_| registry.get_slot(sensor.cell(), self.station).is_some())
-        else {
-            return;
-        };
-        let parameters = registry.parameters();
-        let layout = WindowLayout {
-            slot_count: parameters.quorum.slot_count() as u8,
-            window_length: definition.window_length,
-            witness_length: parameters.witness_length,
-        };
-        let mut readings: Vec<OwnedReading> = Vec::new();
-        if frame
-            .decode_blocks(&layout, |block| readings.push(block.reading.into()))
-            .is_err()
-        {
-            return;
-        }
+        let readings: Vec<OwnedReading> = blocks.into_iter().map(|block| block.reading).collect();
         // Only a new genuine reading counts, or two captured origins would answer each other without end.
         if self.has(Behaviour::InjectCandidates)
             && let Some(last) = readings.last().filter(|reading| !reading.is_forged())

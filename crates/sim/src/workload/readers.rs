@@ -69,7 +69,9 @@ struct Watermark {
 pub struct CellReaders {
     context: RunContext,
     cell: CellId,
-    random: ChaCha8Rng,
+/// Has the changes of membership as of the last timeout.
+registry: Arc<Registry>,
+random: ChaCha8Rng,
     may_finish: Arc<AtomicBool>,
     actions: Schedule<Action>,
     tasks: BTreeMap<u64, Task>,
@@ -114,8 +116,7 @@ impl CellReaders {
         let mut readers = Self {
             cell,
             random: context.timeline.create_random("readers", cell.0.into()),
-            may_finish,
-            actions: Schedule::default(),
+            registry: context.topology.registry.clone(), may_finish, actions: Schedule::default(),
             tasks: BTreeMap::new(),
             next_task_id: 0,
             requests: BTreeMap::new(),
@@ -312,7 +313,7 @@ impl CellReaders {
     /// Every read starts from a registry without declarations, so the stations must supply each declaration.
     fn start_read(&mut self, now_ms: u64, purpose: Purpose, query: Query) {
         let log = QueryLog::new(&self.context, purpose, &query, now_ms);
-        let registry = self.context.topology.get_latest_registry();
+        let registry = self.registry.clone();
         let reader = CellReader::new(
             registry,
             self.cell,
@@ -339,7 +340,7 @@ impl CellReaders {
                 });
         }
         let writer = RegistryWriter::new(
-            self.context.topology.get_latest_registry(),
+            self.registry.clone(),
             submission.records.clone(),
         );
         self.start_task(now_ms, Task::Write(Box::new(writer), submission));
@@ -456,8 +457,7 @@ impl CellReaders {
 
 impl Operation for CellReaders {
     fn get_registry(&self) -> &Arc<Registry> {
-        &self.context.topology.registry
-    }
+        &self.registry }
 
     fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
         if let Some((task_id, task_request_id, station)) = self.requests.remove(&request_id)
@@ -474,7 +474,8 @@ impl Operation for CellReaders {
     }
 
     fn handle_timeout(&mut self, now_ms: u64) {
-        for (task_id, mut task) in std::mem::take(&mut self.tasks) {
+        self.registry = self.context.topology.get_latest_registry();
+for (task_id, mut task) in std::mem::take(&mut self.tasks) {
             task.get_operation().handle_timeout(now_ms);
             self.collect_output(now_ms, task_id, task);
         }

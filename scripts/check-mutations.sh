@@ -1,0 +1,55 @@
+#!/usr/bin/env bash
+# Shows that the simulator's checks can fail: breaks one safeguard at a time in a copy of the source,
+# and requires a violation of the expected rule within the first seeds.
+#
+# Usage: scripts/check-mutations.sh [NAME...]    Environment: SEED_COUNT (default 2000), JOBS
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+work_directory=$PWD/target/mutations
+source_directory=$work_directory/source
+export CARGO_TARGET_DIR=$work_directory/target
+selected_names=("$@")
+survivor_count=0
+
+# check_mutation NAME RULES FILE SED_SCRIPT
+check_mutation() {
+    local name=$1 rules=$2 file=$3 script=$4 output finding
+    if ((${#selected_names[@]} > 0)) && [[ " ${selected_names[*]} " != *" $name "* ]]; then
+        return
+    fi
+    sed -E "$script" "$file" >"$source_directory/$file"
+    if cmp --silent "$file" "$source_directory/$file"; then
+        echo "$name: the mutation no longer matches $file" >&2
+        exit 2
+    fi
+    (cd "$source_directory" && RUSTFLAGS=-Awarnings cargo build --quiet --profile simulation --package pastnet-sim)
+    cp "$file" "$source_directory/$file"
+    output=$("$CARGO_TARGET_DIR/simulation/simulate" --count "${SEED_COUNT:-2000}" --max-failures 40 \
+        --jobs "${JOBS:-$(nproc)}" || true)
+    if finding=$(grep -E --max-count=1 "^seed [0-9]+: .*[{ ]($rules): [0-9]" <<<"$output"); then
+        printf '%s: caught\n  %s\n  %s\n' "$name" "$finding" "$(tail -n 1 <<<"$output")"
+    else
+        printf '%s: NOT CAUGHT, expected %s\n%s\n' "$name" "$rules" "$output"
+        survivor_count=$((survivor_count + 1))
+    fi
+}
+
+rm -rf "$source_directory"
+mkdir -p "$source_directory"
+git ls-files -z | tar --create --null --files-from - | tar --extract --touch --directory "$source_directory"
+
+check_mutation lower-quorum 'Durability|Ordering|Taint|Stability' crates/protocol/src/quorum.rs \
+    's/^( +self\.f as usize \+ self\.k as usize)$/\1 - 1/'
+check_mutation skip-fsync 'Durability|Stability|Ordering' crates/storage/src/log/mod.rs \
+    '/^ +file\.sync\(\)\?;$/d'
+check_mutation keep-sensor-key SensorForwardSecurity crates/sensor/src/sampling.rs \
+    's/(fn erase_time_keys\(.*\{)$/\1 return;/'
+check_mutation keep-station-key StationForwardSecurity crates/notary/src/keys.rs \
+    's/replace_secret_file\(SIGNER_FILE,/replace_secret_file(\&format!("signer-{period}"),/'
+check_mutation ignore-declaration Taint crates/evidence/src/registry/declarations.rs \
+    's/(fn get_compromise_time_ms\(.*\{)$/\1 return None;/'
+check_mutation skip-catch-up 'Durability|Stability|Ordering|Taint' crates/notary/src/notary/catch_up.rs \
+    's/(fn is_caught_up\(.*\{)$/\1 return true;/'
+
+exit $((survivor_count > 0))
