@@ -2,9 +2,9 @@
 
 use pastnet_deployment::create_sensor_config;
 use pastnet_evidence::Registry;
-use pastnet_protocol::{Frame, WindowLayout, 
-    BlockRef, ClockError, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, Payload,
-    ReadingRef, SensorId,
+use pastnet_protocol::{
+    BlockRef, ClockError, Decimal, Frame, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES,
+    Payload, ReadingRef, SensorId, WindowLayout,
 };
 
 /// The clock error that forged readings claim.
@@ -111,10 +111,22 @@ pub fn encode_frames(
 }
 
 /// Decodes a frame of a sensor that `registry` defines, without checking its link tag.
-pub fn decode_frame<'a>(registry: &Registry, datagram: &'a [u8]) -> Option<(Frame<'a>, WindowLayout, Vec<OwnedBlock>)> {
+pub fn decode_frame<'a>(
+    registry: &Registry,
+    datagram: &'a [u8],
+) -> Option<(Frame<'a>, WindowLayout, Vec<OwnedBlock>)> {
     let frame = Frame::parse(datagram).ok()?;
-    let layout = create_sensor_config(registry, frame.sensor()).ok()?.layout();
+    let layout = create_sensor_config(registry, frame.sensor())
+        .ok()?
+        .layout();
     let mut blocks = Vec::new();
-    frame.decode_blocks(&layout, |block| blocks.push(OwnedBlock { reading: block.reading.into(), witnesses: block.witnesses.to_vec() })).ok()?;
+    frame
+        .decode_blocks(&layout, |block| {
+            blocks.push(OwnedBlock {
+                reading: block.reading.into(),
+                witnesses: block.witnesses.to_vec(),
+            })
+        })
+        .ok()?;
     Some((frame, layout, blocks))
 }

@@ -33,31 +33,55 @@ fn assert_passes(name: &str, scenario: &Scenario) -> Report {
 }
 
 fn simulate_with_faults(faults: &str) -> anyhow::Result<Report> {
-    simulate_scenario(&Scenario::parse(&format!("{MINIMAL_SCENARIO}faults = [{faults}]"))?, None)
+    simulate_scenario(
+        &Scenario::parse(&format!("{MINIMAL_SCENARIO}faults = [{faults}]"))?,
+        None,
+    )
 }
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let reports: Vec<_> = (0..SEED_COUNT).into_par_iter().map(|seed| assert_passes(&format!("seed {seed}"), &generate_scenario(seed))).collect();
-    assert!(reports.iter().any(|report| report.forged_verified_count > 0), "no thief produced a valid witness");
-    assert!(reports.iter().any(|report| report.queries.cut_off > 0), "no reader was cut off");
+    let reports: Vec<_> = (0..SEED_COUNT)
+        .into_par_iter()
+        .map(|seed| assert_passes(&format!("seed {seed}"), &generate_scenario(seed)))
+        .collect();
+    assert!(
+        reports
+            .iter()
+            .any(|report| report.forged_verified_count > 0),
+        "no thief produced a valid witness"
+    );
+    assert!(
+        reports.iter().any(|report| report.queries.cut_off > 0),
+        "no reader was cut off"
+    );
 }
 
 #[test]
 fn regression_scenarios_keep_every_promise() {
-    list_scenario_files("tests/regressions").par_iter().for_each(|path| {
-        assert_passes(&path.display().to_string(), &Scenario::load(path).unwrap());
-    });
+    list_scenario_files("tests/regressions")
+        .par_iter()
+        .for_each(|path| {
+            assert_passes(&path.display().to_string(), &Scenario::load(path).unwrap());
+        });
 }
 
 #[test]
 fn shipped_scenarios_are_valid_and_the_small_ones_pass() {
-    list_scenario_files("../../scenarios").par_iter().for_each(|path| {
-        let scenario = Scenario::load(path).unwrap();
-        if scenario.sensors.iter().map(|class| class.count).sum::<usize>() <= 100 {
-            assert_passes(&path.display().to_string(), &scenario);
-        }
-    });
+    list_scenario_files("../../scenarios")
+        .par_iter()
+        .for_each(|path| {
+            let scenario = Scenario::load(path).unwrap();
+            if scenario
+                .sensors
+                .iter()
+                .map(|class| class.count)
+                .sum::<usize>()
+                <= 100
+            {
+                assert_passes(&path.display().to_string(), &scenario);
+            }
+        });
 }
 
 #[test]
@@ -68,7 +92,8 @@ fn printed_scenario_reproduces_the_history_of_its_seed() {
         let printed = Scenario::parse(&generated.to_toml().unwrap()).unwrap();
         let [first, second] = [generated, printed].map(|scenario| {
             let path = directory.path().join("history.jsonl");
-            let report = simulate_scenario(&scenario, Some(HistoryWriter::create(&path).unwrap())).unwrap();
+            let report =
+                simulate_scenario(&scenario, Some(HistoryWriter::create(&path).unwrap())).unwrap();
             assert_eq!(check_history(&path).unwrap(), report);
             std::fs::read(path).unwrap()
         });
@@ -78,25 +103,61 @@ fn printed_scenario_reproduces_the_history_of_its_seed() {
 
 #[test]
 fn losing_every_disk_is_reported() {
-    let report = simulate_with_faults(r#"{ kind = "empty_disk", at = "15s", duration = "1s", stations = {} }"#).unwrap();
-    assert!(report.violation_counts.contains_key(&Rule::Liveness), "{report}");
+    let report = simulate_with_faults(
+        r#"{ kind = "empty_disk", at = "15s", duration = "1s", stations = {} }"#,
+    )
+    .unwrap();
+    assert!(
+        report.violation_counts.contains_key(&Rule::Liveness),
+        "{report}"
+    );
     assert_eq!(report.all_sensors.lost, report.all_sensors.taken);
 }
 
 #[test]
 fn invalid_faults_are_refused_with_their_cause() {
     for (fault, expected) in [
-        (r#"kind = "crush", at = "1s", stations = {}"#, "unknown variant `crush`"),
-        (r#"kind = "crash", at = "1s", stations = {}, duraton = "1s""#, "unknown field `duraton`"),
-        (r#"kind = "crash", at = "1", stations = {}"#, "expected a value such as 100ms"),
-        (r#"kind = "crash", at = "1h", stations = {}"#, "expected at most duration"),
-        (r#"kind = "crash", at = "1s", sensors = {}"#, "takes `stations`"),
-        (r#"kind = "crash", at = "1s", stations = { names = ["station-7"] }"#, "no station \"station-7\""),
-        (r#"kind = "crash", at = "1s", stations = { count = 8 }"#, "only 7 nodes match"),
-        (r#"kind = "jam", at = "1s", sensors = { class = "soil" }"#, "selects no node"),
-        (r#"kind = "jam", at = "1s", sensors = { fraction = 1.5 }"#, "expected 0 to 1"),
+        (
+            r#"kind = "crush", at = "1s", stations = {}"#,
+            "unknown variant `crush`",
+        ),
+        (
+            r#"kind = "crash", at = "1s", stations = {}, duraton = "1s""#,
+            "unknown field `duraton`",
+        ),
+        (
+            r#"kind = "crash", at = "1", stations = {}"#,
+            "expected a value such as 100ms",
+        ),
+        (
+            r#"kind = "crash", at = "1h", stations = {}"#,
+            "expected at most duration",
+        ),
+        (
+            r#"kind = "crash", at = "1s", sensors = {}"#,
+            "takes `stations`",
+        ),
+        (
+            r#"kind = "crash", at = "1s", stations = { names = ["station-7"] }"#,
+            "no station \"station-7\"",
+        ),
+        (
+            r#"kind = "crash", at = "1s", stations = { count = 8 }"#,
+            "only 7 nodes match",
+        ),
+        (
+            r#"kind = "jam", at = "1s", sensors = { class = "soil" }"#,
+            "selects no node",
+        ),
+        (
+            r#"kind = "jam", at = "1s", sensors = { fraction = 1.5 }"#,
+            "expected 0 to 1",
+        ),
     ] {
-        let message = format!("{:#}", simulate_with_faults(&format!("{{ {fault} }}")).unwrap_err());
+        let message = format!(
+            "{:#}",
+            simulate_with_faults(&format!("{{ {fault} }}")).unwrap_err()
+        );
         assert!(message.contains(expected), "{fault}: {message}");
     }
 }

@@ -360,7 +360,7 @@ impl QueryCheck<'_> {
                     Verdict::Verified | Verdict::Tainted => continue,
                     Verdict::Unverifiable if self.is_cell_declared => continue,
                     Verdict::Pending if !query.is_complete => continue,
-Verdict::Pending if !query.is_final => {
+                    Verdict::Pending if !query.is_final => {
                         self.counts.rows_pending_again += 1;
                         continue;
                     }

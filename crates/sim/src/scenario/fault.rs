@@ -89,6 +89,8 @@ pub enum FaultKind {
     Pause {},
     /// Everything that the station sends is late by `delay`.
     Slow { delay: Interval },
+    /// The station drops each message to another station with probability `loss`, as a full queue does.
+    LossyBackhaul { loss: f64 },
     /// The stations are cut off, as a group, from the other stations and from readers.
     Partition {
         #[serde(default)]

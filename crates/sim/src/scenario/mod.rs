@@ -240,6 +240,7 @@ impl Scenario {
             validate_probability("fraction", fraction)?;
         }
         match &fault.kind {
+            FaultKind::LossyBackhaul { loss } => validate_probability("loss", *loss)?,
             FaultKind::Interference { radio } => radio.validate()?,
             FaultKind::OldDisk { age } => ensure!(
                 age.ms <= fault.at.ms,

@@ -43,6 +43,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             *[20, 45].choose(&mut random).expect("the list is not empty"),
         )
     };
+    let has_short_retention = random.random_ratio(1, if is_long { 2 } else { 8 });
     let first_index = match random.random_range(0..10) {
         0 => (1 << 16) - random.random_range(1..30),
         1 => (1 << 24) - random.random_range(1..30),
@@ -71,7 +72,8 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             k: Some(k),
             testimony_interval: None,
             seal_interval: Some(Interval::from_seconds(seal_interval_s)),
-            witness_retention: None,
+            witness_retention: has_short_retention
+                .then(|| Interval::from_seconds(if is_long { 3600 } else { 100 })),
         },
         sensors: vec![
             create_class("fast", 1, fast_period_s, 3, None, 3),
@@ -99,7 +101,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         },
         faults: Vec::new(),
         expect: Expectations {
-            is_sealed: !is_long && random.random_ratio(1, 4),
+            is_sealed: !is_long && !has_short_retention && random.random_ratio(1, 4),
             ..Expectations::default()
         },
     };
@@ -202,6 +204,20 @@ impl Generator {
         }
         for _ in 0..self.random.random_range(0..4) {
             self.add_sensor_outage();
+        }
+        if self.random.random_ratio(1, 12) {
+            let (period, count) = (
+                self.generate_period(),
+                self.random.random_range(1..=self.f + self.k),
+            );
+            let stations = self.choose_stations(count);
+            self.add_station_fault(
+                period,
+                &stations,
+                FaultKind::Declare {
+                    offset: Offset::default(),
+                },
+            );
         }
         if self.random.random_ratio(1, 4) {
             let (start_ms, duration_ms) = self.generate_period();
@@ -323,10 +339,10 @@ impl Generator {
         let station_count = self.scenario.deployment.stations;
         let count = [1, 1, self.f - 1, self.f, station_count / 2, station_count]
             [self.random.random_range(0..6)];
-        let stations = rand::seq::index::sample(&mut self.random, station_count, count).into_vec();
+        let stations = self.choose_stations(count);
         let period = self.generate_period();
         let random = &mut self.random;
-        let kind = match random.random_range(0..12) {
+        let kind = match random.random_range(0..15) {
             0 => FaultKind::Crash {},
             1 => FaultKind::PowerLoss {
                 torn: random.random(),
@@ -356,23 +372,30 @@ impl Generator {
             },
             9 => FaultKind::BackhaulOutage {},
             10 => FaultKind::ReaderPartition {},
+            11 | 12 => FaultKind::LossyBackhaul {
+                loss: [0.02, 0.2, 0.5][random.random_range(0..3)],
+            },
+            13 => FaultKind::ClockOffset {
+                offset: Offset {
+                    ms: random.random_range(-900..=900),
+                },
+            },
             _ => return self.add_clock_offset(period),
         };
         self.add_station_fault(period, &stations, kind);
     }
 
-    /// Each offset hits one station and differs from the others: a quorum with the same wrong time is
-    /// indistinguishable from the true time.
+    /// Each offset hits less than a quorum: a quorum with the same wrong time is indistinguishable from
+    /// the true time.
     fn add_clock_offset(&mut self, period: Period) {
-        let station = self
-            .random
-            .random_range(0..self.scenario.deployment.stations);
+        let count = self.random.random_range(1..self.f);
+        let stations = self.choose_stations(count);
         let scale_ms = [3_000, HOUR_MS, 24 * 365 * HOUR_MS][self.random.random_range(0..3)];
         let sign = if self.random.random() { 1 } else { -1 };
         let offset = Offset {
             ms: sign * self.random.random_range(scale_ms..5 * scale_ms) as i64,
         };
-        self.add_station_fault(period, &[station], FaultKind::ClockOffset { offset });
+        self.add_station_fault(period, &stations, FaultKind::ClockOffset { offset });
     }
 
     fn add_sensor_outage(&mut self) {
@@ -419,6 +442,11 @@ impl Generator {
                     .random_range(1..=max_duration_ms.min(end_ms - start_ms)),
             ),
         )
+    }
+
+    fn choose_stations(&mut self, count: usize) -> Vec<usize> {
+        rand::seq::index::sample(&mut self.random, self.scenario.deployment.stations, count)
+            .into_vec()
     }
 
     fn choose_sensor(&mut self) -> SensorSelector {

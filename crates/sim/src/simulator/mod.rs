@@ -64,7 +64,7 @@ struct World {
     field: Field,
     readers: Vec<CellReaders>,
     operators: Vec<Operator>,
-scanner: Option<probes::SecretScanner>,
+    scanner: Option<probes::SecretScanner>,
     deployment: Arc<SimulatedDeployment>,
     /// The client, as in [`Self::get_client`], and its request id of each request in progress.
     requests: BTreeMap<u64, (usize, u64)>,
@@ -129,7 +129,8 @@ impl World {
             field: Field::new(context.clone(), sensors)?,
             readers: CellReaders::create_all(&context, &provisioned.operator_key, &may_finish)?,
             operators: Operator::create_all(&context, &deployment),
-            scanner: probes::SecretScanner::create(&context, &provisioned.issuer)?, deployment: deployment.clone(),
+            scanner: probes::SecretScanner::create(&context, &provisioned.issuer)?,
+            deployment: deployment.clone(),
             requests: BTreeMap::new(),
             next_request_id: 0,
             may_finish,
@@ -165,8 +166,10 @@ impl World {
         }
         self.field.handle_timeout(now_ms)?;
         while let Some((station, datagram)) = self.field.poll_frame() {
-            if let Some(scanner) = &mut self.scanner { scanner.add_frame(&self.context.topology.registry, &datagram); }
-let station = self.hosts[usize::from(station.0)]
+            if let Some(scanner) = &mut self.scanner {
+                scanner.add_frame(&self.context.topology.registry, &datagram);
+            }
+            let station = self.hosts[usize::from(station.0)]
                 .successor
                 .unwrap_or(station);
             self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
@@ -286,7 +289,9 @@ let station = self.hosts[usize::from(station.0)]
                 message,
             } => {
                 trace::log_response(sender, request_id, &message);
-if let Some(scanner) = &self.scanner { scanner.check_response(&self.context, sender, &message, self.now_ms); }
+                if let Some(scanner) = &self.scanner {
+                    scanner.check_response(&self.context, sender, &message, self.now_ms);
+                }
                 self.send_event(Event::Respond(request_id, Some(message)));
             }
             Output::Peer { station, .. }

@@ -55,25 +55,36 @@ pub fn check_signing_keys(context: &RunContext, host: &Host, now_ms: u64) {
 /// The witnesses and slot secrets that no response to a reader may contain, by their first 8 bytes.
 pub struct SecretScanner {
     prefixes: HashSet<[u8; 8]>,
-link_keys: BTreeMap<(SensorId, u8), LinkKey>,
+    link_keys: BTreeMap<(SensorId, u8), LinkKey>,
 }
 
 impl SecretScanner {
     /// Returns a scanner if no station is captured: a captor may disclose what it knows. Scanning is
     /// slow, so only odd seeds do it.
     pub fn create(context: &RunContext, issuer: &SensorIssuer) -> Result<Option<Self>> {
-        let RunContext { topology, timeline, .. } = context;
-        if timeline.seed % 2 == 0 || timeline.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Capture { .. })) {
+        let RunContext {
+            topology, timeline, ..
+        } = context;
+        if timeline.seed % 2 == 0
+            || timeline
+                .faults
+                .iter()
+                .any(|fault| matches!(fault.kind, FaultKind::Capture { .. }))
+        {
             return Ok(None);
         }
-        let mut scanner = Self { prefixes: HashSet::new(), link_keys: BTreeMap::new() };
+        let mut scanner = Self {
+            prefixes: HashSet::new(),
+            link_keys: BTreeMap::new(),
+        };
         for cell in topology.registry.list_cells() {
-            for (slot, secret) in (0..).zip(issuer.derive_cell_secrets(&topology.registry, cell)?.0) {
+            for (slot, secret) in (0..).zip(issuer.derive_cell_secrets(&topology.registry, cell)?.0)
+            {
                 scanner.add_secret(&secret.0);
                 for sensor in topology.list_cell_sensors(cell) {
                     let link_key = secret.derive_link_key(sensor.id);
-scanner.add_secret(&link_key.0);
-scanner.link_keys.insert((sensor.id, slot), link_key);
+                    scanner.add_secret(&link_key.0);
+                    scanner.link_keys.insert((sensor.id, slot), link_key);
                 }
             }
         }
@@ -82,17 +93,38 @@ scanner.link_keys.insert((sensor.id, slot), link_key);
 
     /// Adds the witnesses of a frame, unless the radio corrupted it and they may be other bytes.
     pub fn add_frame(&mut self, registry: &Registry, datagram: &[u8]) {
-        let is_intact = |frame: &Frame<'_>| self.link_keys.get(&(frame.sensor(), frame.origin())).is_some_and(|key| frame.verify_link_tag(key));
-let decoded = decode_frame(registry, datagram).filter(|(frame, ..)| is_intact(frame));
-for block in decoded.into_iter().flat_map(|(_, _, blocks)| blocks) {
-            block.witnesses.chunks(registry.parameters().witness_length.into()).for_each(|witness| self.add_secret(witness));
+        let is_intact = |frame: &Frame<'_>| {
+            self.link_keys
+                .get(&(frame.sensor(), frame.origin()))
+                .is_some_and(|key| frame.verify_link_tag(key))
+        };
+        let decoded = decode_frame(registry, datagram).filter(|(frame, ..)| is_intact(frame));
+        for block in decoded.into_iter().flat_map(|(_, _, blocks)| blocks) {
+            block
+                .witnesses
+                .chunks(registry.parameters().witness_length.into())
+                .for_each(|witness| self.add_secret(witness));
         }
     }
 
-    pub fn check_response(&self, context: &RunContext, station: StationId, response: &[u8], now_ms: u64) {
-        if response.array_windows().any(|window| self.prefixes.contains(window)) {
-            let detail = format!("a response of {} contains a witness or a key", context.topology.get_station_name(station));
-            context.recorder.record_violation(Rule::Secrecy, detail, now_ms);
+    pub fn check_response(
+        &self,
+        context: &RunContext,
+        station: StationId,
+        response: &[u8],
+        now_ms: u64,
+    ) {
+        if response
+            .array_windows()
+            .any(|window| self.prefixes.contains(window))
+        {
+            let detail = format!(
+                "a response of {} contains a witness or a key",
+                context.topology.get_station_name(station)
+            );
+            context
+                .recorder
+                .record_violation(Rule::Secrecy, detail, now_ms);
         }
     }
 

@@ -40,7 +40,9 @@ impl Adversary {
 
     /// Notes the readings of a frame for false testimony, and injects rivals of them.
     pub(super) fn observe_frame(&mut self, registry: &Registry, datagram: &[u8]) {
-        let Some((frame, layout, blocks)) = decode_frame(registry, datagram) else { return };
+        let Some((frame, layout, blocks)) = decode_frame(registry, datagram) else {
+            return;
+        };
         let sensor = frame.sensor();
         let readings: Vec<OwnedReading> = blocks.into_iter().map(|block| block.reading).collect();
         // Only a new genuine reading counts, or two captured origins would answer each other without end.

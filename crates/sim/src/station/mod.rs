@@ -15,6 +15,7 @@ use pastnet_evidence::Registry;
 use pastnet_notary::{FatalError, Input, Node, NodeConfig, Now, Output, StationLogic, Status};
 use pastnet_protocol::StationId;
 use pastnet_storage::FileSystem;
+use rand::Rng;
 
 use crate::scenario::FaultKind;
 use crate::schedule::Schedule;
@@ -99,7 +100,7 @@ impl FaultyStation {
             }
             match self.delayed_effects.pop_due(now.monotonic_ms) {
                 Some(Effect::Send(Output::Peer { station, .. }))
-                    if self.is_cut(self.station, station, now) => {}
+                    if self.is_cut(self.station, station, now) || self.is_message_lost(now) => {}
                 Some(Effect::Send(output)) => self.outputs.push_back(output),
                 Some(Effect::Receive { source, datagram }) => self.run_node(
                     now,
@@ -111,6 +112,11 @@ impl FaultyStation {
                 None => return Ok(()),
             }
         }
+    }
+
+    fn is_message_lost(&mut self, now: Now) -> bool {
+        let mut faults = self.timeline.list_station_faults(self.station, now.wall_ms);
+        faults.any(|kind| matches!(kind, FaultKind::LossyBackhaul { loss } if self.adversary.random.random_bool(*loss)))
     }
 
     fn is_cut(&self, sender: StationId, receiver: StationId, now: Now) -> bool {

@@ -69,9 +69,9 @@ struct Watermark {
 pub struct CellReaders {
     context: RunContext,
     cell: CellId,
-/// Has the changes of membership as of the last timeout.
-registry: Arc<Registry>,
-random: ChaCha8Rng,
+    /// Has the changes of membership as of the last timeout.
+    registry: Arc<Registry>,
+    random: ChaCha8Rng,
     may_finish: Arc<AtomicBool>,
     actions: Schedule<Action>,
     tasks: BTreeMap<u64, Task>,
@@ -116,7 +116,9 @@ impl CellReaders {
         let mut readers = Self {
             cell,
             random: context.timeline.create_random("readers", cell.0.into()),
-            registry: context.topology.registry.clone(), may_finish, actions: Schedule::default(),
+            registry: context.topology.registry.clone(),
+            may_finish,
+            actions: Schedule::default(),
             tasks: BTreeMap::new(),
             next_task_id: 0,
             requests: BTreeMap::new(),
@@ -339,10 +341,7 @@ impl CellReaders {
                     None => Event::Withdrawing { id, at_ms: now_ms },
                 });
         }
-        let writer = RegistryWriter::new(
-            self.registry.clone(),
-            submission.records.clone(),
-        );
+        let writer = RegistryWriter::new(self.registry.clone(), submission.records.clone());
         self.start_task(now_ms, Task::Write(Box::new(writer), submission));
     }
 
@@ -457,7 +456,8 @@ impl CellReaders {
 
 impl Operation for CellReaders {
     fn get_registry(&self) -> &Arc<Registry> {
-        &self.registry }
+        &self.registry
+    }
 
     fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
         if let Some((task_id, task_request_id, station)) = self.requests.remove(&request_id)
@@ -475,7 +475,7 @@ impl Operation for CellReaders {
 
     fn handle_timeout(&mut self, now_ms: u64) {
         self.registry = self.context.topology.get_latest_registry();
-for (task_id, mut task) in std::mem::take(&mut self.tasks) {
+        for (task_id, mut task) in std::mem::take(&mut self.tasks) {
             task.get_operation().handle_timeout(now_ms);
             self.collect_output(now_ms, task_id, task);
         }
