@@ -155,7 +155,7 @@ pub fn encode_cursor(cursor: &impl Serialize) -> String {
 }
 
 /// A subset of [`Verdict::NAMES`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VerdictSet([bool; 4]);
 
 impl VerdictSet {

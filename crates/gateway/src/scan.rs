@@ -109,12 +109,20 @@ impl LimitedScan<'_> {
             .saturating_mul(self.count as u64 + 8)
             .saturating_mul(2);
         let active_ms = get_active_range_ms(self.definition, &self.range_ms);
-        for window in list_windows(
+        let mut windows = list_windows(
             &self.range_ms,
             &active_ms,
             first_length_ms,
             self.is_descending,
-        ) {
+        )
+        .into_iter();
+        while let Some(mut window) = windows.next() {
+            // Without a quorum each read can take a full timeout, so the rest is read at once.
+            if !*has_quorum {
+                window = windows.by_ref().fold(window, |merged, next| {
+                    merged.start.min(next.start)..merged.end.max(next.end)
+                });
+            }
             let mut pages = client.read(Query::new(vec![self.sensor], window.start, window.end));
             while let Some(page) = read_page(&mut pages, has_quorum).await? {
                 readings.extend(

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use pastnet_archive::Archive;
-use pastnet_client::Client;
+use pastnet_client::{Client, ReaderOptions};
 use pastnet_evidence::Scope;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -19,7 +19,8 @@ use crate::metrics::Metrics;
 pub const DECLARATION_MAX_AGE: Duration = Duration::from_secs(2);
 /// The age up to which a registry may list sensors, sites and stations.
 pub const CATALOG_MAX_AGE: Duration = Duration::from_secs(10);
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a refresh waits for a cell without a quorum. It keeps the other cells' records.
+const REFRESH_TIMEOUT_MS: u64 = 2500;
 
 /// A value that concurrent requests compute once.
 pub struct Cached<T>(tokio::sync::Mutex<Option<(Instant, T)>>);
@@ -101,10 +102,16 @@ impl Gateway {
                 .map(Scope::Cell)
                 .chain([Scope::Global])
                 .collect();
-            matches!(
-                timeout(REFRESH_TIMEOUT, self.client.refresh_registry(&scopes)).await,
-                Ok(Ok(_))
-            )
+            let options = ReaderOptions {
+                quorum_timeout_ms: REFRESH_TIMEOUT_MS,
+                ..*self.client.get_options()
+            };
+            self.client
+                .clone()
+                .with_options(options)
+                .refresh_registry(&scopes)
+                .await
+                .is_ok()
         };
         let has_quorum = self.has_quorum.get_or_compute(max_age, refresh).await;
         (self.get_catalog(), has_quorum)

@@ -20,6 +20,8 @@ use crate::state::{DECLARATION_MAX_AGE, Gateway, ReadPermit};
 use crate::streaming::stream_body;
 
 const DAY_MS: u64 = 86_400_000;
+/// A page is built in memory, so a larger one counts as a bulk read.
+const BULK_PAGE_SIZE: usize = 10_000;
 
 /// Which rows to write, and how.
 struct RowOptions {
@@ -65,7 +67,13 @@ pub async fn get_readings(
         variable: selection.variable.clone(),
         verdicts,
     };
-    let permit = selection.acquire_permit(&gateway).await?;
+    // An unfiltered page reads little more than `limit` readings, however long the range is.
+    let permit = match limit {
+        Some(limit) if verdicts == VerdictSet::ALL => {
+            gateway.acquire_permit(limit > BULK_PAGE_SIZE).await?
+        }
+        _ => selection.acquire_permit(&gateway).await?,
+    };
     let response = match limit {
         Some(limit) => {
             read_limited_rows(

@@ -12,7 +12,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::parameters::Parameters;
 use crate::scan::check_expected_readings;
-use crate::state::{CATALOG_MAX_AGE, Gateway, ReadPermit};
+use crate::state::{DECLARATION_MAX_AGE, Gateway, ReadPermit};
 
 pub struct Selection {
     pub catalog: Arc<Catalog>,
@@ -36,7 +36,12 @@ impl Selection {
         }
         // A site or a variable may have gained a sensor that this gateway has not seen yet.
         if names.is_empty() || !sites.is_empty() {
-            gateway.refresh_catalog(CATALOG_MAX_AGE).await;
+            let (_, has_quorum) = gateway.refresh_catalog(DECLARATION_MAX_AGE).await;
+            if !has_quorum && sites.is_empty() {
+                return Err(ApiError::no_quorum(
+                    "variable alone selects from every cell, and some cell has no quorum",
+                ));
+            }
         }
         let (catalog, sensors) = gateway
             .find_in_catalog(|catalog| find_sensors(catalog, &names, &sites, variable.as_deref()))

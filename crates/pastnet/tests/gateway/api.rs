@@ -1,0 +1,294 @@
+//! Declarations, lost quorums, paging and the change feed.
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+
+use super::*;
+
+/// Just over the 2 s for which the declaration log and the health may be reused. Verdicts never are.
+const REGISTRY_CACHE_EXPIRY: std::time::Duration = std::time::Duration::from_millis(2100);
+
+fn declare_sensor(cluster: &Cluster, row: &Value) {
+    let time = row["timestamp"].as_str().unwrap();
+    cluster.run_ok(&[
+        "declare",
+        "--sensor",
+        "a",
+        "--at",
+        time,
+        "--reason",
+        "enclosure opened",
+        "--yes",
+    ]);
+}
+
+/// Returns the verdicts of sensor `a`'s stage readings as each interface reports them, with the status.
+fn collect_verdict_counts(cluster: &Cluster) -> Vec<(&'static str, u16, BTreeMap<String, u64>)> {
+    let count_names = |names: Vec<Value>| {
+        let mut counts = BTreeMap::new();
+        names
+            .iter()
+            .for_each(|name| *counts.entry(name.as_str().unwrap().to_owned()).or_default() += 1);
+        counts
+    };
+    let read_counts = |get_count: &dyn Fn(&str) -> u64| {
+        let counts =
+            pastnet_evidence::Verdict::NAMES.map(|name| (name.to_owned(), get_count(name)));
+        counts.into_iter().filter(|(_, count)| *count > 0).collect()
+    };
+    let targets = [
+        "/api/v1/readings?sensor=a&variable=stage&format=jsonl",
+        "/api/v1/readings?sensor=a&variable=stage&format=jsonl&limit=1000",
+        "/api/v1/summaries?sensor=a&variable=stage&format=jsonl",
+        "/api/v1/plot?sensor=a",
+        OBSERVATIONS,
+    ];
+    let [streamed, paged, summaries, plot, observations] = std::thread::scope(|scope| {
+        targets
+            .map(|target| scope.spawn(move || send_request(cluster, target)))
+            .map(|thread| thread.join().unwrap())
+    });
+    let sum_intervals = |name: &str| {
+        summaries
+            .parse_rows()
+            .iter()
+            .map(|row| row[format!("{name}_count")].as_u64().unwrap())
+            .sum()
+    };
+    let observation_verdicts = list_members(
+        observations.parse_json()["value"].as_array().unwrap(),
+        "/parameters/verdict",
+    );
+    vec![
+        (
+            "streamed",
+            streamed.status,
+            count_names(list_members(&streamed.parse_rows(), "/verdict")),
+        ),
+        (
+            "paged",
+            paged.status,
+            count_names(list_members(&paged.parse_rows(), "/verdict")),
+        ),
+        ("summaries", summaries.status, read_counts(&sum_intervals)),
+        (
+            "plot",
+            plot.status,
+            read_counts(&|name| plot.parse_json()["verdict_counts"][name].as_u64().unwrap()),
+        ),
+        (
+            "observations",
+            observations.status,
+            count_names(observation_verdicts),
+        ),
+    ]
+}
+
+#[track_caller]
+fn assert_verdict_counts(cluster: &Cluster, expected_status: u16, expected: &[(&str, usize)]) {
+    let expected: BTreeMap<String, u64> = expected
+        .iter()
+        .map(|(name, count)| ((*name).into(), *count as u64))
+        .collect();
+    for (interface, status, counts) in collect_verdict_counts(cluster) {
+        assert_eq!(
+            (status, &counts),
+            (expected_status, &expected),
+            "{interface}"
+        );
+    }
+}
+
+#[test]
+fn every_interface_shows_a_declaration_and_is_pending_without_a_quorum() {
+    let cluster = start_cluster();
+    let rows = query_stage_rows(&cluster);
+    let evidence = format!(
+        "/api/v1/evidence?sensor=a&index={}&timestamp={}",
+        rows[5]["index"],
+        rows[5]["timestamp"].as_str().unwrap()
+    );
+    assert_verdict_counts(&cluster, 200, &[("verified", rows.len())]);
+    assert!(
+        fetch_ok(&cluster, &evidence).parse_json()["items"][0]["vouches"]
+            .as_array()
+            .unwrap()
+            .len()
+            >= 5
+    );
+    assert_eq!(
+        fetch_ok(&cluster, "/api/v1/declarations").parse_json()["items"],
+        json!([])
+    );
+
+    declare_sensor(&cluster, &rows[5]);
+    let verified_count = query_stage_rows(&cluster)
+        .iter()
+        .filter(|row| row["verdict"] == "verified")
+        .count();
+    let expected = [
+        ("verified", verified_count),
+        ("tainted", rows.len() - verified_count),
+    ];
+    assert_verdict_counts(
+        &cluster,
+        200,
+        &expected
+            .into_iter()
+            .filter(|(_, count)| *count > 0)
+            .collect::<Vec<_>>(),
+    );
+    assert_eq!(
+        fetch_ok(&cluster, &evidence).parse_json()["items"][0]["reason"],
+        "after_compromise"
+    );
+    std::thread::sleep(REGISTRY_CACHE_EXPIRY);
+    assert_eq!(
+        fetch_ok(&cluster, "/api/v1/declarations").parse_json()["items"][0]["sensors"],
+        json!(["a"])
+    );
+    assert!(fetch_ok(&cluster, "/api/v1/map").body.contains("declared"));
+
+    ["station-0", "station-1", "station-2"]
+        .into_iter()
+        .for_each(|station| cluster.kill_station(station));
+    assert_verdict_counts(&cluster, 503, &[("pending", rows.len())]);
+    std::thread::sleep(REGISTRY_CACHE_EXPIRY);
+    let day = &rows[0]["timestamp"].as_str().unwrap()[..10];
+    let export = format!("/api/v1/export?day={day}&cell=0");
+    let filtered = format!("{OBSERVATIONS}?$filter=parameters/verdict eq 'verified'");
+    let targets = [
+        "/api/v1/readings?sensor=a&verdict=verified",
+        "/api/v1/changes?sensor=a",
+        "/api/v1/exhibit?sensor=a",
+        "/api/v1/declarations",
+    ];
+    std::thread::scope(|scope| {
+        for target in targets
+            .into_iter()
+            .chain([evidence.as_str(), &export, &filtered])
+        {
+            let cluster = &cluster;
+            scope.spawn(move || {
+                let response = send_request(cluster, target);
+                assert_eq!(response.status, 503, "{target}: {}", response.body);
+                assert!(
+                    !response.body.contains("verified"),
+                    "{target}: {}",
+                    response.body
+                );
+            });
+        }
+    });
+    assert_eq!(
+        fetch_ok(&cluster, "/api/v1/health").parse_json()["state"],
+        "unavailable"
+    );
+}
+
+#[test]
+fn pages_and_the_change_feed_stay_consistent_while_readings_and_declarations_arrive() {
+    let cluster = start_cluster();
+    assert_eq!(
+        fetch_ok(&cluster, "/api/v1/readings?variable=stage&sensor=b").body,
+        cluster.run_ok(&["query", "--sensor", "b"])
+    );
+    let (mut copy, mut cursor, mut declaration_count) = (BTreeMap::new(), String::new(), 0);
+    let mut poll_feed = || {
+        let changes = fetch_ok(
+            &cluster,
+            &format!("/api/v1/changes?sensor=a&cursor={cursor}"),
+        )
+        .parse_json();
+        cursor = changes["cursor"].as_str().unwrap().into();
+        declaration_count += changes["declarations"].as_array().unwrap().len();
+        let rows = changes["rows"].as_array().unwrap();
+        copy.extend(
+            rows.iter()
+                .filter(|row| row["variable"] == "stage")
+                .map(|row| (row["index"].as_u64(), row.clone())),
+        );
+        (
+            rows.len(),
+            copy.values().cloned().collect::<Vec<_>>(),
+            declaration_count,
+        )
+    };
+    // A later testimony can lower `received_at`, which the feed does not report.
+    let list_verdicts = |rows: &[Value]| {
+        [
+            list_members(rows, "/timestamp"),
+            list_members(rows, "/value"),
+            list_members(rows, "/verdict"),
+        ]
+    };
+    let first_rows = query_stage_rows(&cluster);
+    assert_eq!(list_verdicts(&poll_feed().1), list_verdicts(&first_rows));
+    let mut page = fetch_ok(
+        &cluster,
+        "/api/v1/readings?variable=stage&format=jsonl&limit=7",
+    );
+
+    let mut fleet = cluster.spawn_fleet("3s");
+    while fleet.is_running() {
+        poll_feed();
+    }
+    fleet.wait_for_success();
+    wait_until_verified(&cluster);
+    assert_eq!(
+        list_verdicts(&poll_feed().1),
+        list_verdicts(&query_stage_rows(&cluster))
+    );
+    wait_until("a poll has no rows", || poll_feed().0 == 0);
+    declare_sensor(&cluster, &first_rows[3]);
+    let (_, copied_rows, declaration_count) = poll_feed();
+    assert_eq!(
+        (list_verdicts(&copied_rows), declaration_count),
+        (list_verdicts(&query_stage_rows(&cluster)), 1)
+    );
+
+    let mut paged_rows = page.parse_rows();
+    while let Some((_, link)) = page.headers.split_once("link: <") {
+        page = fetch_ok(&cluster, link.split_once('>').unwrap().0);
+        paged_rows.extend(page.parse_rows());
+    }
+    let all_rows = fetch_ok(&cluster, "/api/v1/readings?variable=stage&format=jsonl").parse_rows();
+    assert!(all_rows.len() > 2 * first_rows.len());
+    for member in ["/sensor", "/index"] {
+        assert_eq!(
+            list_members(&paged_rows, member),
+            list_members(&all_rows, member)
+        );
+    }
+}
+
+#[test]
+fn a_cell_without_a_quorum_does_not_hide_another_cells_declarations() {
+    let cluster = Cluster::initialize(14, 2, &[]);
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    let [cut_off, reachable] = ["sensor-0", "sensor-1"]
+        .map(|id| fetch_ok(&cluster, &format!("/api/v1/sensors/{id}")).parse_json());
+    assert_ne!(cut_off["cell"], reachable["cell"]);
+    for station in &cut_off["notaries"].as_array().unwrap()[..3] {
+        cluster.signal_station(station.as_str().unwrap(), common::Signal::STOP);
+    }
+    cluster.run_ok(&[
+        "declare", "--sensor", "sensor-1", "--at", "now", "--reason", "stolen", "--yes",
+    ]);
+    wait_until("the declaration log has the declaration", || {
+        let response = send_request(&cluster, "/api/v1/declarations");
+        response.status == 503 && response.body.contains("stolen")
+    });
+    for (query, expected) in [
+        ("site=site-1", 200),
+        ("site=site-0", 503),
+        ("variable=value", 503),
+    ] {
+        assert_eq!(
+            send_request(&cluster, &format!("/api/v1/readings?{query}")).status,
+            expected,
+            "{query}"
+        );
+    }
+}

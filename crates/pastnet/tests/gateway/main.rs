@@ -1,0 +1,107 @@
+//! The gateway's interfaces against real stations. `.ci/gateway` tests it with third-party clients.
+
+mod api;
+mod archive;
+#[path = "../common/mod.rs"]
+mod common;
+mod sensor_things;
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use common::{Cluster, parse_json_lines, wait_until};
+use serde_json::Value;
+
+/// Names that need escaping in a URL, an OData literal and a CSV field.
+const SENSORS: &str = "id,site,latitude,longitude,variables,units
+a,O'Neil/1 (east),40.5,-74.5,stage;temperature,m;degC
+b,007,41.5,-75.5,stage,m
+";
+const OBSERVATIONS: &str = "/sta/v1.1/Datastreams('a:0')/Observations";
+struct Response {
+    status: u16,
+    headers: String,
+    body: String,
+}
+
+impl Response {
+    fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.body).unwrap_or_else(|error| panic!("{error}: {}", self.body))
+    }
+
+    fn parse_rows(&self) -> Vec<Value> {
+        parse_json_lines(self.body.as_bytes())
+    }
+}
+
+fn start_cluster() -> Cluster {
+    let cluster = Cluster::create_empty();
+    std::fs::write(cluster.get_path("sensors.csv"), SENSORS).unwrap();
+    let timing = [
+        "--sample-period",
+        "200ms",
+        "--testimony-interval",
+        "500ms",
+        "--seal-interval",
+        "2s",
+    ];
+    cluster.run_ok(
+        &[
+            &["init", "--stations", "7", "--sensors-file", "sensors.csv"],
+            &timing[..],
+        ]
+        .concat(),
+    );
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    cluster.run_fleet("4s");
+    wait_until_verified(&cluster);
+    cluster
+}
+
+fn wait_until_verified(cluster: &Cluster) {
+    wait_until("every reading is verified", || {
+        let (rows, is_complete) = cluster.query_rows(&["--all"]);
+        is_complete && rows.iter().all(|row| row["verdict"] == "verified")
+    });
+}
+
+/// Sends a GET request for `target`, which is a path or one of the gateway's own URLs.
+fn send_request(cluster: &Cluster, target: &str) -> Response {
+    let address = cluster.open_deployment().get_gateway_address();
+    let path = target
+        .trim_start_matches(&format!("http://{address}"))
+        .replace(' ', "%20");
+    let mut stream = TcpStream::connect(address).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").unwrap();
+    let mut bytes = Vec::new();
+    stream.read_to_end(&mut bytes).unwrap();
+    let text = String::from_utf8_lossy(&bytes);
+    let (headers, body) = text.split_once("\r\n\r\n").unwrap();
+    Response {
+        status: headers.split(' ').nth(1).unwrap().parse().unwrap(),
+        headers: headers.into(),
+        body: body.into(),
+    }
+}
+
+#[track_caller]
+fn fetch_ok(cluster: &Cluster, target: &str) -> Response {
+    let response = send_request(cluster, target);
+    assert_eq!(response.status, 200, "{target}: {}", response.body);
+    response
+}
+
+fn list_members(values: &[Value], pointer: &str) -> Vec<Value> {
+    values
+        .iter()
+        .map(|value| value.pointer(pointer).unwrap().clone())
+        .collect()
+}
+
+fn query_stage_rows(cluster: &Cluster) -> Vec<Value> {
+    let (rows, is_complete) = cluster.query_rows(&["--sensor", "a"]);
+    assert!(is_complete);
+    rows.into_iter()
+        .filter(|row| row["variable"] == "stage")
+        .collect()
+}

@@ -1,0 +1,146 @@
+//! SensorThings queries.
+
+use serde_json::json;
+
+use super::*;
+
+/// Returns the entities of all pages of a SensorThings collection.
+fn fetch_entities(cluster: &Cluster, target: &str) -> Vec<Value> {
+    let page = fetch_ok(cluster, target).parse_json();
+    let later = page["@iot.nextLink"]
+        .as_str()
+        .map(|link| fetch_entities(cluster, link));
+    [
+        page["value"].as_array().unwrap().clone(),
+        later.unwrap_or_default(),
+    ]
+    .concat()
+}
+
+#[test]
+fn sensor_things_queries_filter_order_and_page() {
+    let cluster = start_cluster();
+    let rows = query_stage_rows(&cluster);
+    let timestamps = list_members(&rows, "/timestamp");
+    let fetch_times = |query: &str| {
+        list_members(
+            &fetch_entities(&cluster, &format!("{OBSERVATIONS}?{query}")),
+            "/phenomenonTime",
+        )
+    };
+    assert_eq!(fetch_times("$top=3"), timestamps);
+    assert_eq!(
+        fetch_times("$top=3&$skip=2&$orderby=phenomenonTime desc"),
+        timestamps.iter().rev().skip(2).cloned().collect::<Vec<_>>()
+    );
+    let [from, to] = [2, 9].map(|position| timestamps[position].as_str().unwrap());
+    let filter = format!(
+        "$filter=phenomenonTime gt {from} and phenomenonTime le {to} and parameters/verdict eq 'verified'"
+    );
+    assert_eq!(fetch_times(&format!("{filter}&$top=2")), timestamps[3..=9]);
+    assert_eq!(
+        fetch_ok(
+            &cluster,
+            &format!("{OBSERVATIONS}?{filter}&$count=true&$top=0")
+        )
+        .parse_json(),
+        json!({ "@iot.count": 7, "value": [] })
+    );
+    assert!(
+        fetch_times("$filter=parameters/verdict ne 'verified' or parameters/reason ne null")
+            .is_empty()
+    );
+
+    let all_times = list_members(
+        &fetch_ok(&cluster, "/api/v1/readings?sensor=a&sensor=b&format=jsonl").parse_rows(),
+        "/timestamp",
+    );
+    let merged = list_members(
+        &fetch_entities(
+            &cluster,
+            "/sta/v1.1/Observations?$orderby=phenomenonTime&$top=5",
+        ),
+        "/phenomenonTime",
+    );
+    assert!(
+        merged.len() == all_times.len()
+            && merged.is_sorted_by_key(|time| time.as_str().map(String::from))
+    );
+    assert_eq!(
+        fetch_entities(&cluster, "/sta/v1.1/Observations?$top=11").len(),
+        all_times.len()
+    );
+
+    let polygon = "geography'POLYGON((-75 40,-74 40,-74 41,-75 41,-75 40))'";
+    let site = json!(["O'Neil/1 (east)"]);
+    for (target, expected) in [
+        (
+            format!("Locations?$filter=st_within(location,{polygon})"),
+            site.clone(),
+        ),
+        (
+            format!("Things?$filter=not geo.intersects(Locations/location,{polygon})"),
+            json!(["007"]),
+        ),
+        (
+            "Things?$filter=Datastreams/ObservedProperty/name eq 'temperature'".into(),
+            site,
+        ),
+        (
+            "Datastreams?$orderby=ObservedProperty/name,id desc&$top=1".into(),
+            json!(["b:0", "a:0", "a:1"]),
+        ),
+        (
+            "Things('O''Neil/1 (east)')/Datastreams?$filter=unitOfMeasurement/symbol eq 'degC'"
+                .into(),
+            json!(["a:1"]),
+        ),
+    ] {
+        assert_eq!(
+            json!(list_members(
+                &fetch_entities(&cluster, &format!("/sta/v1.1/{target}")),
+                "/@iot.id"
+            )),
+            expected,
+            "{target}"
+        );
+    }
+    let in_box =
+        format!("/sta/v1.1/Observations?$filter=st_within(FeatureOfInterest/feature,{polygon})");
+    assert_eq!(fetch_entities(&cluster, &in_box).len(), 2 * rows.len());
+
+    let expand = "$select=name&$expand=Datastreams($select=id;$top=1;$expand=Observations($top=1;$orderby=phenomenonTime desc))";
+    let things = fetch_entities(&cluster, &format!("/sta/v1.1/Things?{expand}"));
+    let latest = &things[1]["Datastreams"][0]["Observations"][0];
+    assert_eq!(
+        (&latest["phenomenonTime"], &latest["result"]),
+        (timestamps.last().unwrap(), &rows.last().unwrap()["value"])
+    );
+    assert_eq!(
+        fetch_ok(&cluster, latest["@iot.selfLink"].as_str().unwrap()).parse_json()["@iot.id"],
+        latest["@iot.id"]
+    );
+    assert_eq!(
+        fetch_entities(
+            &cluster,
+            things[1]["Datastreams@iot.nextLink"].as_str().unwrap()
+        )[0]["@iot.id"],
+        "a:1"
+    );
+
+    for target in [
+        "/sta/v1.1/Things?$filter=length(name) gt 1",
+        "/sta/v1.1/Things?$search=a",
+        "/api/v1/readings?sensor=a&verdikt=verified",
+    ] {
+        assert_eq!(
+            send_request(&cluster, target).parse_json()["error"]["code"],
+            "unsupported_query",
+            "{target}"
+        );
+    }
+    assert_eq!(
+        send_request(&cluster, "/sta/v1.1/Things('007')/Datastreams('a:0')").status,
+        404
+    );
+}
