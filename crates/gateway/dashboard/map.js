@@ -17,6 +17,7 @@ const LABELS = {
   warning: ["silent", "degraded"],
   declared: ["compromised", "captured"],
 };
+const STATION_ZOOM_FACTOR = 5;
 const HIT_RADIUS_PX = 10;
 const MARGIN_PX = 34;
 const DRAG_THRESHOLD_PX = 4;
@@ -60,6 +61,7 @@ function computeBounds(markers) {
 export class MapView {
   #canvas = /** @type {HTMLCanvasElement} */ (getElement("map"));
   /** @type {Marker[]} */ #markers = [];
+  /** @type {{isStation: boolean, state: State, markers: Marker[]}[]} */ #groups = [];
   /** @type {Set<string>} */ #declaredSensors = new Set();
   /** @type {string | undefined} */ #selectedSensor;
   #view = { scale: 1, offsetX: 0, offsetY: 0, fittedScale: 1 };
@@ -82,9 +84,16 @@ export class MapView {
     this.#canvas.addEventListener("pointerleave", (event) => this.#showTooltip(undefined, event));
     this.#canvas.addEventListener("click", (event) => {
       const marker = this.#findMarker(event);
-      if (marker && !marker.isStation && dragDistance < DRAG_THRESHOLD_PX) onSelect(marker.id);
+      if (!marker || dragDistance >= DRAG_THRESHOLD_PX) return;
+      if (marker.isStation) this.#zoomView(STATION_ZOOM_FACTOR, event);
+      else onSelect(marker.id);
     });
-    this.#canvas.addEventListener("wheel", (event) => this.#handleWheel(event), { passive: false });
+    /** @param {WheelEvent} event */
+    const handleWheel = (event) => {
+      event.preventDefault();
+      this.#zoomView(Math.exp(-event.deltaY / 400), event);
+    };
+    this.#canvas.addEventListener("wheel", handleWheel, { passive: false });
     getElement("map-reset").addEventListener("click", () => this.#fitView());
     new ResizeObserver(() => this.#fitView()).observe(this.#canvas);
   }
@@ -99,13 +108,13 @@ export class MapView {
     const note = unlocatedCount > 0 ? `; ${formatCount(unlocatedCount)} without coordinates are drawn as a grid` : "";
     getElement("map-caption").textContent = counts + note;
     if (isFirstLoad) this.#fitView();
-    this.#renderLegend();
+    this.#groupMarkers();
   }
 
   /** Declarations are polled more often than health, so they override a marker's state. @param {Set<string>} sensors */
   setDeclaredSensors(sensors) {
     this.#declaredSensors = sensors;
-    this.#renderLegend();
+    this.#groupMarkers();
   }
 
   /** @param {string | undefined} sensor */
@@ -119,26 +128,30 @@ export class MapView {
     return !marker.isStation && this.#declaredSensors.has(marker.id) ? "declared" : marker.state;
   }
 
-  /** @param {boolean} isStation @param {State} state */
-  #listMarkers(isStation, state) {
-    return this.#markers.filter((marker) => marker.isStation === isStation && this.#getState(marker) === state);
-  }
-
   /** @param {{x: number, y: number}} point */
   #toPixels({ x, y }) {
     return [x * this.#view.scale + this.#view.offsetX, y * this.#view.scale + this.#view.offsetY];
   }
 
-  #renderLegend() {
-    const entries = [false, true].flatMap((isStation) =>
-      STATES.flatMap((state) => {
-        const count = this.#listMarkers(isStation, state).length;
-        const noun = (isStation ? "station" : "sensor") + (count === 1 ? "" : "s");
-        const text = `${formatCount(count)} ${noun} ${LABELS[state][Number(isStation)]}`;
-        return count > 0 ? [createLegendEntry(isStation ? `square ${state}` : state, text)] : [];
-      }),
-    );
+  /** Groups the markers by kind and state, in drawing order, and renders the legend. */
+  #groupMarkers() {
+    const groups = [false, true]
+      .flatMap((isStation) =>
+        STATES.map((state) => {
+          const markers = this.#markers.filter(
+            (marker) => marker.isStation === isStation && this.#getState(marker) === state,
+          );
+          return { isStation, state, markers };
+        }),
+      )
+      .filter(({ markers }) => markers.length > 0);
+    const entries = groups.map(({ isStation, state, markers }) => {
+      const noun = (isStation ? "station" : "sensor") + (markers.length === 1 ? "" : "s");
+      const text = `${formatCount(markers.length)} ${noun} ${LABELS[state][Number(isStation)]}`;
+      return createLegendEntry(isStation ? `square ${state}` : state, text);
+    });
     getElement("map-legend").replaceChildren(...entries);
+    this.#groups = groups.sort((left, right) => STATES.indexOf(left.state) - STATES.indexOf(right.state));
     this.#scheduleDraw();
   }
 
@@ -154,14 +167,10 @@ export class MapView {
     this.#scheduleDraw();
   }
 
-  /** @param {WheelEvent} event */
-  #handleWheel(event) {
-    event.preventDefault();
+  /** Zooms around the position of `event`. @param {number} factor @param {MouseEvent} event */
+  #zoomView(factor, event) {
     const view = this.#view;
-    const scale = Math.min(
-      Math.max(view.scale * Math.exp(-event.deltaY / 400), view.fittedScale / 2),
-      view.fittedScale * 1e4,
-    );
+    const scale = Math.min(Math.max(view.scale * factor, view.fittedScale / 2), view.fittedScale * 1e4);
     view.offsetX = event.offsetX - ((event.offsetX - view.offsetX) * scale) / view.scale;
     view.offsetY = event.offsetY - ((event.offsetY - view.offsetY) * scale) / view.scale;
     view.scale = scale;
@@ -184,7 +193,7 @@ export class MapView {
   #showTooltip(marker, event) {
     const tooltip = getElement("map-tooltip");
     tooltip.hidden = !marker;
-    this.#canvas.style.cursor = marker && !marker.isStation ? "pointer" : "grab";
+    this.#canvas.style.cursor = marker ? (marker.isStation ? "zoom-in" : "pointer") : "grab";
     if (!marker) return;
     tooltip.textContent = `${marker.id}: ${LABELS[this.#getState(marker)][Number(marker.isStation)]}`;
     Object.assign(tooltip.style, { left: `${event.offsetX + 12}px`, top: `${event.offsetY + 12}px` });
@@ -209,14 +218,12 @@ export class MapView {
     const zoom = this.#view.scale / this.#view.fittedScale;
     const sensorRadius = Math.min(Math.max((zoom * 90) / Math.sqrt(this.#markers.length), 0.7), 4.5);
     context.strokeStyle = getColor("text");
-    for (const isStation of [false, true]) {
-      for (const state of STATES) {
-        context.fillStyle = getColor(state);
-        const radius = isStation || state === "declared" ? Math.max(sensorRadius + 1, 3) : sensorRadius;
-        for (const marker of this.#listMarkers(isStation, state)) {
-          const [x, y] = this.#toPixels(marker);
-          if (x >= 0 && y >= 0 && x <= clientWidth && y <= clientHeight) drawMarker(context, x, y, radius, isStation);
-        }
+    for (const { isStation, state, markers } of this.#groups) {
+      context.fillStyle = getColor(state);
+      const radius = isStation || state === "declared" ? Math.max(sensorRadius + 1, 3) : sensorRadius;
+      for (const marker of markers) {
+        const [x, y] = this.#toPixels(marker);
+        if (x >= 0 && y >= 0 && x <= clientWidth && y <= clientHeight) drawMarker(context, x, y, radius, isStation);
       }
     }
     const selected = this.#markers.find((marker) => !marker.isStation && marker.id === this.#selectedSensor);
