@@ -94,18 +94,22 @@ impl Node {
         self.applied_record_count = self.shared.registry().len();
         let mut previous = std::mem::take(&mut self.notaries);
         for cell in list_own_cells(&self.shared) {
+            let mut was_caught_up = false;
             if let Some(mut notary) = previous.remove(&cell) {
                 if notary.adapt_to_registry(&self.shared) {
                     self.notaries.insert(cell, notary);
                     continue;
                 }
+                was_caught_up = notary.is_caught_up();
                 notary.close(&mut self.shared)?;
             }
             self.next_incarnation = self.next_incarnation.wrapping_add(1);
-            self.notaries.extend(
-                Notary::open(&mut self.shared, cell, self.next_incarnation)?
-                    .map(|notary| (cell, notary)),
-            );
+            if let Some(mut notary) = Notary::open(&mut self.shared, cell, self.next_incarnation)? {
+                if was_caught_up {
+                    notary.skip_straggler_wait();
+                }
+                self.notaries.insert(cell, notary);
+            }
         }
         previous
             .into_values()

@@ -4,6 +4,7 @@
 //! are all that the ordering rule needs of them.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// Consecutive closed indices, with the timestamps of the first and the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +17,7 @@ pub struct ClosedRange {
 
 /// Disjoint, non-adjacent ranges in ascending order.
 #[derive(Clone, Debug, Default)]
-pub struct ClosedRanges(Vec<ClosedRange>);
+pub struct ClosedRanges(SmallVec<[ClosedRange; 1]>);
 
 impl ClosedRanges {
     pub fn as_slice(&self) -> &[ClosedRange] {
@@ -24,6 +25,7 @@ impl ClosedRanges {
     }
 
     /// Returns the range that contains `index`.
+    #[inline]
     pub fn find(&self, index: u32) -> Option<&ClosedRange> {
         self.0
             .get(self.0.partition_point(|range| range.last_index < index))
@@ -46,7 +48,8 @@ impl ClosedRanges {
                 last_ms: range.last_ms.max(other.last_ms),
             };
         }
-        self.0.splice(start..end, [range]);
+        self.0.drain(start..end);
+        self.0.insert(start, range);
     }
 
     /// Returns the least and greatest timestamp that the closed ranges allow at the open `index`.

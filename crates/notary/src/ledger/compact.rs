@@ -4,14 +4,13 @@
 //! indices with one delay: `count, index gap, zigzag(received_s - timestamp_ms / 1000)`, all
 //! varints. A count of 0 ends the leaf.
 
-use pastnet_evidence::{LeafRef, LeafWriter};
+use pastnet_evidence::{LeafRef, is_certified};
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 
 use super::Ledger;
+use super::resolved::{Entry, ResolvedLeaves};
 use super::row::{Row, flag};
-use super::series::Series;
-use super::testimony::MAX_TESTIMONY_READINGS;
-use crate::packed::{push_item, push_varint};
+use crate::packed::push_varint;
 
 struct Run {
     first_index: u64,
@@ -59,71 +58,77 @@ pub fn encode_compact_leaves(leaves: &[LeafRef<'_>]) -> Vec<u8> {
 }
 
 impl Ledger {
-    /// Rebuilds the packed leaves of a testimony from the likeliest local reading at each index.
-    /// The caller checks the result against the signed root.
-    pub fn rebuild_leaves(&self, compact: &[u8]) -> Option<Vec<u8>> {
+    /// Rebuilds the `leaves` of a testimony from the likeliest local reading at each index, or
+    /// returns `None` if a reading is missing. The caller checks the result against the signed root.
+    pub fn rebuild_leaves(&self, compact: &[u8], leaves: &mut ResolvedLeaves) -> Option<()> {
+        leaves.clear();
         let mut reader = ByteReader::new(compact);
-        let mut leaves = Vec::new();
-        let mut number = 0usize;
-        let mut remaining = MAX_TESTIMONY_READINGS;
+        let mut previous_number: Option<usize> = None;
+        let mut entries = Vec::new();
         while !reader.is_empty() {
-            number = number.checked_add(reader.read_varint().ok()?)?;
-            let series = self.series.get(number)?;
-            let mut leaf = LeafWriter::new(series.sensor);
-            let mut next_index = 0u64;
-            loop {
-                let count: usize = reader.read_varint().ok()?;
-                if count == 0 {
-                    break;
-                }
-                remaining = remaining.checked_sub(count)?;
-                let first_index = next_index + u64::from(reader.read_varint::<u32>().ok()?);
+            let number = previous_number
+                .unwrap_or(0)
+                .checked_add(reader.read_varint().ok()?)?;
+            let series = self
+                .series
+                .get(number)
+                .filter(|_| previous_number.replace(number) != Some(number))?;
+            let (mut next_index, mut position) = (0u32, usize::MAX);
+            entries.clear();
+            while let count @ 1.. = reader.read_varint::<u16>().ok()? {
+                let first_index = next_index.checked_add(reader.read_varint().ok()?)?;
                 let delay_s = decode_zigzag(reader.read_varint().ok()?);
-                next_index = first_index + count as u64;
-                let (first_index, last_index) = (
-                    u32::try_from(first_index).ok()?,
-                    u32::try_from(next_index - 1).ok()?,
-                );
-                let mut found_count = 0;
-                for row in self.list_likeliest_rows(series, first_index, last_index) {
-                    let received_s = ((row.timestamp_ms / 1000) as i64).checked_add(delay_s)?;
-                    leaf.push(
-                        row.reading(),
-                        u32::try_from(received_s).ok().filter(|time| *time != 0)?,
-                    );
-                    found_count += 1;
+                next_index = first_index.checked_add(count.into())?;
+                if series
+                    .rows
+                    .get(position)
+                    .is_none_or(|row| row.index != first_index)
+                {
+                    position = series.find_position(first_index);
                 }
-                if found_count != count {
-                    return None;
+                for index in first_index..next_index {
+                    let (chosen, end) = self.find_likeliest_row(&series.rows, position, index)?;
+                    let received_s =
+                        ((series.rows[chosen].timestamp_ms / 1000) as i64).checked_add(delay_s)?;
+                    let received_s = u32::try_from(received_s)
+                        .ok()
+                        .filter(|time| is_certified(*time))?;
+                    entries.push(Entry {
+                        position: chosen as u32,
+                        received_s,
+                    });
+                    position = end;
                 }
             }
-            if leaf.is_empty() {
+            if entries.is_empty() || leaves.push_leaf(series, &entries) < entries.len() {
                 return None;
             }
-            push_item(&mut leaves, &leaf.finish());
         }
-        Some(leaves)
+        Some(())
     }
 
-    fn list_likeliest_rows<'a>(
-        &self,
-        series: &'a Series,
-        first_index: u32,
-        last_index: u32,
-    ) -> impl Iterator<Item = &'a Row> {
-        let rules = self.rules;
-        series
-            .get_rows(first_index, last_index)
-            .chunk_by(|left, right| left.index == right.index)
-            .filter_map(move |rivals| match rivals {
-                [only] => Some(only),
-                _ => rivals.iter().max_by_key(|row| {
-                    (
-                        rules.is_fixed(row),
-                        row.attested.count_ones(),
-                        !row.has(flag::VARIANT),
-                    )
-                }),
-            })
+    /// Returns the position of the best supported of the rows with `index`, which start at `start`,
+    /// and the position after them.
+    #[inline]
+    fn find_likeliest_row(&self, rows: &[Row], start: usize, index: u32) -> Option<(usize, usize)> {
+        rows.get(start).filter(|row| row.index == index)?;
+        if rows.get(start + 1).is_none_or(|row| row.index != index) {
+            return Some((start, start + 1));
+        }
+        let end = start
+            + rows[start..]
+                .iter()
+                .take_while(|row| row.index == index)
+                .count();
+        let readings = (start..end).filter(|position| !rows[*position].has(flag::VARIANT));
+        Some((
+            readings.max_by_key(|position| {
+                (
+                    self.rules.is_fixed(&rows[*position]),
+                    rows[*position].attested.count_ones(),
+                )
+            })?,
+            end,
+        ))
     }
 }

@@ -9,6 +9,7 @@ mod compact;
 mod listing;
 mod pruning;
 mod repair;
+mod resolved;
 mod row;
 mod search;
 mod series;
@@ -16,6 +17,7 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 mod vouch;
+mod witness;
 
 use pastnet_evidence::Registry;
 use pastnet_protocol::{CellId, Quorum, SensorId, SlotSecret, WindowLayout};
@@ -24,10 +26,13 @@ pub(crate) use self::admission::Admission;
 pub use self::closed::ClosedRange;
 pub use self::compact::encode_compact_leaves;
 pub use self::repair::IndexRange;
+pub(crate) use self::resolved::{
+    MAX_TESTIMONY_BYTES, MAX_TESTIMONY_LEAF_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,
+};
 pub use self::row::Supplier;
 pub(crate) use self::row::{Row, flag};
 pub(crate) use self::series::Series;
-pub(crate) use self::testimony::{Attester, MAX_TESTIMONY_LEAF_BYTES, MAX_TESTIMONY_READINGS};
+pub(crate) use self::testimony::Attester;
 
 use self::allowance::Allowances;
 
@@ -155,7 +160,15 @@ impl Ledger {
     }
 
     fn queue_series(&mut self, number: usize) {
-        if !std::mem::replace(&mut self.series[number].is_queued, true) {
+        let series = &mut self.series[number];
+        if !series.is_queued
+            && series
+                .open_windows
+                .iter()
+                .rev()
+                .any(|window| window.is_changed)
+        {
+            series.is_queued = true;
             self.changed_series.push(number as u32);
         }
     }

@@ -168,7 +168,8 @@ impl Ledger {
         let mut rows = std::mem::take(&mut series.rows);
         let mut is_reading_removed = false;
         let mut charges = series.charges;
-        self.row_count -= rows.len();
+        let (row_count, reference_count) = (rows.len(), series.evidence.len());
+        self.row_count -= row_count;
         rows.retain_mut(|row| {
             if !row.has(flag::VARIANT) {
                 is_reading_removed = is_removed(series, row);
@@ -179,7 +180,9 @@ impl Ledger {
             !is_reading_removed
         });
         self.row_count += rows.len();
-        rows.shrink_to(2 * rows.len());
+        // The next seal interval probably needs as many rows, and regrowing costs copies and page faults.
+        rows.shrink_to(row_count + row_count / 4);
+        series.last_index = rows.last().map(|row| row.index);
         (series.rows, series.charges) = (rows, charges);
         let mut evidence = std::mem::take(&mut series.evidence);
         evidence.retain(|reference| {
@@ -188,7 +191,7 @@ impl Ledger {
                 .iter()
                 .any(|row| row.attested != 0)
         });
-        evidence.shrink_to(2 * evidence.len());
+        evidence.shrink_to(reference_count + reference_count / 4);
         series.evidence = evidence;
     }
 }

@@ -150,6 +150,11 @@ impl Row {
         if !self.is_certified(quorum) {
             return None;
         }
+        if let ReceiveTimes::Narrow { base_s, offsets } = self.times
+            && offsets == [0; NARROW_SLOTS]
+        {
+            return Some(base_s);
+        }
         let mut times = [0; MAX_SLOTS];
         let mut time_count = 0;
         for slot in iterate_slots(self.attested) {

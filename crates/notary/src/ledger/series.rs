@@ -3,39 +3,45 @@
 use std::ops::Range;
 
 use pastnet_protocol::{LinkKey, ReadingRef, SensorId, WindowLayout, WitnessCursor};
+use smallvec::SmallVec;
 
 use super::allowance::SensorCharges;
 use super::closed::ClosedRanges;
 use super::row::{Row, flag};
 
 /// The unsealed candidates of one sensor, and what remains of its pruned ones.
+///
+/// The fields that every frame uses come first, so that they share few cache lines.
+#[repr(C, align(64))]
 pub struct Series {
     pub sensor: SensorId,
     pub layout: WindowLayout,
-    pub sample_period_ms: u64,
     /// False while the registry has no valid definition, which stops new frames.
     pub is_defined: bool,
-    pub link_key: LinkKey,
-    /// The chain position after the last validated window, derived on first use.
-    pub cursor: Option<WitnessCursor>,
+    /// The index of the last row. A new block is then appended without reading any row.
+    pub last_index: Option<u32>,
     /// Ordered by index, timestamp and payload. A variant follows the row with its reading.
     pub rows: Vec<Row>,
+    pub link_key: LinkKey,
+    /// The latest timestamp in a window whose witness was valid.
+    pub last_witnessed_ms: u64,
     pub closed: ClosedRanges,
+    /// The latest timestamp of a vouched or certified reading.
+    pub last_reading_ms: u64,
+    /// No row above this index is vouched for, certified or sealed.
+    pub last_fixed_index: u32,
+    /// True while the sensor is in the ledger's queue of series with changed windows.
+    pub is_queued: bool,
     /// This slot's windows that have rows but no vouch, in ascending order.
-    pub open_windows: Vec<OpenWindow>,
+    pub open_windows: SmallVec<[OpenWindow; 2]>,
+    pub charges: SensorCharges,
     /// The stored testimony that covers the rows.
     pub evidence: Vec<EvidenceReference>,
     /// Vouches that the next testimony will carry.
     pub unsigned_vouches: Vec<Vouch>,
-    pub charges: SensorCharges,
-    /// No row above this index is vouched for, certified or sealed.
-    pub last_fixed_index: u32,
-    /// The latest timestamp in a window whose witness was valid.
-    pub last_witnessed_ms: u64,
-    /// The latest timestamp of a vouched or certified reading.
-    pub last_reading_ms: u64,
-    /// True while the sensor is in the ledger's queue of series with changed windows.
-    pub is_queued: bool,
+    pub sample_period_ms: u64,
+    /// The chain position after the last validated window, derived on first use.
+    pub cursor: Option<WitnessCursor>,
 }
 
 /// A window of this slot that awaits blocks, a matching witness or the clock.
@@ -47,7 +53,7 @@ pub struct OpenWindow {
     pub updated_ms: u64,
     /// Repair requests since the last change.
     pub repair_count: u8,
-    /// True if the window has changed since it was last evaluated.
+    /// True if the window may be complete and has changed since it was last evaluated.
     pub is_changed: bool,
 }
 
@@ -87,8 +93,9 @@ impl Series {
             link_key,
             cursor: None,
             rows: Vec::new(),
+            last_index: None,
             closed: ClosedRanges::default(),
-            open_windows: Vec::new(),
+            open_windows: SmallVec::new(),
             evidence: Vec::new(),
             unsigned_vouches: Vec::new(),
             charges: SensorCharges::default(),
@@ -99,12 +106,24 @@ impl Series {
         }
     }
 
+    /// Reads each cache line that storing a block needs. A loop of these over a batch overlaps
+    /// the cache misses, which storing would take one after another.
+    #[inline]
+    pub fn prefetch(&self) {
+        std::hint::black_box((
+            self.last_index,
+            self.last_fixed_index,
+            self.open_windows.len(),
+            self.charges[0],
+        ));
+    }
+
     /// Returns the position of the first row whose index is at least `index`.
+    #[inline]
     pub fn find_position(&self, index: u32) -> usize {
         let Some(distance) = self
-            .rows
-            .last()
-            .and_then(|last| last.index.checked_sub(index))
+            .last_index
+            .and_then(|last_index| last_index.checked_sub(index))
         else {
             return self.rows.len();
         };
@@ -119,6 +138,7 @@ impl Series {
     }
 
     /// Returns the positions of the rows from `first_index` to `last_index` inclusive.
+    #[inline]
     pub fn find_range(&self, first_index: u32, last_index: u32) -> Range<usize> {
         let start = self.find_position(first_index);
         start
@@ -130,11 +150,13 @@ impl Series {
     }
 
     /// Returns the rows from `first_index` to `last_index` inclusive.
+    #[inline]
     pub fn get_rows(&self, first_index: u32, last_index: u32) -> &[Row] {
         &self.rows[self.find_range(first_index, last_index)]
     }
 
     /// Returns the position of the first row with `reading`, or else the position to insert it at.
+    #[inline]
     pub fn find_reading(&self, reading: ReadingRef<'_>) -> Result<usize, usize> {
         let mut position = self.find_position(reading.index);
         while let Some(row) = self
@@ -154,6 +176,7 @@ impl Series {
     }
 
     /// Like [`Self::find_reading`], but tries `hint` first.
+    #[inline]
     pub fn find_reading_near(&self, reading: ReadingRef<'_>, hint: usize) -> Result<usize, usize> {
         match self.rows.get(hint) {
             Some(row) if !row.has(flag::VARIANT) && row.reading() == reading => Ok(hint),
@@ -162,7 +185,9 @@ impl Series {
     }
 
     /// Inserts `row` at `position`, and marks the window of `slot` that contains it as changed.
+    #[inline]
     pub fn insert_row(&mut self, position: usize, row: Row, slot: u8, monotonic_ms: u64) {
+        self.last_index = self.last_index.max(Some(row.index));
         self.mark_changed(row.index, slot, monotonic_ms);
         if self.rows.len() == self.rows.capacity() {
             // Doubling would leave a third of the largest allocation of a station unused.
@@ -182,6 +207,7 @@ impl Series {
     }
 
     /// Opens or renews the window of `slot` that contains `index`.
+    #[inline]
     pub fn mark_changed(&mut self, index: u32, slot: u8, monotonic_ms: u64) {
         let position = match self.open_windows.last() {
             Some(last) if index < last.first_index => self
@@ -198,7 +224,7 @@ impl Series {
             *window = OpenWindow {
                 updated_ms: monotonic_ms,
                 repair_count: 0,
-                is_changed: true,
+                is_changed: self.last_index >= Some(window.last_index),
                 ..*window
             };
         } else if let Some((first_index, last_index)) = self.layout.get_window(slot, index) {
@@ -207,13 +233,14 @@ impl Series {
                 last_index,
                 updated_ms: monotonic_ms,
                 repair_count: 0,
-                is_changed: true,
+                is_changed: self.last_index >= Some(last_index),
             };
             self.open_windows.insert(position, window);
         }
     }
 
     /// Records that the row at `position` is now vouched for, certified or sealed.
+    #[inline]
     pub fn note_fixed(&mut self, position: usize) {
         self.last_fixed_index = self.last_fixed_index.max(self.rows[position].index);
         self.last_reading_ms = self.last_reading_ms.max(self.rows[position].timestamp_ms);

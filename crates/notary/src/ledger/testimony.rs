@@ -2,20 +2,13 @@
 
 use std::ops::Range;
 
-use pastnet_evidence::{LeafRef, LeafWriter};
-use pastnet_protocol::MAX_PAYLOAD_BYTES;
+use pastnet_evidence::LeafRef;
 
 use super::allowance::SensorCharges;
+use super::resolved::{Entry, ResolvedLeaves};
 use super::row::{Row, Supplier, flag};
 use super::series::EvidenceReference;
 use super::{Arrival, Ledger};
-use crate::packed::push_item;
-
-/// The most readings under one signature.
-pub const MAX_TESTIMONY_READINGS: usize = 16_384;
-/// The longest leaf of a testimony, which bounds the evidence for one reading.
-pub const MAX_TESTIMONY_LEAF_BYTES: usize = 16 << 10;
-const MAX_ENTRY_BYTES: usize = MAX_PAYLOAD_BYTES + 32;
 
 /// What the registry says about the signer of one testimony.
 #[derive(Clone, Debug)]
@@ -29,49 +22,57 @@ pub struct Attester {
     pub is_trusted: bool,
 }
 
+/// What one testimony has done to the rows so far.
+#[derive(Default)]
+struct Effect {
+    has_changed: bool,
+    entry_count: usize,
+    /// Entries that added the signer's slot to a row.
+    new_entry_count: usize,
+}
+
 impl Ledger {
     /// Returns the number of vouches that no testimony carries yet.
     pub fn unsigned_vouch_count(&self) -> usize {
         self.unsigned_vouch_count
     }
 
-    /// Removes up to [`MAX_TESTIMONY_READINGS`] unsigned vouches and returns them as a packed list of leaves.
-    pub fn take_vouches(&mut self) -> Vec<u8> {
-        let mut leaves = Vec::new();
-        let mut remaining = MAX_TESTIMONY_READINGS;
+    /// Moves as many unsigned vouches as fit one testimony into `leaves`.
+    pub fn take_vouches(&mut self, leaves: &mut ResolvedLeaves) {
+        leaves.clear();
+        let mut entries = Vec::new();
         for series in self
             .series
             .iter_mut()
             .filter(|series| !series.unsigned_vouches.is_empty())
         {
             let mut vouches = std::mem::take(&mut series.unsigned_vouches);
+            self.unsigned_vouch_count -= vouches.len();
             vouches.sort_unstable_by_key(|vouch| vouch.index);
-            let mut leaf = LeafWriter::new(series.sensor);
-            let mut taken_count = 0;
-            for vouch in vouches.iter().take(remaining) {
-                if leaf.as_bytes().len() + MAX_ENTRY_BYTES > MAX_TESTIMONY_LEAF_BYTES {
-                    break;
-                }
-                let rivals = series.get_rows(vouch.index, vouch.index);
-                if let Some(row) = rivals
-                    .iter()
-                    .find(|row| row.has(flag::VOUCHED) && !row.has(flag::SEALED))
-                {
-                    leaf.push(row.reading(), vouch.received_s);
-                }
-                taken_count += 1;
-            }
-            series.unsigned_vouches = vouches.split_off(taken_count);
-            remaining -= taken_count;
-            self.unsigned_vouch_count -= taken_count;
-            if !leaf.is_empty() {
-                push_item(&mut leaves, &leaf.finish());
-            }
-            if remaining == 0 {
-                break;
-            }
+            entries.clear();
+            let mut hint = usize::MAX;
+            // A vouch whose reading has been sealed meanwhile needs no testimony.
+            vouches.retain(|vouch| {
+                let is_vouched = |position: &usize| {
+                    series.rows.get(*position).is_some_and(|row| {
+                        row.index == vouch.index
+                            && row.flags & (flag::VOUCHED | flag::SEALED) == flag::VOUCHED
+                    })
+                };
+                let position = Some(hint)
+                    .filter(is_vouched)
+                    .or_else(|| series.find_range(vouch.index, vouch.index).find(is_vouched));
+                hint = position.map_or(hint, |position| position + 1);
+                entries.extend(position.map(|position| Entry {
+                    position: position as u32,
+                    received_s: vouch.received_s,
+                }));
+                position.is_some()
+            });
+            vouches.drain(..leaves.push_leaf(series, &entries));
+            self.unsigned_vouch_count += vouches.len();
+            series.unsigned_vouches = vouches;
         }
-        leaves
     }
 
     /// Returns true if the slot may add another testimony.
@@ -83,19 +84,97 @@ impl Ledger {
             )
     }
 
-    /// Records one leaf of the verified testimony `number`, and returns how many rows gained a slot,
-    /// or `None` if no row changed.
+    /// Records the verified testimony `number`, and returns true if that changed a row.
     ///
     /// The entry of a reading without a row creates one only if `may_create_rows`.
-    pub fn apply_leaf(
+    pub fn apply_leaves(
         &mut self,
-        leaf: &LeafRef<'_>,
+        leaves: &[LeafRef<'_>],
         attester: &Attester,
         number: u32,
         may_create_rows: bool,
         arrival: Arrival,
-    ) -> Option<usize> {
-        let series_number = self.find_number(leaf.sensor())?;
+    ) -> bool {
+        let mut effect = Effect::default();
+        let mut entries = Vec::new();
+        for leaf in leaves {
+            effect.entry_count += leaf.len();
+            let Some(series_number) = self.find_number(leaf.sensor()) else {
+                continue;
+            };
+            let row_count = self.row_count;
+            let series = &mut self.series[series_number];
+            let mut hint = usize::MAX;
+            entries.clear();
+            // Readings ascend, so an insertion never moves a row that is already in `entries`.
+            for (reading, received_s) in leaf
+                .iter()
+                .filter(|(reading, _)| attester.timestamps.contains(&reading.timestamp_ms))
+            {
+                let position = match series.find_reading_near(reading, hint) {
+                    Ok(position) => position,
+                    Err(_) if !may_create_rows || series.closed.find(reading.index).is_some() => {
+                        continue;
+                    }
+                    Err(position) => {
+                        let mut row = Row::new(
+                            reading,
+                            None,
+                            Supplier::Testimony(attester.slot),
+                            arrival.stored_s,
+                        );
+                        self.allowances.charge(&mut row, &mut series.charges);
+                        series.insert_row(position, row, self.rules.slot, arrival.monotonic_ms);
+                        self.row_count += 1;
+                        position
+                    }
+                };
+                hint = position + 1;
+                entries.push(Entry {
+                    position: position as u32,
+                    received_s,
+                });
+            }
+            if self.row_count > row_count {
+                self.queue_series(series_number);
+            }
+            self.attest_rows(series_number, &entries, attester, number, &mut effect);
+        }
+        self.settle_effect(effect, attester.slot)
+    }
+
+    /// Like [`Self::apply_leaves`], for leaves that were built from the present rows.
+    pub fn apply_resolved(
+        &mut self,
+        leaves: &ResolvedLeaves,
+        attester: &Attester,
+        number: u32,
+    ) -> bool {
+        let mut effect = Effect::default();
+        for (series_number, entries) in leaves.list_leaves() {
+            effect.entry_count += entries.len();
+            self.attest_rows(series_number, entries, attester, number, &mut effect);
+        }
+        self.settle_effect(effect, attester.slot)
+    }
+
+    /// Charges the signer for the entries that added no slot to a row, if the testimony is stored.
+    fn settle_effect(&mut self, effect: Effect, slot: u8) -> bool {
+        if effect.has_changed {
+            self.allowances
+                .charge_repetitions(slot, (effect.entry_count - effect.new_entry_count) as u32);
+        }
+        effect.has_changed
+    }
+
+    fn attest_rows(
+        &mut self,
+        series_number: usize,
+        entries: &[Entry],
+        attester: &Attester,
+        number: u32,
+        effect: &mut Effect,
+    ) {
         let (quorum, series) = (self.rules.quorum, &mut self.series[series_number]);
         let vouch_flag = match attester {
             Attester { is_own: true, .. } => flag::VOUCHED,
@@ -106,80 +185,53 @@ impl Ledger {
             } if *slot == self.rules.slot => flag::INHERITED,
             _ => 0,
         };
+        let slot_bit = 1 << attester.slot;
         let mut reference: Option<EvidenceReference> = None;
-        let mut has_new_rows = false;
-        let mut new_entry_count = 0;
-        let mut next_position = usize::MAX;
-        for (reading, received_s) in leaf
-            .iter()
-            .filter(|(reading, _)| attester.timestamps.contains(&reading.timestamp_ms))
+        for &Entry {
+            position,
+            received_s,
+        } in entries
         {
-            let position = match series.find_reading_near(reading, next_position) {
-                Ok(position) => position,
-                Err(_) if !may_create_rows || series.closed.find(reading.index).is_some() => {
-                    continue;
-                }
-                Err(position) => {
-                    let mut row = Row::new(
-                        reading,
-                        None,
-                        Supplier::Testimony(attester.slot),
-                        arrival.stored_s,
-                    );
-                    self.allowances.charge(&mut row, &mut series.charges);
-                    series.insert_row(position, row, self.rules.slot, arrival.monotonic_ms);
-                    self.row_count += 1;
-                    has_new_rows = true;
-                    position
-                }
-            };
-            next_position = position + 1;
-            let row = &mut series.rows[position];
-            let gains_trust = attester.is_trusted && row.trusted & (1 << attester.slot) == 0;
-            let gains_vouch = row.flags & vouch_flag != vouch_flag;
-            if row.has(flag::SEALED)
-                || !(row.is_improved_by(attester.slot, received_s) || gains_trust || gains_vouch)
+            let row = &mut series.rows[position as usize];
+            let is_new = row.attested & slot_bit == 0;
+            let is_informative = is_new
+                || row.is_improved_by(attester.slot, received_s)
+                || (attester.is_trusted && row.trusted & slot_bit == 0)
+                || row.flags & vouch_flag != vouch_flag;
+            if !is_informative
+                || row.has(flag::SEALED)
+                || !attester.timestamps.contains(&row.timestamp_ms)
             {
                 continue;
             }
-            new_entry_count += usize::from(row.get_time(attester.slot).is_none());
-            let was_certified = row.is_certified(quorum);
             row.add_testimony(attester.slot, received_s, attester.is_trusted);
             row.flags |= vouch_flag;
-            if attester.is_own || row.attested.count_ones() > u32::from(quorum.k) {
+            let slot_count = row.attested.count_ones() as usize;
+            if attester.is_own || slot_count > usize::from(quorum.k) {
                 self.allowances.release(row, &mut series.charges);
-            }
-            let is_newly_certified = !was_certified && row.is_certified(quorum);
-            if is_newly_certified {
-                self.certified_count += 1;
-                self.counters.certified_readings += 1;
-            }
-            if is_newly_certified || vouch_flag != 0 {
-                series.note_fixed(position);
             }
             reference
                 .get_or_insert(EvidenceReference {
                     number,
-                    first_index: reading.index,
+                    first_index: row.index,
                     last_index: 0,
                 })
-                .last_index = reading.index;
+                .last_index = row.index;
+            let is_newly_certified = is_new && slot_count == quorum.size();
+            effect.new_entry_count += usize::from(is_new);
+            self.certified_count += usize::from(is_newly_certified);
+            self.counters.certified_readings += u64::from(is_newly_certified);
+            if is_newly_certified || vouch_flag != 0 {
+                series.note_fixed(position as usize);
+            }
         }
         if let Some(reference) = reference {
             if series.evidence.len() == series.evidence.capacity() {
                 series.evidence.reserve_exact(8 + series.evidence.len() / 4);
             }
             series.evidence.push(reference);
+            effect.has_changed = true;
         }
-        if has_new_rows {
-            self.queue_series(series_number);
-        }
-        reference.map(|_| new_entry_count)
-    }
-
-    /// Counts entries of a stored testimony that added no slot to any row against their signer.
-    pub fn charge_repetitions(&mut self, slot: u8, entry_count: usize) {
-        self.allowances.charge_repetitions(slot, entry_count as u32);
     }
 
     /// Gives each reading of `leaf` an unsealed row, free of any allowance, because its certificate follows.

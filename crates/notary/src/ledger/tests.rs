@@ -94,9 +94,15 @@ fn deliver_promptly(ledger: &mut Ledger, indices: std::ops::RangeInclusive<u32>)
     }
 }
 
+fn take_leaves(ledger: &mut Ledger) -> Vec<u8> {
+    let mut leaves = ResolvedLeaves::default();
+    ledger.take_vouches(&mut leaves);
+    leaves.as_bytes().to_vec()
+}
+
 /// Returns the index and receive time, in seconds after the start, of each new vouch.
 fn take_vouches(ledger: &mut Ledger) -> Vec<(u32, u64)> {
-    let leaves = ledger.take_vouches();
+    let leaves = take_leaves(ledger);
     let entries = iterate_items(&leaves).flat_map(|leaf| LeafRef::parse(leaf).unwrap().iter());
     entries
         .map(|(reading, received_s)| (reading.index, u64::from(received_s) - START_MS / 1000))
@@ -156,7 +162,7 @@ fn altered_reading_is_never_vouched_for_and_does_not_block_the_true_one() {
     deliver(&mut ledger, &altered, START_MS + 30_000);
     assert_eq!(take_vouches(&mut ledger), []);
     deliver(&mut ledger, &blocks[1..2], START_MS + 31_000);
-    let leaves = ledger.take_vouches();
+    let leaves = take_leaves(&mut ledger);
     let leaf = LeafRef::parse(iterate_items(&leaves).next().unwrap()).unwrap();
     assert!(
         leaf.iter()
@@ -270,8 +276,8 @@ fn certificate_with_an_earlier_time_outlives_a_seal() {
             monotonic_ms: 0,
             stored_s: 0,
         };
-        ledger.apply_leaf(
-            &LeafRef::parse(&testimony).unwrap(),
+        ledger.apply_leaves(
+            &[LeafRef::parse(&testimony).unwrap()],
             &attester,
             slot.into(),
             true,
@@ -295,11 +301,15 @@ fn short_form_testimony_rebuilds_the_same_leaves() {
         &create_window(&[7, 8, 9].map(get_sample), 1),
         START_MS + 300_000,
     );
-    let leaves = ledger.take_vouches();
+    let leaves = take_leaves(&mut ledger);
     let parsed: Vec<_> = iterate_items(&leaves)
         .map(|leaf| LeafRef::parse(leaf).unwrap())
         .collect();
     let compact = encode_compact_leaves(&parsed);
-    assert_eq!(ledger.rebuild_leaves(&compact), Some(leaves));
-    assert_eq!(create_ledger().rebuild_leaves(&compact), None);
+    let mut rebuilt = ResolvedLeaves::default();
+    assert_eq!(ledger.rebuild_leaves(&compact, &mut rebuilt), Some(()));
+    assert_eq!(rebuilt.as_bytes(), leaves);
+    assert_eq!(create_ledger().rebuild_leaves(&compact, &mut rebuilt), None);
+    let repeated_sensor = [&compact[..], &compact].concat();
+    assert_eq!(ledger.rebuild_leaves(&repeated_sensor, &mut rebuilt), None);
 }

@@ -1,21 +1,16 @@
-//! Checks windows against this slot's witnesses, and vouches for those that are valid and consistent.
+//! Vouches for the windows that match their witness and agree with everything vouched for before.
 
-use pastnet_protocol::{
-    MAX_WINDOW_LENGTH, Payload, ReadingRef, SlotSecret, WitnessCursor, get_clock_error_ms,
-};
-use smallvec::SmallVec;
+use pastnet_protocol::{Payload, get_clock_error_ms};
 
 use super::admission::LIVENESS_WINDOW_S;
 use super::row::{Row, flag};
-use super::search::find_zero_sum;
 use super::series::{OpenWindow, Series, Vouch};
+use super::witness::{PlainRun, find_valid_window};
 use super::{Ledger, Rules};
 
-/// The positions in `Series::rows` of a window's readings, and of the block with its witness.
-struct ValidWindow {
-    readings: SmallVec<[usize; MAX_WINDOW_LENGTH]>,
-    witness: usize,
-}
+/// Sensors whose tags are computed together: enough to fill the lanes, and few enough that their
+/// rows are still cached when the windows are checked.
+const SENSORS_PER_PASS: usize = 64;
 
 enum Outcome {
     /// The window needs no further work.
@@ -34,29 +29,41 @@ impl Ledger {
 
     /// Evaluates every window that changed. The notary must be caught up, and `wall_ms` confirmed.
     pub fn vouch_changed_windows(&mut self, wall_ms: u64) {
-        for number in std::mem::take(&mut self.changed_series) {
-            let number = number as usize;
-            self.series[number].is_queued = false;
-            let mut windows = std::mem::take(&mut self.series[number].open_windows);
-            windows.retain_mut(|window| {
-                if !window.is_changed {
-                    return true;
-                }
-                let outcome = self.evaluate_window(number, window, wall_ms);
-                window.is_changed = matches!(outcome, Outcome::AwaitingClock);
-                !matches!(outcome, Outcome::Closed)
-            });
-            self.series[number].open_windows = windows;
+        for numbers in std::mem::take(&mut self.changed_series).chunks(SENSORS_PER_PASS) {
+            let (runs, tags) = self.compute_plain_runs(numbers);
+            for (number, mut run) in numbers.iter().map(|number| *number as usize).zip(runs) {
+                self.series[number].is_queued = false;
+                let mut windows = std::mem::take(&mut self.series[number].open_windows);
+                windows.retain(|window| {
+                    if !window.is_changed {
+                        return true;
+                    }
+                    let outcome = self.evaluate_window(number, window, (&mut run, &tags), wall_ms);
+                    window.is_changed = matches!(outcome, Outcome::AwaitingClock);
+                    !matches!(outcome, Outcome::Closed)
+                });
+                self.series[number].open_windows = windows;
+            }
         }
     }
 
-    fn evaluate_window(&mut self, number: usize, window: &OpenWindow, wall_ms: u64) -> Outcome {
+    fn evaluate_window(
+        &mut self,
+        number: usize,
+        window: &OpenWindow,
+        run: (&mut PlainRun, &[u128]),
+        wall_ms: u64,
+    ) -> Outcome {
         let (rules, series) = (&self.rules, &mut self.series[number]);
-        let rows = series.get_rows(window.first_index, window.last_index);
-        if rows.iter().all(|row| row.has(flag::VOUCHED | flag::SEALED)) {
+        let range = series.find_range(window.first_index, window.last_index);
+        if series.rows[range.clone()]
+            .iter()
+            .all(|row| row.has(flag::VOUCHED | flag::SEALED))
+        {
             return Outcome::Closed;
         }
-        let Some(valid) = find_valid_window(series, window, rules, &self.secret) else {
+        let Some(valid) = find_valid_window(series, (window, range), run, rules, &self.secret)
+        else {
             return Outcome::AwaitingBlocks;
         };
         let now_s = (wall_ms / 1000) as u32;
@@ -119,89 +126,6 @@ fn is_dated_by(row: &Row, received_s: u32, rules: &Rules) -> bool {
     row.timestamp_ms <= latest_ms
         || get_clock_error_ms(row.reading().payload)
             .is_none_or(|error_ms| row.timestamp_ms <= latest_ms.saturating_add(error_ms))
-}
-
-/// Finds the candidates whose tags XOR to a witness, and advances the series' cursor past them.
-fn find_valid_window(
-    series: &mut Series,
-    window: &OpenWindow,
-    rules: &Rules,
-    secret: &SlotSecret,
-) -> Option<ValidWindow> {
-    let range = series.find_range(window.first_index, window.last_index);
-    let rows = &series.rows[range.clone()];
-    let length = (window.last_index - window.first_index) as usize + 1;
-    if !window.is_covered_by(rows) {
-        return None;
-    }
-    let (sensor, layout) = (series.sensor, series.layout);
-    let get_witness = |row: &Row| {
-        Some(layout.read_witness(layout.get_witness(rules.slot, row.index, row.witnesses()?)?))
-    };
-    let compute_tag = |cursor: &mut WitnessCursor, reading: ReadingRef<'_>| {
-        if !cursor.can_reach(&reading) {
-            *cursor = secret.derive_cursor(sensor);
-        }
-        cursor
-            .compute_tag(rules.slot, sensor, &reading)
-            .map(|tag| layout.truncate_tag(tag))
-    };
-    let saved_cursor = series
-        .cursor
-        .get_or_insert_with(|| secret.derive_cursor(sensor));
-    let mut cursor = saved_cursor.clone();
-    let valid = if rows.len() == length {
-        let witness = get_witness(rows.last()?)?;
-        let sum = rows.iter().try_fold(0, |sum, row| {
-            Some(sum ^ compute_tag(&mut cursor, row.reading())?)
-        })?;
-        (sum == witness).then(|| ValidWindow {
-            readings: range.clone().collect(),
-            witness: range.end - 1,
-        })?
-    } else {
-        let mut groups: Vec<Vec<(usize, u128)>> = Vec::new();
-        let mut witnesses = Vec::new();
-        let mut start = range.start;
-        for rivals in rows.chunk_by(|left, right| left.index == right.index) {
-            let has_fixed = rivals.iter().any(|row| rules.is_fixed(row));
-            let candidates = rivals
-                .iter()
-                .zip(start..)
-                .filter(|(row, _)| !row.has(flag::VARIANT) && (!has_fixed || rules.is_fixed(row)));
-            groups.push(
-                candidates
-                    .filter_map(|(row, position)| {
-                        Some((position, compute_tag(&mut cursor.clone(), row.reading())?))
-                    })
-                    .collect(),
-            );
-            witnesses = rivals
-                .iter()
-                .zip(start..)
-                .filter_map(|(row, position)| Some((position, get_witness(row)?)))
-                .collect();
-            start += rivals.len();
-        }
-        groups.push(witnesses);
-        let values: Vec<Vec<u128>> = groups
-            .iter()
-            .map(|group| group.iter().map(|(_, value)| *value).collect())
-            .collect();
-        let mut readings: SmallVec<[usize; MAX_WINDOW_LENGTH]> = find_zero_sum(&values)?
-            .iter()
-            .zip(&groups)
-            .map(|(choice, group)| group[*choice].0)
-            .collect();
-        let witness = readings.pop()?;
-        compute_tag(&mut cursor, series.rows[*readings.last()?].reading());
-        ValidWindow { readings, witness }
-    };
-    // A late window leaves the cursor where it is, so that the next one needs no seek from the seed.
-    if cursor.index() >= saved_cursor.index() {
-        *saved_cursor = cursor;
-    }
-    Some(valid)
 }
 
 /// Returns true if the readings at `positions` keep one reading per index and ordered timestamps,

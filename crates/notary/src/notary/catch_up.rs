@@ -34,6 +34,7 @@ pub struct CatchUp {
     /// When enough peers were complete for the first time.
     sufficient_since_ms: Option<u64>,
     started_ms: u64,
+    straggler_wait_ms: u64,
 }
 
 impl CatchUp {
@@ -51,6 +52,7 @@ impl CatchUp {
             sources,
             sufficient_since_ms: None,
             started_ms: now.monotonic_ms,
+            straggler_wait_ms: STRAGGLER_WAIT_MS,
         }
     }
 
@@ -68,6 +70,14 @@ impl CatchUp {
 impl Notary {
     pub fn is_caught_up(&self) -> bool {
         self.catch_up.is_complete
+    }
+
+    /// Ends the catch-up at the first quorum. For a notary that was caught up a moment ago in this
+    /// process, unless reopening found its log damaged.
+    pub fn skip_straggler_wait(&mut self) {
+        if !self.catch_up.is_stale {
+            self.catch_up.straggler_wait_ms = 0;
+        }
     }
 
     /// Records durably that the disk lost data, so that a restart cannot forget it.
@@ -127,7 +137,7 @@ impl Notary {
             return Ok(());
         }
         let waited_ms = now_ms - *self.catch_up.sufficient_since_ms.get_or_insert(now_ms);
-        if waited_ms < STRAGGLER_WAIT_MS
+        if waited_ms < self.catch_up.straggler_wait_ms
             && self.count_complete_sources(|_| true) < self.members.len() - 1
         {
             return Ok(());

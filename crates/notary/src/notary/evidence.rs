@@ -12,7 +12,10 @@ use pastnet_storage::Location;
 use super::repair::is_valid_reading;
 use super::{LogRecord, Notary};
 use crate::Result;
-use crate::ledger::{Arrival, Attester, MAX_TESTIMONY_LEAF_BYTES, MAX_TESTIMONY_READINGS};
+use crate::ledger::{
+    Arrival, Attester, MAX_TESTIMONY_BYTES, MAX_TESTIMONY_LEAF_BYTES, MAX_TESTIMONY_READINGS,
+    ResolvedLeaves,
+};
 use crate::message::{Evidence, EvidenceId};
 use crate::packed::iterate_items;
 use crate::shared::Shared;
@@ -173,6 +176,7 @@ impl Evidence<'_> {
     /// Parses the leaves, which must be certifiable and in ascending order of sensor.
     pub(super) fn parse_leaves(&self) -> Option<Vec<LeafRef<'_>>> {
         let leaves: Vec<LeafRef<'_>> = match self {
+            Self::Whole { leaves, .. } if leaves.len() > MAX_TESTIMONY_BYTES => return None,
             Self::Whole { leaves, .. } => iterate_items(leaves)
                 .take(MAX_TESTIMONY_READINGS + 1)
                 .map(parse_leaf)
@@ -273,11 +277,12 @@ impl Notary {
     }
 
     /// Records verified testimony, and logs it if it changed a row. Returns false if its signer's
-    /// allowance is exhausted.
+    /// allowance is exhausted. `resolved` holds its leaves if they were built from the present rows.
     pub(super) fn store_evidence(
         &mut self,
         shared: &mut Shared,
         evidence: Evidence<'_>,
+        resolved: Option<&ResolvedLeaves>,
     ) -> Result<bool> {
         let id = evidence.get_id();
         let Some(attester) = self.get_attester(shared, &evidence) else {
@@ -288,7 +293,14 @@ impl Notary {
         {
             return Ok(false);
         }
-        if self.apply_evidence(&evidence, &attester, self.get_arrival(shared.now)) {
+        let has_changed = match resolved {
+            Some(leaves) => {
+                self.ledger
+                    .apply_resolved(leaves, &attester, self.evidence.next_number)
+            }
+            None => self.apply_evidence(&evidence, &attester, self.get_arrival(shared.now)),
+        };
+        if has_changed {
             // Own testimony is durable before anyone sees it, so a new one proves that the log lost it.
             if attester.is_own && !self.is_caught_up() {
                 self.mark_stale(shared)?;
@@ -360,22 +372,13 @@ impl Notary {
         // An excerpt is accepted beyond its signer's allowance, but then only supports existing rows.
         let may_create_rows = matches!(evidence, Evidence::Whole { .. })
             || self.ledger.has_testimony_capacity(attester);
-        let (mut has_changed, mut repeated_count) = (false, 0);
-        for leaf in evidence.parse_leaves().unwrap_or_default() {
-            let new_entry_count = self.ledger.apply_leaf(
-                &leaf,
-                attester,
-                self.evidence.next_number,
-                may_create_rows,
-                arrival,
-            );
-            has_changed |= new_entry_count.is_some();
-            repeated_count += leaf.len() - new_entry_count.unwrap_or(0);
-        }
-        if has_changed {
-            self.ledger
-                .charge_repetitions(attester.slot, repeated_count);
-        }
-        has_changed
+        let leaves = evidence.parse_leaves().unwrap_or_default();
+        self.ledger.apply_leaves(
+            &leaves,
+            attester,
+            self.evidence.next_number,
+            may_create_rows,
+            arrival,
+        )
     }
 }

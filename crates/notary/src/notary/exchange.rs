@@ -244,7 +244,7 @@ impl Notary {
                         self.testifier.note_key_proof(slot, &signature.key_proof);
                     }
                     self.counters.fetched_testimonies += 1;
-                    if !self.store_evidence(shared, evidence)? {
+                    if !self.store_evidence(shared, evidence, None)? {
                         postponed.push(id);
                     }
                 }

@@ -1,12 +1,15 @@
 //! Every slot's side of a save: stores a batch, commits, and only then returns its shares.
 
 use pastnet_evidence::LeafRef;
-use pastnet_protocol::{Frame, MAX_FRAME_BYTES, MAX_SLOTS, WindowLayout, compute_share};
+use pastnet_protocol::{
+    Frame, FrameDigest, MAX_FRAME_BYTES, MAX_SLOTS, Share, WindowLayout, compute_digests,
+    compute_shares,
+};
 
 use super::origin::MAX_BATCH_FRAMES;
 use super::{LogRecord, Notary};
 use crate::Result;
-use crate::ledger::{Admission, Arrival, Row, Supplier};
+use crate::ledger::{Admission, Arrival, Row, Series, Supplier};
 use crate::message::{CellMessage, PeerMessage};
 use crate::packed::{iterate_items, push_item};
 use crate::shared::Shared;
@@ -62,13 +65,23 @@ impl Notary {
         let arrival = self.get_arrival(shared.now);
         let agrees_on_time =
             stated_time_ms.abs_diff(shared.now.wall_ms) <= self.ledger.rules.clock_tolerance_ms;
-        let (mut shares, mut refused) = (Vec::new(), Vec::new());
-        let (mut stored_frames, mut window_lengths) =
-            (Vec::with_capacity(frames.len()), Vec::new());
-        for (bytes, position) in iterate_items(frames).zip(0..) {
-            let frame = Frame::parse(bytes)
-                .ok()
-                .filter(|frame| bytes.len() <= MAX_FRAME_BYTES && frame.origin() == origin);
+        let parse_frame = |bytes| {
+            Frame::parse(bytes).ok().filter(|frame| {
+                frame.as_bytes().len() <= MAX_FRAME_BYTES && frame.origin() == origin
+            })
+        };
+        let parsed: Vec<Option<Frame<'_>>> = iterate_items(frames).map(parse_frame).collect();
+        parsed
+            .iter()
+            .flatten()
+            .filter_map(|frame| self.ledger.get_series(frame.sensor()))
+            .for_each(Series::prefetch);
+        let (mut confirmed, mut refused) = (Vec::with_capacity(parsed.len()), Vec::new());
+        let (mut stored_frames, mut window_lengths) = (
+            Vec::with_capacity(frames.len()),
+            Vec::with_capacity(parsed.len()),
+        );
+        for (frame, position) in parsed.into_iter().zip(0..) {
             let admission = frame
                 .as_ref()
                 .map_or(Admission::Refused, |frame| self.admit_frame(frame, arrival));
@@ -81,16 +94,12 @@ impl Notary {
                 continue;
             };
             if admission == Admission::Stored {
-                push_item(&mut stored_frames, bytes);
+                push_item(&mut stored_frames, frame.as_bytes());
                 window_lengths.push(series.layout.window_length);
             }
             self.rekeys.note_frame(&frame, shared.now);
             if agrees_on_time && self.rekeys.has_own_keys(&frame) {
-                shares.extend(compute_share(
-                    &series.link_key,
-                    &frame.digest(),
-                    stated_time_ms,
-                ));
+                confirmed.push(frame);
             } else {
                 refused.push(position);
             }
@@ -102,12 +111,13 @@ impl Notary {
                 frames: &stored_frames,
             });
         }
+        let shares = self.create_shares(&confirmed, stated_time_ms);
         let message = PeerMessage::Cell {
             cell: self.cell,
             message: CellMessage::Shares {
                 batch,
                 refused,
-                shares: &shares,
+                shares: shares.as_flattened(),
             },
         }
         .encode();
@@ -123,6 +133,22 @@ impl Notary {
             self.commit_log(shared)?;
         }
         Ok(())
+    }
+
+    /// Returns the share of each of `frames`, whose sensors are known.
+    fn create_shares(&self, frames: &[Frame<'_>], stated_time_ms: u64) -> Vec<Share> {
+        let mut digests = vec![FrameDigest([0; 16]); frames.len()];
+        compute_digests(frames, &mut digests);
+        let link_keys = frames
+            .iter()
+            .map(|frame| &self.ledger.list_series()[frame.sensor().number() as usize].link_key);
+        let mut shares = vec![Share::default(); frames.len()];
+        compute_shares(
+            &link_keys.zip(digests).collect::<Vec<_>>(),
+            stated_time_ms,
+            &mut shares,
+        );
+        shares
     }
 
     /// Makes the log durable, and sends the shares and the testimony that waited for that.

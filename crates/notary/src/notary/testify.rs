@@ -8,7 +8,7 @@ use pastnet_protocol::MAX_SLOTS;
 use super::Notary;
 use super::evidence::build_tree;
 use crate::Result;
-use crate::ledger::MAX_TESTIMONY_READINGS;
+use crate::ledger::{MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use crate::message::{CellMessage, Evidence, EvidenceId, encode_compact_leaves};
 use crate::shared::Shared;
 
@@ -32,6 +32,8 @@ pub struct Testifier {
     /// Own testimony that waits for the commit.
     held: Vec<CompactTestimony>,
     is_heartbeat_due: bool,
+    /// The buffers for the testimony being signed or rebuilt.
+    leaves: ResolvedLeaves,
     /// The last key proof that each slot sent, this one included.
     key_proofs: [Vec<u8>; MAX_SLOTS],
     /// Testimony that could not be rebuilt on arrival, with its sender and the time of the retry.
@@ -202,29 +204,34 @@ impl Notary {
     }
 
     fn sign_vouches(&mut self, shared: &mut Shared) -> Result<()> {
-        let leaves = self.ledger.take_vouches();
-        if leaves.is_empty() {
-            return Ok(());
+        let mut leaves = std::mem::take(&mut self.testifier.leaves);
+        self.ledger.take_vouches(&mut leaves);
+        if !leaves.as_bytes().is_empty() {
+            let statement = Statement::from_tree(
+                StatementKind::Testimony,
+                self.cell,
+                &build_tree(leaves.as_bytes()),
+            );
+            let signature = shared
+                .keys
+                .signer
+                .sign(&statement.digest(&shared.registry().fingerprint()));
+            let evidence = Evidence::Whole {
+                statement,
+                signature: signature.clone(),
+                leaves: leaves.as_bytes(),
+            };
+            let compact_leaves =
+                encode_compact_leaves(&evidence.parse_leaves().unwrap_or_default());
+            self.store_evidence(shared, evidence, Some(&leaves))?;
+            self.testifier.held.push(CompactTestimony {
+                statement,
+                signature,
+                compact_leaves,
+            });
+            self.schedule_commit(shared);
         }
-        let statement =
-            Statement::from_tree(StatementKind::Testimony, self.cell, &build_tree(&leaves));
-        let signature = shared
-            .keys
-            .signer
-            .sign(&statement.digest(&shared.registry().fingerprint()));
-        let evidence = Evidence::Whole {
-            statement,
-            signature: signature.clone(),
-            leaves: &leaves,
-        };
-        let compact_leaves = encode_compact_leaves(&evidence.parse_leaves().unwrap_or_default());
-        self.store_evidence(shared, evidence)?;
-        self.testifier.held.push(CompactTestimony {
-            statement,
-            signature,
-            compact_leaves,
-        });
-        self.schedule_commit(shared);
+        self.testifier.leaves = leaves;
         Ok(())
     }
 
@@ -242,21 +249,21 @@ impl Notary {
         {
             return Ok(true);
         }
-        let Some(leaves) = self
+        let mut leaves = std::mem::take(&mut self.testifier.leaves);
+        let is_rebuilt = self
             .ledger
-            .rebuild_leaves(compact_leaves)
-            .filter(|leaves| self.verify_statement(shared, statement, signature, leaves))
-        else {
-            return Ok(false);
-        };
-        self.store_evidence(
-            shared,
-            Evidence::Whole {
+            .rebuild_leaves(compact_leaves, &mut leaves)
+            .is_some()
+            && self.verify_statement(shared, statement, signature, leaves.as_bytes());
+        if is_rebuilt {
+            let evidence = Evidence::Whole {
                 statement: *statement,
                 signature: signature.clone(),
-                leaves: &leaves,
-            },
-        )?;
-        Ok(true)
+                leaves: leaves.as_bytes(),
+            };
+            self.store_evidence(shared, evidence, Some(&leaves))?;
+        }
+        self.testifier.leaves = leaves;
+        Ok(is_rebuilt)
     }
 }

@@ -38,7 +38,7 @@ impl Notary {
             }
             self.append_record(&LogRecord::Certified(&certified));
             for evidence in evidence_list {
-                self.store_evidence(shared, evidence)?;
+                self.store_evidence(shared, evidence, None)?;
             }
         }
         self.commit_log(shared)?;

@@ -1,0 +1,83 @@
+//! Testimony leaves that were encoded from the ledger's own rows, and so need no parsing or lookup.
+
+use pastnet_evidence::LeafWriter;
+use pastnet_protocol::MAX_PAYLOAD_BYTES;
+
+use super::series::Series;
+use crate::packed::push_item;
+
+/// The most readings under one signature.
+pub const MAX_TESTIMONY_READINGS: usize = 65_536;
+/// The longest leaf of a testimony, which bounds the evidence for one reading.
+pub const MAX_TESTIMONY_LEAF_BYTES: usize = 16 << 10;
+/// The longest packed list of a testimony's leaves.
+pub const MAX_TESTIMONY_BYTES: usize = 2 << 20;
+const MAX_ENTRY_BYTES: usize = MAX_PAYLOAD_BYTES + 32;
+
+/// One reading of a testimony: its position in `Series::rows`, and its signed receive time.
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub position: u32,
+    pub received_s: u32,
+}
+
+/// The leaves of one testimony and the rows that they name. Valid until the ledger's rows change.
+#[derive(Default)]
+pub struct ResolvedLeaves {
+    packed: Vec<u8>,
+    entries: Vec<Entry>,
+    /// For each leaf, its sensor number and the end of its entries.
+    ends: Vec<(usize, usize)>,
+    leaf_buffer: Vec<u8>,
+}
+
+impl ResolvedLeaves {
+    /// Returns the packed leaves.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.packed
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.packed.clear();
+        self.entries.clear();
+        self.ends.clear();
+    }
+
+    /// Appends a leaf with the longest prefix of `entries` that the limits allow, and returns its
+    /// length. Leaves must be appended in ascending order of sensor, and entries of index.
+    pub(super) fn push_leaf(&mut self, series: &Series, entries: &[Entry]) -> usize {
+        let has_capacity = self.packed.len() + MAX_TESTIMONY_LEAF_BYTES + 4 <= MAX_TESTIMONY_BYTES;
+        let entries = &entries[..entries
+            .len()
+            .min(MAX_TESTIMONY_READINGS - self.entries.len())];
+        if !has_capacity || entries.is_empty() {
+            return 0;
+        }
+        let mut leaf =
+            LeafWriter::with_buffer(series.sensor, std::mem::take(&mut self.leaf_buffer));
+        let mut entry_count = 0;
+        for entry in entries {
+            if leaf.as_bytes().len() + MAX_ENTRY_BYTES > MAX_TESTIMONY_LEAF_BYTES {
+                break;
+            }
+            leaf.push(
+                series.rows[entry.position as usize].reading(),
+                entry.received_s,
+            );
+            entry_count += 1;
+        }
+        self.leaf_buffer = leaf.finish();
+        push_item(&mut self.packed, &self.leaf_buffer);
+        self.entries.extend_from_slice(&entries[..entry_count]);
+        self.ends
+            .push((series.sensor.number() as usize, self.entries.len()));
+        entry_count
+    }
+
+    /// Iterates over the leaves as sensor numbers with their entries.
+    pub(super) fn list_leaves(&self) -> impl Iterator<Item = (usize, &[Entry])> {
+        self.ends.iter().scan(0, |start, &(number, end)| {
+            Some((number, &self.entries[std::mem::replace(start, end)..end]))
+        })
+    }
+}
