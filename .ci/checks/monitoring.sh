@@ -1,0 +1,31 @@
+#!/usr/bin/env bash
+# Checks a running station's metrics, the alert rules and the systemd units with their own tools.
+set -euo pipefail
+work_directory=$(mktemp -d)
+export PASTNET_DEPLOYMENT=$work_directory/deployment
+trap '"$PASTNET" down > /dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
+
+if ! command -v promtool > /dev/null; then
+    # Unpacked and not installed, because the package would start a server.
+    apt-get update -qq || true
+    (cd "$work_directory" && apt-get download -qq prometheus && dpkg -x prometheus_*.deb prometheus)
+    PATH=$work_directory/prometheus/usr/bin:$PATH
+fi
+command -v systemd-analyze > /dev/null || apt-get install -y -qq --no-install-recommends systemd > /dev/null
+
+"$PASTNET" init --stations 7 --sensors 1 > /dev/null
+"$PASTNET" up --no-gateway
+address=$(sed -n 's/.* metrics=//p' "$PASTNET_DEPLOYMENT/run/stations/station-0.log")
+curl --silent --fail --noproxy '*' "http://$address/metrics" > "$work_directory/metrics"
+promtool check metrics < "$work_directory/metrics"
+for name in $(grep -oP '(?<!:)pastnet_\w+' deploy/alerts.yml | sort -u); do
+    grep -q "^# TYPE $name " "$work_directory/metrics" || { echo "no station exports $name" >&2; exit 1; }
+done
+promtool test rules deploy/alerts-test.yml
+
+for unit in deploy/*.service; do
+    copy=$work_directory/$(basename "${unit/@/@station-0}")
+    sed "s|/usr/local/bin/pastnet|$PASTNET|" "$unit" > "$copy"
+    # systemd-analyze only warns about an unknown setting.
+    if systemd-analyze verify "$copy" 2>&1 | grep pastnet; then exit 1; fi
+done
