@@ -21,6 +21,7 @@ fn create_leaves(is_certified: bool) -> Vec<Vec<u8>> {
                 (_, 119) => vec![],
                 (_, 40..43) => vec![None],
                 (0, _) => vec![Some(Decimal::new(step * step % 89 - 30, 2))],
+                (4, _) => vec![Some(Decimal::new(315_831 + step * step % 7 * 1033 / 10, 2))],
                 (1, _) => vec![Some(Decimal::new(step * step * 100, 0))],
                 (2, _) => vec![Some(Decimal::new(1970 + step, 1 + row as u8 % 3))],
                 _ => vec![

@@ -63,7 +63,7 @@ fn generate_leaf(number: u32) -> impl Strategy<Value = Vec<u8>> {
         prop_oneof![Just(0), any::<u32>()],
         values,
     );
-    prop::collection::vec(row, 1..12).prop_map(move |rows| {
+    prop::collection::vec(row, 1..40).prop_map(move |rows| {
         let mut writer = LeafWriter::new(SensorId::new(CELL, number));
         let (mut index, mut timestamp_ms) = (number, 0u64);
         for (index_step, step_ms, received_s, clock_bits, skipped_count, values) in rows {
@@ -306,4 +306,27 @@ fn insert_is_atomic_at_each_call() {
             None => assert!(!is_inserted),
         }
     }
+}
+
+#[test]
+fn quantized_values_take_less_space_than_their_digits() {
+    let mut writer = LeafWriter::new(SensorId::new(CELL, 0));
+    for index in 0..4000u32 {
+        let level =
+            i64::from(crc32fast::hash(&index.to_le_bytes()).wrapping_mul(0x9e37_79b9) >> 29);
+        let value = Decimal::new(level * 1_000_003 + level * level, 6);
+        let payload = Payload::encode(ClockError::UNKNOWN, 0, &[Some(value)]).unwrap();
+        writer.push(
+            ReadingRef {
+                index,
+                timestamp_ms: 0,
+                payload: &payload,
+            },
+            9,
+        );
+    }
+    let leaves = [writer.finish()];
+    let bytes = Segment::build(CELL, &leaves).unwrap().to_bytes();
+    assert!(bytes.len() < 3000, "{} bytes", bytes.len());
+    assert_eq!(Segment::parse(&bytes).unwrap().1, leaves);
 }

@@ -126,16 +126,10 @@ impl Notary {
             self.write_checkpoint(shared)?;
         }
         if sealed_count > 0 {
-            let remaining_count = self
-                .create_selection(shared, false)
-                .list_times(&self.ledger)
-                .take(sealed_count + 1)
-                .count();
-            self.sealer.schedule.note_seal(
-                shared.now.wall_ms,
-                &id.root,
-                remaining_count <= sealed_count,
-            );
+            let is_sufficient = self.is_enough_covered(shared, sealed_count, sealed_count);
+            self.sealer
+                .schedule
+                .note_seal(shared.now.wall_ms, &id.root, is_sufficient);
         }
         tracing::debug!(
             cell = self.cell.0,

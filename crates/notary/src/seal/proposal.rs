@@ -308,7 +308,7 @@ impl Notary {
             && ((is_backlogged && exact_count >= BACKLOG_READINGS * 3 / 8)
                 || *size_bytes >= LARGE_FILE_BYTES
                 || is_near_limit(leaves)
-                || (proposal.is_in_turn && self.is_enough_covered(shared, exact_count)));
+                || (proposal.is_in_turn && self.is_enough_covered(shared, exact_count, 0)));
         if !is_useful {
             tracing::debug!(
                 cell = self.cell.0,
@@ -325,8 +325,13 @@ impl Notary {
     }
 
     /// Returns true if `exact_count` is most of what any honest proposer must have selected, and a
-    /// fair part of what this notary would select now.
-    fn is_enough_covered(&self, shared: &Shared, exact_count: usize) -> bool {
+    /// fair part of what this notary would select now. `pruned_count` of them have left the ledger.
+    pub(super) fn is_enough_covered(
+        &self,
+        shared: &Shared,
+        exact_count: usize,
+        pruned_count: usize,
+    ) -> bool {
         let selection = self.create_selection(shared, false);
         let aged_until_s = selection
             .aged_until_s
@@ -335,6 +340,6 @@ impl Notary {
             (selection.list_times(&self.ledger)).fold((0, 0), |(selected, aged), received_s| {
                 (selected + 1, aged + usize::from(received_s <= aged_until_s))
             });
-        4 * exact_count >= selected_count.max(3 * aged_count)
+        4 * exact_count >= (selected_count + pruned_count).max(3 * (aged_count + pruned_count))
     }
 }

@@ -5,6 +5,11 @@ use pastnet_protocol::{Decimal, Error, Result};
 
 use super::streams::{StreamReader, StreamWriter};
 
+/// The low bits of a channel's prefix hold its common scale, and the others its dictionary length.
+const SCALE_BITS: u32 = 6;
+/// A series that changes less than this gains too little from a dictionary to pay for the sorting.
+const MIN_DICTIONARY_BITS_PER_VALUE: usize = 2;
+
 /// Writes `values`; the decoder must know their count.
 ///
 /// Loggers often drop trailing zeros, so `19.7` follows `19.74`. If the scales differ, mantissas
@@ -30,12 +35,7 @@ pub(super) fn encode_channel(values: &[Option<Decimal>], writer: &mut StreamWrit
         .iter()
         .map(|value| value.map_or(-1, |value| get_shape(value).into()))
         .collect();
-    writer.write_unsigned(if rescaled.is_some() {
-        max_scale.into()
-    } else {
-        0
-    });
-    writer.write_sparse_column(&shapes);
+    let common_scale = if rescaled.is_some() { max_scale } else { 0 };
     let mantissas = rescaled.unwrap_or_else(|| {
         values
             .iter()
@@ -43,7 +43,11 @@ pub(super) fn encode_channel(values: &[Option<Decimal>], writer: &mut StreamWrit
             .map(|value| value.mantissa)
             .collect()
     });
-    encode_series(mantissas, writer);
+    let (dictionary, series) = build_dictionary(&mantissas).unwrap_or((Vec::new(), mantissas));
+    writer.write_unsigned((dictionary.len() as u64) << SCALE_BITS | u64::from(common_scale));
+    writer.write_sparse_column(&shapes);
+    encode_series(&dictionary, writer);
+    encode_series(&series, writer);
 }
 
 /// The inverse of [`encode_channel`].
@@ -51,10 +55,12 @@ pub(super) fn decode_channel(
     count: usize,
     reader: &mut StreamReader<'_>,
 ) -> Result<Vec<Option<Decimal>>> {
-    let common_scale: u8 = reader.read_unsigned()?;
+    let prefix: usize = reader.read_unsigned()?;
+    let (dictionary_length, common_scale) =
+        (prefix >> SCALE_BITS, (prefix % (1 << SCALE_BITS)) as u8);
     let shapes = reader.read_sparse_column(count)?;
     let present_count = shapes.iter().filter(|&&shape| shape >= 0).count();
-    let mut mantissas = decode_series(present_count, reader)?.into_iter();
+    let mut mantissas = decode_mantissas(present_count, dictionary_length, reader)?.into_iter();
     let decode_value = |shape: i64| {
         let mantissa = (shape >= 0).then(|| mantissas.next()).flatten()?;
         if common_scale == 0 {
@@ -70,6 +76,48 @@ pub(super) fn decode_channel(
         ))
     };
     Ok(shapes.into_iter().map(decode_value).collect())
+}
+
+fn decode_mantissas(
+    count: usize,
+    dictionary_length: usize,
+    reader: &mut StreamReader<'_>,
+) -> Result<Vec<i64>> {
+    if dictionary_length > count {
+        return Err(Error::Malformed);
+    }
+    let dictionary = decode_series(dictionary_length, reader)?;
+    let mut values = decode_series(count, reader)?;
+    if dictionary_length > 0 {
+        for value in &mut values {
+            *value = *dictionary.get(*value as usize).ok_or(Error::Malformed)?;
+        }
+    }
+    Ok(values)
+}
+
+/// Returns the sorted distinct `values` and the rank of each value, if those take less space.
+/// They do when an instrument converts a coarse ADC count to a number with many digits.
+fn build_dictionary(values: &[i64]) -> Option<(Vec<i64>, Vec<i64>)> {
+    let direct_bits = estimate_bits(&compute_differences(values)) as usize;
+    if direct_bits < MIN_DICTIONARY_BITS_PER_VALUE * values.len() {
+        return None;
+    }
+    let mut dictionary = values.to_vec();
+    dictionary.sort_unstable();
+    dictionary.dedup();
+    if 3 * dictionary.len() > 2 * values.len() {
+        return None;
+    }
+    let ranks: Vec<i64> = values
+        .iter()
+        .map(|value| dictionary.partition_point(|entry| entry < value) as i64)
+        .collect();
+    let ranked_bits =
+        [&dictionary, &ranks].map(|series| estimate_bits(&compute_differences(series)) as usize);
+    // Each number also costs about two bits for its magnitude.
+    (ranked_bits[0] + ranked_bits[1] + 2 * dictionary.len() + 32 < direct_bits)
+        .then_some((dictionary, ranks))
 }
 
 fn trim_zeros(mut value: Decimal) -> Decimal {
@@ -109,10 +157,10 @@ fn compute_divisor(values: &[i64]) -> i64 {
 }
 
 /// Writes the first value, then first or second differences in units of their common divisor.
-fn encode_series(values: Vec<i64>, writer: &mut StreamWriter) {
+fn encode_series(values: &[i64], writer: &mut StreamWriter) {
     let Some(&first) = values.first() else { return };
     writer.write_signed(first);
-    let mut differences = compute_differences(&values);
+    let mut differences = compute_differences(values);
     let Some(&first_difference) = differences.first() else {
         return;
     };
