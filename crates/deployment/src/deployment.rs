@@ -41,6 +41,8 @@ pub(crate) const BUNDLES_DIRECTORY: &str = "bundles";
 #[serde(deny_unknown_fields)]
 struct Config {
     root_fingerprint: RootFingerprint,
+    /// Another deployment's authority key would yield keys that look valid and verify nothing.
+    authority_fingerprint: String,
     gateway_address: SocketAddr,
     /// Lets `init` recognize a rerun with the same input.
     spec_digest: String,
@@ -130,6 +132,7 @@ impl Deployment {
         let provisioned = provision(&spec, &mut OsRng.unwrap_err(), now_ms)?;
         let config = Config {
             root_fingerprint: provisioned.registry.fingerprint(),
+            authority_fingerprint: provisioned.issuer.compute_fingerprint(),
             gateway_address: allocate_gateway_address(&directory)?,
             spec_digest,
         };
@@ -252,11 +255,17 @@ impl Deployment {
 
     /// Reads the authority key, from `$PASTNET_AUTHORITY_KEY` if that is set.
     pub fn load_issuer(&self) -> Result<SensorIssuer> {
-        Ok(SensorIssuer::new(self.load_key(
+        let issuer = SensorIssuer::new(self.load_key(
             "authority",
             AUTHORITY_KEY_FILE,
             "PASTNET_AUTHORITY_KEY",
-        )?))
+        )?);
+        ensure!(
+            issuer.compute_fingerprint() == self.config.authority_fingerprint,
+            "the authority key does not belong to {}",
+            self.directory.display()
+        );
+        Ok(issuer)
     }
 
     fn load_key(&self, role: &str, file: &str, variable: &str) -> Result<Seed> {

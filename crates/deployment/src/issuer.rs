@@ -22,6 +22,11 @@ impl SensorIssuer {
         &self.secret
     }
 
+    /// Returns a public value that identifies the authority key.
+    pub(crate) fn compute_fingerprint(&self) -> String {
+        hex::encode(self.derive_secret("pastnet authority fingerprint v1", &[]))
+    }
+
     /// Returns the initial state of `sensor`, valid from `now_ms` on, for a device that hears one
     /// station. Two devices with one sensor's state would fork it, so issue each sensor once.
     pub fn issue_state(

@@ -1,5 +1,6 @@
 //! Builds the records that revoke keys, replace a station and recover a cell.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
@@ -21,16 +22,26 @@ const MAX_RECORD_REKEYS: usize = 1024;
 /// A sensor that is silent for longer does not delay the next replacement.
 const MAX_SETTLING_MS: u64 = 600_000;
 
+/// About 1.1 MB, or 22 months of hourly seals. A captured station could otherwise sign enough
+/// statements to make its replacement record too large. The roots that most sources hold are kept.
+const MAX_LISTED_ROOTS: usize = 16_384;
+
 /// The statements that one station is proven to have signed.
 #[derive(Clone, Debug, Default)]
 pub struct SigningHistory {
-    /// For each cell and root, the latest key period of a signature.
-    periods: BTreeMap<(CellId, Hash), u32>,
+    entries: BTreeMap<(CellId, Hash), HistoryEntry>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct HistoryEntry {
+    /// The latest key period of a signature.
+    period: u32,
+    source_count: usize,
 }
 
 impl SigningHistory {
-    /// Adds those of `statements` that carry a valid signature of `signer`, so that whoever
-    /// supplies them cannot get a root listed that the station has not signed.
+    /// Adds those of one source's `statements` that carry a valid signature of `signer`, so that
+    /// the source cannot get a root listed that the station has not signed.
     pub fn add_statements(
         &mut self,
         registry: &Registry,
@@ -38,22 +49,22 @@ impl SigningHistory {
         signer: StationId,
         statements: &[(Statement, Signature)],
     ) {
+        let mut counted_keys = BTreeSet::new();
         for (statement, signature) in statements {
             let digest = statement.digest(&registry.fingerprint());
             if signature.station == signer && verifier.verify(registry, &digest, signature).is_ok()
             {
-                let period = self
-                    .periods
-                    .entry((statement.cell, statement.root))
-                    .or_default();
-                *period = signature.period.max(*period);
+                let key = (statement.cell, statement.root);
+                let entry = self.entries.entry(key).or_default();
+                entry.period = entry.period.max(signature.period);
+                entry.source_count += usize::from(counted_keys.insert(key));
             }
         }
     }
 
     /// Returns the latest key period in which the station is proven to have signed.
     pub fn get_latest_period(&self) -> Option<u32> {
-        self.periods.values().copied().max()
+        self.entries.values().map(|entry| entry.period).max()
     }
 
     /// Returns the first key period whose keys may still exist, which is at most `limit`, and the
@@ -64,11 +75,17 @@ impl SigningHistory {
             .get_latest_period()
             .unwrap_or(default_period)
             .min(limit);
-        let entries = self
-            .periods
+        let mut entries: Vec<_> = self
+            .entries
             .iter()
-            .filter(|((other, _), period)| *other == cell && **period >= first_period);
-        (first_period, entries.map(|((_, root), _)| *root).collect())
+            .filter(|((other, _), entry)| *other == cell && entry.period >= first_period)
+            .collect();
+        entries.sort_by_key(|(_, entry)| (Reverse(entry.source_count), entry.period));
+        let roots = entries
+            .iter()
+            .take(MAX_LISTED_ROOTS)
+            .map(|((_, root), _)| *root);
+        (first_period, roots.collect())
     }
 }
 
@@ -335,5 +352,34 @@ impl ChangeBuilder {
             }));
         }
         self.add_records(bodies)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flood_from_one_source_does_not_displace_a_root_that_several_hold() {
+        let cell = CellId(0);
+        let create_entry = |number: usize, source_count| {
+            let mut root = [0; 32];
+            root[..8].copy_from_slice(&(number as u64).to_be_bytes());
+            (
+                (cell, root),
+                HistoryEntry {
+                    period: 7,
+                    source_count,
+                },
+            )
+        };
+        let genuine = create_entry(usize::MAX, 2);
+        let flood = (0..2 * MAX_LISTED_ROOTS).map(|number| create_entry(number, 1));
+        let history = SigningHistory {
+            entries: flood.chain([genuine]).collect(),
+        };
+        let (period, roots) = history.get_exposure(cell, 9, 0);
+        assert_eq!((period, roots.len()), (7, MAX_LISTED_ROOTS));
+        assert!(roots.contains(&genuine.0.1));
     }
 }

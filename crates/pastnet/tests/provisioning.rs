@@ -291,3 +291,43 @@ fn repeated_import_adds_only_new_rows() {
     assert!(!import_table("id,site\nb,bridge\nc,ford\n"));
     assert_eq!(list_ids(), [Some(2), Some(1), None]);
 }
+
+#[test]
+fn keys_of_another_deployment_are_refused() {
+    let (cluster, other) = (
+        Cluster::initialize(7, 1, &[]),
+        Cluster::initialize(7, 1, &[]),
+    );
+    for (variable, file, expected) in [
+        (
+            "PASTNET_ROOT_KEY",
+            "deployment/root/root.key",
+            "the root key has fingerprint",
+        ),
+        (
+            "PASTNET_AUTHORITY_KEY",
+            "deployment/authority/authority.key",
+            "the authority key does not belong",
+        ),
+    ] {
+        let mut command = cluster.build_command(&["add", "--offline", "--stations", "7"]);
+        let error = String::from_utf8(
+            command
+                .env(variable, other.get_path(file))
+                .output()
+                .unwrap()
+                .stderr,
+        )
+        .unwrap();
+        assert!(error.contains(expected), "{error}");
+    }
+    assert_eq!(
+        cluster
+            .open_deployment()
+            .load_registry()
+            .unwrap()
+            .list_stations()
+            .count(),
+        7
+    );
+}
