@@ -105,8 +105,8 @@ def measure_pastnet(
     command = [
         *("taskset", "--cpu-list", ",".join(map(str, machine.server_cpus))),
         *(str(executable), "bench", "--json", "--stations=7", f"--sensors={SENSOR_COUNT}"),
-        *(f"--duration={round(duration_s * 1000)}ms", "--seal-interval=3s"),
-        *(f"--blocks-per-frame={workload.readings_per_request}", "--observed-sensors=1"),
+        *(f"--duration={round(duration_s * 1000)}ms", "--seal-interval=5s"),
+        *(f"--blocks-per-frame={workload.readings_per_request}", "--observed-sensors=0"),
         f"--rate={workload.rate}" if workload.rate else "--saturate",
         *([f"--directory={machine.directory}"] if machine.directory else []),
     ]
@@ -181,7 +181,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--etcd", type=find_executable, default="etcd")
     parser.add_argument("--workload", choices=WORKLOADS, action="append", help="default: all")
     parser.add_argument("--cores", type=int, default=8, help="the servers' cores (default: 8)")
-    parser.add_argument("--duration", type=float, default=15, help="seconds per run (default: 15)")
+    parser.add_argument("--duration", type=float, default=20, help="seconds per run (default: 20)")
     parser.add_argument("--repeats", type=int, default=3, help="runs per system (default: 3)")
     parser.add_argument("--directory", type=Path, help="selects the disk (default: temporary)")
     arguments = parser.parse_args()

@@ -11,7 +11,7 @@ from multiprocessing import get_context
 from threading import Barrier, BrokenBarrierError
 from typing import NamedTuple
 
-SENSOR_COUNT = 1000
+SENSOR_COUNT = 2000
 BARRIER_TIMEOUT_S = 120
 
 
