@@ -1,0 +1,62 @@
+# The quorum reader
+
+**Problem.** A read must be complete and fresh with `k` lying stations, must not wait for the slowest, and must stream 31.6 million
+readings in bounded memory. Stations cut their answers at a size limit, and each may cut at a different point.
+
+## Where a page ends
+
+A summary lists sealed leaves by hash, and a hash has no time. A reader therefore cannot shorten a summary by itself: it would not know
+which hashes it may leave undelivered.
+
+| Option | Outcome |
+|---|---|
+| End at the smallest cursor of the first `q` answers | Rejected on paper: a fast hostile station chooses 1 ms pages forever. |
+| Wait for all `n`, take the `q`-th greatest cursor | Rejected on paper: one paused station costs a timeout on every page. |
+| Fixed time slices chosen by the reader | Rejected on paper: a replayed file puts 6,871 readings in 0.6 s, and a quiet sensor has none for months. |
+| The `q`-th greatest cursor, at once if `k + 1` stations end there or earlier, otherwise after a delay that doubles | Built. Honest stations cut sealed history alike, so the usual page needs no second request and no delay. |
+
+A page can be narrowed again after its successor has started, for example when two stations list ten years and then withhold the
+evidence. Pages are therefore a queue in which a narrowed page inserts its remainder, and not one cursor.
+
+## Who sends the evidence
+
+Asking all stations would multiply the transfer by 7. One station is asked, another after each hedge delay, and an overtaken station is
+ranked last for the rest of the read. The delay uses the smallest listing's size, because a hostile listing could inflate a mean.
+`tests/reader.rs` runs all 105 pairs of 14 faults against mock stations that answer faster than the honest ones. Each pair must return
+every reading and the declaration within 1.5 s of virtual time; a fault-free read of three pages takes four round trips.
+
+## Freshness
+
+A page that was fetched ahead can wait behind a slow pipe for minutes, and would then report `verified` long after a declaration.
+
+- Fetching the page again never ends when one page takes longer than the 5 s limit.
+- Built: a summary of empty ranges, which lists the same registry records in one round trip. The asynchronous stream takes a page from
+  the reader only when the consumer asks, so no channel holds evaluated pages.
+
+## Wrong guesses
+
+- **Failing fast on refusals.** After eight failures of three stations the reader reported no quorum, in 1.8 s. A process test then showed
+  that declaring a station makes all members of its cell catch up for over 2 s. Only refused connections shorten the timeout now.
+- **Timing write-backs from the start of the page.** With a 3 s round trip the 8 s had passed before the second summaries arrived, so a
+  verified reading could have shown as pending. Found by rereading; the slow-link test now includes a write-back.
+- **Waiting for every write-back.** Under ingest each new summary has new certificates that too few stations list. Only those seen at the
+  first quorum are awaited: they include all that an earlier reader can have seen as verified.
+- **Expecting row formatting to dominate.** For a sensor-year (3,153,600 rows, 5.6 CPU-s), 60% was Ed25519, since each hourly seal has its
+  own keys. CSV formatting was about 5%.
+
+## Speed
+
+CPU time of `query` for one sensor-year, on a machine with a load average above 100, so wall times are not comparable.
+
+| Change | Before | After |
+|---|---|---|
+| Batch verification of signatures, for reads that keep no evidence | 5.6 s (CSV) | 4.0 s |
+| An empty Parquet label that points to mapped memory. Comparing empty `Vec`s took 24% of the profile, in glibc's AVX-512 `memcmp`. | 2.4 s more than CSV | 1.4 s more |
+
+Not built: skipping a seal's signatures when `k + 1` summaries list it. It would remove most of the remaining time, but whoever holds
+today's keys of a whole cell could then invent old history, which forward-secure signatures exist to prevent.
+
+## Parquet's value column
+
+`DOUBLE` rounds, and a string cannot be summed. `DECIMAL(38, 18)` holds every 64-bit mantissa with up to 18 decimal places, and the writer
+fails on more. It drops trailing zeros, and DuckDB's cast to `DOUBLE` can be off in the last bit (21000 became 20999.999999999996).
