@@ -35,7 +35,9 @@ def parse_address(text: str) -> tuple[str, int]:
 def find_compression_address(image: Path) -> int:
     """Return the address of BLAKE3's compression function in `image`."""
     symbols = subprocess.check_output(["arm-none-eabi-nm", "--demangle", image], text=True)
-    (address,) = (line.split()[0] for line in symbols.splitlines() if "portable::compress_in_place" in line)
+    (address,) = (
+        line.split()[0] for line in symbols.splitlines() if "portable::compress_in_place" in line
+    )
     return int(address, 16)
 
 
@@ -69,7 +71,9 @@ class Bridge:
             self.send_message(b"S" + self.state)
             self.state = None
         elif kind in (b"P", b"!"):
-            raise RuntimeError("the firmware lost its state" if kind == b"P" else "the firmware panicked")
+            raise RuntimeError(
+                "the firmware lost its state" if kind == b"P" else "the firmware panicked"
+            )
 
     def forward_messages(self, timeout_s: float) -> None:
         """Wait up to `timeout_s` for input on either side and forward it."""
@@ -88,7 +92,9 @@ class Bridge:
         expected_count, deadline = len(self.acked) + count, time.monotonic() + timeout_s
         while len(self.acked) < expected_count:
             if time.monotonic() > deadline:
-                raise TimeoutError(f"{len(self.acked)} readings are acked; expected {expected_count}")
+                raise TimeoutError(
+                    f"{len(self.acked)} readings are acked; expected {expected_count}"
+                )
             self.forward_messages(0.1)
 
     def shut_down(self, timeout_s: float) -> None:
@@ -100,7 +106,9 @@ class Bridge:
             self.forward_messages(0.1)
 
 
-def run_firmware(arguments: argparse.Namespace, bridge: Bridge, monitor: socket.socket, trace: Path) -> dict[str, object]:
+def run_firmware(
+    arguments: argparse.Namespace, bridge: Bridge, monitor: socket.socket, trace: Path
+) -> dict[str, object]:
     bridge.wait_for_acks(1, arguments.timeout)
     for _ in range(arguments.resets):
         reset_time = time.monotonic() + random.uniform(0, 1)
@@ -125,10 +133,18 @@ def run_firmware(arguments: argparse.Namespace, bridge: Bridge, monitor: socket.
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("image", type=Path, help="the firmware's ELF file")
-    parser.add_argument("state", type=Path, help="the file from `pastnet sensor --export`; usable for one run")
-    parser.add_argument("relays", type=parse_address, nargs="+", help="the IPv4 addresses that it printed")
-    parser.add_argument("--readings", type=int, default=10, help="readings to measure before shutting down")
-    parser.add_argument("--resets", type=int, default=0, help="resets at random times before those readings")
+    parser.add_argument(
+        "state", type=Path, help="the file from `pastnet sensor --export`; usable for one run"
+    )
+    parser.add_argument(
+        "relays", type=parse_address, nargs="+", help="the IPv4 addresses that it printed"
+    )
+    parser.add_argument(
+        "--readings", type=int, default=10, help="readings to measure before shutting down"
+    )
+    parser.add_argument(
+        "--resets", type=int, default=0, help="resets at random times before those readings"
+    )
     parser.add_argument("--timeout", type=float, default=300, help="seconds to wait for each phase")
     arguments = parser.parse_args()
 
@@ -139,11 +155,25 @@ def main() -> None:
         trace = Path(directory) / "trace"
         command = [
             *("qemu-system-arm", "-M", "microbit", "-display", "none", "-kernel", arguments.image),
-            *("-chardev", f"socket,id=serial,fd={qemu_serial.fileno()}", "-serial", "chardev:serial"),
+            *(
+                "-chardev",
+                f"socket,id=serial,fd={qemu_serial.fileno()}",
+                "-serial",
+                "chardev:serial",
+            ),
             *("-chardev", f"socket,id=monitor,fd={qemu_monitor.fileno()}", "-mon", "monitor"),
-            *("-d", "exec,nochain", "-dfilter", f"{find_compression_address(arguments.image):#x}+2", "-D", trace),
+            *(
+                "-d",
+                "exec,nochain",
+                "-dfilter",
+                f"{find_compression_address(arguments.image):#x}+2",
+                "-D",
+                trace,
+            ),
         ]
-        with subprocess.Popen(command, pass_fds=[qemu_serial.fileno(), qemu_monitor.fileno()]) as qemu:
+        with subprocess.Popen(
+            command, pass_fds=[qemu_serial.fileno(), qemu_monitor.fileno()]
+        ) as qemu:
             qemu_serial.close()
             qemu_monitor.close()
             try:

@@ -1,6 +1,8 @@
 //! Loading a deployment's sensors and running them on worker threads.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -12,9 +14,10 @@ use pastnet_protocol::SensorId;
 use pastnet_sensor::{MAX_RELAYS, Sensor, SensorConfig};
 use rayon::prelude::*;
 
+use crate::clock::get_wall_ms;
 use crate::device::Device;
 use crate::store::{StateWriter, States, Store};
-use crate::worker::{RunContext, Worker, get_wall_ms};
+use crate::worker::{RunContext, Worker};
 use crate::{RunOptions, RunReport, SensorInfo, Workload};
 
 const SENSORS_PER_THREAD: usize = 20_000;
@@ -34,6 +37,33 @@ impl Fleet {
         registry: &Registry,
         selection: Option<&[SensorId]>,
     ) -> Result<Self> {
+        Self::open_with_filter(deployment, registry, selection, |_| true)
+    }
+
+    /// Like [`Self::open`] for all sensors, but only those whose position in id order is `index`
+    /// modulo `shard_count` take readings, so that machines with copies of a deployment can share
+    /// its sensors. Stored states of other sensors are kept.
+    pub fn open_shard(
+        deployment: &Deployment,
+        registry: &Registry,
+        index: usize,
+        shard_count: NonZeroUsize,
+    ) -> Result<Self> {
+        let sensors = list_selected_sensors(registry, None);
+        let shard: HashSet<_> = sensors
+            .into_iter()
+            .skip(index)
+            .step_by(shard_count.get())
+            .collect();
+        Self::open_with_filter(deployment, registry, None, |sensor| shard.contains(&sensor))
+    }
+
+    fn open_with_filter(
+        deployment: &Deployment,
+        registry: &Registry,
+        selection: Option<&[SensorId]>,
+        is_active: impl Fn(SensorId) -> bool,
+    ) -> Result<Self> {
         let mut sensors = list_selected_sensors(registry, selection);
         let (store, states) = Store::open(
             deployment.get_sensor_directory(),
@@ -43,9 +73,16 @@ impl Fleet {
             let name = registry.get_sensor(sensor).map_or("", |entry| &entry.name);
             bail!("the state of sensor {name:?} was exported to a device, so it cannot run here");
         }
-        sensors.retain(|sensor| !store.exported_sensors.contains(sensor));
+        sensors.retain(|sensor| {
+            !store.exported_sensors.contains(sensor)
+                && (is_active(*sensor) || states.contains_key(sensor))
+        });
+        let mut devices = load_devices(deployment, registry, &sensors, states)?;
+        for device in &mut devices {
+            device.is_idle |= !is_active(device.info.id);
+        }
         Ok(Self {
-            devices: load_devices(deployment, registry, &sensors, states)?,
+            devices,
             store: Some(store),
         })
     }
@@ -250,7 +287,7 @@ fn load_devices(
         devices.push(Device {
             info,
             relays,
-            is_retired: is_retired(id),
+            is_idle: is_retired(id),
             sensor,
         });
     }

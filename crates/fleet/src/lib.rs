@@ -3,11 +3,14 @@
 //! A [`Fleet`] spreads its sensors over a few worker threads with one socket each. A [`Workload`]
 //! decides when the sensors measure and what, and observes the results.
 
+mod clock;
 mod device;
 mod fleet;
 mod history;
 mod options;
 mod radio;
+mod recorder;
+mod schedule;
 mod store;
 mod worker;
 mod workload;

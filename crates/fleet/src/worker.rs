@@ -2,17 +2,18 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, Payload, Reply, SensorId};
-use pastnet_sensor::{Error, ReplyOutcome, TakenReading};
+use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, Reply, SensorId};
+use pastnet_sensor::{Error, ReplyOutcome};
 
+use crate::clock::{add_duration, get_now, get_wall_ms};
 use crate::device::Device;
-use crate::history::History;
 use crate::radio::Radio;
+use crate::recorder::Recorder;
+use crate::schedule::{Phase, Schedule};
 use crate::store::StateWriter;
 use crate::{Pace, RunOptions, RunReport, Workload};
 
@@ -24,11 +25,6 @@ const MAX_SATURATION_BATCH: usize = 256;
 /// The sensors of a fleet close their windows at this rate, or over `MAX_CLOSING_SPREAD_MS`.
 const CLOSINGS_PER_MS: u64 = 10;
 const MAX_CLOSING_SPREAD_MS: u64 = 10_000;
-
-/// The machine's Unix time in milliseconds.
-pub(crate) fn get_wall_ms() -> u64 {
-    u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap_or(0)
-}
 
 /// What the workers of one run share.
 pub(crate) struct RunContext<'a> {
@@ -48,58 +44,19 @@ impl<'a> RunContext<'a> {
     }
 }
 
-/// The monotonic clock of all sensors in this process. It continues across runs.
-fn get_now() -> u64 {
-    static START: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
-    START.elapsed().as_millis() as u64
-}
-
-#[derive(Clone, Copy, Eq, PartialEq)]
-enum Phase {
-    Measuring,
-    /// Closes its windows at `Schedule::next_action_at`.
-    Stopping,
-    Closing,
-    Drained,
-}
-
-/// The driver's state of one device.
-struct Schedule {
-    pace: Pace,
-    phase: Phase,
-    /// The time of the next burst, or of closing.
-    next_action_at: u64,
-    /// The time of the device's valid entry in the timer heap.
-    timer_at: u64,
-    /// The device's contribution to `Worker::unacked_block_count`.
-    block_count: u32,
-    is_touched: bool,
-    is_waiting_for_turn: bool,
-}
-
-/// A reading to report once it is persisted.
-struct PendingReading {
-    position: usize,
-    reading: TakenReading,
-    values: Range<usize>,
-}
-
 pub(crate) struct Worker<'a, W> {
     context: &'a RunContext<'a>,
     devices: &'a mut [Device],
     /// The ids of `devices`, sorted, apart from them for a cache-friendly search.
     sensors: Vec<SensorId>,
     schedules: Vec<Schedule>,
-    workload: &'a mut W,
+    recorder: Recorder<'a, W>,
     writer: StateWriter<'a>,
-    history: Option<History>,
     timers: BinaryHeap<Reverse<(u64, usize)>>,
     /// Saturating devices with room in their buffers.
     turns: VecDeque<usize>,
     /// Devices that had an input in this iteration.
     touched: Vec<usize>,
-    pending_readings: Vec<PendingReading>,
-    pending_values: Vec<Option<Decimal>>,
     values: Vec<Option<Decimal>>,
     /// When readings end; `u64::MAX` until that is known.
     end_at: u64,
@@ -117,48 +74,30 @@ impl<'a, W: Workload> Worker<'a, W> {
         context: &'a RunContext<'a>,
     ) -> Result<Self> {
         let options = context.options;
-        let history = options.history.as_deref().map(History::open).transpose()?;
         let (now, wall_ms) = (get_now(), get_wall_ms());
         let start_device = |device: &mut Device| {
             let tolerance_ms = device.sensor.config().clock_tolerance_ms;
             device.sensor.set_clock(now, wall_ms, tolerance_ms);
-            let pace = if device.is_retired {
+            let pace = if device.is_idle {
                 Pace::Idle
             } else {
                 workload.get_pace(&device.info)
             };
-            let phase_ms = match pace {
-                Pace::Bursts { interval_ms, .. } => {
-                    device.info.id.get_phase_ms() % interval_ms.max(1)
-                }
-                _ => 0,
-            };
-            Schedule {
-                pace,
-                phase: Phase::Measuring,
-                next_action_at: now + phase_ms,
-                timer_at: u64::MAX,
-                block_count: 0,
-                is_touched: true,
-                is_waiting_for_turn: false,
-            }
+            Schedule::new(device, pace, now)
         };
         Ok(Self {
             context,
             schedules: devices.iter_mut().map(start_device).collect(),
             sensors: devices.iter().map(|device| device.info.id).collect(),
-            workload,
+            recorder: Recorder::new(workload, options.history.as_deref(), devices)?,
             writer,
-            history,
             timers: BinaryHeap::new(),
             turns: VecDeque::new(),
             touched: (0..devices.len()).collect(),
-            pending_readings: Vec::new(),
-            pending_values: Vec::new(),
             values: Vec::new(),
             end_at: options
                 .duration
-                .map_or(u64::MAX, |duration| now.saturating_add(to_ms(duration))),
+                .map_or(u64::MAX, |duration| add_duration(now, duration)),
             measuring_count: devices.len(),
             undrained_count: devices.len(),
             unacked_block_count: 0,
@@ -173,7 +112,6 @@ impl<'a, W: Workload> Worker<'a, W> {
     pub fn run(mut self) -> Result<RunReport> {
         let relays = self.devices.iter().flat_map(|device| &device.relays);
         let mut radio = Radio::bind(relays, self.context.options.radio_loss)?;
-        self.record_inherited_readings();
         let mut drain_deadline = u64::MAX;
         while self.undrained_count > 0 && !self.context.has_failed.load(Ordering::Relaxed) {
             radio.receive_replies(MAX_RECEIVE_BATCH, |datagram| self.handle_reply(datagram));
@@ -184,8 +122,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             self.fire_timers(now)?;
             if drain_deadline == u64::MAX && (now >= self.end_at || self.measuring_count == 0) {
                 let last_closing_at = self.stop_all(now)?;
-                drain_deadline =
-                    last_closing_at.saturating_add(to_ms(self.context.options.drain_timeout));
+                drain_deadline = add_duration(last_closing_at, self.context.options.drain_timeout);
             }
             self.give_turns(now)?;
             self.persist()?;
@@ -204,31 +141,6 @@ impl<'a, W: Workload> Worker<'a, W> {
         self.report.unacked_block_count = self.unacked_block_count as u64;
         self.writer.finish(self.devices)?;
         Ok(self.report)
-    }
-
-    /// Repeats the `taken` events of buffered readings: a crash between the state write and the
-    /// history write would otherwise leave an acked reading without one.
-    fn record_inherited_readings(&mut self) {
-        let Some(history) = &mut self.history else {
-            return;
-        };
-        let at_ms = get_wall_ms();
-        for device in self.devices.iter() {
-            device.sensor.for_each_buffered_block(|block| {
-                let reading = block.reading;
-                let values: Vec<_> = Payload::decode(reading.payload)
-                    .iter()
-                    .flat_map(Payload::values)
-                    .collect();
-                if !values.is_empty() {
-                    let taken = TakenReading {
-                        index: reading.index,
-                        timestamp_ms: reading.timestamp_ms,
-                    };
-                    history.record_taken(&device.info.name, taken, &values, at_ms);
-                }
-            });
-        }
     }
 
     fn get_wait_time(&self, deadline: u64) -> Duration {
@@ -263,10 +175,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         let (device, at_ms) = (&mut self.devices[position], get_wall_ms());
         let outcome = device.sensor.handle_datagram(get_now(), datagram, |index| {
             self.report.acked_count += 1;
-            self.workload.on_acked(&device.info, index, at_ms);
-            if let Some(history) = &mut self.history {
-                history.record_acked(&device.info.name, index, at_ms);
-            }
+            self.recorder.report_ack(&device.info, index, at_ms);
         });
         self.report.reply_count += 1;
         self.report.reply_bytes += datagram.len() as u64;
@@ -288,18 +197,8 @@ impl<'a, W: Workload> Worker<'a, W> {
             self.unacked_block_count + block_count as usize - previous_count as usize;
     }
 
-    /// The time at which the device at `position` next measures or closes its windows.
     fn get_next_action_time(&self, position: usize) -> u64 {
-        let schedule = &self.schedules[position];
-        let measure_at = match (schedule.phase, schedule.pace) {
-            (Phase::Stopping, _) => return schedule.next_action_at,
-            (Phase::Measuring, Pace::Grid) => self.devices[position].sensor.get_next_sample_time(),
-            (Phase::Measuring, Pace::Bursts { .. }) => Some(schedule.next_action_at),
-            _ => None,
-        };
-        measure_at
-            .filter(|&time| time < self.end_at)
-            .unwrap_or(u64::MAX)
+        self.schedules[position].get_next_action_time(&self.devices[position].sensor, self.end_at)
     }
 
     fn fire_timers(&mut self, now: u64) -> Result<()> {
@@ -356,7 +255,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             self.schedules[position].is_waiting_for_turn = false;
             if let Pace::Saturate { readings_per_turn } = self.schedules[position].pace {
                 for _ in 0..readings_per_turn.max(1) {
-                    if !self.can_saturate(position) {
+                    if !self.schedules[position].can_saturate(&self.devices[position]) {
                         break;
                     }
                     self.measure(position, now)?;
@@ -368,13 +267,6 @@ impl<'a, W: Workload> Worker<'a, W> {
         Ok(())
     }
 
-    fn can_saturate(&self, position: usize) -> bool {
-        let (schedule, device) = (&self.schedules[position], &self.devices[position]);
-        schedule.phase == Phase::Measuring
-            && matches!(schedule.pace, Pace::Saturate { .. })
-            && device.sensor.can_take_reading(device.info.channel_count)
-    }
-
     /// Takes one reading of the device at `position`, unless its source has ended.
     fn measure(&mut self, position: usize, now: u64) -> Result<()> {
         let (schedule, device) = (&self.schedules[position], &mut self.devices[position]);
@@ -382,10 +274,11 @@ impl<'a, W: Workload> Worker<'a, W> {
             return Ok(());
         }
         self.values.clear();
-        if !self
-            .workload
-            .read_values(&device.info, device.sensor.next_index(), &mut self.values)
-        {
+        if !self.recorder.workload.read_values(
+            &device.info,
+            device.sensor.next_index(),
+            &mut self.values,
+        ) {
             self.stop_device(position, now);
             return Ok(());
         }
@@ -406,14 +299,8 @@ impl<'a, W: Workload> Worker<'a, W> {
                 self.report.evicted_count += u64::from(
                     (block_count + 1).saturating_sub(device.sensor.buffered_block_count()),
                 );
-                let start = self.pending_values.len();
-                self.pending_values.extend_from_slice(&self.values);
-                let values = start..self.pending_values.len();
-                self.pending_readings.push(PendingReading {
-                    position,
-                    reading,
-                    values,
-                });
+                self.report.taken_count += 1;
+                self.recorder.queue_reading(position, reading, &self.values);
             }
             Err(Error::BufferFull) => self.report.skipped_count += 1,
             Err(Error::Exhausted) => self.stop_device(position, now),
@@ -456,19 +343,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             }
         }
         self.writer.commit()?;
-        self.report.taken_count += self.pending_readings.len() as u64;
-        for pending in self.pending_readings.drain(..) {
-            let (info, values) = (
-                &self.devices[pending.position].info,
-                &self.pending_values[pending.values],
-            );
-            self.workload.on_taken(info, pending.reading, values, at_ms);
-            if let Some(history) = &mut self.history {
-                history.record_taken(&info.name, pending.reading, values, at_ms);
-            }
-        }
-        self.pending_values.clear();
-        self.history.as_mut().map_or(Ok(()), History::flush)
+        self.recorder.report_persisted(self.devices, at_ms)
     }
 
     fn transmit(&mut self, radio: &mut Radio) {
@@ -509,7 +384,9 @@ impl<'a, W: Workload> Worker<'a, W> {
         if needs_persist {
             self.touch(position);
         }
-        if !self.schedules[position].is_waiting_for_turn && self.can_saturate(position) {
+        if !self.schedules[position].is_waiting_for_turn
+            && self.schedules[position].can_saturate(&self.devices[position])
+        {
             self.schedules[position].is_waiting_for_turn = true;
             self.turns.push_back(position);
         }
@@ -523,8 +400,4 @@ impl<'a, W: Workload> Worker<'a, W> {
             self.timers.push(Reverse((timer_at, position)));
         }
     }
-}
-
-fn to_ms(duration: Duration) -> u64 {
-    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
 }

@@ -197,3 +197,30 @@ fn an_exported_sensor_never_runs_here_again() {
             .contains(r#""sensor_count":1,"#)
     );
 }
+
+#[test]
+fn shards_partition_the_sensors_and_keep_each_others_states() {
+    let cluster = Cluster::start(7, 5, FAST_SAMPLING);
+    for (shard, expected_count) in [("0/2", 3), ("1/2", 5), ("0/2", 5)] {
+        cluster.run_ok(&[
+            "fleet",
+            "--shard",
+            shard,
+            "--duration",
+            "1s",
+            "--history",
+            "history.jsonl",
+        ]);
+        let taken = cluster.read_history().taken;
+        assert_eq!(
+            taken.keys().filter(|(_, index)| *index == 0).count(),
+            expected_count
+        );
+    }
+    assert_all_acked_and_verified(&cluster);
+    assert!(
+        cluster
+            .run_failing(&["fleet", "--shard", "2/2"])
+            .contains("I below N")
+    );
+}

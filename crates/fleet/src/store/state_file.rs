@@ -21,6 +21,8 @@ pub(super) struct StateFile {
     file: File,
     path: PathBuf,
     current_copy: usize,
+    /// An upper bound on the bytes to erase in the current copy.
+    current_length: usize,
 }
 
 impl StateFile {
@@ -46,6 +48,7 @@ impl StateFile {
             file,
             path,
             current_copy: newest.as_ref().map_or(1, |(copy, _)| *copy),
+            current_length: 2 + MAX_STATE_BYTES,
         };
         Ok((state_file, newest.map(|(_, state)| state)))
     }
@@ -57,17 +60,18 @@ impl StateFile {
         copy[2..2 + state.len()].copy_from_slice(state);
         let get_offset = |copy: usize| (copy * COPY_BYTES) as u64;
         let unused_copy = 1 - self.current_copy;
-        (self.file.write_all_at(
-            &copy[..MAX_STATE_BYTES.max(2 + state.len())],
-            get_offset(unused_copy),
-        ))
+        (self
+            .file
+            .write_all_at(&copy[..2 + state.len()], get_offset(unused_copy)))
         .and_then(|()| self.file.sync_data())
         .and_then(|()| {
-            self.file
-                .write_all_at(&[0; MAX_STATE_BYTES], get_offset(self.current_copy))
+            self.file.write_all_at(
+                &[0; 2 + MAX_STATE_BYTES][..self.current_length],
+                get_offset(self.current_copy),
+            )
         })
         .with_context(|| format!("cannot write {}", self.path.display()))?;
-        self.current_copy = unused_copy;
+        (self.current_copy, self.current_length) = (unused_copy, 2 + state.len());
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! `pastnet fleet`.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -33,6 +34,10 @@ pub struct Arguments {
     /// Worker threads [default: one per 20,000 sensors]
     #[arg(long = "threads", value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     thread_count: Option<u16>,
+    /// Run only every Nth sensor, starting with the Ith (from 0). Give each machine its own copy
+    /// of the deployment and its own I, and keep that assignment
+    #[arg(long, value_name = "I/N", value_parser = parse_shard, default_value = "0/1")]
+    shard: (usize, NonZeroUsize),
 }
 
 /// The options that `fleet` and `sensor` share.
@@ -56,6 +61,13 @@ pub struct RunArguments {
     /// Print the totals as JSON
     #[arg(long)]
     json: bool,
+}
+
+fn parse_shard(text: &str) -> Result<(usize, NonZeroUsize), &'static str> {
+    (text.split_once('/'))
+        .and_then(|(index, count)| Some((index.parse().ok()?, count.parse().ok()?)))
+        .filter(|&(index, count): &(usize, NonZeroUsize)| index < count.get())
+        .ok_or("expected I/N with I below N, such as 0/4")
 }
 
 fn parse_fraction(text: &str) -> Result<f64, &'static str> {
@@ -112,6 +124,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .run
         .run_fleet(arguments.thread_count.map_or(0, usize::from), || {
             let deployment = Deployment::open(&arguments.deployment.directory)?;
-            Fleet::open(&deployment, &deployment.load_registry()?, None)
+            let (index, shard_count) = arguments.shard;
+            Fleet::open_shard(
+                &deployment,
+                &deployment.load_registry()?,
+                index,
+                shard_count,
+            )
         })
 }

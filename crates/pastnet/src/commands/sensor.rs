@@ -53,6 +53,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             fleet.get_sensor(sensor).is_some(),
             "sensor {name:?} has been replaced"
         );
+        drop(registry);
+        release_free_memory();
         Ok(fleet)
     };
     let Some(path) = arguments.export else {
@@ -63,4 +65,20 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .iter()
         .for_each(|relay| println!("{relay}"));
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the pages of the dropped registry to the system. glibc would keep them, and they are
+/// most of the process's private memory.
+#[allow(
+    unsafe_code,
+    reason = "no safe wrapper of `malloc_trim` is among the dependencies"
+)]
+fn release_free_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        unsafe extern "C" {
+            safe fn malloc_trim(padding_bytes: usize) -> std::ffi::c_int;
+        }
+        malloc_trim(0);
+    }
 }

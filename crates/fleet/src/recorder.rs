@@ -1,0 +1,104 @@
+//! Reports readings and acks to the workload and the history file.
+
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::Result;
+use pastnet_protocol::{Decimal, Payload};
+use pastnet_sensor::TakenReading;
+
+use crate::clock::get_wall_ms;
+use crate::device::Device;
+use crate::history::History;
+use crate::{SensorInfo, Workload};
+
+/// A reading that is not persisted yet.
+struct PendingReading {
+    position: usize,
+    reading: TakenReading,
+    values: Range<usize>,
+}
+
+pub(crate) struct Recorder<'a, W> {
+    pub workload: &'a mut W,
+    history: Option<History>,
+    pending_readings: Vec<PendingReading>,
+    pending_values: Vec<Option<Decimal>>,
+}
+
+impl<'a, W: Workload> Recorder<'a, W> {
+    /// Repeats the `taken` events of the readings that `devices` have buffered: a crash between
+    /// the state write and the history write would otherwise leave an acked reading without one.
+    pub fn new(
+        workload: &'a mut W,
+        history_path: Option<&Path>,
+        devices: &[Device],
+    ) -> Result<Self> {
+        let mut history = history_path.map(History::open).transpose()?;
+        if let Some(history) = &mut history {
+            devices
+                .iter()
+                .for_each(|device| record_buffered_readings(history, device));
+        }
+        Ok(Self {
+            workload,
+            history,
+            pending_readings: Vec::new(),
+            pending_values: Vec::new(),
+        })
+    }
+
+    /// Holds a reading of the device at `position` until [`Self::report_persisted`].
+    pub fn queue_reading(
+        &mut self,
+        position: usize,
+        reading: TakenReading,
+        values: &[Option<Decimal>],
+    ) {
+        let start = self.pending_values.len();
+        self.pending_values.extend_from_slice(values);
+        let values = start..self.pending_values.len();
+        self.pending_readings.push(PendingReading {
+            position,
+            reading,
+            values,
+        });
+    }
+
+    pub fn report_ack(&mut self, sensor: &SensorInfo, index: u32, at_ms: u64) {
+        self.workload.on_acked(sensor, index, at_ms);
+        if let Some(history) = &mut self.history {
+            history.record_acked(&sensor.name, index, at_ms);
+        }
+    }
+
+    /// Reports the queued readings, which were taken at `at_ms`, and writes the history.
+    pub fn report_persisted(&mut self, devices: &[Device], at_ms: u64) -> Result<()> {
+        for pending in self.pending_readings.drain(..) {
+            let (info, values) = (
+                &devices[pending.position].info,
+                &self.pending_values[pending.values],
+            );
+            self.workload.on_taken(info, pending.reading, values, at_ms);
+            if let Some(history) = &mut self.history {
+                history.record_taken(&info.name, pending.reading, values, at_ms);
+            }
+        }
+        self.pending_values.clear();
+        self.history.as_mut().map_or(Ok(()), History::flush)
+    }
+}
+
+fn record_buffered_readings(history: &mut History, device: &Device) {
+    device.sensor.for_each_buffered_block(|block| {
+        let payload = Payload::decode(block.reading.payload);
+        let values: Vec<_> = payload.iter().flat_map(Payload::values).collect();
+        let reading = TakenReading {
+            index: block.reading.index,
+            timestamp_ms: block.reading.timestamp_ms,
+        };
+        if !values.is_empty() {
+            history.record_taken(&device.info.name, reading, &values, get_wall_ms());
+        }
+    });
+}
