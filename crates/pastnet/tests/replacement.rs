@@ -45,6 +45,19 @@ fn stop_fleet(mut fleet: BackgroundProcess) {
     fleet.wait_for_success();
 }
 
+/// Kills `replace-station` after it has revoked the station and before it has replaced it.
+fn interrupt_replacement(cluster: &Cluster, name: &str) {
+    let _process =
+        cluster.spawn_command(&["replace-station", "--id", name, "--reason", "test", "--yes"]);
+    wait_until("the revocation", || {
+        let registry = cluster.open_deployment().load_registry().unwrap();
+        let station = registry
+            .get_station(registry.find_station(name).unwrap())
+            .unwrap();
+        registry.is_key_revoked(&station.transport_key)
+    });
+}
+
 /// Seals a new reading with the keys in the directories of the retired `station-0` to `station-6`.
 fn forge_seal(cluster: &Cluster) -> Excerpt {
     let now_ms = pastnet_deployment::time::get_wall_time_ms();
@@ -108,6 +121,7 @@ fn every_station_of_a_cell_is_replaced_in_turn_under_load() {
                 "opened",
                 "--yes",
             ])),
+            2 => interrupt_replacement(&cluster, &name),
             _ => {}
         }
         let stdout = cluster.run_ok(&[
