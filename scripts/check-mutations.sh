@@ -10,34 +10,38 @@ work_directory=$PWD/target/mutations
 source_directory=$work_directory/source
 export CARGO_TARGET_DIR=$work_directory/target
 selected_names=("$@")
+batch_size=50
 survivor_count=0
 
 # check_mutation NAME RULES FILE SED_SCRIPT
 check_mutation() {
-    local name=$1 rules=$2 file=$3 script=$4 output finding
+    local name=$1 rules=$2 file=$3 script=$4 seed output finding
     if ((${#selected_names[@]} > 0)) && [[ " ${selected_names[*]} " != *" $name "* ]]; then
         return
     fi
-    sed -E "$script" "$file" >"$source_directory/$file"
-    if cmp --silent "$file" "$source_directory/$file"; then
+    sed -E --in-place=.original "$script" "$file"
+    if cmp --silent "$file" "$file.original"; then
         echo "$name: the mutation no longer matches $file" >&2
         exit 2
     fi
-    (cd "$source_directory" && RUSTFLAGS=-Awarnings cargo build --quiet --profile simulation --package pastnet-sim)
-    cp "$file" "$source_directory/$file"
-    output=$("$CARGO_TARGET_DIR/simulation/simulate" --count "${SEED_COUNT:-2000}" --max-failures 40 \
-        --jobs "${JOBS:-$(nproc)}" || true)
-    if finding=$(grep -E --max-count=1 "^seed [0-9]+: .*[{ ]($rules): [0-9]" <<<"$output"); then
-        printf '%s: caught\n  %s\n  %s\n' "$name" "$finding" "$(tail -n 1 <<<"$output")"
-    else
-        printf '%s: NOT CAUGHT, expected %s\n%s\n' "$name" "$rules" "$output"
-        survivor_count=$((survivor_count + 1))
-    fi
+    RUSTFLAGS=-Awarnings cargo build --quiet --profile simulation --package pastnet-sim
+    cp "$file.original" "$file"
+    for ((seed = 0; seed < ${SEED_COUNT:-2000}; seed += batch_size)); do
+        output=$("$CARGO_TARGET_DIR/simulation/simulate" --seed "$seed" --count "$batch_size" \
+            --max-failures "$batch_size" --jobs "${JOBS:-$(nproc)}" || true)
+        if finding=$(grep -E --max-count=1 "^seed [0-9]+: .*[{ ]($rules): [0-9]" <<<"$output"); then
+            printf '%s: caught in seeds %s to %s\n  %s\n' "$name" "$seed" $((seed + batch_size - 1)) "$finding"
+            return
+        fi
+    done
+    echo "$name: NOT CAUGHT, expected $rules"
+    survivor_count=$((survivor_count + 1))
 }
 
 rm -rf "$source_directory"
 mkdir -p "$source_directory"
 git ls-files -z | tar --create --null --files-from - | tar --extract --touch --directory "$source_directory"
+cd "$source_directory"
 
 check_mutation lower-quorum 'Durability|Ordering|Taint|Stability' crates/protocol/src/quorum.rs \
     's/^( +self\.f as usize \+ self\.k as usize)$/\1 - 1/'

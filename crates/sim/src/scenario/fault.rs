@@ -192,6 +192,8 @@ pub enum Behaviour {
     LieAboutTimes,
     /// Keeps its testimony from its peers and shows it to some readers only.
     SelectiveTestimony,
+    /// Offers its peers' old testimony again, after they have sealed and pruned it.
+    ReplayTestimony,
     /// Leaves readings out of summaries and evidence.
     OmitRows,
     /// Adds forged readings, with the captured stations' testimony, to summaries and evidence.

@@ -198,7 +198,39 @@ impl Generator {
         self.add_unbudgeted_faults();
     }
 
+    /// Keeps a changing set of `f - 1` stations away, so that saves and reads use different bare quorums.
+    fn add_churn(&mut self, kind: FaultKind) {
+        let every_ms = self.scenario.duration.ms / self.random.random_range(5..40);
+        let period = (self.random.random_range(0..every_ms), Some(every_ms - 1));
+        let selector = StationSelector {
+            cell: Some(0),
+            count: Some(self.f - 1),
+            ..StationSelector::default()
+        };
+        self.scenario.faults.push(Fault {
+            every: Some(Interval { ms: every_ms }),
+            stations: Some(selector),
+            ..create_fault(period, kind)
+        });
+    }
+
     fn add_unbudgeted_faults(&mut self) {
+        if self.random.random_ratio(1, 3) {
+            let power_loss = FaultKind::PowerLoss {
+                torn: true,
+                after_disk_calls: None,
+            };
+            let kind = [
+                FaultKind::BackhaulOutage {},
+                FaultKind::BackhaulOutage {},
+                power_loss,
+            ][self.random.random_range(0..3)]
+            .clone();
+            self.add_churn(kind);
+        }
+        if self.random.random_ratio(1, 4) {
+            self.add_churn(FaultKind::ReaderPartition {});
+        }
         for _ in 0..self.random.random_range(0..7) {
             self.add_outage();
         }

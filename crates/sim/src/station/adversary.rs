@@ -14,6 +14,7 @@ use pastnet_storage::FileSystem;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use super::evidence_replay::RetainedEvidence;
 use super::testimony::FalseTestimony;
 use crate::scenario::Behaviour;
 
@@ -45,6 +46,7 @@ pub(super) struct Adversary {
     /// The last index of each sensor that has been given rivals.
     pub injected_indices: BTreeMap<SensorId, u32>,
     pub testimony: FalseTestimony,
+    pub retained_evidence: RetainedEvidence,
 }
 
 impl Adversary {
@@ -59,6 +61,7 @@ impl Adversary {
             evidence_selections: BTreeMap::new(),
             injected_indices: BTreeMap::new(),
             testimony: FalseTestimony::default(),
+            retained_evidence: RetainedEvidence::new(),
         }
     }
 
@@ -86,9 +89,14 @@ impl Adversary {
             Input::Radio { source, datagram } => {
                 return self.intercept_frame(registry, now_ms, source, datagram);
             }
-            Input::Peer { message, .. } => {
+            Input::Peer { station, message } => {
                 if let Some(message) = PeerMessage::decode(message) {
                     self.observe_message(registry, now_ms, &message);
+                    if let (true, PeerMessage::Cell { cell, message }) =
+                        (self.has(Behaviour::ReplayTestimony), &message)
+                    {
+                        self.replay_evidence(station, *cell, message);
+                    }
                 }
             }
             Input::Request {

@@ -126,13 +126,17 @@ impl Adversary {
                 message: CellMessage::Seal(seal),
                 ..
             } => {
-                if !self.rewrite_seal_message(registry, now_ms, station, seal) {
+                let is_sent = self.rewrite_seal_message(registry, now_ms, station, seal);
+                if !is_sent {
                     return;
                 }
             }
-            PeerMessage::Cell { message, .. } => {
+            PeerMessage::Cell { cell, message } => {
                 if !self.rewrite_cell_message(message) {
                     return;
+                }
+                if self.has(Behaviour::ReplayTestimony) {
+                    self.announce_retained_evidence(*cell, message);
                 }
             }
             PeerMessage::Registry(RegistryMessage::RecordIds { ids, .. }) => {

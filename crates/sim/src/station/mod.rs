@@ -2,6 +2,7 @@
 //! construct one; the production station has no code path to it.
 
 mod adversary;
+mod evidence_replay;
 mod hostile_notary;
 mod hostile_reads;
 mod hostile_relay;

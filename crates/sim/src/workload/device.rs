@@ -180,7 +180,7 @@ impl Device {
     fn measure(
         &mut self,
         now_ms: u64,
-        take: fn(&mut Sensor, u64, &[Option<Decimal>]) -> Result<TakenReading, Error>,
+        take: impl FnOnce(&mut Sensor, u64, &[Option<Decimal>]) -> Result<TakenReading, Error>,
         Surroundings {
             recorder, random, ..
         }: &mut Surroundings<'_>,
