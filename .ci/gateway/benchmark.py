@@ -1,4 +1,4 @@
-"""Measures the gateway of a running deployment. Not part of CI; docs/api.md has the commands."""
+"""Measures the gateway of a running deployment. Not part of CI; benchmark.sh sets one up."""
 
 import argparse
 import json
