@@ -1,0 +1,39 @@
+# Seal protocol
+
+**Problem.** With `k` captured slots, sealing needs every honest notary. Anything that lets one of them be talked into refusing stops
+it, and anything that they all accept can fragment it. Both fill memory or disk.
+
+## The proposal
+
+| Option | Backhaul per reading and peer | Drawback |
+|---|---|---|
+| Index ranges and the root; each signer rebuilds the leaves (not built) | near 0 | One differing `received_at` changes the root, and nobody can tell which |
+| **Chosen:** the compressed segment | about 1 byte, against about 100 for saving and testimony | Each signer decodes and re-encodes, about 80 ns a reading |
+
+Storing the proposer's bytes would save the encoding, but lets it pad files that are kept for ten years.
+
+## Differing receive times
+
+Requiring equal times looked natural. But a captured slot can sign an earlier time for one reading and show it to one signer just
+before each proposal, which blocks every seal. So a signer accepts a later time and keeps its certificate for a second seal. That
+alone lets a proposer inflate every time, so half must be exact. A reading's time can fall only `k` times, which bounds the attack.
+
+The second seal needs signers that have already pruned the reading. We first planned an objection round, in which the proposer drops
+disputed readings, but captured slots could object forever and the readings would never leave memory. Signers now fetch the
+certificates from the proposer, through the path that readers use for write-backs.
+
+## Locks
+
+Signing one proposal at a time would prevent overlapping seals, but a captured proposer could lock different signers on different
+proposals. Overlap costs only space, so there are no locks.
+
+## Found by tests and review
+
+- An interval's turns first ended when a seal took more readings than it left. With 5 s intervals, testimony arrives in the same tick
+  as the seal, and 66 intervals gave 78 to 80 seals. The rule is now the signers' own acceptance rule.
+- A proposal was decoded without a limit once it had `q` signatures. A captured slot could replay a sealed statement over a body that
+  is costly to decode. All decoding now shares one allowance per slot.
+- Restoring a cell failed for every seal of the present key period, because the recovery record listed no roots when no member
+  survived. `recover-cell` now reads them from the archive.
+- Copying archived files into data directories was the first plan for `restore`. It needs shell access and stopped stations, and
+  races with catch-up. Seals authenticate themselves, so running stations take them from any reader.
