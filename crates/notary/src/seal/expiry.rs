@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use pastnet_evidence::{LeafRef, LeafWriter, is_certified};
 
+use super::selection::Leaves;
 use crate::Result;
 use crate::notary::Notary;
 use crate::shared::Shared;
@@ -53,17 +54,21 @@ impl Notary {
             expiry_ms.saturating_sub(OUTLIER_DISTANCE_MS).into(),
             (expiry_ms + OUTLIER_DISTANCE_MS).into(),
         );
-        for timestamps in [0..low_ms, low_ms..high_ms, high_ms..u128::MAX] {
-            let mut leaves: Vec<Vec<u8>> = expired
+        let filter_leaves = |timestamps| {
+            expired
                 .iter()
                 .filter_map(|leaf| filter_leaf(leaf, &timestamps))
-                .collect();
-            while !leaves.is_empty() {
-                let Some((segment, _, remainder)) = self.build_segment(&leaves) else {
+                .collect()
+        };
+        let mut batches: Vec<Leaves> = [0..low_ms, low_ms..high_ms, high_ms..u128::MAX]
+            .map(filter_leaves)
+            .into();
+        while let Some(leaves) = batches.pop() {
+            if !leaves.is_empty() {
+                let Some((segment, _)) = self.build_segment(leaves, &mut batches) else {
                     return Ok(());
                 };
                 self.sealer.store.insert(&segment)?;
-                leaves = remainder;
             }
         }
         self.ledger.remove_expired(expiry_ms);

@@ -7,7 +7,7 @@ use pastnet_storage::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
 
 use super::schedule::{BACKLOG_READINGS, Trigger};
 use super::selection::{
-    Selection, TARGET_SEGMENT_BYTES, compare_leaves, is_near_limit, split_leaves,
+    Leaves, Selection, TARGET_SEGMENT_BYTES, compare_leaves, is_near_limit, split_leaves,
 };
 use super::{SealMessage, SlotState};
 use crate::Result;
@@ -40,7 +40,7 @@ pub(super) enum Contents {
     Encoded(Vec<u8>),
     Decoded {
         segment: Segment,
-        leaves: Vec<Vec<u8>>,
+        leaves: Leaves,
         size_bytes: usize,
     },
 }
@@ -140,7 +140,7 @@ impl Notary {
         if !is_due || !self.prepare_signer(shared)? {
             return Ok(());
         }
-        let Some((segment, leaves, _)) = self.build_segment(&leaves) else {
+        let Some((segment, leaves)) = self.build_segment(leaves, &mut Vec::new()) else {
             return Ok(());
         };
         tracing::debug!(
@@ -166,17 +166,20 @@ impl Notary {
         Ok(())
     }
 
-    /// Returns a segment of as much of `leaves` as fits, its leaves and the remaining ones.
-    #[allow(clippy::type_complexity)]
+    /// Returns a segment of as much of `leaves` as fits, and its leaves. Lists of the other
+    /// readings are appended to `remainders`.
     pub(super) fn build_segment(
         &self,
-        leaves: &[Vec<u8>],
-    ) -> Option<(Segment, Vec<Vec<u8>>, Vec<Vec<u8>>)> {
+        mut leaves: Leaves,
+        remainders: &mut Vec<Leaves>,
+    ) -> Option<(Segment, Leaves)> {
         let mut target_bytes = TARGET_SEGMENT_BYTES;
         loop {
-            let (taken, remainder) = split_leaves(leaves, target_bytes);
-            match Segment::build(self.cell, &taken) {
-                Ok(segment) => return Some((segment, taken, remainder)),
+            let remainder;
+            (leaves, remainder) = split_leaves(leaves, target_bytes);
+            remainders.push(remainder);
+            match Segment::build(self.cell, &leaves) {
+                Ok(segment) => return Some((segment, leaves)),
                 // Values chosen by a captured sensor can take more space compressed than canonical.
                 Err(error) if error.kind() == ErrorKind::FileTooLarge && target_bytes > 1 => {
                     target_bytes /= 2

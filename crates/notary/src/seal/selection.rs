@@ -14,6 +14,9 @@ const MAX_READING_BYTES: usize = 25 + MAX_PAYLOAD_BYTES;
 /// The most ranges in one request for certificates.
 pub(super) const MAX_REQUESTED_RANGES: usize = 256;
 
+/// Canonical leaves in ascending order of sensor.
+pub(super) type Leaves = Vec<Vec<u8>>;
+
 /// Decides which certified readings have all the testimony that they are likely to get. Sealing
 /// sooner is safe, but testimony that lowers a `received_at` makes a reading need a second seal.
 #[derive(Clone, Copy)]
@@ -43,7 +46,7 @@ impl Selection {
     }
 
     /// Returns one leaf per sensor with the selected readings, their count and their earliest `received_at`.
-    pub fn collect_leaves(&self, ledger: &Ledger) -> (Vec<Vec<u8>>, usize, u32) {
+    pub fn collect_leaves(&self, ledger: &Ledger) -> (Leaves, usize, u32) {
         let (mut reading_count, mut earliest_s) = (0, u32::MAX);
         let mut select = |row: &Row| {
             let received_s = self.select_row(row)?;
@@ -54,6 +57,8 @@ impl Selection {
             .list_series()
             .iter()
             .filter_map(|series| series.encode_leaf(&mut select))
+            // A station's memory peaks here, when it holds a whole interval of rows.
+            .map(|leaf| leaf.into_boxed_slice().into_vec())
             .collect();
         (leaves, reading_count, earliest_s)
     }
@@ -121,26 +126,23 @@ pub(super) fn is_near_limit(leaves: &[Vec<u8>]) -> bool {
 
 /// Splits `leaves` into a part that fits one segment of about `target_bytes`, and the remainder.
 /// Every sensor gives up the same share of its latest readings, so none is starved.
-pub(super) fn split_leaves(
-    leaves: &[Vec<u8>],
-    target_bytes: usize,
-) -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
-    let (candidates, excess) = leaves.split_at(leaves.len().min(MAX_SEGMENT_LEAVES));
-    let total_bytes = candidates
+pub(super) fn split_leaves(mut leaves: Leaves, target_bytes: usize) -> (Leaves, Leaves) {
+    let excess = leaves.split_off(leaves.len().min(MAX_SEGMENT_LEAVES));
+    let total_bytes = leaves
         .iter()
         .map(|leaf| leaf.len().min(MAX_LEAF_BYTES))
         .sum::<usize>()
         .max(target_bytes);
     let (mut taken, mut remainder) = (Vec::new(), Vec::new());
-    for bytes in candidates {
+    for bytes in leaves {
         let max_bytes =
             bytes.len().min(MAX_LEAF_BYTES - MAX_READING_BYTES) * target_bytes / total_bytes;
         // A reading takes at least four bytes.
         if bytes.len() <= max_bytes.min(4 * MAX_LEAF_READINGS) {
-            taken.push(bytes.clone());
+            taken.push(bytes);
             continue;
         }
-        let Ok(leaf) = LeafRef::parse(bytes) else {
+        let Ok(leaf) = LeafRef::parse(&bytes) else {
             continue;
         };
         let (mut head, mut tail) = (
@@ -155,7 +157,7 @@ pub(super) fn split_leaves(
         taken.push(head.finish());
         remainder.extend((!tail.is_empty()).then(|| tail.finish()));
     }
-    remainder.extend_from_slice(excess);
+    remainder.extend(excess);
     (taken, remainder)
 }
 
@@ -190,7 +192,7 @@ mod tests {
     #[test]
     fn oversized_leaf_is_cut_and_marks_the_proposal_as_near_a_limit() {
         let (taken, remainder) = split_leaves(
-            &[create_leaf(0, 3), create_leaf(1, MAX_LEAF_READINGS + 5)],
+            vec![create_leaf(0, 3), create_leaf(1, MAX_LEAF_READINGS + 5)],
             TARGET_SEGMENT_BYTES,
         );
         assert_eq!(
@@ -203,7 +205,7 @@ mod tests {
     #[test]
     fn every_sensor_gets_its_share_of_a_full_segment() {
         let (taken, remainder) = split_leaves(
-            &[create_leaf(0, 1000), create_leaf(1, 1), create_leaf(2, 100)],
+            vec![create_leaf(0, 1000), create_leaf(1, 1), create_leaf(2, 100)],
             3300,
         );
         assert_eq!(
