@@ -1,0 +1,69 @@
+#!/usr/bin/env bash
+# Checks that `pastnet verify` and verifier/verify_exhibit.py both give the expected exit code, on
+# generated good and bad exhibits and on exhibits from a real cluster.
+set -euo pipefail
+source "$(dirname "$0")/../python-environment.sh"
+cd "$REPOSITORY"
+activate_python_environment verifier/requirements.txt
+work_directory=$(mktemp -d)
+export PASTNET_DEPLOYMENT=$work_directory/deployment
+trap '"$PASTNET" down > /dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
+cargo run --quiet --locked -p pastnet-exhibit --example generate_cases -- "$work_directory"
+cd "$work_directory"
+
+exhibit_count=0
+mismatch_count=0
+# Arguments: the expected exit code, then the arguments of both verifiers.
+check_exit_codes() {
+    local rust_code=0 python_code=0
+    "$PASTNET" verify "${@:2}" > output.txt 2>&1 || rust_code=$?
+    python "$REPOSITORY/verifier/verify_exhibit.py" "${@:2}" >> output.txt 2>&1 || python_code=$?
+    exhibit_count=$((exhibit_count + 1))
+    if [ "$rust_code $python_code" != "$1 $1" ] || grep -q '^Traceback' output.txt; then
+        echo "${*:2}: expected $1, Rust gave $rust_code, Python gave $python_code" >&2
+        tail -n 3 output.txt >&2
+        mismatch_count=$((mismatch_count + 1))
+    fi
+}
+
+python - > cases.txt << 'PYTHON'
+import json
+for case in json.load(open("cases.json")):
+    records = ["--records", case["records"]] if case["records"] else []
+    print(case["expected_exit_code"], case["directory"], "--root", case["root"], *records)
+PYTHON
+[ -s cases.txt ]
+while read -r -a arguments; do check_exit_codes "${arguments[@]}"; done < cases.txt
+
+# The first run of the fleet is sealed before the second, so the exhibit has both kinds of proof.
+"$PASTNET" init --stations 7 --sensors 4 --sample-period 200ms --testimony-interval 500ms \
+    --seal-interval 10s > /dev/null
+"$PASTNET" up --no-gateway --timeout 120s
+"$PASTNET" fleet --duration 3s
+for _ in $(seq 180); do
+    "$PASTNET" exhibit --sensor sensor-0 --output sealed-cluster > /dev/null
+    grep -q '"seal"' sealed-cluster/evidence.jsonl && break
+    rm -r sealed-cluster
+    sleep 1
+done
+boundary=$(date -u +%FT%TZ)
+"$PASTNET" fleet --duration 3s
+"$PASTNET" exhibit --sensor sensor-0 --sensor sensor-2 --output cluster > /dev/null
+"$PASTNET" declare --sensor sensor-0 --at "$boundary" --reason check --yes > /dev/null
+"$PASTNET" exhibit --sensor sensor-0 --output declared-cluster > /dev/null
+"$PASTNET" declare --sensor sensor-0 --at 2020-01-01T00:00:00Z --reason check --yes > /dev/null
+grep -q ,verified, sealed-cluster/readings.csv
+grep -q ,tainted, declared-cluster/readings.csv
+root=$({ "$PASTNET" status --json || true; } |
+    python -c 'import json, sys; print(json.load(sys.stdin)["root_fingerprint"])')
+
+for exhibit in sealed-cluster cluster declared-cluster; do
+    check_exit_codes 0 "$exhibit" --root "$root"
+done
+check_exit_codes 3 cluster --root "$root" --records deployment/registry
+sed -i 3d cluster/readings.csv
+(cd cluster && sha256sum ./[a-z]*.* | sed 's|\./||' > SHA256SUMS)
+check_exit_codes 1 cluster --root "$root"
+
+echo "$exhibit_count exhibits, $mismatch_count with an unexpected exit code"
+[ "$mismatch_count" = 0 ]
