@@ -22,8 +22,10 @@ WINDOW_S = 60
 
 
 def measure_point_queries(url: str, duration_s: int) -> None:
-    """Asks for the last minute of Zipf-distributed sensors. Latency counts from the scheduled send time."""
-    sensors = [item["id"] for item in requests.get(f"{url}/api/v1/sensors?limit=100000").json()["items"]]
+    """Asks for the last minute of Zipf-distributed sensors, timing from the scheduled send."""
+    sensors = [
+        item["id"] for item in requests.get(f"{url}/api/v1/sensors?limit=100000").json()["items"]
+    ]
     generator = random.Random(1)
     generator.shuffle(sensors)
     weights = list(accumulate(1 / rank for rank in range(1, len(sensors) + 1)))
@@ -37,27 +39,35 @@ def measure_point_queries(url: str, duration_s: int) -> None:
 
     start_s, futures = time.monotonic(), []
     with ThreadPoolExecutor(64) as pool:
-        for number, sensor in enumerate(generator.choices(sensors, cum_weights=weights, k=QUERY_RATE * duration_s)):
+        for number, sensor in enumerate(
+            generator.choices(sensors, cum_weights=weights, k=QUERY_RATE * duration_s)
+        ):
             scheduled_s = start_s + number / QUERY_RATE
             time.sleep(max(0, scheduled_s - time.monotonic()))
             futures.append(pool.submit(send_query, sensor, scheduled_s))
     latencies_ms = [future.result() for future in futures]
     percentiles = statistics.quantiles(latencies_ms, n=100)
     print(
-        f"{len(futures)} point queries: p50 {percentiles[49]:.1f} ms, p99 {percentiles[98]:.1f} ms, max {max(latencies_ms):.1f} ms"
+        f"{len(futures)} point queries: p50 {percentiles[49]:.1f} ms, p99 {percentiles[98]:.1f} ms,"
+        f" max {max(latencies_ms):.1f} ms"
     )
 
 
 def measure_declaration(cluster: Cluster, url: str, sensor: str) -> None:
     """Prints when each interface first shows a declaration, counted from the start of `declare`."""
     checks: dict[str, Callable[[str], bool]] = {
-        f"/api/v1/readings?sensor={sensor}": lambda body: "tainted" in body and "verified" not in body,
-        f"/api/v1/summaries?sensor={sensor}&format=jsonl": lambda body: '"tainted_count":0' not in body,
+        f"/api/v1/readings?sensor={sensor}": lambda body: (
+            "tainted" in body and "verified" not in body
+        ),
+        f"/api/v1/summaries?sensor={sensor}&format=jsonl": lambda body: (
+            '"tainted_count":0' not in body
+        ),
         f"/api/v1/changes?sensor={sensor}": lambda body: "benchmark" in body,
         f"/sta/v1.1/Datastreams('{sensor}:0')/Observations": lambda body: "tainted" in body,
         "/api/v1/declarations": lambda body: f'"{sensor}"' in body,
         "/api/v1/map": lambda body: (
-            (layer := json.loads(body)["sensors"])["states"][layer["ids"].index(sensor)] == "declared"
+            (layer := json.loads(body)["sensors"])["states"][layer["ids"].index(sensor)]
+            == "declared"
         ),
     }
 
@@ -73,7 +83,14 @@ def measure_declaration(cluster: Cluster, url: str, sensor: str) -> None:
         time.sleep(3)
         start_s = time.monotonic()
         cluster.run_command(
-            "declare", "--sensor", sensor, "--at", "2020-01-01T00:00:00Z", "--reason", "benchmark", "--yes"
+            "declare",
+            "--sensor",
+            sensor,
+            "--at",
+            "2020-01-01T00:00:00Z",
+            "--reason",
+            "benchmark",
+            "--yes",
         )
         print(f"declare returned after {time.monotonic() - start_s:.2f} s")
         page.wait_for_selector("#plot-legend >> text=/^0 verified/")
@@ -97,7 +114,8 @@ def measure_map(url: str) -> None:
     with open_dashboard(url) as page:
         page.wait_for_selector("#map-legend span")
         print(
-            f"{page.inner_text('#map-caption')}: median frame {statistics.median(page.evaluate(zoom_repeatedly)):.1f} ms"
+            f"{page.inner_text('#map-caption')}: median frame "
+            f"{statistics.median(page.evaluate(zoom_repeatedly)):.1f} ms"
         )
 
 
@@ -113,19 +131,25 @@ def measure_history(url: str) -> None:
             start_s = time.monotonic()
             page.goto(f"{url}/#sensor={sensor}&range=1+y")
             page.evaluate(
-                "async () => { while (!document.querySelector('#plot canvas')) await new Promise(requestAnimationFrame); }"
+                "async () => { while (!document.querySelector('#plot canvas'))"
+                " await new Promise(requestAnimationFrame); }"
             )
             print(
-                f"{sensor}: plot of {page.inner_text('#plot-legend >> nth=0').splitlines()[0]} in {time.monotonic() - start_s:.2f} s"
+                f"{sensor}: plot of {page.inner_text('#plot-legend >> nth=0').splitlines()[0]}"
+                f" in {time.monotonic() - start_s:.2f} s"
             )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="the directory that contains `deployment`")
-    parser.add_argument("measurements", nargs="+", choices=["points", "declaration", "map", "history"])
+    parser.add_argument(
+        "measurements", nargs="+", choices=["points", "declaration", "map", "history"]
+    )
     parser.add_argument("--duration", type=int, default=60, help="seconds of point queries")
-    parser.add_argument("--sensor", default="sensor-77", help="the sensor that `declaration` declares compromised")
+    parser.add_argument(
+        "--sensor", default="sensor-77", help="the sensor that `declaration` declares compromised"
+    )
     arguments = parser.parse_args()
     cluster = Cluster(arguments.directory.resolve())
     url = cluster.get_status()["gateway_url"]

@@ -23,7 +23,12 @@ class Cluster:
     def try_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [os.environ["PASTNET"], *arguments]
         return subprocess.run(
-            command, cwd=self.directory, env=self.environment, capture_output=True, text=True, check=False
+            command,
+            cwd=self.directory,
+            env=self.environment,
+            capture_output=True,
+            text=True,
+            check=False,
         )
 
     def run_command(self, *arguments: str) -> str:
@@ -31,15 +36,19 @@ class Cluster:
         assert result.returncode == 0, f"{arguments}: {result.stderr}"
         return result.stdout
 
-    def get_status(self) -> Any:
+    def get_status(self) -> Any:  # noqa: ANN401
         return json.loads(self.try_command("status", "--json").stdout)
 
     def query_rows(self, *arguments: str) -> list[Any]:
-        return [json.loads(line) for line in self.run_command("query", "--format", "jsonl", *arguments).splitlines()]
+        return [
+            json.loads(line)
+            for line in self.run_command("query", "--format", "jsonl", *arguments).splitlines()
+        ]
 
     def wait_until_verified(self, *arguments: str) -> None:
         wait_until(
-            "every reading is verified", lambda: {row["verdict"] for row in self.query_rows(*arguments)} == {"verified"}
+            "every reading is verified",
+            lambda: {row["verdict"] for row in self.query_rows(*arguments)} == {"verified"},
         )
 
     def write_gateway_file(self, name: str, text: str) -> Path:

@@ -23,8 +23,14 @@ def test_tls_and_tokens_protect_every_path(cluster: Cluster) -> None:
     cluster.write_gateway_file(
         "gateway.toml", "tls_certificate = 'tls.pem'\ntls_key = 'tls.key'\ntokens_file = 'tokens'\n"
     )
-    options = "-x509 -newkey rsa:2048 -nodes -subj /CN=gateway -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.pem"
-    subprocess.run(["openssl", "req", *options.split()], cwd=cluster.gateway_directory, check=True, capture_output=True)
+    options = "-x509 -newkey rsa:2048 -nodes -subj /CN=gateway"
+    options += " -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.pem"
+    subprocess.run(
+        ["openssl", "req", *options.split()],
+        cwd=cluster.gateway_directory,
+        check=True,
+        capture_output=True,
+    )
     tokens_file.chmod(0o644)
     assert "expected 0600" in cluster.try_command("gateway").stderr
     tokens_file.chmod(0o600)
@@ -32,12 +38,23 @@ def test_tls_and_tokens_protect_every_path(cluster: Cluster) -> None:
 
     url = cluster.get_status()["gateway_url"].replace("http://", "https://")
     certificate = str(cluster.gateway_directory / "tls.pem")
-    for path in ["/", "/metrics", "/openapi.json", "/sta/v1.1/Things", "/api/v1/readings?sensor=sensor-0"]:
+    for path in [
+        "/",
+        "/metrics",
+        "/openapi.json",
+        "/sta/v1.1/Things",
+        "/api/v1/readings?sensor=sensor-0",
+    ]:
         assert requests.get(url + path, verify=certificate).status_code == 401
-        assert requests.get(url + path, verify=certificate, auth=("user", token[::-1])).status_code == 401
+        assert (
+            requests.get(url + path, verify=certificate, auth=("user", token[::-1])).status_code
+            == 401
+        )
         assert requests.get(url + path, verify=certificate, auth=("user", token)).status_code == 200
         assert (
-            requests.get(url + path, verify=certificate, headers={"Authorization": f"Bearer {token}"}).status_code
+            requests.get(
+                url + path, verify=certificate, headers={"Authorization": f"Bearer {token}"}
+            ).status_code
             == 200
         )
     with pytest.raises(requests.ConnectionError):

@@ -19,17 +19,31 @@ LOCATION = "s3://basin/archive"
 
 @pytest.fixture
 def s3_environment(tmp_path: Path) -> Iterator[dict[str, str]]:
-    """Starts SeaweedFS on loopback with the bucket `basin`, and yields the `AWS_*` variables for it."""
+    """Starts SeaweedFS on loopback with the bucket `basin`, and yields its `AWS_*` variables."""
     credentials = {"accessKey": "gateway", "secretKey": secrets.token_hex(16)}
-    identity = {"name": "gateway", "credentials": [credentials], "actions": ["Admin", "Read", "Write", "List"]}
+    identity = {
+        "name": "gateway",
+        "credentials": [credentials],
+        "actions": ["Admin", "Read", "Write", "List"],
+    }
     (tmp_path / "s3.json").write_text(json.dumps({"identities": [identity]}))
-    names = [f"{service}.port{suffix}" for service in ["master", "volume", "filer", "s3"] for suffix in ["", ".grpc"]]
+    names = [
+        f"{service}.port{suffix}"
+        for service in ["master", "volume", "filer", "s3"]
+        for suffix in ["", ".grpc"]
+    ]
     ports = dict(zip(names, find_free_ports(len(names)), strict=True))
     options = (
-        "-dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=16 -volume.max=32"
+        "-dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false"
+        " -master.volumeSizeLimitMB=16 -volume.max=32"
     )
     options += " -s3 -s3.config=s3.json -s3.port.iceberg=0"
-    command = ["weed", "server", *options.split(), *(f"-{name}={port}" for name, port in ports.items())]
+    command = [
+        "weed",
+        "server",
+        *options.split(),
+        *(f"-{name}={port}" for name, port in ports.items()),
+    ]
 
     def create_bucket() -> bool:
         with suppress(requests.ConnectionError):
@@ -54,14 +68,25 @@ def s3_environment(tmp_path: Path) -> Iterator[dict[str, str]]:
 
 
 def configure_gateway(cluster: Cluster, location: str, url: str, root_certificate: Path) -> None:
-    authority = f"[[timestamp_authorities]]\nname = 'local'\nurl = '{url}'\nroot_certificates = '{root_certificate}'\n"
+    authority = f"[[timestamp_authorities]]\nname = 'local'\nurl = '{url}'\n"
+    authority += f"root_certificates = '{root_certificate}'\n"
     cluster.write_gateway_file("gateway.toml", f"archive = '{location}'\n{authority}")
 
 
-def test_an_anchored_exhibit_comes_from_s3_with_the_cell_gone(tmp_path: Path, s3_environment: dict[str, str]) -> None:
+def test_an_anchored_exhibit_comes_from_s3_with_the_cell_gone(
+    tmp_path: Path, s3_environment: dict[str, str]
+) -> None:
     authority = TimestampAuthority(tmp_path / "authority")
     with create_cluster(
-        tmp_path, "--stations", "7", "--sensors", "20", "--sample-period", "500ms", "--seal-interval", "3s"
+        tmp_path,
+        "--stations",
+        "7",
+        "--sensors",
+        "20",
+        "--sample-period",
+        "500ms",
+        "--seal-interval",
+        "3s",
     ) as cluster:
         cluster.environment |= s3_environment
         configure_gateway(cluster, LOCATION, authority.start_server(), authority.root_certificate)
@@ -74,17 +99,29 @@ def test_an_anchored_exhibit_comes_from_s3_with_the_cell_gone(tmp_path: Path, s3
         def count_anchored_readings() -> int:
             shutil.rmtree(tmp_path / "exhibit", ignore_errors=True)
             if cluster.try_command(
-                "exhibit", "--sensor", "sensor-7", "--archive", LOCATION, "--root", root, "--output", "exhibit"
+                "exhibit",
+                "--sensor",
+                "sensor-7",
+                "--archive",
+                LOCATION,
+                "--root",
+                root,
+                "--output",
+                "exhibit",
             ).returncode:
                 return 0
             roots = str(authority.root_certificate)
             anchors = json.loads(
-                cluster.run_command("verify", "exhibit", "--root", root, "--timestamp-roots", roots, "--json")
+                cluster.run_command(
+                    "verify", "exhibit", "--root", root, "--timestamp-roots", roots, "--json"
+                )
             )["anchors"]
             assert anchors["rejected_token_count"] == 0
             return int(anchors["reading_count"])
 
-        wait_until("every reading is archived and anchored", lambda: count_anchored_readings() >= row_count)
+        wait_until(
+            "every reading is archived and anchored", lambda: count_anchored_readings() >= row_count
+        )
         assert cluster.get_status()["last_anchor_ms"] is not None
         expected = cluster.run_command("query", "--sensor", "sensor-7")
         cluster.run_command("down")
@@ -94,16 +131,29 @@ def test_an_anchored_exhibit_comes_from_s3_with_the_cell_gone(tmp_path: Path, s3
 
 
 def test_only_tokens_under_the_configured_root_are_stored(tmp_path: Path) -> None:
-    authority, other = TimestampAuthority(tmp_path / "authority"), TimestampAuthority(tmp_path / "other")
+    authority, other = (
+        TimestampAuthority(tmp_path / "authority"),
+        TimestampAuthority(tmp_path / "other"),
+    )
     with create_cluster(
-        tmp_path, "--stations", "7", "--sensors", "2", "--sample-period", "500ms", "--seal-interval", "2s"
+        tmp_path,
+        "--stations",
+        "7",
+        "--sensors",
+        "2",
+        "--sample-period",
+        "500ms",
+        "--seal-interval",
+        "2s",
     ) as cluster:
         archive, url = cluster.gateway_directory / "archive", authority.start_server()
         configure_gateway(cluster, "archive", url, other.root_certificate)
         cluster.run_command("up")
         cluster.run_command("fleet", "--duration", "3s")
         wait_until("a failed request is retried", lambda: authority.request_count >= 2)
-        wait_until("checkpoints are stored without tokens", lambda: any(archive.rglob("*.checkpoint")))
+        wait_until(
+            "checkpoints are stored without tokens", lambda: any(archive.rglob("*.checkpoint"))
+        )
         assert not any(archive.rglob("*.tst"))
         assert (
             'archive_failures_total{step="tokens"}'
@@ -114,7 +164,8 @@ def test_only_tokens_under_the_configured_root_are_stored(tmp_path: Path) -> Non
         configure_gateway(cluster, "archive", url, authority.root_certificate)
         cluster.run_command("up")
         wait_until(
-            "every seal has a token", lambda: len(list(archive.rglob("*.tst"))) == len(list(archive.rglob("*.seal")))
+            "every seal has a token",
+            lambda: len(list(archive.rglob("*.tst"))) == len(list(archive.rglob("*.seal"))),
         )
         assert b"TSA" in authority.run_openssl(
             f"ts -reply -token_in -token_out -text -in {next(archive.rglob('*.tst'))}"

@@ -26,25 +26,31 @@ CHROMIUM_ARGUMENTS = [
 
 
 def write_tables(directory: Path) -> None:
-    """Writes sensors along a river with tributaries. SENSOR is at the centre of their bounding box."""
+    """Writes sensors along a river with tributaries. SENSOR is their bounding box's centre."""
     generator = random.Random(1)
     positions = [
         (44.5 + 0.16 * sin(step / 16) + (step % 3) * 0.1 * sin(step / 37), -114 + step / 250)
         for step in range(-150, 151)
     ]
-    positions = [(latitude + generator.gauss(0, 0.012), longitude) for latitude, longitude in positions]
+    positions = [
+        (latitude + generator.gauss(0, 0.012), longitude) for latitude, longitude in positions
+    ]
     stations = [
         f"relay-{number},{latitude + 0.03},{longitude}"
         for number, (latitude, longitude) in enumerate(positions[10::21])
     ]
-    latitudes = [latitude for latitude, _ in positions] + [float(row.split(",")[1]) for row in stations]
+    latitudes = [latitude for latitude, _ in positions] + [
+        float(row.split(",")[1]) for row in stations
+    ]
     positions[150] = ((min(latitudes) + max(latitudes)) / 2, -114)
     sensors = [
         f"gauge-{number},reach-{number},{latitude},{longitude},stage,ft"
         for number, (latitude, longitude) in enumerate(positions)
     ]
     (directory / "stations.csv").write_text("\n".join(["id,latitude,longitude", *stations]))
-    (directory / "sensors.csv").write_text("\n".join(["id,site,latitude,longitude,variables,units", *sensors]))
+    (directory / "sensors.csv").write_text(
+        "\n".join(["id,site,latitude,longitude,variables,units", *sensors])
+    )
 
 
 @contextmanager
@@ -52,16 +58,25 @@ def open_dashboard(url: str) -> Iterator[Page]:
     """Fails on exit if the page raised an error or requested anything outside `url`."""
     problems: list[str] = []
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=CHROMIUM_ARGUMENTS)
+        browser = playwright.chromium.launch(
+            executable_path=shutil.which("chromium"), args=CHROMIUM_ARGUMENTS
+        )
         page = browser.new_page(viewport={"width": 1440, "height": 940})
         expect.set_options(timeout=TIMEOUT_S * 1000)
         page.on("pageerror", lambda error: problems.append(error.message))
         page.on(
-            "console", lambda message: problems.append(message.text) if "Content Security" in message.text else None
+            "console",
+            lambda message: (
+                problems.append(message.text) if "Content Security" in message.text else None
+            ),
         )
         page.on(
             "request",
-            lambda request: None if request.url.removeprefix("blob:").startswith(url) else problems.append(request.url),
+            lambda request: (
+                None
+                if request.url.removeprefix("blob:").startswith(url)
+                else problems.append(request.url)
+            ),
         )
         page.goto(url)
         yield page
@@ -82,13 +97,21 @@ def click_fraction(page: Page, selector: str, fraction: float) -> None:
 
 
 def declare_sensor(cluster: Cluster, sensor: str, time: str, reason: str) -> str:
-    return cluster.run_command("declare", "--sensor", sensor, "--at", time, "--reason", reason, "--yes").split()[-1]
+    return cluster.run_command(
+        "declare", "--sensor", sensor, "--at", time, "--reason", reason, "--yes"
+    ).split()[-1]
 
 
 def test_map_to_sensor_to_tainted_reading_to_exhibit(tmp_path: Path) -> None:
     write_tables(tmp_path)
     with create_cluster(
-        tmp_path, "--stations-file", "stations.csv", "--sensors-file", "sensors.csv", "--sample-period", "500ms"
+        tmp_path,
+        "--stations-file",
+        "stations.csv",
+        "--sensors-file",
+        "sensors.csv",
+        "--sample-period",
+        "500ms",
     ) as cluster:
         cluster.run_command("up")
         cluster.run_command("fleet", "--duration", "12s")
@@ -97,7 +120,9 @@ def test_map_to_sensor_to_tainted_reading_to_exhibit(tmp_path: Path) -> None:
         cluster.wait_until_verified("--sensor", SENSOR)
         rows, status = cluster.query_rows("--sensor", SENSOR), cluster.get_status()
         mistake = declare_sensor(cluster, "gauge-41", "now", "Cable cut")
-        cluster.run_command("withdraw", mistake, "--reason", "Rodent damage; the enclosure was intact", "--yes")
+        cluster.run_command(
+            "withdraw", mistake, "--reason", "Rodent damage; the enclosure was intact", "--yes"
+        )
 
         with open_dashboard(status["gateway_url"]) as page:
             expect(page.locator("#map-caption")).to_contain_text("301 sensors, 14 stations")
@@ -106,8 +131,12 @@ def test_map_to_sensor_to_tainted_reading_to_exhibit(tmp_path: Path) -> None:
             expect(page.locator("#sensor-title")).to_have_text(SENSOR)
             expect(page.locator("#plot-legend")).to_contain_text(f"{len(rows)} verified")
 
-            declare_sensor(cluster, SENSOR, rows[-20]["timestamp"], "Enclosure found open on a site visit")
-            tainted_count = sum(row["verdict"] == "tainted" for row in cluster.query_rows("--sensor", SENSOR))
+            declare_sensor(
+                cluster, SENSOR, rows[-20]["timestamp"], "Enclosure found open on a site visit"
+            )
+            tainted_count = sum(
+                row["verdict"] == "tainted" for row in cluster.query_rows("--sensor", SENSOR)
+            )
             expect(page.locator("#plot-legend")).to_contain_text(f"{tainted_count} tainted")
             expect(page.locator("#declarations")).to_contain_text("Enclosure found open")
             click_fraction(page, "#plot .u-over", 0.9)
@@ -120,8 +149,13 @@ def test_map_to_sensor_to_tainted_reading_to_exhibit(tmp_path: Path) -> None:
                 page.click("#download-exhibit")
             zipfile.ZipFile(download.value.path()).extractall(tmp_path)
             cluster.run_command("verify", "exhibit", "--root", status["root_fingerprint"])
-            exhibit_rows = list(csv.DictReader((tmp_path / "exhibit" / "readings.csv").read_text().splitlines()))
-            assert (len(exhibit_rows), sum(row["verdict"] == "tainted" for row in exhibit_rows)) == (
+            exhibit_rows = list(
+                csv.DictReader((tmp_path / "exhibit" / "readings.csv").read_text().splitlines())
+            )
+            assert (
+                len(exhibit_rows),
+                sum(row["verdict"] == "tainted" for row in exhibit_rows),
+            ) == (
                 len(rows),
                 tainted_count,
             )
@@ -138,7 +172,9 @@ def test_map_to_sensor_to_tainted_reading_to_exhibit(tmp_path: Path) -> None:
 
 def check_zoom_search_and_markup(cluster: Cluster, page: Page) -> None:
     overlay, legend = page.locator("#plot .u-over"), page.locator("#plot-legend")
-    overlay.drag_to(overlay, source_position={"x": 10, "y": 50}, target_position={"x": 120, "y": 50})
+    overlay.drag_to(
+        overlay, source_position={"x": 10, "y": 50}, target_position={"x": 120, "y": 50}
+    )
     expect(legend).to_contain_text("pending0 tainted")
     assert "from=" in page.url
 

@@ -25,7 +25,7 @@ basicConstraints = critical,CA:false
 
 
 class TimestampAuthority:
-    """Keeps its keys in `directory`. `key_options` are the `openssl req` options that select the key type."""
+    """Keeps its keys in `directory`. `key_options` selects the key type for `openssl req`."""
 
     def __init__(self, directory: Path, key_options: str = "-newkey rsa:2048") -> None:
         self.directory = directory
@@ -34,8 +34,13 @@ class TimestampAuthority:
         directory.mkdir(parents=True)
         (directory / "tsa.cnf").write_text(CONFIGURATION)
         (directory / "serial").write_text("01\n")
-        self.run_openssl(f"req -x509 {key_options} -nodes -days 30 -subj /CN=test-root -keyout root.key -out root.pem")
-        self.run_openssl(f"req {key_options} -nodes -subj /CN=test-authority -keyout signer.key -out signer.csr")
+        self.run_openssl(
+            f"req -x509 {key_options} -nodes -days 30 -subj /CN=test-root"
+            " -keyout root.key -out root.pem"
+        )
+        self.run_openssl(
+            f"req {key_options} -nodes -subj /CN=test-authority -keyout signer.key -out signer.csr"
+        )
         self.run_openssl(
             "x509 -req -in signer.csr -CA root.pem -CAkey root.key -days 30"
             " -extfile tsa.cnf -extensions signer -out signer.pem"
@@ -56,7 +61,9 @@ class TimestampAuthority:
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                response = authority.create_response(self.rfile.read(int(self.headers["Content-Length"])))
+                response = authority.create_response(
+                    self.rfile.read(int(self.headers["Content-Length"]))
+                )
                 self.send_response(200)
                 self.send_header("Content-Type", "application/timestamp-reply")
                 self.send_header("Content-Length", str(len(response)))
