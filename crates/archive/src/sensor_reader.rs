@@ -5,9 +5,13 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use pastnet_evidence::Excerpt;
 use pastnet_evidence::read::{SegmentId, SensorRange, SummaryExcerpt};
+use pastnet_protocol::SensorId;
 use pastnet_storage::SegmentReader;
+use tokio::task::JoinSet;
 
-use crate::{Archive, CheckpointId};
+use crate::{Archive, Checkpoint, CheckpointId};
+
+const BATCH_SIZE: usize = 16;
 
 /// The input of `evaluate_sensor` for `range`, with no signature checked yet.
 #[derive(Clone, Debug)]
@@ -92,8 +96,8 @@ impl SensorReader {
                 continue;
             }
             if !self.loaded_checkpoints.contains_key(id) {
-                let parts = self.load_checkpoint(id).await?;
-                self.loaded_checkpoints.insert(*id, parts);
+                let batch = self.load_batch(*id).await?;
+                self.loaded_checkpoints.extend(batch);
             }
             for part in &self.loaded_checkpoints[id] {
                 if part.range.contains(time_ms) {
@@ -106,24 +110,35 @@ impl SensorReader {
         Ok((None, end_ms))
     }
 
-    async fn load_checkpoint(&self, id: &CheckpointId) -> Result<Vec<SensorEvidence>> {
+    /// Loads `needed` and the checkpoints that start next, in parallel: each has all of the cell's
+    /// sensors, so decoding and hashing it takes milliseconds.
+    async fn load_batch(
+        &self,
+        needed: CheckpointId,
+    ) -> Result<Vec<(CheckpointId, Vec<SensorEvidence>)>> {
+        let is_upcoming = |id: &&CheckpointId| {
+            id.first_ms > needed.first_ms && !self.loaded_checkpoints.contains_key(id)
+        };
+        let mut ids: Vec<CheckpointId> = self
+            .checkpoints
+            .iter()
+            .filter(is_upcoming)
+            .copied()
+            .chain([needed])
+            .collect();
+        ids.sort_unstable();
         let sensor = self.remaining.sensor;
-        let pages = self.archive.read_checkpoint(sensor.cell(), id).await?.pages;
-        let parts = pages.into_iter().filter_map(|page| {
-            let range = *page.ranges.iter().find(|range| range.sensor == sensor)?;
-            let summaries = page
-                .summaries
-                .iter()
-                .flat_map(|summary| summary.extract_excerpts(|listed| listed.covers(&range)));
-            let mut excerpts = page.testimony.into_vec();
-            excerpts.retain(|excerpt| excerpt.get_sensor() == Some(sensor));
-            Some(SensorEvidence {
-                range,
-                summaries: summaries.collect(),
-                excerpts,
-            })
-        });
-        Ok(parts.collect())
+        let mut tasks = JoinSet::new();
+        for id in ids.into_iter().take(BATCH_SIZE) {
+            let archive = self.archive.clone();
+            tasks.spawn(async move {
+                Ok((
+                    id,
+                    extract_sensor(archive.read_checkpoint(sensor.cell(), &id).await?, sensor),
+                ))
+            });
+        }
+        tasks.join_all().await.into_iter().collect()
     }
 
     async fn add_seals(&mut self, evidence: &mut SensorEvidence) -> Result<()> {
@@ -154,4 +169,23 @@ impl SensorReader {
         }
         Ok(())
     }
+}
+
+/// Returns the parts of `checkpoint` that concern `sensor`, without seals.
+fn extract_sensor(checkpoint: Checkpoint, sensor: SensorId) -> Vec<SensorEvidence> {
+    let parts = checkpoint.pages.into_iter().filter_map(|page| {
+        let range = *page.ranges.iter().find(|range| range.sensor == sensor)?;
+        let summaries = page
+            .summaries
+            .iter()
+            .flat_map(|summary| summary.extract_excerpts(|listed| listed.covers(&range)));
+        let mut excerpts = page.testimony.into_vec();
+        excerpts.retain(|excerpt| excerpt.get_sensor() == Some(sensor));
+        Some(SensorEvidence {
+            range,
+            summaries: summaries.collect(),
+            excerpts,
+        })
+    });
+    parts.collect()
 }
