@@ -37,7 +37,7 @@ class Deployment:
         with (self.directory / "log").open("ab") as log:
             command = [str(self.executable), *arguments]
             return subprocess.Popen(
-                command, env=self.environment, stdout=subprocess.PIPE, stderr=log
+                command, env=self.environment, stdout=subprocess.PIPE, stderr=log, pipesize=1 << 20
             )
 
     def time_command(self, *arguments: str, pattern: bytes = b"\n") -> dict[str, float]:

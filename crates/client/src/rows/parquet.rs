@@ -176,7 +176,7 @@ impl<W: Write + Send> RowGroup<'_, W> {
 
 fn convert_label(text: &str) -> ByteArray {
     // An empty `Vec` points to an unmapped page. The encoder compares every value, and glibc's
-    // AVX-512 `memcmp` takes a slow microcode assist there, which tripled the encoding time.
+    // AVX-512 `memcmp` is slow on such a pointer: it took 24% of a query's CPU time.
     const EMPTY_WITH_MAPPED_POINTER: &[u8] = b"-".split_at(0).0;
     if text.is_empty() {
         Bytes::from_static(EMPTY_WITH_MAPPED_POINTER).into()

@@ -16,8 +16,8 @@ use crate::Result;
 use crate::message::Evidence;
 use crate::shared::Shared;
 
-/// A summary covers about this much evidence.
-const SUMMARY_BUDGET_BYTES: usize = TARGET_RESPONSE_BYTES;
+/// A summary covers about this much evidence. Acks wait while a page is decoded, so pages are small.
+const SUMMARY_BUDGET_BYTES: usize = 1 << 20;
 /// More than a summary's, so that one response normally carries all that the summary lists.
 const EVIDENCE_BUDGET_BYTES: usize = 2 * TARGET_RESPONSE_BYTES;
 /// Testimony padded by a hostile signer can exceed its estimate. A page above this is cut shorter.

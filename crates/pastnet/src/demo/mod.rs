@@ -49,13 +49,16 @@ pub fn run_demo(keep_running: bool) -> Result<()> {
     if keep_running {
         cluster.keep_running()?;
         let deployment = &cluster.connection.deployment;
+        let program = std::env::args()
+            .next()
+            .unwrap_or_else(|| "pastnet".to_owned());
         print_heading("The cluster is still running");
         print_text(&format!("Dashboard: {}\n", deployment.get_gateway_url()));
         print_text(&format!(
             "export PASTNET_DEPLOYMENT={}\n\
-             pastnet query --sensor discharge\n\
-             pastnet log\n\
-             pastnet down",
+             {program} query --sensor discharge\n\
+             {program} log\n\
+             {program} down",
             deployment.get_directory().display()
         ));
     } else {
