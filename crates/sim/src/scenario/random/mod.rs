@@ -1,0 +1,136 @@
+//! Random scenarios within the fault budget.
+//!
+//! The budget: at most `k` stations are ever captured and at most `f - 1` ever lose data. With a
+//! stolen sensor, the two together are at most `k`, because a lost vouch counts as a capture. Every
+//! other fault may hit any number of nodes. Faults end before the workload does, except that up to
+//! `f - 1` stations may stay captured or down if no disk is lost. A station whose captor has signed
+//! testimony counts as having lost data, since its disk lacks that testimony; with `f` such stations a
+//! cell needs a recovery record.
+
+mod faults;
+mod handover;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Backhaul, DeploymentShape, Expectations, Interval, QueryLoad, RadioConditions, SCENARIO_VERSION, Scenario, SensorClass};
+use faults::Generator;
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// Returns the scenario of `seed`.
+pub fn generate_scenario(seed: u64) -> Scenario {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let (f, k) = *[(2, 1), (2, 1), (3, 2), (3, 2), (3, 1)]
+        .choose(&mut random)
+        .expect("the list is not empty");
+    let slot_count = usize::from(2 * f + k - 1);
+    let is_long = random.random_ratio(1, 200);
+    let (duration_ms, fast_period_s, slow_period_s, seal_interval_s) = if is_long {
+        (
+            random.random_range(2 * HOUR_MS..3 * HOUR_MS),
+            120,
+            600,
+            1200,
+        )
+    } else {
+        (
+            random.random_range(60..240) * 1000,
+            2,
+            10,
+            *[20, 45].choose(&mut random).expect("the list is not empty"),
+        )
+    };
+    let has_short_retention = random.random_ratio(1, if is_long { 2 } else { 8 });
+    let first_index = match random.random_range(0..10) {
+        0 => (1 << 16) - random.random_range(1..30),
+        1 => (1 << 24) - random.random_range(1..30),
+        2 => u32::MAX - random.random_range(10..60),
+        _ => 0,
+    };
+    let create_class =
+        |class: &str, count, period_s, channels, window_length, audible_stations| SensorClass {
+            class: class.to_owned(),
+            count,
+            sample_period: Interval::from_seconds(period_s),
+            channels,
+            window_length,
+            audible_stations,
+            max_drift_ppm: 40,
+            first_index,
+        };
+    let scenario = Scenario {
+        version: SCENARIO_VERSION,
+        seed,
+        duration: Interval { ms: duration_ms },
+        settle_timeout: Interval::from_seconds(if is_long { 1800 } else { 400 }),
+        deployment: DeploymentShape {
+            stations: slot_count + [0, 0, 2, slot_count][random.random_range(0..4)],
+            f: Some(f),
+            k: Some(k),
+            testimony_interval: None,
+            seal_interval: Some(Interval::from_seconds(seal_interval_s)),
+            witness_retention: has_short_retention
+                .then(|| Interval::from_seconds(if is_long { 3600 } else { 100 })),
+        },
+        sensors: vec![
+            create_class("fast", 1, fast_period_s, 3, None, 3),
+            create_class("slow", 2, slow_period_s, 1, None, 3),
+            create_class("remote", 1, slow_period_s, 1, Some(2), 1),
+        ],
+        radio: if random.random() {
+            generate_radio(&mut random, 0.1, 200)
+        } else {
+            RadioConditions::default()
+        },
+        backhaul: Backhaul {
+            delay: Interval {
+                ms: [1, 1, 20, 100][random.random_range(0..4)],
+            },
+            max_extra_delay: Interval {
+                ms: [0, 5, 50][random.random_range(0..3)],
+            },
+        },
+        queries: QueryLoad {
+            sweep_interval: Interval {
+                ms: duration_ms / 5,
+            },
+            point_rate: random.random_range(5..20) as f64 * 1000.0 / duration_ms as f64,
+        },
+        faults: Vec::new(),
+        expect: Expectations {
+            is_sealed: !is_long && !has_short_retention && random.random_ratio(1, 4),
+            ..Expectations::default()
+        },
+    };
+    let mut generator = Generator {
+        random,
+        scenario,
+        f: usize::from(f),
+        k: usize::from(k),
+    };
+    generator.add_faults();
+    generator.scenario.faults.sort_by_key(|fault| fault.at.ms);
+    generator.scenario
+}
+
+fn generate_radio(random: &mut ChaCha8Rng, max_rate: f64, max_delay_ms: u64) -> RadioConditions {
+    let mut generate_rate = || {
+        if random.random() {
+            (random.random_range(0.0..max_rate) * 100.0).round() / 100.0
+        } else {
+            0.0
+        }
+    };
+    RadioConditions {
+        loss: generate_rate(),
+        duplication: generate_rate(),
+        corruption: generate_rate(),
+        replay: generate_rate(),
+        max_delay: Interval {
+            ms: random.random_range(0..=max_delay_ms),
+        },
+    }
+}
+
