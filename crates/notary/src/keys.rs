@@ -2,24 +2,20 @@
 //!
 //! It is separate from the data directory, so a restored or replaced data disk shows as stale.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pastnet_evidence::{Record, Signer, decode_records, get_key_period, get_period_start_ms};
 use pastnet_protocol::{CellId, SlotSecret};
 use pastnet_storage::FileSystem;
-use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::message::{decode_versioned, encode_versioned};
+use crate::marks::{MarkFiles, Marks};
 use crate::{FatalError, Now, Result};
 
 /// The file with [`Signer::to_bytes`].
 pub const SIGNER_FILE: &str = "signer";
 /// The file with the registry records that the station was provisioned with.
 pub const REGISTRY_FILE: &str = "registry";
-const MARKS_FILE: &str = "marks";
-const MARKS_VERSION: u8 = 1;
 const SLOT_SECRET_VERSION: u8 = 1;
 
 /// Returns the name of the file with the secret of one slot and generation.
@@ -42,41 +38,20 @@ pub fn decode_slot_secret(bytes: &[u8]) -> Option<SlotSecret> {
     ))
 }
 
-/// How many records each log of the data directory is known to have committed.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Marks {
-    pub registry_sequence: u64,
-    pub slots: BTreeMap<CellId, SlotMark>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SlotMark {
-    pub sequence: u64,
-    /// Set when the disk is found stale, and cleared only by a completed catch-up.
-    pub is_stale: bool,
-    /// Set by the first completed catch-up.
-    pub has_served: bool,
-}
-
 pub(crate) struct KeyStore {
     file_system: Arc<dyn FileSystem>,
     pub signer: Signer,
     /// A moment at which the true time was at least `wall_ms`.
     trusted_time: Now,
     pub marks: Marks,
-    saved_marks: Marks,
+    mark_files: MarkFiles,
 }
 
 impl KeyStore {
     pub fn open(file_system: Arc<dyn FileSystem>, now: Now) -> Result<Self> {
         let signer = Signer::from_bytes(&read_required(&*file_system, SIGNER_FILE)?)
             .map_err(|error| create_error(SIGNER_FILE, error))?;
-        let marks = match file_system.read_file(MARKS_FILE)? {
-            Some(bytes) => decode_versioned(MARKS_VERSION, &bytes).ok_or_else(|| {
-                create_error(MARKS_FILE, "it is malformed or has another version")
-            })?,
-            None => Marks::default(),
-        };
+        let (mark_files, marks) = MarkFiles::open(file_system.clone())?;
         let trusted_time = Now {
             monotonic_ms: now.monotonic_ms,
             wall_ms: get_period_start_ms(signer.period()),
@@ -85,7 +60,7 @@ impl KeyStore {
             file_system,
             signer,
             trusted_time,
-            saved_marks: marks.clone(),
+            mark_files,
             marks,
         })
     }
@@ -114,10 +89,23 @@ impl KeyStore {
 
     /// Makes `marks` durable if they changed. Their sequences must be committed.
     pub fn save_marks(&mut self) -> Result<()> {
-        if self.marks != self.saved_marks {
-            self.file_system
-                .replace_file(MARKS_FILE, &encode_versioned(MARKS_VERSION, &self.marks))?;
-            self.saved_marks = self.marks.clone();
+        self.mark_files.save_durably(&self.marks)
+    }
+
+    /// Records that the log of `cell` has committed `sequence` records. Call it before anything that
+    /// depends on them is sent.
+    pub fn note_slot_commit(&mut self, cell: CellId, sequence: u64) -> Result<()> {
+        let mark = self.marks.slots.entry(cell).or_default();
+        if std::mem::replace(&mut mark.sequence, sequence) != sequence {
+            self.mark_files.write_recent(&self.marks)?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::note_slot_commit`], for the registry's log.
+    pub fn note_registry_commit(&mut self, sequence: u64) -> Result<()> {
+        if std::mem::replace(&mut self.marks.registry_sequence, sequence) != sequence {
+            self.mark_files.write_recent(&self.marks)?;
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 mod keys;
 mod ledger;
 mod logic;
+mod marks;
 pub mod message;
 mod node;
 mod notary;

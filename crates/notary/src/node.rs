@@ -278,6 +278,9 @@ impl StationLogic for Node {
         while let Some(message) = self.shared.outbox.loopback.pop_front() {
             self.handle_peer_message(self.shared.station, &message)?;
         }
+        self.shared
+            .keys
+            .note_registry_commit(self.shared.replica.log_sequence())?;
         if self.shared.registry().len() != self.applied_record_count
             || self.notaries.values().any(Notary::needs_reopen)
         {

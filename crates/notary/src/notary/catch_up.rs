@@ -2,7 +2,7 @@
 
 use super::Notary;
 use super::exchange::REQUEST_TIMEOUT_MS;
-use crate::keys::SlotMark;
+use crate::marks::SlotMark;
 use crate::message::{BlockCursor, CellMessage};
 use crate::shared::Shared;
 use crate::{Now, Result};

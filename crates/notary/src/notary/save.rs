@@ -158,6 +158,9 @@ impl Notary {
             self.counters.commits += 1;
             self.saver.last_commit_ms = shared.now.monotonic_ms;
         }
+        shared
+            .keys
+            .note_slot_commit(self.cell, self.log.sequence())?;
         self.saver.commit_ms = u64::MAX;
         self.evidence.note_committed();
         for (slot, message) in self.saver.held_shares.drain(..) {

@@ -119,14 +119,6 @@ impl Notary {
     pub(super) fn release_testimony(&mut self, shared: &mut Shared) -> Result<()> {
         let is_heartbeat_due = std::mem::take(&mut self.testifier.is_heartbeat_due);
         if is_heartbeat_due {
-            shared.keys.marks.registry_sequence = shared.replica.log_sequence();
-            shared
-                .keys
-                .marks
-                .slots
-                .entry(self.cell)
-                .or_default()
-                .sequence = self.log.sequence();
             shared.keys.save_marks()?;
         }
         for CompactTestimony {

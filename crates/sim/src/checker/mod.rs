@@ -56,20 +56,21 @@ impl Checker {
                 self.setup = Some(setup.clone());
             }
             Event::Sensor(facts) => {
-                let cell_count = self
+                let setup = self
                     .setup
                     .as_ref()
-                    .context("a sensor event precedes the setup event")?
-                    .cells
-                    .len();
+                    .context("a sensor event precedes the setup event")?;
+                let cell_count = setup.cells.len();
                 ensure!(
                     facts.cell < cell_count,
                     "{} has cell {}, expected less than {cell_count}",
                     facts.sensor,
                     facts.cell
                 );
-                self.sensors
-                    .insert(facts.sensor.clone(), SensorLog::new(facts.clone()));
+                self.sensors.insert(
+                    facts.sensor.clone(),
+                    SensorLog::new(facts.clone(), setup.witness_retention_ms),
+                );
             }
             Event::Taken(reading) => {
                 if let Err(detail) = self.get_log(&reading.sensor)?.record_taken(reading) {

@@ -63,6 +63,7 @@ pub(super) struct Theft {
 
 pub(super) struct SensorLog {
     pub facts: SensorFacts,
+    witness_retention_ms: u64,
     /// Ascending by index, and non-descending by timestamp.
     pub taken: Vec<TakenReading>,
     /// The time of each forged reading's first transmission.
@@ -80,9 +81,10 @@ pub(super) struct SensorLog {
 }
 
 impl SensorLog {
-    pub fn new(facts: SensorFacts) -> Self {
+    pub fn new(facts: SensorFacts, witness_retention_ms: u64) -> Self {
         Self {
             facts,
+            witness_retention_ms,
             taken: Vec::new(),
             forged: BTreeMap::new(),
             verified: Vec::new(),
@@ -156,6 +158,7 @@ impl SensorLog {
     /// its buffer. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
     /// series that starts above index 0 has incomplete first windows, and a thief can fork windows. After a
     /// recovery, too few notaries remain for the windows that a sensor opened with its previous keys.
+    /// A window that spans `witness_retention` loses its first blocks to expiry.
     pub fn is_stranded(&self, position: usize) -> bool {
         let reach = self.facts.window_length.saturating_sub(1);
         let last_needed = position + reach as usize;
@@ -182,7 +185,10 @@ impl SensorLog {
         let has_lost_notaries = self
             .rekeyed_ms
             .is_some_and(|time_ms| first_needed.taken_ms <= time_ms);
-        is_truncated || has_hole || lacks_predecessors || has_lost_notaries
+        let last_taken = &self.taken[last_needed.min(self.taken.len() - 1)];
+        let outlasts_retention =
+            last_taken.taken_ms.saturating_sub(first_needed.taken_ms) >= self.witness_retention_ms;
+        is_truncated || has_hole || lacks_predecessors || has_lost_notaries || outlasts_retention
     }
 
     /// Returns the position of `index` in `taken`.

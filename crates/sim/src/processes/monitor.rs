@@ -55,15 +55,16 @@ pub(super) fn monitor_stations(
     }
 }
 
+/// Leaves out paused stations, which do not answer, and captured ones, whose adversary uses memory too.
 fn fetch_reports(context: &RunContext, now_ms: u64) -> Vec<(StationId, StationReport)> {
-    let is_paused = |station| {
+    let is_excluded = |station| {
         context
             .timeline
             .list_station_faults(station, now_ms)
-            .any(|kind| matches!(kind, FaultKind::Pause {}))
+            .any(|kind| matches!(kind, FaultKind::Pause {} | FaultKind::Capture { .. }))
     };
     (context.topology.registry.list_stations())
-        .filter(|station| !is_paused(station.id))
+        .filter(|station| !is_excluded(station.id))
         .filter_map(|station| {
             Some((
                 station.id,

@@ -6,7 +6,10 @@ use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
 use super::{HOUR_MS, generate_radio};
-use crate::scenario::{Attack, Behaviour, Direction, Fault, FaultKind, Interval, Offset, Scenario, SensorSelector, StationSelector};
+use crate::scenario::{
+    Attack, Behaviour, Direction, Fault, FaultKind, Interval, Offset, Scenario, SensorSelector,
+    StationSelector,
+};
 
 /// A fault's start and duration in milliseconds.
 type Period = (u64, Option<u64>);
@@ -23,10 +26,11 @@ impl Generator {
         let mut stations: Vec<usize> = (0..self.scenario.deployment.stations).collect();
         stations.shuffle(&mut self.random);
         let are_all_members = stations.len() == 2 * self.f + self.k - 1;
-if are_all_members && self.scenario.duration.ms < HOUR_MS && self.random.random_ratio(1, 4) {
- return self.add_handover(&stations);
-}
-if are_all_members && self.random.random_ratio(1, 12) {
+        if are_all_members && self.scenario.duration.ms < HOUR_MS && self.random.random_ratio(1, 4)
+        {
+            return self.add_handover(&stations);
+        }
+        if are_all_members && self.random.random_ratio(1, 12) {
             self.add_recovery(&stations);
             return self.add_unbudgeted_faults();
         }
@@ -367,7 +371,12 @@ if are_all_members && self.random.random_ratio(1, 12) {
         }
     }
 
-    pub(super) fn add_station_fault(&mut self, period: Period, stations: &[usize], kind: FaultKind) {
+    pub(super) fn add_station_fault(
+        &mut self,
+        period: Period,
+        stations: &[usize],
+        kind: FaultKind,
+    ) {
         let names = stations
             .iter()
             .map(|station| format!("station-{station}"))
@@ -382,7 +391,12 @@ if are_all_members && self.random.random_ratio(1, 12) {
         });
     }
 
-    pub(super) fn add_sensor_fault(&mut self, period: Period, sensors: SensorSelector, kind: FaultKind) {
+    pub(super) fn add_sensor_fault(
+        &mut self,
+        period: Period,
+        sensors: SensorSelector,
+        kind: FaultKind,
+    ) {
         self.scenario.faults.push(Fault {
             sensors: Some(sensors),
             ..create_fault(period, kind)

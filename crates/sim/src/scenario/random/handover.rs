@@ -20,24 +20,46 @@ impl Generator {
         let handover_ms = self.random.random_range(20_000..45_000);
         let after_ms = Some(self.random.random_range(10_000..DURATION_MS - handover_ms));
         let before_ms = self.random.random_range(2_000..handover_ms);
-        self.add_station_fault((handover_ms - before_ms, Some(before_ms)), absent_before, FaultKind::BackhaulOutage {});
-        self.add_station_fault((handover_ms, after_ms), absent_after, FaultKind::BackhaulOutage {});
+        self.add_station_fault(
+            (handover_ms - before_ms, Some(before_ms)),
+            absent_before,
+            FaultKind::BackhaulOutage {},
+        );
+        self.add_station_fault(
+            (handover_ms, after_ms),
+            absent_after,
+            FaultKind::BackhaulOutage {},
+        );
 
         let has_theft = self.random.random_ratio(1, 3);
         let mut behaviours = vec![Behaviour::OmitRows, Behaviour::HideDeclarations];
-        let age = Interval { ms: self.random.random_range(0..8_000) };
+        let age = Interval {
+            ms: self.random.random_range(0..8_000),
+        };
         let failure = match self.random.random_range(0..if has_theft { 2 } else { 5 }) {
             0 => FaultKind::Crash {},
-            1 => FaultKind::PowerLoss { torn: self.random.random(), after_disk_calls: None },
+            1 => FaultKind::PowerLoss {
+                torn: self.random.random(),
+                after_disk_calls: None,
+            },
             2 => FaultKind::EmptyDisk {},
             _ => FaultKind::OldDisk { age },
         };
         if matches!(failure, FaultKind::Crash {} | FaultKind::PowerLoss { .. }) {
-            let extras = [Behaviour::SelectiveTestimony, Behaviour::LieAboutTimes, Behaviour::HostileSeals, Behaviour::InjectCandidates];
+            let extras = [
+                Behaviour::SelectiveTestimony,
+                Behaviour::LieAboutTimes,
+                Behaviour::HostileSeals,
+                Behaviour::InjectCandidates,
+            ];
             behaviours.push(Behaviour::Equivocate);
             behaviours.extend(extras.choose_multiple(&mut self.random, 1));
         }
-        self.add_station_fault((0, Some(DURATION_MS)), captured, FaultKind::Capture { behaviours });
+        self.add_station_fault(
+            (0, Some(DURATION_MS)),
+            captured,
+            FaultKind::Capture { behaviours },
+        );
         let downtime_ms = self.random.random_range(1..2_000);
         self.add_station_fault((handover_ms, Some(downtime_ms)), shared, failure);
 
@@ -45,15 +67,27 @@ impl Generator {
         if has_theft {
             let attack = [Attack::Fork, Attack::Jump][self.random.random_range(0..2)];
             let theft_ms = handover_ms - self.random.random_range(0..12_000);
-            self.add_sensor_fault((theft_ms, Some(20_000)), sensor.clone(), FaultKind::Steal { attack });
+            self.add_sensor_fault(
+                (theft_ms, Some(20_000)),
+                sensor.clone(),
+                FaultKind::Steal { attack },
+            );
         }
         if self.random.random() {
-            let offset = Offset { ms: self.random.random_range(-20_000..3_000) };
+            let offset = Offset {
+                ms: self.random.random_range(-20_000..3_000),
+            };
             let declared_ms = handover_ms - self.random.random_range(300..6_000);
             self.add_sensor_fault((declared_ms, None), sensor, FaultKind::Declare { offset });
         }
         if self.random.random() {
-            self.add_sensor_fault((handover_ms, after_ms), SensorSelector::default(), FaultKind::Jam { releases_frames: false });
+            self.add_sensor_fault(
+                (handover_ms, after_ms),
+                SensorSelector::default(),
+                FaultKind::Jam {
+                    releases_frames: false,
+                },
+            );
         }
     }
 }

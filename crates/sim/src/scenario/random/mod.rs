@@ -14,7 +14,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Backhaul, DeploymentShape, Expectations, Interval, QueryLoad, RadioConditions, SCENARIO_VERSION, Scenario, SensorClass};
+use super::{
+    Backhaul, DeploymentShape, Expectations, Interval, QueryLoad, RadioConditions,
+    SCENARIO_VERSION, Scenario, SensorClass,
+};
 use faults::Generator;
 
 const HOUR_MS: u64 = 3_600_000;
@@ -133,4 +136,3 @@ fn generate_radio(random: &mut ChaCha8Rng, max_rate: f64, max_delay_ms: u64) -> 
         },
     }
 }
-
