@@ -40,6 +40,7 @@ impl Ledger {
         max_per_index: usize,
         monotonic_ms: u64,
     ) -> Admission {
+        self.unpack_rivals(sensor, blocks);
         let admission = match self.get_series(sensor) {
             Some(series) => self.check_blocks(series, blocks, max_per_index),
             None => Admission::Refused,
@@ -62,10 +63,20 @@ impl Ledger {
         let Some(number) = self.find_number(sensor) else {
             return blocks.clear();
         };
+        self.unpack_rivals(sensor, blocks);
         for block in blocks.drain(..) {
             self.store_block(number, block, max_per_index, monotonic_ms);
         }
         self.queue_series(number);
+    }
+
+    /// Unpacks the rows at the indices of `blocks`, which ascend.
+    fn unpack_rivals(&mut self, sensor: SensorId, blocks: &[Row]) {
+        if let (Some(number), Some(first), Some(last)) =
+            (self.find_number(sensor), blocks.first(), blocks.last())
+        {
+            self.series[number].unpack_rows(first.index, last.index);
+        }
     }
 
     fn check_blocks(&self, series: &Series, blocks: &[Row], max_per_index: usize) -> Admission {
@@ -83,7 +94,7 @@ impl Ledger {
             return Admission::Duplicate;
         };
         let is_cell_full = self.row_count >= MAX_ROWS
-            && series.rows.len() >= RESERVED_ROWS.max(MAX_ROWS / self.series.len());
+            && series.count_rows() >= RESERVED_ROWS.max(MAX_ROWS / self.series.len());
         if is_cell_full
             || series.closed.as_slice().len() >= MAX_CLOSED_RANGES
             || !self.allowances.has_capacity(supplier, &series.charges)

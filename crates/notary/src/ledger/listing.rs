@@ -1,13 +1,14 @@
 //! What the ledger tells a reader about one sensor and time range.
 
+use std::borrow::Cow;
+
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{LeafRef, UNCERTIFIED, WITNESS_MISMATCH};
-use pastnet_protocol::{Payload, ReadingRef};
+use pastnet_evidence::{LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH};
+use pastnet_protocol::{Payload, Quorum};
 
 use super::Ledger;
 use super::row::{Row, flag};
 use super::series::Series;
-use super::testimony::Attester;
 
 /// The size of an excerpt without its readings, roughly.
 const EXCERPT_OVERHEAD_BYTES: usize = 400;
@@ -15,26 +16,34 @@ const EXCERPT_OVERHEAD_BYTES: usize = 400;
 const ENTRY_OVERHEAD_BYTES: usize = 6;
 
 impl Ledger {
-    /// Iterates over the unsealed readings in `range`, each with its certificate's `received_at` or a marker.
-    pub fn list_unsealed(&self, range: SensorRange) -> impl Iterator<Item = (ReadingRef<'_>, u32)> {
-        self.get_series(range.sensor)
-            .into_iter()
-            .flat_map(move |series| {
-                series.list_unsealed_rows(range).map(move |row| {
-                    let get_marker = || {
-                        if series.has_mismatch(row.index) {
-                            WITNESS_MISMATCH
-                        } else {
-                            UNCERTIFIED
-                        }
-                    };
-                    (
-                        row.reading(),
-                        row.get_certified_time(self.rules.quorum)
-                            .unwrap_or_else(get_marker),
-                    )
-                })
-            })
+    /// Returns a leaf of the unsealed readings in `range`, each with its certificate's `received_at` or a marker.
+    pub fn list_unsealed(&self, range: SensorRange) -> Vec<u8> {
+        let mut leaf = LeafWriter::new(range.sensor);
+        if let Some(series) = self.view_range(range) {
+            for row in series.list_unsealed_rows(range) {
+                let get_marker = || {
+                    if series.has_mismatch(row.index) {
+                        WITNESS_MISMATCH
+                    } else {
+                        UNCERTIFIED
+                    }
+                };
+                leaf.push(
+                    row.reading(),
+                    row.get_certified_time(self.rules.quorum)
+                        .unwrap_or_else(get_marker),
+                );
+            }
+        }
+        leaf.finish()
+    }
+
+    /// Returns the series of the range's sensor, with the range unpacked.
+    pub fn view_range(&self, range: SensorRange) -> Option<Cow<'_, Series>> {
+        Some(
+            self.get_series(range.sensor)?
+                .view_timestamps(range.from_ms, range.to_ms),
+        )
     }
 
     /// Iterates over the timestamps of the readings that have values and no certificate. Blocks
@@ -53,11 +62,11 @@ impl Ledger {
     /// Returns the end of the longest prefix of `range` whose unsealed evidence takes about
     /// `budget_bytes`, and that size. The prefix includes at least the earliest timestamp.
     pub fn limit_range(&self, range: SensorRange, budget_bytes: usize) -> (u64, usize) {
-        let Some(series) = self.get_series(range.sensor) else {
+        let Some(series) = self.view_range(range) else {
             return (range.to_ms, 0);
         };
         let excerpt_bytes = (series.evidence.len() * EXCERPT_OVERHEAD_BYTES)
-            .checked_div(series.rows.len())
+            .checked_div(series.count_rows())
             .unwrap_or(0);
         let get_cost = |row: &Row| {
             excerpt_bytes
@@ -82,17 +91,17 @@ impl Ledger {
         }
         (range.to_ms, total_bytes)
     }
+}
 
-    /// Returns the numbers of the stored testimony that may cover a certified, unsealed reading in `range`.
-    pub fn list_evidence_numbers(&self, range: SensorRange) -> Vec<u32> {
-        let Some(series) = self.get_series(range.sensor) else {
-            return Vec::new();
-        };
-        let certified = series
+impl Series {
+    /// Returns the numbers of the stored testimony that may cover a certified, unsealed reading in
+    /// `range`, which must be unpacked.
+    pub fn list_evidence_numbers(&self, range: SensorRange, quorum: Quorum) -> Vec<u32> {
+        let certified = self
             .list_unsealed_rows(range)
-            .filter(|row| row.is_certified(self.rules.quorum));
+            .filter(|row| row.is_certified(quorum));
         let indices: Vec<u32> = certified.map(|row| row.index).collect();
-        let references = series.evidence.iter().filter(|reference| {
+        let references = self.evidence.iter().filter(|reference| {
             indices
                 .get(indices.partition_point(|index| *index < reference.first_index))
                 .is_some_and(|index| *index <= reference.last_index)
@@ -100,27 +109,14 @@ impl Ledger {
         references.map(|reference| reference.number).collect()
     }
 
-    /// Returns true if `leaf` has its slot's earliest time for some row. If `has_captures`, a later
-    /// time by an undeclared signer matters too.
-    pub fn is_leaf_needed(
-        &self,
-        leaf: &LeafRef<'_>,
-        attester: &Attester,
-        has_captures: bool,
-    ) -> bool {
-        let Some(series) = self.get_series(leaf.sensor()) else {
-            return false;
-        };
-        let is_earliest = |(reading, received_s): (ReadingRef<'_>, u32)| {
-            series.find_reading(reading).is_ok_and(|position| {
-                series.rows[position].get_time(attester.slot) == Some(received_s)
-            })
-        };
-        (has_captures && attester.is_trusted) || leaf.iter().any(is_earliest)
+    /// Returns true if `leaf` has the earliest time of its `slot` for some row that is not packed.
+    pub fn has_earliest_time(&self, leaf: &LeafRef<'_>, slot: u8) -> bool {
+        leaf.iter().any(|(reading, received_s)| {
+            self.find_reading(reading)
+                .is_ok_and(|position| self.rows[position].get_time(slot) == Some(received_s))
+        })
     }
-}
 
-impl Series {
     fn list_unsealed_rows(&self, range: SensorRange) -> impl Iterator<Item = &Row> {
         self.rows.iter().filter(move |row| {
             range.contains(row.timestamp_ms) && !row.has(flag::VARIANT | flag::SEALED)

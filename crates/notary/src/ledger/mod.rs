@@ -7,6 +7,7 @@ mod allowance;
 mod closed;
 mod compact;
 mod listing;
+mod packing;
 mod pruning;
 mod repair;
 mod resolved;
@@ -54,6 +55,7 @@ pub(crate) struct Rules {
     pub witness_retention_ms: u64,
     /// The earliest timestamp that this station may testify for.
     pub tenure_start_ms: u64,
+    pub packing_age_ms: u64,
 }
 
 impl Rules {

@@ -18,6 +18,7 @@ impl Ledger {
             return;
         };
         let (quorum, series) = (self.rules.quorum, &mut self.series[number]);
+        let had_packed_rows = series.unpack_rows(0, u32::MAX);
         let entries: Vec<_> = leaf.iter().collect();
         for run in
             entries.chunk_by(|(left, _), (right, _)| left.index.checked_add(1) == Some(right.index))
@@ -64,6 +65,14 @@ impl Ledger {
                 series.note_fixed(position);
             }
         }
+        if had_packed_rows {
+            // Otherwise the unpacked rows of all sensors would be in memory at once.
+            self.remove_rows(number, is_prunable);
+            let series = &mut self.series[number];
+            series.rows.shrink_to_fit();
+            series.packing_due_ms = 0;
+            series.pack_rows_if_due(&self.rules);
+        }
         self.queue_series(number);
     }
 
@@ -87,12 +96,7 @@ impl Ledger {
     /// Drops the sealed rows that no open window needs, and the references to their testimony.
     pub fn prune_sealed(&mut self) {
         for number in 0..self.series.len() {
-            self.remove_rows(number, |series, row| {
-                row.has(flag::SEALED)
-                    && series.closed.find(row.index).is_some_and(|range| {
-                        !range.is_near_edge(row.index, series.layout.window_length)
-                    })
-            });
+            self.remove_rows(number, is_prunable);
         }
     }
 
@@ -186,10 +190,11 @@ impl Ledger {
         (series.rows, series.charges) = (rows, charges);
         let mut evidence = std::mem::take(&mut series.evidence);
         evidence.retain(|reference| {
-            series
-                .get_rows(reference.first_index, reference.last_index)
-                .iter()
-                .any(|row| row.attested != 0)
+            series.has_packed_rows(reference.first_index, reference.last_index)
+                || series
+                    .get_rows(reference.first_index, reference.last_index)
+                    .iter()
+                    .any(|row| row.attested != 0)
         });
         evidence.shrink_to(reference_count + reference_count / 4);
         series.evidence = evidence;
@@ -207,6 +212,15 @@ impl Series {
         }
         (!leaf.is_empty()).then(|| leaf.finish())
     }
+}
+
+/// Returns true if `row` is sealed, and no window can need it together with an open index.
+fn is_prunable(series: &Series, row: &Row) -> bool {
+    row.has(flag::SEALED)
+        && series
+            .closed
+            .find(row.index)
+            .is_some_and(|range| !range.is_near_edge(row.index, series.layout.window_length))
 }
 
 /// Junk can carry any timestamp, so a row without a vouch also expires by its storage time.

@@ -115,6 +115,7 @@ impl Ledger {
             let first_index = row.index.saturating_sub(reach);
             let is_index_settled = |index| {
                 series.closed.find(index).is_some()
+                    || series.has_packed_rows(index, index)
                     || series
                         .get_rows(index, index)
                         .iter()

@@ -7,11 +7,13 @@ use smallvec::SmallVec;
 
 use super::allowance::SensorCharges;
 use super::closed::ClosedRanges;
+use super::packing::Chunk;
 use super::row::{Row, flag};
 
 /// The unsealed candidates of one sensor, and what remains of its pruned ones.
 ///
 /// The fields that every frame uses come first, so that they share few cache lines.
+#[derive(Clone)]
 #[repr(C, align(64))]
 pub struct Series {
     pub sensor: SensorId,
@@ -21,6 +23,7 @@ pub struct Series {
     /// The index of the last row. A new block is then appended without reading any row.
     pub last_index: Option<u32>,
     /// Ordered by index, timestamp and payload. A variant follows the row with its reading.
+    /// The rows in `chunks` are not among them.
     pub rows: Vec<Row>,
     pub link_key: LinkKey,
     /// The latest timestamp in a window whose witness was valid.
@@ -30,6 +33,8 @@ pub struct Series {
     pub last_reading_ms: u64,
     /// No row above this index is vouched for, certified or sealed.
     pub last_fixed_index: u32,
+    /// No packed row has this index or a higher one.
+    pub packed_end: u32,
     /// True while the sensor is in the ledger's queue of series with changed windows.
     pub is_queued: bool,
     /// This slot's windows that have rows but no vouch, in ascending order.
@@ -40,6 +45,10 @@ pub struct Series {
     /// Vouches that the next testimony will carry.
     pub unsigned_vouches: Vec<Vouch>,
     pub sample_period_ms: u64,
+    /// The `last_reading_ms` at which rows are packed next.
+    pub packing_due_ms: u64,
+    /// Packed rows, in ascending order.
+    pub chunks: Vec<Chunk>,
     /// The chain position after the last validated window, derived on first use.
     pub cursor: Option<WitnessCursor>,
 }
@@ -100,6 +109,9 @@ impl Series {
             unsigned_vouches: Vec::new(),
             charges: SensorCharges::default(),
             last_fixed_index: 0,
+            packed_end: 0,
+            packing_due_ms: 0,
+            chunks: Vec::new(),
             last_witnessed_ms: 0,
             last_reading_ms: 0,
             is_queued: false,

@@ -111,6 +111,7 @@ impl Ledger {
                 .iter()
                 .filter(|(reading, _)| attester.timestamps.contains(&reading.timestamp_ms))
             {
+                series.unpack_rows(reading.index, reading.index);
                 let position = match series.find_reading_near(reading, hint) {
                     Ok(position) => position,
                     Err(_) if !may_create_rows || series.closed.find(reading.index).is_some() => {
@@ -231,6 +232,7 @@ impl Ledger {
             }
             series.evidence.push(reference);
             effect.has_changed = true;
+            series.pack_rows_if_due(&self.rules);
         }
     }
 
@@ -241,6 +243,7 @@ impl Ledger {
         };
         let series = &mut self.series[number];
         for (reading, _) in leaf.iter() {
+            series.unpack_rows(reading.index, reading.index);
             match series.find_reading(reading) {
                 Ok(position) => series.rows[position].flags &= !flag::SEALED,
                 Err(position) => {

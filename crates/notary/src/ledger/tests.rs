@@ -32,6 +32,7 @@ fn create_ledger() -> Ledger {
         clock_tolerance_ms: 2000,
         witness_retention_ms: 86_400_000,
         tenure_start_ms: 0,
+        packing_age_ms: 90_000,
     };
     let mut ledger = Ledger::new(
         rules,
@@ -312,4 +313,60 @@ fn short_form_testimony_rebuilds_the_same_leaves() {
     assert_eq!(create_ledger().rebuild_leaves(&compact, &mut rebuilt), None);
     let repeated_sensor = [&compact[..], &compact].concat();
     assert_eq!(ledger.rebuild_leaves(&repeated_sensor, &mut rebuilt), None);
+}
+
+#[test]
+fn packed_rows_keep_their_certificates_and_exclude_forks() {
+    let mut ledger = create_ledger();
+    let blocks = create_window(&(0..60).map(get_sample).collect::<Vec<_>>(), 1);
+    let arrival = Arrival {
+        monotonic_ms: 0,
+        stored_s: 0,
+    };
+    let testify = |ledger: &mut Ledger, slot: u8, blocks: &[Row], received_s| {
+        let attester = Attester {
+            slot,
+            timestamps: 0..u64::MAX,
+            is_own: false,
+            is_trusted: true,
+        };
+        let leaf = encode_leaf(blocks, received_s);
+        ledger.apply_leaves(
+            &[LeafRef::parse(&leaf).unwrap()],
+            &attester,
+            slot.into(),
+            true,
+            arrival,
+        )
+    };
+    for slot in 1..=5 {
+        testify(&mut ledger, slot, &blocks, 1000 * u32::from(slot));
+    }
+    let everything = pastnet_evidence::read::SensorRange {
+        sensor: SENSOR,
+        from_ms: 0,
+        to_ms: u64::MAX,
+    };
+    assert!(ledger.series[0].has_packed_rows(30, 30));
+    assert_eq!(ledger.list_unsealed(everything), encode_leaf(&blocks, 3000));
+    assert!(!testify(&mut ledger, 3, &blocks, 3000));
+    assert!(testify(&mut ledger, 6, &blocks, 1500));
+    assert_eq!(ledger.list_unsealed(everything), encode_leaf(&blocks, 2000));
+
+    ledger.series[0].packing_due_ms = 0;
+    ledger.series[0].pack_rows_if_due(&ledger.rules);
+    assert!(ledger.series[0].has_packed_rows(30, 30));
+    let fork = create_window(
+        &[28, 29, 30].map(|index| (index, get_sample(index).1, 2)),
+        2,
+    );
+    deliver(&mut ledger, &fork, START_MS + 700_000);
+    assert_eq!(take_vouches(&mut ledger), []);
+
+    ledger.mark_sealed(&LeafRef::parse(&encode_leaf(&blocks, 2000)).unwrap());
+    ledger.prune_sealed();
+    assert_eq!(
+        (ledger.certified_count(), ledger.row_count()),
+        (0, 2 + fork.len())
+    );
 }

@@ -42,7 +42,7 @@ impl Notary {
         self.commit_log(shared)?;
         let file_number = self.log.rotate()?;
         for number in 0..self.ledger.list_series().len() {
-            let series = &self.ledger.list_series()[number];
+            let series = self.ledger.list_series()[number].view_all_rows();
             let (sensor, ranges) = (series.sensor, series.closed.as_slice().to_vec());
             let mut blocks = Vec::new();
             series

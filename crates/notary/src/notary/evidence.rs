@@ -333,13 +333,13 @@ impl Notary {
 
     /// Returns the log record of testimony `number`. If it is unreadable, the notary is reopened,
     /// finds its log damaged and catches up.
-    pub(super) fn read_evidence(&mut self, number: u32) -> Option<Vec<u8>> {
+    pub(super) fn read_evidence(&self, number: u32) -> Option<Vec<u8>> {
         let (_, location) = self.evidence.entries.get(&number)?;
         self.log
             .read(*location)
             .inspect_err(|error| {
                 tracing::error!(cell = self.cell.0, %error, "stored testimony is unreadable");
-                self.needs_reopen = true;
+                self.needs_reopen.set(true);
             })
             .ok()
     }

@@ -15,6 +15,8 @@ mod statements;
 mod testify;
 mod write_back;
 
+use std::cell::Cell;
+
 use pastnet_evidence::{Parameters, Registry, Tenure};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::Log;
@@ -85,7 +87,7 @@ pub(crate) struct Notary {
     counters: SlotStatus,
     /// The size of the log after it was last opened or compacted.
     compacted_log_bytes: u64,
-    needs_reopen: bool,
+    needs_reopen: Cell<bool>,
 }
 
 impl Notary {
@@ -118,6 +120,7 @@ impl Notary {
             clock_tolerance_ms: parameters.clock_tolerance_ms,
             witness_retention_ms: parameters.witness_retention_ms,
             tenure_start_ms: tenure.since_ms,
+            packing_age_ms: shared.tuning.packing_age_ms,
         };
         let mut locations = Vec::new();
         let (log, recovery) = Log::open(
@@ -152,7 +155,7 @@ impl Notary {
             invalid_message_counts: vec![0; members.len()],
             counters: SlotStatus::default(),
             compacted_log_bytes: 0,
-            needs_reopen: false,
+            needs_reopen: Cell::new(false),
             log,
         };
         notary.rekeys.load(registry, cell, tenure.slot);
@@ -174,12 +177,12 @@ impl Notary {
     pub fn adapt_to_registry(&mut self, shared: &Shared) -> bool {
         self.ledger.update_sensors(shared.registry());
         self.rekeys.load(shared.registry(), self.cell, self.slot);
-        !self.needs_reopen && self.view == RegistryView::new(shared.registry(), self.cell)
+        !self.needs_reopen() && self.view == RegistryView::new(shared.registry(), self.cell)
     }
 
     /// Returns true after a record of the log proved unreadable.
     pub fn needs_reopen(&self) -> bool {
-        self.needs_reopen
+        self.needs_reopen.get()
     }
 
     pub fn handle_message(

@@ -13,7 +13,6 @@ use pastnet_storage::{Leaf, SegmentScan};
 
 use super::{LogRecord, Notary};
 use crate::Result;
-use crate::message::Evidence;
 use crate::shared::Shared;
 
 /// A summary covers about this much evidence. Acks wait while a page is decoded, so pages are small.
@@ -136,29 +135,32 @@ impl Notary {
 
     /// Returns a leaf of the readings in `range` that are in memory or in `unsigned` leaves.
     fn list_unsealed(&self, range: SensorRange, unsigned: &[Leaf]) -> Vec<u8> {
-        let mut leaf = LeafWriter::new(range.sensor);
         let held = self.ledger.list_unsealed(range);
         if unsigned.is_empty() {
-            held.for_each(|(reading, received_s)| leaf.push(reading, received_s));
-        } else {
-            let expired = unsigned
-                .iter()
-                .filter_map(|leaf| LeafRef::parse(&leaf.bytes).ok())
-                .flat_map(|leaf| leaf.iter());
-            let expired = expired
-                .filter(|(reading, _)| range.contains(reading.timestamp_ms))
-                .map(|(reading, _)| (reading, UNCERTIFIED));
-            let mut readings: BTreeMap<_, _> = expired.collect();
-            readings.extend(held);
-            readings
-                .into_iter()
-                .for_each(|(reading, received_s)| leaf.push(reading, received_s));
+            return held;
         }
+        let list_entries = |leaf| {
+            LeafRef::parse(leaf)
+                .into_iter()
+                .flat_map(|leaf| leaf.iter())
+        };
+        let expired = unsigned
+            .iter()
+            .flat_map(|leaf| list_entries(&leaf.bytes))
+            .filter(|(reading, _)| range.contains(reading.timestamp_ms));
+        let readings: BTreeMap<_, _> = expired
+            .map(|(reading, _)| (reading, UNCERTIFIED))
+            .chain(list_entries(&held))
+            .collect();
+        let mut leaf = LeafWriter::new(range.sensor);
+        readings
+            .into_iter()
+            .for_each(|(reading, received_s)| leaf.push(reading, received_s));
         leaf.finish()
     }
 
     fn collect_evidence(
-        &mut self,
+        &self,
         shared: &Shared,
         selection: &Selection,
         sealed: bool,
@@ -197,16 +199,25 @@ impl Notary {
     }
 
     /// Returns the testimony that certifies the unsealed readings in `ranges`, which are ordered by sensor.
-    pub fn collect_certificates(
-        &mut self,
-        shared: &Shared,
-        ranges: &[SensorRange],
-    ) -> Vec<Excerpt> {
+    pub fn collect_certificates(&self, shared: &Shared, ranges: &[SensorRange]) -> Vec<Excerpt> {
+        let mut views = BTreeMap::new();
         let mut needed = BTreeMap::<u32, Vec<SensorId>>::new();
-        for range in ranges {
-            for number in self.ledger.list_evidence_numbers(*range) {
-                needed.entry(number).or_default().push(range.sensor);
+        for ranges in ranges.chunk_by(|left, right| left.sensor == right.sensor) {
+            let hull = ranges.iter().fold(ranges[0], |hull, range| SensorRange {
+                from_ms: hull.from_ms.min(range.from_ms),
+                to_ms: hull.to_ms.max(range.to_ms),
+                ..hull
+            });
+            let Some(series) = self.ledger.view_range(hull) else {
+                continue;
+            };
+            for number in ranges
+                .iter()
+                .flat_map(|range| series.list_evidence_numbers(*range, self.ledger.rules.quorum))
+            {
+                needed.entry(number).or_default().push(hull.sensor);
             }
+            views.insert(hull.sensor, series);
         }
         let mut excerpts = Vec::new();
         for (number, sensors) in needed {
@@ -219,14 +230,19 @@ impl Notary {
             let Some(attester) = self.get_attester(shared, &evidence) else {
                 continue;
             };
+            // Once a station is declared, a later time that was signed before its capture matters too.
+            let is_always_needed = attester.is_trusted && self.view.has_captures();
             let is_needed = |excerpt: &Excerpt| {
-                LeafRef::parse(&excerpt.leaf).is_ok_and(|leaf| {
-                    self.ledger
-                        .is_leaf_needed(&leaf, &attester, self.view.has_captures())
-                })
+                let has_earliest_time = |leaf: LeafRef<'_>| {
+                    views
+                        .get(&leaf.sensor())
+                        .is_some_and(|series| series.has_earliest_time(&leaf, attester.slot))
+                };
+                is_always_needed || LeafRef::parse(&excerpt.leaf).is_ok_and(has_earliest_time)
             };
             excerpts.extend(
-                Evidence::extract_excerpts(&evidence, &sensors)
+                evidence
+                    .extract_excerpts(&sensors)
                     .into_iter()
                     .filter(is_needed),
             );

@@ -53,7 +53,10 @@ impl Notary {
         sensor: SensorId,
         evidence_list: &[Evidence<'_>],
     ) -> Option<Vec<u8>> {
-        let (series, quorum) = (self.ledger.get_series(sensor)?, self.ledger.rules.quorum);
+        let (series, quorum) = (
+            self.ledger.get_series(sensor)?.view_all_rows(),
+            self.ledger.rules.quorum,
+        );
         let mut rows = BTreeMap::<ReadingRef<'_>, Row>::new();
         for evidence in evidence_list {
             let attester = self.get_attester(shared, evidence)?;

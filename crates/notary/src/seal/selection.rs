@@ -41,8 +41,14 @@ impl Selection {
 
     /// Iterates over the `received_at` of the selected readings.
     pub fn list_times(self, ledger: &Ledger) -> impl Iterator<Item = u32> {
-        let rows = ledger.list_series().iter().flat_map(|series| &series.rows);
-        rows.filter_map(move |row| self.select_row(row))
+        ledger.list_series().iter().flat_map(move |series| {
+            series
+                .view_all_rows()
+                .rows
+                .iter()
+                .filter_map(|row| self.select_row(row))
+                .collect::<Vec<_>>()
+        })
     }
 
     /// Returns one leaf per sensor with the selected readings, their count and their earliest `received_at`.
@@ -56,7 +62,7 @@ impl Selection {
         let leaves = ledger
             .list_series()
             .iter()
-            .filter_map(|series| series.encode_leaf(&mut select))
+            .filter_map(|series| series.view_all_rows().encode_leaf(&mut select))
             // A station's memory peaks here, when it holds a whole interval of rows.
             .map(|leaf| leaf.into_boxed_slice().into_vec())
             .collect();
@@ -78,7 +84,10 @@ pub(super) fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<Comp
     let mut comparison = Comparison::default();
     for leaf in leaves {
         let leaf = LeafRef::parse(leaf).ok().filter(LeafRef::is_certifiable)?;
-        let (sensor, series) = (leaf.sensor(), ledger.get_series(leaf.sensor())?);
+        let (sensor, series) = (
+            leaf.sensor(),
+            ledger.get_series(leaf.sensor())?.view_all_rows(),
+        );
         let (mut hint, mut is_range_open) = (0, false);
         for (reading, proposed_s) in leaf.iter() {
             let position = series.find_reading_near(reading, hint).ok();

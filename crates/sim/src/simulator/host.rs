@@ -193,7 +193,12 @@ impl Host {
         let config = NodeConfig {
             station: self.station,
             root,
-            tuning: Tuning::default(),
+            // Runs are short, so most stations pack their rows much sooner than by default.
+            tuning: Tuning {
+                packing_age_ms: [500, 6000, Tuning::default().packing_age_ms]
+                    [usize::from(self.station.0) % 3],
+                ..Tuning::default()
+            },
             seed: self.random.random(),
         };
         let (keys, data) = (Arc::new(self.keys.clone()), Arc::new(self.data.clone()));
