@@ -198,6 +198,15 @@ impl Ledger {
         });
         evidence.shrink_to(reference_count + reference_count / 4);
         series.evidence = evidence;
+        // A notary that is catching up evaluates no window, so each seal would leave some behind.
+        let mut windows = std::mem::take(&mut series.open_windows);
+        windows.retain(|window| {
+            series.has_packed_rows(window.first_index, window.last_index)
+                || !series
+                    .get_rows(window.first_index, window.last_index)
+                    .is_empty()
+        });
+        series.open_windows = windows;
     }
 }
 

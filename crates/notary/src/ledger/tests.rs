@@ -370,3 +370,32 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
         (0, 2 + fork.len())
     );
 }
+
+#[test]
+fn seals_applied_during_catch_up_leave_constant_state() {
+    let mut ledger = create_ledger();
+    for first_index in (0..10_000).step_by(100) {
+        let mut leaf = LeafWriter::new(SENSOR);
+        for (index, timestamp_ms, _) in (first_index..first_index + 100).map(get_sample) {
+            leaf.push(
+                ReadingRef {
+                    index,
+                    timestamp_ms,
+                    payload: &[0],
+                },
+                9,
+            );
+        }
+        ledger.mark_sealed(&LeafRef::parse(&leaf.finish()).unwrap());
+        ledger.prune_sealed();
+    }
+    let series = &ledger.series[0];
+    assert_eq!(
+        (
+            series.closed.as_slice().len(),
+            series.rows.len(),
+            series.open_windows.len()
+        ),
+        (1, 2, 1)
+    );
+}
