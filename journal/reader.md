@@ -53,7 +53,15 @@ CPU time of `query` for one sensor-year, on a machine with a load average above 
 | Batch verification of signatures, for reads that keep no evidence | 5.6 s (CSV) | 4.0 s |
 | An empty Parquet label that points to mapped memory. Comparing empty `Vec`s took 24% of the profile, in glibc's AVX-512 `memcmp`. | 2.4 s more than CSV | 1.4 s more |
 
-Not built: skipping a seal's signatures when `k + 1` summaries list it. It would remove most of the remaining time, but whoever holds
+Stations first cut summaries at 4 MiB of evidence. All seven then decode a page at once, on the thread that also sends acks. With 1 MiB the
+reader's peak memory fell from 122-163 MB to 62-67 MB, and the ack p99 during year-long queries from 872 to 296 ms. That is one run each
+on a disk that other jobs also stalled, so only the memory figure is reliable.
+
+With the reader and all seven stations on two cores, a sensor-year takes 3.9 to 5.0 s: 2.6 CPU-s in the reader and 3.7 CPU-s in the
+stations, each of which decodes every leaf to hash it. Asking only `q` stations would save at most 1 s of that, and would turn every slow
+station into a hedge delay, so it was not built.
+
+Not built either: skipping a seal's signatures when `k + 1` summaries list it. It would remove most of the remaining time, but whoever holds
 today's keys of a whole cell could then invent old history, which forward-secure signatures exist to prevent.
 
 ## Parquet's value column
