@@ -34,3 +34,12 @@ quorum for ever. The command also waits for two windows of the cell's slowest se
   hold come first.
 - `move-station` treated the moved station as new, and waited 60 s for it at an address that it did
   not know yet. The record now goes to the old address first.
+
+## Known gap
+
+Members list only statements that they still hold. In a run that replaced all 7 stations, an exhibit
+of 6 verified rows from just before the first replacement passed `verify`, but `verify --records` with
+the later registry reported one row as changed to `pending`: its testimony had been sealed and pruned
+before some of its signers retired. Keeping the signatures of pruned testimony until their key period
+ends would close this for live stations, at up to 4,320 entries per notary. It is not built, because
+the stations' own verdict never changed and a new exhibit carries the seal.

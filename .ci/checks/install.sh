@@ -7,7 +7,8 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
-install_options=(--quiet --locked --target-dir "$repository/target")
+# An installation from git moves the binary out of its target directory, so it needs its own.
+install_options=(--quiet --locked --target-dir "$repository/target/install")
 cargo install "${install_options[@]}" --root from-path --path "$repository/crates/pastnet"
 cargo install "${install_options[@]}" --root from-git --git "file://$repository" pastnet
 for root in from-path from-git; do
