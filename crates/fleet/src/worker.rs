@@ -302,7 +302,7 @@ impl<'a, W: Workload> Worker<'a, W> {
                 self.report.taken_count += 1;
                 self.recorder.queue_reading(position, reading, &self.values);
             }
-            Err(Error::BufferFull) => self.report.skipped_count += 1,
+            Err(Error::BufferFull | Error::Synchronizing) => self.report.skipped_count += 1,
             Err(Error::Exhausted) => self.stop_device(position, now),
             Err(error) => {
                 return Err(error).with_context(|| format!("sensor {:?}", device.info.name));

@@ -57,7 +57,7 @@ pub struct FrameHeader {
     /// The slot that checks the link tag and collects the shares.
     pub origin: u8,
     /// Makes the frame unique: 0 if its first block was never sent before, otherwise a
-    /// value that the sensor never uses again.
+    /// value that the sensor never uses again. Any frame may carry a challenge instead.
     pub attempt: u64,
     /// Bitmap of the slots whose shares the origin must leave out.
     pub excluded_slots: u16,

@@ -36,6 +36,7 @@ pub(crate) enum Purpose {
     RekeyStep = 8,
     RekeyCipher = 9,
     RekeyNonce = 10,
+    Challenge = 11,
 }
 
 /// Builds a one-block message. `secret` has at most 32 bytes and `data` at most 31 in total.

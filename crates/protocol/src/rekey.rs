@@ -123,6 +123,14 @@ impl RekeyChain {
         Ok((slot, keys))
     }
 
+    /// The value of [`crate::FrameHeader::attempt`] that makes a frame unpredictable, so that its
+    /// ack cannot have been collected before it was sent. It is keyed by this chain because that
+    /// is the one secret of a sensor that no station has. It has 56 bits and never equals a counter.
+    pub fn derive_challenge(&self, attempt: u64) -> u64 {
+        let output = hash_fields(&self.key, Purpose::Challenge, &[&attempt.to_le_bytes()]);
+        u64::from_le_bytes(copy_prefix(&output)) >> 9 | 1 << 55
+    }
+
     fn advance(&mut self) {
         self.key = copy_prefix(&hash_fields(&self.key, Purpose::RekeyStep, &[]));
         self.key_epoch += 1;

@@ -1,8 +1,15 @@
 //! Clock discipline: an interval that contains the true time, and an estimate inside it.
+//!
+//! Any valid ack proves that the stated time has come. Only the ack of a frame with a challenge
+//! also proves that it is recent: a captured origin can predict other frames and collect their
+//! shares in advance.
 
 use pastnet_protocol::ClockError;
 
 use crate::SensorConfig;
+
+/// A frame carries a challenge this often, which bounds how far drift widens the upper bound.
+const CHALLENGE_INTERVAL_MS: u64 = 600_000;
 
 /// All offsets are Unix milliseconds minus the local monotonic time.
 #[derive(Clone, Copy)]
@@ -12,6 +19,8 @@ pub(crate) struct Clock {
     upper_offset: i64,
     /// The local time at which the bounds were last narrowed.
     updated_at: u64,
+    /// The local time from which frames carry a challenge. 0 asks for one even without a block.
+    challenge_at: u64,
     /// Whether the bounds are valid. Otherwise the estimate is a lower bound on the time.
     pub is_known: bool,
 }
@@ -24,6 +33,7 @@ impl Clock {
             lower_offset: 0,
             upper_offset: 0,
             updated_at: 0,
+            challenge_at: 0,
             is_known: false,
         }
     }
@@ -36,8 +46,19 @@ impl Clock {
             lower_offset: offset - i64::from(uncertainty_ms),
             upper_offset: offset + i64::from(uncertainty_ms),
             updated_at: now,
+            challenge_at: now + CHALLENGE_INTERVAL_MS,
             is_known: true,
         }
+    }
+
+    /// Whether a frame sent at `now` must carry a challenge.
+    pub fn needs_challenge(&self, now: u64) -> bool {
+        now >= self.challenge_at
+    }
+
+    /// Whether the clock is unknown or an ack has contradicted it.
+    pub fn needs_synchronization(&self) -> bool {
+        self.challenge_at == 0
     }
 
     pub fn get_estimate_ms(&self, now: u64) -> u64 {
@@ -73,9 +94,30 @@ impl Clock {
         ClockError::from_ms(size_ms.max(2 * u64::from(config.clock_tolerance_ms)))
     }
 
-    /// Narrows the interval by a valid ack of a frame sent `round_trip_ms` before `now`. A delayed
-    /// ack gives a wide interval and so changes nothing. If the intervals are disjoint the local
-    /// one was wrong and is replaced.
+    /// Narrows the interval by the valid ack of a frame with a challenge, sent `round_trip_ms`
+    /// before `now`. A delayed ack gives a wide interval and so changes nothing. If the intervals
+    /// are disjoint the local one was wrong and is replaced.
+    pub fn apply_recent_ack(
+        &mut self,
+        now: u64,
+        stated_ms: u64,
+        round_trip_ms: u64,
+        config: &SensorConfig,
+    ) {
+        let (mut lower, mut upper) = Self::get_ack_bounds(now, stated_ms, round_trip_ms, config);
+        let (own_lower, own_upper) = self.get_bounds(now, config);
+        if self.is_known && own_lower <= upper && lower <= own_upper {
+            (lower, upper) = (lower.max(own_lower), upper.min(own_upper));
+        } else {
+            // Not the midpoint: after a delayed ack that could be far in the future, and advancing
+            // the time chains is irreversible.
+            self.estimate_offset = stated_ms as i64 - now as i64;
+        }
+        self.set_bounds(now, lower, upper, config);
+        self.challenge_at = now + CHALLENGE_INTERVAL_MS;
+    }
+
+    /// Raises the lower bound by a valid ack that may be old.
     pub fn apply_ack(
         &mut self,
         now: u64,
@@ -83,26 +125,41 @@ impl Clock {
         round_trip_ms: u64,
         config: &SensorConfig,
     ) {
+        if !self.is_known {
+            return;
+        }
+        let (lower, upper) = Self::get_ack_bounds(now, stated_ms, round_trip_ms, config);
+        let (own_lower, own_upper) = self.get_bounds(now, config);
+        if lower > own_upper {
+            *self = Self::new_unknown(now, now.saturating_add_signed(lower));
+        } else if upper < own_lower {
+            // Either the ack is old or the local clock is ahead; a challenge decides.
+            self.challenge_at = 0;
+        } else {
+            self.set_bounds(now, lower.max(own_lower), own_upper, config);
+        }
+    }
+
+    fn get_ack_bounds(
+        now: u64,
+        stated_ms: u64,
+        round_trip_ms: u64,
+        config: &SensorConfig,
+    ) -> (i64, i64) {
         let tolerance_ms = i64::from(config.clock_tolerance_ms);
         let stated_offset = stated_ms as i64 - now as i64;
         let max_delay_ms = round_trip_ms as i64 + Self::get_drift_ms(round_trip_ms, config);
-        let mut lower = stated_offset - tolerance_ms;
-        let mut upper = stated_offset + tolerance_ms + max_delay_ms;
-        let (own_lower, own_upper) = self.get_bounds(now, config);
-        if self.is_known && own_lower <= upper && lower <= own_upper {
-            (lower, upper) = (lower.max(own_lower), upper.min(own_upper));
-        } else {
-            // Not the midpoint: after a delayed ack that could be far in the future, and advancing
-            // the time chains is irreversible.
-            self.estimate_offset = stated_offset;
-        }
-        let margin = (upper - lower).min(tolerance_ms) / 2;
-        *self = Self {
-            estimate_offset: self.estimate_offset.clamp(lower + margin, upper - margin),
-            lower_offset: lower,
-            upper_offset: upper,
-            updated_at: now,
-            is_known: true,
-        };
+        (
+            stated_offset - tolerance_ms,
+            stated_offset + tolerance_ms + max_delay_ms,
+        )
+    }
+
+    /// Moves the estimate only as far as needed to keep it well inside the new bounds.
+    fn set_bounds(&mut self, now: u64, lower: i64, upper: i64, config: &SensorConfig) {
+        let margin = (upper - lower).min(config.clock_tolerance_ms.into()) / 2;
+        self.estimate_offset = self.estimate_offset.clamp(lower + margin, upper - margin);
+        (self.lower_offset, self.upper_offset) = (lower, upper);
+        (self.updated_at, self.is_known) = (now, true);
     }
 }

@@ -43,6 +43,7 @@ pub(crate) struct Attempt {
     pub timeout_ms: u16,
     pub origin: u8,
     pub relay: u8,
+    pub has_challenge: bool,
     pub state: AttemptState,
 }
 
@@ -56,6 +57,7 @@ impl Attempt {
         timeout_ms: 0,
         origin: 0,
         relay: 0,
+        has_challenge: false,
         state: AttemptState::Unused,
     };
 

@@ -5,6 +5,7 @@ use pastnet_protocol::{Ack, LinkTag, REKEY_MESSAGE_BYTES, Reply, ReplyBody};
 
 use crate::Sensor;
 use crate::buffer::{FLAG_ACKED, FLAG_IN_CUSTODY};
+use crate::clock::Clock;
 use crate::link::AttemptState;
 
 /// The effect of a received datagram.
@@ -86,8 +87,18 @@ impl Sensor {
             (self.link).update_exclusions(valid_slots, ack.slots & !valid_slots, quorum.f - 1);
         }
         let previous_estimate_ms = self.clock.get_estimate_ms(now);
-        self.clock
-            .apply_ack(now, ack.stated_time_ms, round_trip_ms, &self.config);
+        let apply_ack = if attempt.has_challenge {
+            Clock::apply_recent_ack
+        } else {
+            Clock::apply_ack
+        };
+        apply_ack(
+            &mut self.clock,
+            now,
+            ack.stated_time_ms,
+            round_trip_ms,
+            &self.config,
+        );
         let estimate_ms = self.clock.get_estimate_ms(now);
         if estimate_ms.abs_diff(previous_estimate_ms) > self.config.clock_tolerance_ms.into() {
             self.schedule_sample(estimate_ms);

@@ -44,14 +44,19 @@ impl Sensor {
         // A frame that starts with an unsent block is unique without a counter.
         let is_retransmission =
             selection.max_block_count == 0 || selection.first_index < self.unsent_index;
-        if is_retransmission {
+        let has_challenge = self.clock.needs_challenge(now);
+        if is_retransmission || has_challenge {
             self.attempt += 1;
             self.reserved_attempt_count -= 1;
         }
         let header = FrameHeader {
             sensor: self.config.sensor,
             origin,
-            attempt: if is_retransmission { self.attempt } else { 0 },
+            attempt: match (has_challenge, is_retransmission) {
+                (true, _) => self.rekey_chain.derive_challenge(self.attempt),
+                (false, true) => self.attempt,
+                (false, false) => 0,
+            },
             excluded_slots: self.link.get_excluded_slots(),
             wants_individual_shares: self.link.wants_individual_shares,
             key_epoch: self.rekey_chain.key_epoch,
@@ -77,6 +82,7 @@ impl Sensor {
             block_count,
             origin,
             relay,
+            has_challenge,
             ..Attempt::UNUSED
         });
         Some(Transmission {
@@ -112,7 +118,7 @@ impl Sensor {
             // One block is enough to probe for the end of the outage.
             Some(entry) if entry.has_flag(FLAG_IN_CUSTODY) => Some(select(entry.index, 1)),
             // An empty frame synchronizes the clock.
-            _ => (!self.clock.is_known).then(|| select(0, 0)),
+            _ => self.clock.needs_synchronization().then(|| select(0, 0)),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Clock discipline.
 
-use pastnet_protocol::get_clock_error_ms;
-use pastnet_sensor::Error;
+use pastnet_protocol::{Frame, get_clock_error_ms};
+use pastnet_sensor::{Error, ReplyOutcome};
 
 use crate::harness::{Harness, START_MS, create_config, get_value};
 
@@ -108,4 +108,44 @@ fn timestamps_do_not_step_back_and_the_error_covers_the_difference() {
         assert!(error_ms <= get_clock_error_ms(&block.payload).unwrap());
     }
     assert!(get_clock_offset_ms(&harness).abs() < 250);
+}
+
+#[test]
+fn synchronization_frames_are_unpredictable() {
+    let mut harness = Harness::new();
+    harness.loss = 1.0;
+    harness.run_for(200_000);
+    let get_attempt = |frame: &Vec<u8>| Frame::parse(frame).unwrap().header().attempt;
+    let mut attempts: Vec<_> = harness.frames.iter().map(get_attempt).collect();
+    attempts.sort();
+    assert!(attempts.len() > 10 && attempts[0] >= 1 << 55);
+    assert!(attempts.windows(2).all(|pair| pair[1] - pair[0] > 1 << 32));
+}
+
+/// The test states an old time for the shares, as if they had been collected then.
+#[test]
+fn acks_collected_in_advance_do_not_move_the_clock_back() {
+    for age_ms in [3_900, 3_600_000] {
+        let mut harness = Harness::new();
+        harness.run_for(60_000);
+        let offset_ms = get_clock_offset_ms(&harness);
+        (harness.loss, harness.is_sampling) = (1.0, false);
+        harness.take_reading(&[get_value(0)]).unwrap();
+        harness.run_for(0);
+        let ack = harness
+            .cell
+            .handle_frame(harness.wall_ms - age_ms, harness.frames.last().unwrap());
+        assert_eq!(harness.deliver(&ack.unwrap()), ReplyOutcome::Acked);
+        assert_eq!(get_clock_offset_ms(&harness), offset_ms);
+    }
+}
+
+#[test]
+fn a_clock_proven_to_be_behind_is_synchronized_again() {
+    let mut harness = Harness::new();
+    harness.restart(3_600_000);
+    harness.sensor.set_clock(0, START_MS, 1_000);
+    harness.run_for(11_000);
+    assert!(get_clock_offset_ms(&harness).abs() < 250);
+    assert!(harness.taken.len() <= 2);
 }

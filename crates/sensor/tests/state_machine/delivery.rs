@@ -12,7 +12,11 @@ fn frames_average_under_30_bytes_in_the_tenth_year() {
     harness.run_for(1_000_000);
     let frames = &harness.frames[1..];
     assert_eq!(frames.len(), 100);
-    assert_eq!(frames.iter().map(Vec::len).sum::<usize>(), 2_920);
+    assert_eq!(
+        frames.iter().map(Vec::len).sum::<usize>(),
+        2_920 + 8,
+        "one frame has a challenge"
+    );
     harness.assert_all_verified();
 }
 
