@@ -39,3 +39,17 @@ tainted. Signed testimony is needed in any case, so that survivors of a dead cel
   must be able to check any window of the last 180 days, and adding sensors now needs no visit to a station.
 - **fsync runs on the station's only thread.** It saves two wake-ups per commit and keeps the state machine deterministic. A slow
   disk delays that station's relay too; sensors hear other relays.
+
+## Found later
+
+- **Rollback within a heartbeat** (simulator). The high-water mark was written every 5 s, so a disk that was rolled back by less did
+  not look stale. See `docs/protocol.md`, Start-up, for the mark that now follows every commit.
+- **A thief and one captured origin could stop a cell** (review). They show valid witnesses to one honest notary only. It vouches,
+  which frees the origin's allowance, and its honest testimony then fills its own allowance at every peer. Three such notaries, and
+  no certificate forms until the rows expire. Ignoring declared sensors was considered, but it helps only after the declaration. The
+  bound is now at the source: a notary with 196,608 uncertified vouches keeps only 32 per sensor, below what peers allow it.
+- **A window that stays open past `witness_retention`** (simulator, seed 2353). Expiry removed its first reading, and the later
+  ones could never verify. The rows of a sensor's last windows now stay.
+- **The memory estimate above was too low.** At 247,000 unsealed readings a station had 35 MB of heap and 11 MB of mapped binary,
+  which extrapolates to 59 MB at the end of the hour, before sealing's buffers. Certified rows older than 80 s are now packed; see
+  `notary-speed.md`.

@@ -13,10 +13,19 @@ const MAX_PER_ORIGIN: u32 = 32_768;
 /// Candidates per peer from repair. An honest peer may pass on the junk of several origins.
 const MAX_PER_REPAIR_PEER: u32 = 8 * MAX_PER_ORIGIN;
 /// Readings per signer that fewer than `k + 1` slots attest, plus its repeated testimony.
-const MAX_PER_SIGNER: u32 = 4 * MAX_PER_ORIGIN;
+const MAX_PER_SIGNER: u32 = 8 * MAX_PER_ORIGIN;
+/// Own vouches without a certificate beyond which only the reserved allowance of each sensor
+/// remains. A thief can show valid witnesses to one notary alone; without this limit, that
+/// notary's honest testimony would exhaust its [`MAX_PER_SIGNER`] at every peer.
+const MAX_OPEN_VOUCHES: u32 = 6 * MAX_PER_ORIGIN;
 
-/// Counts of charged rows per origin slot, for one sensor.
-pub type SensorCharges = [u32; MAX_SLOTS];
+/// Counts of one sensor's rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SensorCharges {
+    /// Charged rows per origin slot.
+    pub origin: [u32; MAX_SLOTS],
+    open_vouches: u32,
+}
 
 /// Counts of charged rows over all sensors of a cell.
 #[derive(Debug, Default)]
@@ -26,6 +35,7 @@ pub struct Allowances {
     testimony: [u32; MAX_SLOTS],
     /// Stored testimony entries that added no slot to any row, since the last checkpoint.
     repeated: [u32; MAX_SLOTS],
+    open_vouches: u32,
 }
 
 impl Allowances {
@@ -33,7 +43,7 @@ impl Allowances {
     pub fn has_capacity(&self, supplier: Supplier, sensor_charges: &SensorCharges) -> bool {
         match supplier {
             Supplier::Origin(slot) => {
-                let count = sensor_charges[usize::from(slot)];
+                let count = sensor_charges.origin[usize::from(slot)];
                 count < RESERVED_PER_SENSOR
                     || (count < MAX_PER_SENSOR && self.origin[usize::from(slot)] < MAX_PER_ORIGIN)
             }
@@ -42,6 +52,24 @@ impl Allowances {
                 self.testimony[usize::from(slot)].saturating_add(self.repeated[usize::from(slot)])
                     < MAX_PER_SIGNER
             }
+        }
+    }
+
+    /// Returns true if this notary may vouch for one more window of the sensor.
+    pub fn has_vouch_capacity(&self, sensor_charges: &SensorCharges) -> bool {
+        sensor_charges.open_vouches < RESERVED_PER_SENSOR || self.open_vouches < MAX_OPEN_VOUCHES
+    }
+
+    /// Records whether a row was an open vouch before a change, and whether it is one after it.
+    #[inline]
+    pub fn update_open_vouches(
+        &mut self,
+        was_open: bool,
+        is_open: bool,
+        sensor_charges: &mut SensorCharges,
+    ) {
+        for count in [&mut self.open_vouches, &mut sensor_charges.open_vouches] {
+            *count = *count + u32::from(is_open) - u32::from(was_open);
         }
     }
 
@@ -82,7 +110,7 @@ impl Allowances {
         };
         match supplier {
             Supplier::Origin(slot) => {
-                add(sensor_charges, slot);
+                add(&mut sensor_charges.origin, slot);
                 add(&mut self.origin, slot);
             }
             Supplier::Repair(slot) => add(&mut self.repair, slot),

@@ -61,6 +61,11 @@ impl Ledger {
                 self.certified_count -= usize::from(row.is_certified(quorum));
                 self.counters.sealed_readings += 1;
                 self.allowances.release(row, &mut series.charges);
+                self.allowances.update_open_vouches(
+                    row.is_open_vouch(quorum),
+                    false,
+                    &mut series.charges,
+                );
                 row.mark_sealed();
                 series.note_fixed(position);
             }
@@ -102,7 +107,14 @@ impl Ledger {
 
     /// Returns one leaf per sensor with the uncertified readings that expired before `expiry_ms`.
     pub fn collect_expired(&self, expiry_ms: u64) -> Vec<Vec<u8>> {
-        self.collect_leaves(|row| is_expired(row, expiry_ms, self.rules.quorum).then_some(0))
+        self.series
+            .iter()
+            .filter_map(|series| {
+                series.encode_leaf(|row| {
+                    is_expired(series, row, expiry_ms, self.rules.quorum).then_some(0)
+                })
+            })
+            .collect()
     }
 
     /// Drops the rows that [`Self::collect_expired`] returns. They must be in an unsigned segment.
@@ -111,18 +123,25 @@ impl Ledger {
         for number in 0..self.series.len() {
             let series = &mut self.series[number];
             // An expired vouch may be part of a certificate elsewhere, so its index stays closed.
-            for row in series.rows.iter().filter(|row| {
-                row.has(flag::VOUCHED | flag::INHERITED) && is_expired(row, expiry_ms, quorum)
-            }) {
+            let vouched = series.rows.iter().filter(|row| {
+                row.has(flag::VOUCHED | flag::INHERITED)
+                    && is_expired(series, row, expiry_ms, quorum)
+            });
+            for (index, timestamp_ms) in vouched
+                .map(|row| (row.index, row.timestamp_ms))
+                .collect::<Vec<_>>()
+            {
                 series.closed.insert(ClosedRange {
-                    first_index: row.index,
-                    last_index: row.index,
-                    first_ms: row.timestamp_ms,
-                    last_ms: row.timestamp_ms,
+                    first_index: index,
+                    last_index: index,
+                    first_ms: timestamp_ms,
+                    last_ms: timestamp_ms,
                 });
             }
             series.closed.close_expired_holes(expiry_ms);
-            self.remove_rows(number, |_, row| is_expired(row, expiry_ms, quorum));
+            self.remove_rows(number, |series, row| {
+                is_expired(series, row, expiry_ms, quorum)
+            });
         }
     }
 
@@ -159,13 +178,6 @@ impl Ledger {
         self.allowances.reset_repetitions();
     }
 
-    fn collect_leaves(&self, select: impl Fn(&Row) -> Option<u32>) -> Vec<Vec<u8>> {
-        self.series
-            .iter()
-            .filter_map(|series| series.encode_leaf(&select))
-            .collect()
-    }
-
     /// Removes the rows for which `is_removed` holds, with their variants.
     fn remove_rows(&mut self, number: usize, is_removed: impl Fn(&Series, &Row) -> bool) {
         let series = &mut self.series[number];
@@ -180,6 +192,11 @@ impl Ledger {
             }
             if is_reading_removed {
                 self.allowances.release(row, &mut charges);
+                self.allowances.update_open_vouches(
+                    row.is_open_vouch(self.rules.quorum),
+                    false,
+                    &mut charges,
+                );
             }
             !is_reading_removed
         });
@@ -233,9 +250,19 @@ fn is_prunable(series: &Series, row: &Row) -> bool {
 }
 
 /// Junk can carry any timestamp, so a row without a vouch also expires by its storage time.
-fn is_expired(row: &Row, expiry_ms: u64, quorum: pastnet_protocol::Quorum) -> bool {
+/// The rows of a sensor's last windows stay, because it may resume and complete them.
+fn is_expired(
+    series: &Series,
+    row: &Row,
+    expiry_ms: u64,
+    quorum: pastnet_protocol::Quorum,
+) -> bool {
     let is_stored_before = row.stored_s != 0
         && u64::from(row.stored_s) * 1000 < expiry_ms
         && !row.has(flag::VOUCHED | flag::INHERITED);
-    !row.is_settled(quorum) && (row.timestamp_ms < expiry_ms || is_stored_before)
+    let is_in_last_windows = series.layout.window_length > 1
+        && row.index.abs_diff(series.last_fixed_index) < series.layout.window_length.into();
+    !is_in_last_windows
+        && !row.is_settled(quorum)
+        && (row.timestamp_ms < expiry_ms || is_stored_before)
 }

@@ -130,7 +130,7 @@ impl Row {
 
     /// Marks the reading as sealed and forgets its testimony, which is about to be pruned.
     pub fn mark_sealed(&mut self) {
-        self.flags |= flag::SEALED;
+        self.flags = (self.flags | flag::SEALED) & !flag::VOUCHED;
         (self.attested, self.trusted, self.times) = (0, 0, ReceiveTimes::EMPTY);
     }
 
@@ -142,6 +142,11 @@ impl Row {
     /// Returns true if the reading is certified or sealed.
     pub fn is_settled(&self, quorum: Quorum) -> bool {
         self.has(flag::SEALED) || self.is_certified(quorum)
+    }
+
+    /// Returns true if this station vouched for the reading, and it is neither certified nor sealed.
+    pub fn is_open_vouch(&self, quorum: Quorum) -> bool {
+        self.has(flag::VOUCHED) && !self.is_settled(quorum)
     }
 
     /// Returns the certificate's `received_at`: the `(k + 1)`-th smallest signed receive time, and

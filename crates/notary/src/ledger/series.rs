@@ -126,7 +126,7 @@ impl Series {
             self.last_index,
             self.last_fixed_index,
             self.open_windows.len(),
-            self.charges[0],
+            self.charges.origin[0],
         ));
     }
 

@@ -49,6 +49,7 @@ impl Ledger {
             let mut vouches = std::mem::take(&mut series.unsigned_vouches);
             self.unsigned_vouch_count -= vouches.len();
             vouches.sort_unstable_by_key(|vouch| vouch.index);
+            vouches.dedup_by_key(|vouch| vouch.index);
             entries.clear();
             let mut hint = usize::MAX;
             // A vouch whose reading has been sealed meanwhile needs no testimony.
@@ -205,8 +206,14 @@ impl Ledger {
             {
                 continue;
             }
+            let was_open_vouch = row.is_open_vouch(quorum);
             row.add_testimony(attester.slot, received_s, attester.is_trusted);
             row.flags |= vouch_flag;
+            self.allowances.update_open_vouches(
+                was_open_vouch,
+                row.is_open_vouch(quorum),
+                &mut series.charges,
+            );
             let slot_count = row.attested.count_ones() as usize;
             if attester.is_own || slot_count > usize::from(quorum.k) {
                 self.allowances.release(row, &mut series.charges);

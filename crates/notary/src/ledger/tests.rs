@@ -399,3 +399,32 @@ fn seals_applied_during_catch_up_leave_constant_state() {
         (1, 2, 1)
     );
 }
+
+#[test]
+fn vouches_that_never_certify_stop_below_the_signer_allowance_and_spare_other_sensors() {
+    let mut ledger = create_started_ledger();
+    let mut cursor = SlotSecret(SECRET).derive_cursor(SENSOR);
+    let template = create_window(&[get_sample(0)], 1).remove(0);
+    let mut sum = 0;
+    for index in 1..300_000 {
+        let reading = ReadingRef {
+            index,
+            ..template.reading()
+        };
+        sum ^= cursor.compute_tag(0, SENSOR, &reading).unwrap();
+        let mut witnesses = vec![0; LAYOUT.get_witness_bytes(index)];
+        if LAYOUT.get_due_slots(index).contains(&0) {
+            witnesses[..8].copy_from_slice(&std::mem::take(&mut sum).to_le_bytes()[..8]);
+        }
+        let mut blocks = vec![Row::new(reading, Some(&witnesses), Supplier::Origin(2), 1)];
+        blocks[0].stored_s = (START_MS / 1000) as u32;
+        if ledger.admit_blocks(SENSOR, &mut blocks, 1, 0) == Admission::Refused {
+            break;
+        }
+        if index % 600 == 0 {
+            ledger.vouch_changed_windows(START_MS);
+        }
+    }
+    assert!((196_608..196_612).contains(&ledger.counters.vouched_readings));
+    assert!(ledger.allowances.has_vouch_capacity(&Default::default()));
+}

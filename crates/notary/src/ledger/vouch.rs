@@ -17,8 +17,9 @@ enum Outcome {
     Closed,
     /// Only another block can change the result.
     AwaitingBlocks,
-    /// The window is valid, but its last timestamp has not passed on this station's clock.
-    AwaitingClock,
+    /// The window is valid, but its last timestamp has not passed on this station's clock, or too
+    /// many earlier vouches await their certificates.
+    Deferred,
 }
 
 impl Ledger {
@@ -39,7 +40,7 @@ impl Ledger {
                         return true;
                     }
                     let outcome = self.evaluate_window(number, window, (&mut run, &tags), wall_ms);
-                    window.is_changed = matches!(outcome, Outcome::AwaitingClock);
+                    window.is_changed = matches!(outcome, Outcome::Deferred);
                     !matches!(outcome, Outcome::Closed)
                 });
                 self.series[number].open_windows = windows;
@@ -86,8 +87,8 @@ impl Ledger {
             .readings
             .last()
             .map_or(0, |position| series.rows[*position].timestamp_ms);
-        if last_ms > wall_ms {
-            return Outcome::AwaitingClock;
+        if last_ms > wall_ms || !self.allowances.has_vouch_capacity(&series.charges) {
+            return Outcome::Deferred;
         }
         series.last_witnessed_ms = series.last_witnessed_ms.max(last_ms);
         let earliest_ms = rules
@@ -105,6 +106,11 @@ impl Ledger {
                 && is_dated_by(row, row.stored_s, rules);
             let received_s = if is_prompt { row.stored_s } else { complete_s };
             row.flags |= flag::VOUCHED;
+            self.allowances.update_open_vouches(
+                false,
+                row.is_open_vouch(rules.quorum),
+                &mut series.charges,
+            );
             self.allowances.release(row, &mut series.charges);
             self.counters.skipped_samples += Payload::decode(row.reading().payload)
                 .map_or(0, |payload| u64::from(payload.skipped_count()));
