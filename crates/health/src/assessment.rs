@@ -221,7 +221,7 @@ impl<'a> Assessor<'a> {
             (Cause::StationIsolated, slot.is_some() && is_isolated),
             (
                 Cause::DiskDamaged,
-                slot.is_some_and(|slot| !slot.is_disk_intact),
+                slot.is_some_and(|slot| !slot.is_disk_intact || slot.damaged_segments > 0),
             ),
             (
                 Cause::ClockOffset,

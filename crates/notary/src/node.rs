@@ -216,9 +216,13 @@ impl Node {
         if shared.now.monotonic_ms < self.maintenance_ms {
             return Ok(());
         }
-        // Maintenance shares its wake-up with a batch window, and falls at the same time on all stations.
-        self.maintenance_ms = shared.now.monotonic_ms + MAINTENANCE_INTERVAL_MS
-            - shared.now.wall_ms % MAINTENANCE_INTERVAL_MS;
+        let cell = self.notaries.keys().next().copied().unwrap_or(CellId(0));
+        self.maintenance_ms = shared.now.monotonic_ms
+            + shared.tuning.compute_task_delay_ms(
+                cell,
+                shared.now.wall_ms,
+                MAINTENANCE_INTERVAL_MS,
+            );
         shared.keys.evolve_signer(shared.now)?;
         self.relay.run_maintenance(shared)?;
         for notary in self.notaries.values_mut() {

@@ -1,5 +1,6 @@
 //! Batching windows, which trade acknowledgement latency against fsyncs, packets and CPU.
 
+use pastnet_protocol::CellId;
 use serde::{Deserialize, Serialize};
 
 /// Timing parameters of one station. No value affects safety.
@@ -9,6 +10,9 @@ pub struct Tuning {
     /// An origin sends its batch at wall-clock multiples of this, so that all origins of a cell
     /// share one commit at each notary.
     pub batch_window_ms: u64,
+    /// Cells delay the ends of their windows by different times up to this, so that stations that
+    /// share a machine or a disk do not all commit at once.
+    pub window_spread_ms: u64,
     /// A relay with moderate traffic reads its radio once per window, this long before the end. A
     /// value of at least `batch_window_ms` makes it forward every frame on arrival.
     pub relay_lead_ms: u64,
@@ -29,12 +33,74 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             batch_window_ms: 100,
+            window_spread_ms: 0,
             relay_lead_ms: 8,
             early_batch_bytes: 1000,
             early_batch_interval_ms: 10,
             commit_delay_ms: 2,
             commit_interval_ms: 10,
             packing_age_ms: 80_000,
+        }
+    }
+}
+
+impl Tuning {
+    /// Returns the time from `wall_ms` to the end of the present batch window of `cell`.
+    pub(crate) fn compute_window_delay_ms(&self, cell: CellId, wall_ms: u64) -> u64 {
+        let offset_ms = compute_cell_offset_ms(cell, self.window_spread_ms);
+        compute_delay_ms(wall_ms, self.batch_window_ms, offset_ms)
+    }
+
+    /// Returns the time from `wall_ms` to the next run of a periodic task of `cell`. The task runs at
+    /// the end of a batch window, to share its wake-up and its commit, and at other times than in
+    /// other cells.
+    pub(crate) fn compute_task_delay_ms(
+        &self,
+        cell: CellId,
+        wall_ms: u64,
+        interval_ms: u64,
+    ) -> u64 {
+        let delay_ms = compute_delay_ms(
+            wall_ms,
+            interval_ms,
+            compute_cell_offset_ms(cell, interval_ms),
+        ) - 1;
+        delay_ms + self.compute_window_delay_ms(cell, wall_ms.saturating_add(delay_ms))
+    }
+}
+
+/// Returns an offset below `interval_ms`. Fibonacci hashing spreads consecutive cells evenly.
+pub(crate) fn compute_cell_offset_ms(cell: CellId, interval_ms: u64) -> u64 {
+    let fraction = u32::from(cell.0).wrapping_mul(0x9E37_79B9);
+    ((u128::from(fraction) * u128::from(interval_ms)) >> 32) as u64
+}
+
+/// Returns the time, at least 1 ms, until the wall clock is `offset_ms` past a multiple of `interval_ms`.
+fn compute_delay_ms(wall_ms: u64, interval_ms: u64, offset_ms: u64) -> u64 {
+    let interval_ms = interval_ms.max(1);
+    interval_ms - wall_ms.saturating_sub(offset_ms) % interval_ms
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tasks_run_once_per_interval_at_the_end_of_a_window() {
+        let tuning = Tuning {
+            batch_window_ms: 110,
+            window_spread_ms: 20,
+            ..Tuning::default()
+        };
+        let mut first_times_ms = std::collections::BTreeSet::new();
+        for cell in (0..10).map(CellId) {
+            let mut wall_ms = 1_000_000;
+            for run_index in 0..100 {
+                wall_ms += tuning.compute_task_delay_ms(cell, wall_ms, 5000);
+                assert_eq!(tuning.compute_window_delay_ms(cell, wall_ms - 1), 1);
+                assert!(run_index > 0 || first_times_ms.insert(wall_ms / 110));
+            }
+            assert!((1_495_000..=1_500_110).contains(&wall_ms), "{wall_ms}");
         }
     }
 }

@@ -14,6 +14,7 @@ use pastnet_transport::{Backhaul, Directory, Endpoint, FIRST_BACKHAUL_TOKEN, Tra
 
 use crate::Clock;
 use crate::http::{HttpResponse, HttpServer};
+use crate::huge_pages::HugePageSwitch;
 use crate::prometheus::encode_metrics;
 use crate::radio::{RADIO_TOKEN, Radio};
 use crate::report::{ProcessUsage, REPORT_PATH, StationReport};
@@ -47,6 +48,7 @@ pub struct Runtime<L, C> {
     radio: Radio,
     backhaul: Backhaul,
     http: HttpServer,
+    huge_pages: HugePageSwitch,
     /// The registry's size when the backhaul's directory was built.
     directory_record_count: Option<usize>,
     /// While ingest has a backlog, readers wait until this time.
@@ -77,6 +79,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             radio,
             backhaul,
             http,
+            huge_pages: HugePageSwitch::default(),
             directory_record_count: None,
             readers_resume_at: Instant::now(),
             started_at: Instant::now(),
@@ -95,6 +98,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             self.radio.flush_datagrams();
             let now = Instant::now();
             self.backhaul.flush_output(now);
+            self.huge_pages.check_memory(now);
             let mut timeout = self.plan_wait(now)?;
             if is_stopping.load(Ordering::Relaxed) {
                 let deadline = *stop_deadline.get_or_insert(now + DRAIN_TIME);

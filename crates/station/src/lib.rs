@@ -4,6 +4,7 @@
 mod clock;
 mod event_loop;
 mod http;
+mod huge_pages;
 mod launch;
 mod lock;
 pub mod process;
@@ -14,4 +15,5 @@ pub mod report;
 
 pub use clock::{Clock, SystemClock};
 pub use event_loop::{Runtime, RuntimeConfig};
+pub use huge_pages::allow_huge_pages;
 pub use launch::{NodeEnvironment, TUNING_FILE_NAME, run_station, run_station_with};

@@ -199,6 +199,28 @@ fn queue_of_a_stalled_peer_is_bounded_and_others_proceed() {
 }
 
 #[test]
+fn expensive_messages_of_one_peer_are_taken_one_per_round() {
+    let mut stations = create_stations(2);
+    stations[1].backhaul.send_message(0, b"connect");
+    run_until(&mut stations, |all| !all[0].received.is_empty());
+    (0..20).for_each(|index| stations[1].backhaul.send_message(0, &[index]));
+    stations[1].run_iteration();
+    let TestStation { poll, backhaul, .. } = &mut stations[0];
+    let mut events = Events::with_capacity(64);
+    poll.poll(&mut events, Some(TIMEOUT)).unwrap();
+    events.iter().for_each(|event| backhaul.handle_event(event));
+    for expected in 0..20 {
+        assert!(backhaul.has_unread_messages());
+        let mut received = Vec::new();
+        backhaul.receive_messages(|_, message| {
+            received.extend_from_slice(message);
+            std::thread::sleep(Duration::from_millis(3));
+        });
+        assert_eq!(received, [expected]);
+    }
+}
+
+#[test]
 fn concurrent_requests_get_their_own_responses() {
     let mut stations = create_stations(1);
     let endpoint = stations[0].endpoint;

@@ -120,8 +120,8 @@ impl Notary {
             return;
         }
         if origin.routes.is_empty() {
-            let window_ms = tuning.batch_window_ms.max(1);
-            origin.flush_ms = now.monotonic_ms + window_ms - now.wall_ms % window_ms;
+            origin.flush_ms =
+                now.monotonic_ms + tuning.compute_window_delay_ms(self.cell, now.wall_ms);
         }
         push_item(&mut origin.frames, frame.as_bytes());
         origin.routes.push(Some(Route { relay, token }));

@@ -84,8 +84,10 @@ impl Notary {
         let is_interval_over = now.monotonic_ms >= self.testifier.testimony_ms;
         if is_interval_over {
             let interval_ms = shared.registry().parameters().testimony_interval_ms.max(1);
-            self.testifier.testimony_ms =
-                now.monotonic_ms + interval_ms - now.wall_ms % interval_ms;
+            self.testifier.testimony_ms = now.monotonic_ms
+                + shared
+                    .tuning
+                    .compute_task_delay_ms(self.cell, now.wall_ms, interval_ms);
             self.testifier.is_heartbeat_due = true;
             self.schedule_commit(shared);
         }

@@ -11,8 +11,6 @@ use crate::Now;
 pub(super) const BACKLOG_READINGS: usize = 400_000;
 const MIN_TURN_MS: u64 = 3000;
 const MAX_TURN_MS: u64 = 60_000;
-/// 2^32 divided by the golden ratio: spreads the seals of a station's cells over the interval.
-const CELL_OFFSET_MULTIPLIER: u32 = 0x9e37_79b9;
 
 /// Why a notary should propose now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,11 +42,10 @@ pub(super) struct Schedule {
 impl Schedule {
     pub fn new(cell: CellId, parameters: &Parameters) -> Self {
         let interval_ms = parameters.seal_interval_ms.max(1);
-        let fraction = u32::from(cell.0).wrapping_mul(CELL_OFFSET_MULTIPLIER);
         Self {
             slot_count: parameters.quorum.slot_count() as u64,
             interval_ms,
-            offset_ms: ((u128::from(fraction) * u128::from(interval_ms)) >> 32) as u64,
+            offset_ms: crate::tuning::compute_cell_offset_ms(cell, interval_ms),
             tolerance_ms: parameters.clock_tolerance_ms,
             turn_ms: (interval_ms / 60).clamp(MIN_TURN_MS, MAX_TURN_MS),
             sealed_epoch: None,

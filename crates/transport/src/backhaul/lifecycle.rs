@@ -268,6 +268,7 @@ impl Backhaul {
             state_since: Instant::now(),
             remote_key: None,
             idle_round_count: 0,
+            has_buffered_messages: false,
             is_in_read_queue: false,
             is_in_write_queue: false,
         };

@@ -21,6 +21,8 @@ pub const FIRST_BACKHAUL_TOKEN: Token = Token(1024);
 
 /// One connection's share of a round of [`Backhaul::receive_messages`].
 const READ_QUANTUM_BYTES: usize = 64 << 10;
+/// A round starts no further message of a peer whose messages have taken this long.
+const PEER_TIME_QUANTUM: Duration = Duration::from_millis(2);
 /// Messages for a peer are dropped, and a reader is not served, while its queue is longer.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// IPv4 and TCP headers with the timestamp option.
@@ -90,6 +92,8 @@ struct Link {
     remote_key: Option<PublicKey>,
     /// Maintenance rounds since the last message in either direction.
     idle_round_count: u32,
+    /// Whether the time quantum ended before the buffered messages did.
+    has_buffered_messages: bool,
     is_in_read_queue: bool,
     is_in_write_queue: bool,
 }
@@ -187,7 +191,7 @@ impl Backhaul {
         }
     }
 
-    /// Reads one quantum from every readable peer and passes on the complete messages, so a
+    /// Passes on each peer's messages for one quantum of bytes or of time, so a
     /// flooding peer cannot starve the others. Also accepts connections and advances handshakes.
     pub fn receive_messages(&mut self, mut handle_message: impl FnMut(PeerId, &[u8])) {
         self.accept_connections();
@@ -343,7 +347,9 @@ impl Backhaul {
         let Some(link) = self.links.get_mut(&id) else {
             return;
         };
-        if link.connection.is_readable && !std::mem::replace(&mut link.is_in_read_queue, true) {
+        if (link.connection.is_readable || link.has_buffered_messages)
+            && !std::mem::replace(&mut link.is_in_read_queue, true)
+        {
             match link.state {
                 LinkState::Reader => self.reader_queue.push_back(id),
                 _ => self.read_queue.push_back(id),
@@ -365,16 +371,23 @@ impl Backhaul {
             return Ok(());
         };
         link.is_in_read_queue = false;
-        link.connection.read_input(&mut self.scratch)?;
+        if !std::mem::take(&mut link.has_buffered_messages) {
+            link.connection.read_input(&mut self.scratch)?;
+        }
         if !matches!(link.state, LinkState::Peer(_)) {
             self.advance_handshake(id)?;
         }
         if let Some(link) = self.links.get_mut(&id)
             && let LinkState::Peer(peer_id) = link.state
         {
+            let deadline = Instant::now() + PEER_TIME_QUANTUM;
             while let Some(message) = link.connection.input.pop_frame()? {
                 link.idle_round_count = 0;
                 handle_message(peer_id, message);
+                if !link.connection.input.is_empty() && Instant::now() >= deadline {
+                    link.has_buffered_messages = true;
+                    break;
+                }
             }
         }
         Ok(())
