@@ -30,8 +30,10 @@ quorum for ever. The command also waits for two windows of the cell's slowest se
 - A recovery without survivors knew no signature, so it listed no root, and the archived seals of the
   last key period would have lost their quorum. `recover-cell` now reads the archive's seals.
 - A captured station and one accomplice could supply enough genuine signatures to push the record
-  past its 3 MiB limit, and so block the replacement. The list is capped, and roots that more members
-  hold come first.
+  past its 3 MiB limit, and so block the replacement. The list is capped, with seals first and
+  then the roots that more members hold. The first fix still discarded an answer that exceeded the page
+  limit, so flooding the honest members blocked it again. Under such a flood, a reading that needs the
+  captured station's unsealed testimony for its quorum can fall back to `pending`.
 - `move-station` treated the moved station as new, and waited 60 s for it at an address that it did
   not know yet. The record now goes to the old address first.
 

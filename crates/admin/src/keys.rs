@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_deployment::{derive_public_key, generate_seed, write_key_file};
-use pastnet_evidence::{NamedKey, RecordBody, Registry, Scope};
+use pastnet_evidence::{NamedKey, Record, RecordBody, Registry, Scope};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
@@ -102,16 +102,21 @@ impl Session {
         Ok(entry)
     }
 
-    /// Revokes `key`. Of its records, those that are known and dated before `retained_until_ms`
+    /// Revokes `key`. Of its known records, those for which `is_retained` returns true
     /// stay effective, so the caller refreshes all scopes first. Needs the root key.
-    pub fn revoke_key(&self, key: &KeyEntry, retained_until_ms: u64, reason: &str) -> Result<()> {
+    pub fn revoke_key(
+        &self,
+        key: &KeyEntry,
+        is_retained: impl Fn(&Record) -> bool,
+        reason: &str,
+    ) -> Result<()> {
         ensure!(
             key.public_key != derive_public_key(&*self.deployment.load_reader_key()?),
             "this command connects with the key {:?}; install another one as reader.key first",
             key.name
         );
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
-        builder.revoke_key(key.public_key, retained_until_ms, reason)?;
+        builder.revoke_key(key.public_key, is_retained, reason)?;
         self.commit_change(builder.finish())?;
         self.publish_changes().map(drop)
     }

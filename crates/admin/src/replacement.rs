@@ -21,8 +21,9 @@ use crate::addition::require_distinct_addresses;
 /// Time for the members to exchange what a revoked station sent last, and for gossip to bring the
 /// revocation to a member that missed the write.
 const REVOCATION_DELAY: Duration = Duration::from_secs(3);
-/// Bounds what one member can make this process download: about 40,000 statements.
-const MAX_STATEMENT_PAGES: usize = 10;
+/// Bounds what one member can make this process download: about 150,000 statements, which is more
+/// than an honest member stores of one signer.
+const MAX_STATEMENT_PAGES: usize = 32;
 
 /// The station that takes over from the one called `retired_name`.
 #[derive(Clone, Debug)]
@@ -212,7 +213,7 @@ impl Session {
     }
 
     /// Adds what the other members of `cell` know `signer` to have signed, and returns the members
-    /// that gave a complete answer.
+    /// that answered.
     fn collect_statements(
         &self,
         cell: CellId,
@@ -272,7 +273,12 @@ impl Session {
                 return Some(all_statements);
             }
         }
-        None
+        // Failing here would let a captured station block its replacement by signing enough.
+        tracing::warn!(
+            "station {member} lists more than {} statements; ignoring the rest",
+            all_statements.len()
+        );
+        Some(all_statements)
     }
 }
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{
-    Hash, RecordBody, Recovery, Registry, RekeyMessage, Rekeys, Replacement, Revocation, Signature,
-    SignatureVerifier, SlotChange, Statement, Station, get_key_period,
+    Hash, Record, RecordBody, Recovery, Registry, RekeyMessage, Rekeys, Replacement, Revocation,
+    Signature, SignatureVerifier, SlotChange, Statement, StatementKind, Station, get_key_period,
 };
 use pastnet_protocol::{CellId, StationId, seal_rekey};
 use rand::CryptoRng;
@@ -23,7 +23,8 @@ const MAX_RECORD_REKEYS: usize = 1024;
 const MAX_SETTLING_MS: u64 = 600_000;
 
 /// About 1.1 MB, or 22 months of hourly seals. A captured station could otherwise sign enough
-/// statements to make its replacement record too large. The roots that most sources hold are kept.
+/// statements to make its replacement record too large. Seals are kept first, and then the
+/// roots that most sources hold.
 const MAX_LISTED_ROOTS: usize = 16_384;
 
 /// The statements that one station is proven to have signed.
@@ -37,6 +38,7 @@ struct HistoryEntry {
     /// The latest key period of a signature.
     period: u32,
     source_count: usize,
+    is_seal: bool,
 }
 
 impl SigningHistory {
@@ -57,6 +59,7 @@ impl SigningHistory {
                 let key = (statement.cell, statement.root);
                 let entry = self.entries.entry(key).or_default();
                 entry.period = entry.period.max(signature.period);
+                entry.is_seal |= statement.kind == StatementKind::Seal;
                 entry.source_count += usize::from(counted_keys.insert(key));
             }
         }
@@ -80,7 +83,13 @@ impl SigningHistory {
             .iter()
             .filter(|((other, _), entry)| *other == cell && entry.period >= first_period)
             .collect();
-        entries.sort_by_key(|(_, entry)| (Reverse(entry.source_count), entry.period));
+        // Honest members store flooded testimony too, but a seal only with a quorum's signatures.
+        entries.sort_by_key(|(_, entry)| {
+            (
+                Reverse((entry.is_seal && entry.source_count > 1, entry.source_count)),
+                entry.period,
+            )
+        });
         let roots = entries
             .iter()
             .take(MAX_LISTED_ROOTS)
@@ -154,20 +163,18 @@ pub fn get_settled_time_ms(registry: &Registry, cell: CellId) -> u64 {
 }
 
 impl ChangeBuilder {
-    /// Revokes an operator, reader or transport key. Its known records that were issued before
-    /// `retained_until_ms` stay effective. Needs the root key.
+    /// Revokes an operator, reader or transport key. Its known records for which
+    /// `is_retained` returns true stay effective. Needs the root key.
     pub fn revoke_key(
         &mut self,
         key: [u8; 32],
-        retained_until_ms: u64,
+        is_retained: impl Fn(&Record) -> bool,
         reason: &str,
     ) -> Result<()> {
         let registry = self.get_registry();
         let retained_records = registry
             .list_records()
-            .filter(|record| {
-                *record.get_signer() == key && record.get_issued_at_ms() < retained_until_ms
-            })
+            .filter(|record| *record.get_signer() == key && is_retained(record))
             .filter(|record| registry.is_record_effective(record))
             .map(|record| record.id())
             .collect();
@@ -191,7 +198,7 @@ impl ChangeBuilder {
         if registry.is_key_revoked(&key) {
             return Ok(());
         }
-        self.revoke_key(key, 0, reason)
+        self.revoke_key(key, |_| false, reason)
     }
 
     /// Gives the retired station's slots to a new station, and returns its id. Needs the root key.
@@ -360,26 +367,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn flood_from_one_source_does_not_displace_a_root_that_several_hold() {
-        let cell = CellId(0);
-        let create_entry = |number: usize, source_count| {
+    fn floods_do_not_displace_corroborated_roots() {
+        let create_entry = |number: usize, (source_count, is_seal)| {
             let mut root = [0; 32];
             root[..8].copy_from_slice(&(number as u64).to_be_bytes());
             (
-                (cell, root),
+                (CellId(0), root),
                 HistoryEntry {
                     period: 7,
                     source_count,
+                    is_seal,
                 },
             )
         };
-        let genuine = create_entry(usize::MAX, 2);
-        let flood = (0..2 * MAX_LISTED_ROOTS).map(|number| create_entry(number, 1));
-        let history = SigningHistory {
-            entries: flood.chain([genuine]).collect(),
-        };
-        let (period, roots) = history.get_exposure(cell, 9, 0);
-        assert_eq!((period, roots.len()), (7, MAX_LISTED_ROOTS));
-        assert!(roots.contains(&genuine.0.1));
+        for (flood_kind, genuine_kind) in [((1, true), (2, false)), ((6, false), (2, true))] {
+            let genuine = create_entry(usize::MAX, genuine_kind);
+            let flood = (0..2 * MAX_LISTED_ROOTS).map(|number| create_entry(number, flood_kind));
+            let history = SigningHistory {
+                entries: flood.chain([genuine]).collect(),
+            };
+            let (period, roots) = history.get_exposure(CellId(0), 9, 0);
+            assert_eq!((period, roots.len()), (7, MAX_LISTED_ROOTS));
+            assert!(roots.contains(&genuine.0.1));
+        }
     }
 }

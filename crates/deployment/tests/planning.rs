@@ -158,7 +158,7 @@ fn operator_key_cannot_add_stations_and_a_revoked_one_cannot_add_sensors() {
 
     let mut builder = start_change(&provisioned, &provisioned.root_key, NOW_MS);
     builder
-        .revoke_key(provisioned.operator_key.get_public_key(), u64::MAX, "test")
+        .revoke_key(provisioned.operator_key.get_public_key(), |_| true, "test")
         .unwrap();
     let change = builder.finish();
     let mut builder = ChangeBuilder::new(

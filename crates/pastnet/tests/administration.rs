@@ -161,6 +161,34 @@ fn daily_work_needs_no_root_key_and_revocation_voids_later_records() {
         ["tainted", "verified"]
     );
     assert!(!declare_sensor("sensor-1"));
+
+    // A second revocation voids a record by id, whatever its date, and revives none.
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let id = hex::encode(
+        registry.list_sensor_declarations(registry.find_sensor("sensor-0").unwrap())[0].id(),
+    );
+    let mut command = cluster.build_command(&[
+        "key",
+        "revoke",
+        "--name",
+        "field",
+        "--reason",
+        "backdated",
+        "--void",
+        &id[..8],
+        "--yes",
+    ]);
+    assert!(
+        command
+            .env("PASTNET_ROOT_KEY", "root/root.key")
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_eq!(
+        [get_verdict("sensor-0"), get_verdict("sensor-1")],
+        ["verified", "verified"]
+    );
     assert!(
         cluster
             .run_ok(&["key", "list"])

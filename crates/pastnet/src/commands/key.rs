@@ -60,6 +60,9 @@ enum Action {
         /// Also void the key's records that are dated from this time on
         #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
         void_from: Option<u64>,
+        /// Also void this record, whatever its date: at least 8 digits of its id; repeatable
+        #[arg(long = "void", value_name = "RECORD")]
+        void_ids: Vec<String>,
         /// Skip the confirmation
         #[arg(long)]
         yes: bool,
@@ -84,24 +87,45 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             name,
             reason,
             void_from,
+            void_ids,
             yes,
         } => {
             session.refresh_all_scopes()?;
             let key = session.find_key(&name)?;
-            let retained_until_ms = void_from.unwrap_or(u64::MAX);
+            let is_retained = |record: &Record| {
+                record.get_issued_at_ms() < void_from.unwrap_or(u64::MAX)
+                    && !void_ids.iter().any(|prefix| has_id_prefix(record, prefix))
+            };
             let registry = session.get_registry();
-            let records = registry
-                .list_records()
-                .filter(|record| *record.get_signer() == key.public_key);
-            let (retained, voided): (Vec<&Record>, Vec<&Record>) =
-                records.partition(|record| record.get_issued_at_ms() < retained_until_ms);
+            let mut records: Vec<&Record> = registry.list_records().collect();
+            records.retain(|record| {
+                *record.get_signer() == key.public_key && registry.is_record_effective(record)
+            });
+            records.sort_by_key(|record| record.get_issued_at_ms());
+            for prefix in &void_ids {
+                let match_count = records
+                    .iter()
+                    .filter(|record| has_id_prefix(record, prefix))
+                    .count();
+                anyhow::ensure!(
+                    prefix.len() >= 8 && match_count == 1,
+                    "--void {prefix:?} matches {match_count} of the key's effective records; expected 8 or more digits that match one"
+                );
+            }
             eprintln!(
-                "{} of the key's records stay as they are, and {} become void.",
-                retained.len(),
-                voided.len()
+                "The key's records follow. A thief can backdate one, so check each that stays."
             );
+            for record in records {
+                let outcome = if is_retained(record) { "stays" } else { "void" };
+                let date = pastnet_client::rows::format_timestamp(record.get_issued_at_ms());
+                eprintln!(
+                    "  {outcome:<5} {} {date} {}",
+                    hex::encode(&record.id()[..6]),
+                    record.get_body().get_kind()
+                );
+            }
             require_confirmation(&format!("Revoke the key {name} permanently?"), yes)?;
-            session.revoke_key(&key, retained_until_ms, &reason)?;
+            session.revoke_key(&key, is_retained, &reason)?;
             println!("Revoked the key {name}.");
         }
         Action::List => {
@@ -122,4 +146,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn has_id_prefix(record: &Record, prefix: &str) -> bool {
+    hex::encode(record.id()).starts_with(&prefix.to_ascii_lowercase())
 }
