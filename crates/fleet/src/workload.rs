@@ -63,6 +63,13 @@ pub struct SyntheticWorkload;
 
 impl Workload for SyntheticWorkload {}
 
+/// Synthetic values, with every sensor at this pace.
+impl Workload for Pace {
+    fn get_pace(&mut self, _: &SensorInfo) -> Pace {
+        *self
+    }
+}
+
 /// A synthetic value from 2.00 to 327.00 that fits two bytes: a level per sensor and channel, a
 /// triangle wave with a period of 8,640 readings (a day at 10 s), and noise in the last digit. It
 /// is a pure function, so a checker need not store the values.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use pastnet_deployment::Deployment;
-use pastnet_fleet::{Fleet, RunOptions, SyntheticWorkload};
+use pastnet_fleet::{Fleet, Pace, RunOptions};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::arguments::{DeploymentArgument, parse_duration};
@@ -58,6 +58,9 @@ pub struct RunArguments {
     /// Send this many blocks in one frame under one ack, to save airtime
     #[arg(long, value_name = "N", default_value = "1", value_parser = clap::value_parser!(u8).range(1..))]
     blocks_per_frame: u8,
+    /// Take readings as fast as they are acked, with at most N in flight, to measure capacity
+    #[arg(long, value_name = "N")]
+    saturate: Option<NonZeroUsize>,
     /// Print the totals as JSON
     #[arg(long)]
     json: bool,
@@ -85,7 +88,7 @@ impl RunArguments {
         thread_count: usize,
         open_fleet: impl FnOnce() -> Result<Fleet>,
     ) -> Result<ExitCode> {
-        let options = RunOptions {
+        let mut options = RunOptions {
             duration: self.duration,
             drain_timeout: self.drain_timeout,
             thread_count,
@@ -93,6 +96,13 @@ impl RunArguments {
             history: self.history,
             ..RunOptions::default()
         };
+        let mut pace = Pace::Grid;
+        if let Some(max_unacked_blocks) = self.saturate {
+            options.max_unacked_blocks = max_unacked_blocks.get();
+            pace = Pace::Saturate {
+                readings_per_turn: self.blocks_per_frame.into(),
+            };
+        }
         for signal in [SIGINT, SIGTERM] {
             signal_hook::flag::register_conditional_default(signal, Arc::clone(&options.stop))
                 .and_then(|_| signal_hook::flag::register(signal, Arc::clone(&options.stop)))
@@ -101,7 +111,7 @@ impl RunArguments {
         let mut fleet = open_fleet()?;
         fleet.reconfigure(|_, config| config.min_blocks_per_frame = self.blocks_per_frame)?;
         tracing::info!("running {} sensor(s)", fleet.list_sensors().len());
-        let (report, _) = fleet.run(&options, |_| SyntheticWorkload)?;
+        let (report, _) = fleet.run(&options, |_| pace)?;
         if self.json {
             println!("{}", serde_json::to_string(&report)?);
         } else {
