@@ -172,10 +172,13 @@ impl Node {
                 ));
             }
             Request::PutRecords { records } => {
+                let mut effective_records = records.clone();
+                effective_records
+                    .retain(|record| self.shared.registry().is_record_effective(record));
                 let rejection = self
                     .shared
                     .replica
-                    .store_records(records.clone())?
+                    .store_records(effective_records)?
                     .or_else(|| {
                         let is_effective = records
                             .iter()

@@ -242,6 +242,34 @@ fn junk_exhausts_only_its_own_origins_allowance() {
 }
 
 #[test]
+fn equivocating_testimony_does_not_exhaust_the_window_search() {
+    let mut ledger = create_started_ledger();
+    let attester = Attester {
+        slot: 6,
+        timestamps: 0..u64::MAX,
+        is_own: false,
+        is_trusted: true,
+    };
+    let arrival = Arrival {
+        monotonic_ms: 0,
+        stored_s: 0,
+    };
+    for number in 0..300 {
+        let junk = [1, 2, 3].map(|index| (index, get_sample(index).1, 2 + i64::from(number)));
+        let testimony = encode_leaf(&create_window(&junk, 6), 100);
+        ledger.apply_leaves(
+            &[LeafRef::parse(&testimony).unwrap()],
+            &attester,
+            number,
+            true,
+            arrival,
+        );
+    }
+    deliver_promptly(&mut ledger, 1..=3);
+    assert_eq!(take_vouches(&mut ledger).len(), 3);
+}
+
+#[test]
 fn pruned_readings_still_exclude_forks_and_backdating() {
     let mut ledger = create_started_ledger();
     let sealed = create_window(&(0..=9).map(get_sample).collect::<Vec<_>>(), 1);

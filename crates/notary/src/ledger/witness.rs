@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use pastnet_protocol::{
-    MAX_WINDOW_LENGTH, ReadingRef, SlotSecret, TagJob, WitnessCursor, compute_tags,
+    MAX_SLOTS, MAX_WINDOW_LENGTH, ReadingRef, SlotSecret, TagJob, WitnessCursor, compute_tags,
 };
 use smallvec::SmallVec;
 
-use super::row::{Row, flag};
+use super::row::{Row, Supplier, flag};
 use super::search::find_zero_sum;
 use super::series::{OpenWindow, Series};
 use super::{Ledger, Rules};
@@ -162,10 +162,20 @@ fn search_window(
     for rivals in series.rows[range].chunk_by(|left, right| left.index == right.index) {
         positions = positions.end..positions.end + rivals.len();
         let has_fixed = rivals.iter().any(|row| rules.is_fixed(row));
+        // Testimony has no limit per index, so a signer that equivocates could exhaust the search.
+        let mut testimony_counts = [0_usize; MAX_SLOTS];
+        rivals
+            .iter()
+            .filter_map(get_sole_signer)
+            .for_each(|slot| testimony_counts[slot] += 1);
+        let is_candidate = |row: &Row| match has_fixed {
+            true => rules.is_fixed(row),
+            false => get_sole_signer(row).is_none_or(|slot| testimony_counts[slot] == 1),
+        };
         let candidates = rivals
             .iter()
             .zip(positions.clone())
-            .filter(|(row, _)| !row.has(flag::VARIANT) && (!has_fixed || rules.is_fixed(row)));
+            .filter(|(row, _)| !row.has(flag::VARIANT) && is_candidate(row));
         groups.push(
             candidates
                 .filter_map(|(row, position)| {
@@ -199,6 +209,14 @@ fn search_window(
         series.cursor = Some(cursor);
     }
     Some(ValidWindow { readings, witness })
+}
+
+/// Returns the slot whose testimony created `row`, unless a block with its reading has arrived.
+fn get_sole_signer(row: &Row) -> Option<usize> {
+    match row.supplier {
+        Supplier::Testimony(slot) if !row.has(flag::HAS_WITNESSES) => Some(slot.into()),
+        _ => None,
+    }
 }
 
 fn get_witness(series: &Series, position: usize, rules: &Rules) -> Option<u128> {

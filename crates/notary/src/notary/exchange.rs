@@ -244,7 +244,11 @@ impl Notary {
                         self.testifier.note_key_proof(slot, &signature.key_proof);
                     }
                     self.counters.fetched_testimonies += 1;
-                    if !self.store_evidence(shared, evidence, None)? {
+                    // Only a certificate justifies an excerpt beyond its signer's allowance.
+                    let has_capacity = self
+                        .get_attester(shared, &evidence)
+                        .is_some_and(|attester| self.ledger.has_testimony_capacity(&attester));
+                    if !has_capacity || !self.store_evidence(shared, evidence, None)? {
                         postponed.push(id);
                     }
                 }

@@ -44,7 +44,7 @@ impl Notary {
                 Ok(match self.store_certificates(shared, excerpts)? {
                     true => Response::Stored,
                     false => Response::Refused(Refusal::Invalid(format!(
-                        "an excerpt is not valid testimony of cell {}",
+                        "no excerpt is valid testimony of cell {}",
                         self.cell.0
                     ))),
                 })

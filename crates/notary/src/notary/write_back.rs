@@ -12,21 +12,26 @@ use crate::message::Evidence;
 use crate::shared::Shared;
 
 impl Notary {
-    /// Stores those of `excerpts` that form certificates, and commits. Returns false, and stores
-    /// nothing, if one is not valid testimony of this cell.
+    /// Stores those of `excerpts` that form certificates, and commits. Returns false if there are
+    /// excerpts and none is valid testimony of this cell. A captured signer can make an excerpt that
+    /// a reader accepts and a notary does not, so an invalid one must not void the others.
     pub fn store_certificates(
         &mut self,
         shared: &mut Shared,
         excerpts: Vec<Excerpt>,
     ) -> Result<bool> {
         let mut by_sensor = BTreeMap::<SensorId, Vec<Evidence<'_>>>::new();
+        let has_excerpts = !excerpts.is_empty();
         for excerpt in excerpts {
             let sensor = excerpt.get_sensor();
             let evidence = Evidence::Excerpt(excerpt);
             let Some(sensor) = sensor.filter(|_| self.verify_evidence(shared, &evidence)) else {
-                return Ok(false);
+                continue;
             };
             by_sensor.entry(sensor).or_default().push(evidence);
+        }
+        if has_excerpts && by_sensor.is_empty() {
+            return Ok(false);
         }
         for (sensor, evidence_list) in by_sensor {
             let Some(certified) = self.find_new_certificates(shared, sensor, &evidence_list) else {

@@ -142,9 +142,19 @@ impl TestCell {
 
     /// Delivers `message` as if the station at `sender` had sent it.
     pub fn inject(&mut self, sender: usize, receiver: usize, message: SealMessage) {
+        self.inject_cell_message(sender, receiver, CellMessage::Seal(message));
+    }
+
+    /// Like [`Self::inject`], for any message between slots.
+    pub fn inject_cell_message(
+        &mut self,
+        sender: usize,
+        receiver: usize,
+        message: CellMessage<'_>,
+    ) {
         let message = PeerMessage::Cell {
             cell: CELL,
-            message: CellMessage::Seal(message),
+            message,
         }
         .encode();
         self.handle_input(

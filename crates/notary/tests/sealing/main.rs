@@ -1,5 +1,6 @@
 //! The seal protocol among production nodes: pruning, crashes, hostile slots, expiry and renewal.
 
+mod captured;
 mod cell;
 
 use std::cell::RefCell;

@@ -1,0 +1,170 @@
+//! What a captured notary or a revoked operator can make an honest station store or refuse.
+
+use std::ops::Range;
+
+use pastnet_evidence::read::{Request, Response, Selection, SensorRange};
+use pastnet_evidence::{
+    Excerpt, LeafWriter, MerkleTree, NamedKey, RecordBody, Revocation, Statement, StatementKind,
+    hash_leaf,
+};
+use pastnet_notary::StationLogic;
+use pastnet_notary::message::{CellMessage, Evidence, Inventory, encode_value};
+use pastnet_notary::packed::push_item;
+use pastnet_protocol::{ReadingRef, SensorId};
+
+use crate::cell::{CELL, TestCell};
+use crate::start_cell;
+
+const SENSOR: SensorId = SensorId::new(CELL, 0);
+const HONEST: usize = 0;
+const CAPTURED: usize = 6;
+const MISSING_VALUE: &[u8] = &[0x5c];
+
+/// Returns testimony of the station at `signer` for readings that the sensor never took.
+fn sign_junk(
+    cell: &TestCell,
+    signer: usize,
+    indices: Range<u32>,
+    payload: &[u8],
+    received_s: u32,
+) -> Excerpt {
+    let mut leaf = LeafWriter::new(SENSOR);
+    for index in indices {
+        leaf.push(
+            ReadingRef {
+                index,
+                timestamp_ms: cell.now_ms,
+                payload,
+            },
+            received_s,
+        );
+    }
+    let leaf = leaf.finish();
+    let tree = MerkleTree::from_leaf_hashes(vec![hash_leaf(&leaf)]);
+    let statement = Statement::from_tree(StatementKind::Testimony, CELL, &tree);
+    Excerpt {
+        statement,
+        signatures: vec![cell.sign(signer, &statement)],
+        leaf_index: 0,
+        leaf,
+        proof: Vec::new(),
+    }
+}
+
+/// Announces `excerpt` to the honest station and answers its request.
+fn offer_excerpt(cell: &mut TestCell, excerpt: Excerpt) {
+    let evidence = Evidence::Excerpt(excerpt);
+    let inventory = Inventory {
+        incarnation: 0,
+        from: 0,
+        next: 0,
+        is_complete: true,
+        ids: vec![evidence.get_id()],
+    };
+    cell.inject_cell_message(CAPTURED, HONEST, CellMessage::Inventory(inventory));
+    cell.run_for(2000);
+    let mut objects = Vec::new();
+    push_item(&mut objects, &encode_value(&evidence));
+    let answer = CellMessage::Evidence {
+        absent: Vec::new(),
+        objects: &objects,
+    };
+    cell.inject_cell_message(CAPTURED, HONEST, answer);
+}
+
+#[test]
+fn excerpts_beyond_the_signers_allowance_are_not_logged() {
+    let mut cell = start_cell();
+    cell.is_sampling = false;
+    cell.run_for(3000);
+    (1..=CAPTURED).for_each(|position| cell.stations[position].node = None);
+    let signed_at_ms = cell.now_ms;
+    // Each excerpt lowers the signer's time for the same rows, so each changes the ledger.
+    let offer_lower_time = |cell: &mut TestCell, step: u32| {
+        let now_ms = std::mem::replace(&mut cell.now_ms, signed_at_ms);
+        let excerpt = sign_junk(cell, CAPTURED, 1000..4000, MISSING_VALUE, 1000 - step);
+        cell.now_ms = now_ms;
+        offer_excerpt(cell, excerpt);
+        cell.run_for(100);
+        cell.get_status(HONEST).log_bytes
+    };
+    let log_sizes: Vec<u64> = (0..70)
+        .map(|step| offer_lower_time(&mut cell, step))
+        .collect();
+    assert!(log_sizes[0] < log_sizes[40]);
+    assert_eq!(log_sizes[50], log_sizes[69]);
+}
+
+#[test]
+fn unusable_excerpt_does_not_void_a_write_back() {
+    let mut cell = start_cell();
+    cell.is_sampling = false;
+    cell.run_for(3000);
+    let received_s = (cell.now_ms / 1000) as u32;
+    let mut excerpts = vec![sign_junk(&cell, CAPTURED, 9..10, &[0xff], received_s)];
+    excerpts
+        .extend((1..=5).map(|signer| sign_junk(&cell, signer, 9..10, MISSING_VALUE, received_s)));
+    assert_eq!(
+        cell.send_request(
+            HONEST,
+            &Request::WriteBack {
+                cell: CELL,
+                excerpts
+            }
+        ),
+        Response::Stored
+    );
+
+    let sensors = vec![SensorRange {
+        sensor: SENSOR,
+        from_ms: 0,
+        to_ms: u64::MAX,
+    }];
+    let request = Request::Evidence {
+        selection: Selection {
+            cell: CELL,
+            sensors,
+        },
+        sealed: false,
+        unsealed: true,
+    };
+    let response = cell.send_request(HONEST, &request);
+    assert!(
+        matches!(&response, Response::Evidence { excerpts, .. } if excerpts.len() == 5),
+        "{response:?}"
+    );
+}
+
+#[test]
+fn record_of_a_revoked_operator_is_not_stored() {
+    let mut cell = start_cell();
+    let fingerprint = cell.provisioned.registry.fingerprint();
+    let (root_key, operator_key) = (&cell.provisioned.root_key, &cell.provisioned.operator_key);
+    let revocation = RecordBody::Revocation(Revocation {
+        key: operator_key.get_public_key(),
+        reason: "stolen".to_owned(),
+        retained_records: Vec::new(),
+    });
+    let reader = RecordBody::Reader(NamedKey {
+        name: "thief".to_owned(),
+        key: [1; 32],
+    });
+    let revocation = root_key
+        .sign_record(&fingerprint, cell.now_ms, revocation)
+        .unwrap();
+    let record = operator_key
+        .sign_record(&fingerprint, cell.now_ms, reader)
+        .unwrap();
+    let mut put_record = |record| {
+        cell.send_request(
+            HONEST,
+            &Request::PutRecords {
+                records: vec![record],
+            },
+        )
+    };
+    assert_eq!(put_record(revocation), Response::Stored);
+    assert!(matches!(put_record(record.clone()), Response::Refused(_)));
+    let registry = cell.stations[HONEST].node.as_ref().unwrap().get_registry();
+    assert_eq!(registry.get_record(&record.id()), None);
+}
