@@ -18,7 +18,8 @@ an exhibit that was written verifies.
 
 The verifier does not parse `readings.csv`. It produces the rows and compares bytes, so no difference between CSV
 parsers can show the expert something other than what was checked. The cost is that the row format is frozen for
-version 1, which a golden exhibit enforces. The report is not compared, since its wording would be frozen too.
+version 1, which a golden exhibit enforces. The report was at first not compared, to keep its wording free;
+it now is ([security-review.md](security-review.md)).
 
 ## Cases that the plain rules get wrong
 

@@ -538,6 +538,8 @@ def read_pages(directory: Path, registry: Registry) -> Iterator[Page]:
                 page = Page(json.loads(lines.readline()), registry)
                 is_next = (page.sensor, page.range.start) == (sensor, from_ms)
                 require(is_next and from_ms < page.range.stop <= to_ms, "pages do not tile ranges")
+                if page.as_of_ms < page.range.stop:
+                    print(f"  not complete from {format_time(max(page.as_of_ms, from_ms))} on")
                 yield page
                 from_ms = page.range.stop
         require(not lines.read(1), "evidence.jsonl has a page outside the ranges")
@@ -546,8 +548,15 @@ def read_pages(directory: Path, registry: Registry) -> Iterator[Page]:
 def list_warnings(
     page: Page, verdicts: dict[Reading, Verdict], registry: Registry, newer: Registry
 ) -> Iterator[str]:
-    if sum(not newer.is_declared(summary["signature"]) for summary in page.summaries) <= newer.k:
-        yield "completeness is unproven: at most k summaries have an undeclared signature"
+    tenures = newer.compute_tenures(page.sensor >> 20)
+    trusted_count = sum(
+        signature["station"] in tenures
+        and signature["period"] < tenures[signature["station"]].retirement_period
+        and not newer.is_declared(signature)
+        for signature in (summary["signature"] for summary in page.summaries)
+    )
+    if trusted_count <= newer.k:
+        yield "completeness is unproven: at most k summaries have a trusted signature"
     for recovery in registry.list_values("recovery"):
         if recovery["cell"] == page.sensor >> 20 and recovery["at_ms"] > page.range.start:
             yield "completeness is unproven: the cell was recovered"
@@ -570,13 +579,16 @@ def verify_exhibit(directory: Path, fingerprint: bytes, record_paths: list[Path]
     newer = Registry(records, fingerprint)
     warnings: set[str] = set()
     row_counts: Counter[str] = Counter()
-    as_of_ms = NEVER
+    as_of_ms, last_verified = NEVER, (-1, 0)
     with (directory / "readings.csv").open("rb") as rows:
         require(rows.readline() == f"{HEADER}\n".encode(), "readings.csv has the wrong header")
         for page in read_pages(directory, registry):
             definition = registry.find_sensor(page.sensor)
             verdicts = compute_verdicts(page, registry, page.proofs)
             for reading, verdict in verdicts.items():
+                if verdict.verdict == "verified":
+                    require(last_verified < (page.sensor, reading.number), "two pages conflict")
+                    last_verified = page.sensor, reading.number
                 for row in format_rows(definition, reading, verdict):
                     require(rows.read(len(row)) == row, f"readings.csv lacks the row {row!r}")
                     row_counts[verdict.verdict] += 1
@@ -584,6 +596,7 @@ def verify_exhibit(directory: Path, fingerprint: bytes, record_paths: list[Path]
             as_of_ms = min(as_of_ms, page.as_of_ms)
         require(not rows.read(1), "readings.csv has rows without evidence")
     print(f"rows: {dict(row_counts)}\ncomplete as of {format_time(as_of_ms)}")
+    print("report.html and the timestamp tokens were not checked")
     return warnings
 
 

@@ -395,3 +395,21 @@ proptest! {
         prop_assert_eq!(describe_state(&registry), describe_state(&CONTESTED_REGISTRY));
     }
 }
+
+#[test]
+fn insert_stops_checking_after_many_rejections() {
+    let mut cell = TestCell::new(1);
+    let valid = cell.clone().declare_sensor(START_MS);
+    let forged = Record::from_parts(
+        *valid.get_signer(),
+        [0; 64],
+        valid.get_content().to_owned() + " ",
+    )
+    .unwrap();
+    for (forged_count, expected_count) in [(256, 0), (255, 1)] {
+        let mut records = vec![forged.clone(); forged_count];
+        records.push(valid.clone());
+        let (inserted, error) = cell.registry.insert_valid(records);
+        assert!(inserted.len() == expected_count && error.is_some());
+    }
+}

@@ -10,6 +10,8 @@ use serde::Serialize;
 /// The external timestamps of an exhibit's verified readings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Anchors {
+    /// All tokens, checked or not.
+    pub token_count: u64,
     /// Tokens that were not checked, because no root certificates were given.
     pub unchecked_token_count: u64,
     /// Tokens that are malformed, are for another digest, or do not chain to a given root.
@@ -36,6 +38,7 @@ impl Anchors {
         let token_count = tokens.iter().map(|tokens| tokens.len() as u64).sum();
         let Some(roots) = roots.filter(|_| token_count > 0) else {
             return Self {
+                token_count,
                 unchecked_token_count: token_count,
                 ..Self::default()
             };
@@ -69,6 +72,7 @@ impl Anchors {
                 reading.verdict == Verdict::Verified && *time_ms != u64::MAX
             });
         Self {
+            token_count,
             unchecked_token_count: 0,
             rejected_token_count: token_count - valid_tokens.iter().flatten().count() as u64,
             reading_count: anchored.clone().count() as u64,
@@ -86,6 +90,7 @@ impl Anchors {
 
     /// Adds the result of another page.
     pub(crate) fn merge(&mut self, other: &Self) {
+        self.token_count += other.token_count;
         self.unchecked_token_count += other.unchecked_token_count;
         self.rejected_token_count += other.rejected_token_count;
         self.reading_count += other.reading_count;

@@ -11,13 +11,15 @@ use pastnet_anchor::TrustedRoots;
 use pastnet_client::rows::{Format, RowWriter};
 use pastnet_client::{Page, Series};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Registry, SignatureVerifier};
+use pastnet_evidence::{Registry, SignatureVerifier, Verdict};
+use pastnet_protocol::SensorId;
 use rayon::prelude::*;
 
 use crate::findings::{Findings, FindingsBuilder};
 use crate::format::{EVIDENCE_FILE, EvidencePage};
 use crate::manifest::open_file;
 use crate::page_check::{CheckedPage, PageChecker};
+use crate::report::{Plots, render_report};
 
 const MAX_LINE_BYTES: u64 = 256 << 20;
 /// Lines are checked in parallel, in batches of about this size.
@@ -36,26 +38,25 @@ pub(crate) struct EvidenceFile<'a> {
 }
 
 impl EvidenceFile<'_> {
-    /// Checks every page, passes it to `inspect_page` and writes its rows to `output`.
-    pub fn derive_rows<W: Write + Send>(
-        &self,
-        output: W,
-        mut inspect_page: impl FnMut(&CheckedPage),
-    ) -> Result<(Findings, W)> {
+    /// Checks every page and writes its rows to `output`. Returns the findings and the report too.
+    pub fn derive_rows<W: Write + Send>(&self, output: W) -> Result<(Findings, String, W)> {
+        let mut plots = Plots::default();
         let mut findings = FindingsBuilder::new(self.registry, self.ranges)?;
         let mut rows = RowWriter::new(Format::Csv, output)?;
         let mut tiling = Tiling {
             remaining: self.ranges,
             covered_until_ms: None,
         };
+        let mut last_verified = None;
         thread::scope(|scope| -> Result<()> {
             let (sender, batches) = mpsc::sync_channel(0);
             let checker =
                 scope.spawn(move || self.check_batches(|batch| sender.send(batch).is_ok()));
             for page in batches.into_iter().flatten() {
                 tiling.advance(page.range)?;
+                check_index_order(&page, &mut last_verified)?;
                 findings.add_page(&page);
-                inspect_page(&page);
+                plots.add_readings(page.range.sensor, &page.readings);
                 rows.write_page(&self.convert_page(page))?;
             }
             checker
@@ -63,7 +64,14 @@ impl EvidenceFile<'_> {
                 .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })?;
         tiling.finish()?;
-        Ok((findings.finish(), rows.finish()?))
+        let findings = findings.finish();
+        let report = render_report(
+            self.registry,
+            self.ranges,
+            &findings.exclude_outside_input(),
+            &plots,
+        );
+        Ok((findings, report, rows.finish()?))
     }
 
     /// Passes batches of checked pages to `emit_batch` until the file ends or it returns false.
@@ -121,6 +129,27 @@ impl EvidenceFile<'_> {
             evidence: None,
         }
     }
+}
+
+/// Checks that the verified readings of `page` follow `last_verified`, a sensor and an index, and
+/// advances that. A page boundary would otherwise hide a conflict that a dishonest cell certified.
+fn check_index_order(
+    page: &CheckedPage,
+    last_verified: &mut Option<(SensorId, u32)>,
+) -> Result<()> {
+    let mut verified = (page.readings.iter())
+        .filter(|reading| reading.verdict == Verdict::Verified)
+        .map(|reading| (page.range.sensor, reading.index));
+    if let Some(first) = verified.next() {
+        ensure!(
+            *last_verified < Some(first),
+            "the verified reading {} of sensor {} conflicts with one of an earlier page",
+            first.1,
+            first.0.0
+        );
+        *last_verified = verified.next_back().or(Some(first));
+    }
+    Ok(())
 }
 
 fn read_batch(input: &mut impl BufRead) -> Result<Vec<Vec<u8>>> {

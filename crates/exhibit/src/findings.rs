@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry, RootFingerprint, Verdict, get_period_start_ms};
@@ -33,6 +33,9 @@ pub struct SensorFindings {
     pub site: String,
     pub from_ms: u64,
     pub to_ms: u64,
+    /// `to_ms`, or the earlier time at which a page's summaries were made. The exhibit does not
+    /// exclude further readings from then on.
+    pub complete_until_ms: u64,
     /// The number of rows for each value of the `verdict` column.
     pub row_counts: BTreeMap<&'static str, u64>,
     /// The compromise time under the exhibit's own records.
@@ -57,6 +60,9 @@ pub struct Findings {
     /// Why an omission cannot be excluded. Empty if completeness is proven.
     pub completeness_warnings: BTreeSet<String>,
     pub sensors: Vec<SensorFindings>,
+    /// The `completeness_warnings` that hold without newer records.
+    #[serde(skip)]
+    exhibit_warnings: BTreeSet<String>,
 }
 
 impl Findings {
@@ -66,6 +72,51 @@ impl Findings {
             .iter()
             .flat_map(|sensor| sensor.row_counts.values())
             .sum()
+    }
+
+    /// Checks that the exhibit has each of `sensor_names`, and is complete from `from_ms` and until
+    /// `to_ms` for those, or for all its sensors if none is named. Whoever makes an exhibit chooses
+    /// what it covers, so the recipient must state what it has to cover.
+    pub fn check_coverage(
+        &self,
+        sensor_names: &[String],
+        from_ms: Option<u64>,
+        to_ms: Option<u64>,
+    ) -> Result<()> {
+        for name in sensor_names {
+            ensure!(
+                self.sensors.iter().any(|sensor| sensor.sensor == *name),
+                "it does not include sensor {name:?}"
+            );
+        }
+        let is_required = |sensor: &&SensorFindings| {
+            sensor_names.is_empty() || sensor_names.contains(&sensor.sensor)
+        };
+        for sensor in self.sensors.iter().filter(is_required) {
+            ensure!(
+                from_ms.is_none_or(|from_ms| sensor.from_ms <= from_ms)
+                    && to_ms.is_none_or(|to_ms| to_ms <= sensor.complete_until_ms),
+                "it is complete for sensor {:?} only from {} to {}",
+                sensor.sensor,
+                format_timestamp(sensor.from_ms),
+                format_timestamp(sensor.complete_until_ms)
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the findings that the report shows: those without newer records or timestamp roots.
+    pub(crate) fn exclude_outside_input(&self) -> Self {
+        let token_count = self.anchors.token_count;
+        Self {
+            anchors: Anchors {
+                token_count,
+                unchecked_token_count: token_count,
+                ..Anchors::default()
+            },
+            completeness_warnings: self.exhibit_warnings.clone(),
+            ..self.clone()
+        }
     }
 
     /// Returns whether completeness is proven and every verified row is still verified.
@@ -107,6 +158,7 @@ impl<'a> FindingsBuilder<'a> {
                 site: sensor.site.clone(),
                 from_ms: range.from_ms,
                 to_ms: range.to_ms,
+                complete_until_ms: range.to_ms,
                 row_counts: Verdict::NAMES.into_iter().map(|name| (name, 0)).collect(),
                 compromise_time_ms: registry.get_compromise_time_ms(range.sensor),
                 gaps: Vec::new(),
@@ -129,6 +181,7 @@ impl<'a> FindingsBuilder<'a> {
             anchors: Anchors::default(),
             completeness_warnings: BTreeSet::new(),
             sensors: Vec::new(),
+            exhibit_warnings: BTreeSet::new(),
         };
         Ok(Self {
             registry,
@@ -149,22 +202,32 @@ impl<'a> FindingsBuilder<'a> {
             findings.key_periods_ms = Some((earliest_ms.min(start_ms), latest_ms.max(end_ms)));
         }
         let cell = page.range.sensor.cell();
-        if !page.has_trusted_summaries {
-            findings.completeness_warnings.insert(format!(
-                "at most k of the summaries of cell {} were signed before a declared capture",
-                cell.0
-            ));
+        for (is_trusted, warnings) in [
+            (page.has_trusted_summaries, &mut findings.exhibit_warnings),
+            (
+                page.still_has_trusted_summaries,
+                &mut findings.completeness_warnings,
+            ),
+        ] {
+            if !is_trusted {
+                warnings.insert(format!(
+                    "at most k of the summaries of cell {} were signed with keys that predate a declared capture or a retirement",
+                    cell.0
+                ));
+            }
         }
         for recovery in self
             .registry
             .list_recoveries(cell)
             .filter(|recovery| recovery.at_ms > page.range.from_ms)
         {
-            findings.completeness_warnings.insert(format!(
+            let warning = format!(
                 "cell {} lost its quorum and was recovered at {}; earlier readings may be missing",
                 cell.0,
                 format_timestamp(recovery.at_ms)
-            ));
+            );
+            findings.exhibit_warnings.insert(warning.clone());
+            findings.completeness_warnings.insert(warning);
         }
         let position = self
             .ranges
@@ -174,9 +237,7 @@ impl<'a> FindingsBuilder<'a> {
 
     pub fn finish(mut self) -> Findings {
         for totals in self.sensors {
-            let (gaps, gap_count) = totals
-                .gaps
-                .finish(totals.findings.to_ms.min(totals.latest_as_of_ms));
+            let (gaps, gap_count) = totals.gaps.finish(totals.findings.complete_until_ms);
             let changes = totals.changes.into_values().collect();
             self.findings.declarations_as_of_ms = self
                 .findings
@@ -196,7 +257,14 @@ impl<'a> FindingsBuilder<'a> {
 impl SensorTotals {
     fn add_page(&mut self, page: &CheckedPage) {
         self.latest_as_of_ms = self.latest_as_of_ms.max(page.as_of_ms);
-        self.gaps.add_readings(&page.readings);
+        let complete_until_ms = &mut self.findings.complete_until_ms;
+        if page.as_of_ms < page.range.to_ms {
+            *complete_until_ms = page
+                .as_of_ms
+                .max(page.range.from_ms)
+                .min(*complete_until_ms);
+        }
+        self.gaps.add_readings(&page.readings, *complete_until_ms);
         for run in page
             .readings
             .chunk_by(|first, second| first.verdict == second.verdict)

@@ -38,11 +38,11 @@ impl GapFinder {
         }
     }
 
-    /// Adds the readings of the next page. A conflicting reading does not close a gap.
-    pub fn add_readings(&mut self, readings: &[Reading]) {
+    /// Adds the next page's readings from before `to_ms`. A conflicting one does not close a gap.
+    pub fn add_readings(&mut self, readings: &[Reading], to_ms: u64) {
         let consistent = readings
             .iter()
-            .filter(|reading| reading.verdict != Verdict::Conflict);
+            .filter(|reading| reading.verdict != Verdict::Conflict && reading.timestamp_ms < to_ms);
         let mut positions: Vec<(u64, u32)> = consistent
             .map(|reading| (reading.timestamp_ms, reading.index))
             .collect();

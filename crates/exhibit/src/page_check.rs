@@ -29,8 +29,11 @@ pub(crate) struct CheckedPage {
     pub readings: Vec<Reading>,
     /// The readings under the newer registry.
     pub newer_readings: Option<Vec<Reading>>,
-    /// Whether `k + 1` of the summaries were signed with keys that no declaration exposes.
+    /// Whether `k + 1` of the summaries were signed with keys that no declaration or retirement
+    /// exposes, under the exhibit's registry.
     pub has_trusted_summaries: bool,
+    /// The same under the newer registry.
+    pub still_has_trusted_summaries: bool,
     pub key_periods: Option<RangeInclusive<u32>>,
     pub anchors: Anchors,
 }
@@ -83,11 +86,15 @@ impl PageChecker<'_> {
             quorum.size()
         );
 
-        let latest_registry = self.newer_registry.unwrap_or(registry);
-        let undeclared = page
-            .summaries
-            .iter()
-            .filter(|summary| !latest_registry.is_signature_declared(&summary.signature));
+        let has_trusted_summaries = |registry: &Registry| {
+            let signatures = page.summaries.iter().map(|summary| &summary.signature);
+            let trusted = signatures.filter(|signature| {
+                let tenure = registry.get_tenure(range.sensor.cell(), signature.station);
+                tenure.is_some_and(|tenure| !tenure.is_key_retired(signature.period))
+                    && !registry.is_signature_declared(signature)
+            });
+            trusted.count() > usize::from(quorum.k)
+        };
         let periods = excerpts
             .iter()
             .flat_map(|excerpt| &excerpt.signatures)
@@ -98,7 +105,10 @@ impl PageChecker<'_> {
             newer_readings: self
                 .newer_registry
                 .map(|newer| reevaluate_sensor(newer, range, &listings, &excerpts).readings),
-            has_trusted_summaries: undeclared.count() > usize::from(quorum.k),
+            has_trusted_summaries: has_trusted_summaries(registry),
+            still_has_trusted_summaries: has_trusted_summaries(
+                self.newer_registry.unwrap_or(registry),
+            ),
             key_periods: periods
                 .clone()
                 .min()

@@ -4,13 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::{Record, Registry, RootFingerprint, decode_records};
 
 use crate::evidence_file::EvidenceFile;
 use crate::findings::Findings;
-use crate::format::{HEADER_FILE, Header, READINGS_FILE, REGISTRY_FILE};
+use crate::format::{HEADER_FILE, Header, READINGS_FILE, REGISTRY_FILE, REPORT_FILE};
 use crate::manifest::{check_manifest, open_file, read_file};
 use crate::row_comparer::RowComparer;
 
@@ -23,9 +23,9 @@ pub struct VerifyOptions {
     pub timestamp_roots: Option<TrustedRoots>,
 }
 
-/// Checks that the exhibit in `directory` has exactly the rows and verdicts that its evidence
-/// supports under the root key `fingerprint`. An error means that the exhibit is rejected. The
-/// caller must also consider [`Findings::is_conclusive`].
+/// Checks that the exhibit in `directory` has exactly the rows, verdicts and report that its
+/// evidence supports under the root key `fingerprint`. An error means that the exhibit is
+/// rejected. The caller must also consider [`Findings::is_conclusive`].
 pub fn verify_exhibit(
     directory: &Path,
     fingerprint: RootFingerprint,
@@ -50,17 +50,21 @@ pub fn verify_exhibit(
     };
     let check_rows = || {
         let comparer = RowComparer::new(open_file(directory, READINGS_FILE)?);
-        let (findings, comparer) = evidence.derive_rows(comparer, |_| {})?;
+        let (findings, report, comparer) = evidence.derive_rows(comparer)?;
         comparer.finish()?;
-        anyhow::Ok(findings)
+        anyhow::Ok((findings, report))
     };
     thread::scope(|scope| {
         let manifest_check = scope.spawn(|| check_manifest(directory));
         // A difference in the rows is the more specific error, so it is reported first.
-        let findings = check_rows()?;
+        let (findings, report) = check_rows()?;
         manifest_check
             .join()
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        ensure!(
+            read_file(directory, REPORT_FILE)? == report.as_bytes(),
+            "{REPORT_FILE} does not match the evidence"
+        );
         Ok(findings)
     })
 }

@@ -19,7 +19,6 @@ use crate::format::{
     VERSION,
 };
 use crate::manifest::write_manifest;
-use crate::report::{Plots, render_report};
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only
 /// once the exhibit is complete. Dropping the writer removes everything.
@@ -120,15 +119,9 @@ impl ExhibitWriter {
             newer_registry: None,
             timestamp_roots: None,
         };
-        let mut plots = Plots::default();
         let rows = File::create(directory.join(READINGS_FILE))?;
-        let (findings, _) = evidence.derive_rows(rows, |page| {
-            plots.add_readings(page.range.sensor, &page.readings)
-        })?;
-        fs::write(
-            directory.join(REPORT_FILE),
-            render_report(&registry, &header.ranges, &findings, &plots),
-        )?;
+        let (findings, report, _) = evidence.derive_rows(rows)?;
+        fs::write(directory.join(REPORT_FILE), report)?;
         write_manifest(directory)?;
 
         for entry in fs::read_dir(directory)? {

@@ -91,6 +91,41 @@ fn outage_is_a_gap_and_findings_match_the_writer() {
 }
 
 #[test]
+fn changed_report_is_rejected() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = History::new(1).write(directory.path()).root_fingerprint;
+    replace_text(
+        directory.path(),
+        "report.html",
+        "72 verified",
+        "27 verified",
+    );
+    let error = verify_exhibit(directory.path(), root, VerifyOptions::default()).unwrap_err();
+    assert_eq!(error.to_string(), "report.html does not match the evidence");
+}
+
+#[test]
+fn early_summaries_prove_no_gap_and_fail_the_required_coverage() {
+    let directory = tempfile::tempdir().unwrap();
+    let history = History::new(1);
+    let findings = write_exhibit(
+        directory.path(),
+        &history.cell,
+        history.list_pages_with_early_summaries(),
+    );
+    assert_eq!(findings.sensors[0].gaps, []);
+    let is_covered = |name: &str, from_ms, to_ms| {
+        findings
+            .check_coverage(&[name.to_owned()], Some(from_ms), Some(to_ms))
+            .is_ok()
+    };
+    assert!(is_covered("sensor-5", START_MS, START_MS + DAY_MS));
+    assert!(!is_covered("sensor-5", START_MS, START_MS + DAY_MS + 1));
+    assert!(!is_covered("sensor-5", START_MS - 1, START_MS + DAY_MS));
+    assert!(!is_covered("sensor-4", START_MS, START_MS + DAY_MS));
+}
+
+#[test]
 fn exhibit_holds_no_value_of_another_sensor() {
     let directory = tempfile::tempdir().unwrap();
     History::new(1).write(directory.path());

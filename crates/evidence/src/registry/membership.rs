@@ -35,6 +35,14 @@ pub struct Tenure {
     listed_roots: BTreeSet<Hash>,
 }
 
+impl Tenure {
+    /// Returns whether the station is retired and may still hold its key of `period`.
+    pub fn is_key_retired(&self, period: u32) -> bool {
+        self.retirement_period
+            .is_some_and(|first_period| period >= first_period)
+    }
+}
+
 /// The slot and the reading timestamps for which one testimony counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TestimonyScope {
@@ -217,10 +225,7 @@ impl Registry {
         root: &Hash,
     ) -> Option<&Tenure> {
         self.get_tenure(cell, signature.station).filter(|tenure| {
-            tenure
-                .retirement_period
-                .is_none_or(|period| signature.period < period)
-                || tenure.listed_roots.contains(root)
+            !tenure.is_key_retired(signature.period) || tenure.listed_roots.contains(root)
         })
     }
 

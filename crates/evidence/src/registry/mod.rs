@@ -21,6 +21,9 @@ use crate::{
 use membership::Membership;
 use sensors::{SensorIndex, SensorTable};
 
+/// Each rejection costs a signature check, and one hostile message can hold 100,000 records.
+const MAX_REJECTIONS_PER_INSERT: usize = 256;
+
 /// The records of one deployment. Inserting a declaration or withdrawal touches no other record,
 /// and a clone shares the records and the sensor tables.
 #[derive(Clone, Debug)]
@@ -100,7 +103,7 @@ impl Registry {
     }
 
     /// Inserts `records`, in any order, and returns those that are new. If one is rejected, this
-    /// returns its error and the valid ones are still inserted.
+    /// returns its error and the valid ones are still inserted, up to the 256th rejection.
     pub fn insert_all(&mut self, records: Vec<Record>) -> Result<Vec<Record>> {
         let (inserted, error) = self.insert_valid(records);
         error.map_or(Ok(inserted), Err)
@@ -110,14 +113,17 @@ impl Registry {
     /// caller that must persist whatever was inserted.
     pub fn insert_valid(&mut self, mut records: Vec<Record>) -> (Vec<Record>, Option<Error>) {
         records.sort_by_key(get_dependency_rank);
-        let mut first_error = None;
+        let (mut first_error, mut rejection_count) = (None, 0);
         records.retain(|record| {
-            if self.records.contains_key(&record.id()) {
+            if rejection_count == MAX_REJECTIONS_PER_INSERT
+                || self.records.contains_key(&record.id())
+            {
                 return false;
             }
             let result = self
                 .authorize_record(record)
                 .map(|()| self.apply_record(record));
+            rejection_count += usize::from(result.is_err());
             result
                 .map_err(|error| first_error.get_or_insert(error))
                 .is_ok()

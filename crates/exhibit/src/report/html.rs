@@ -1,4 +1,7 @@
 //! The printable report. `maud` escapes every interpolated text.
+//!
+//! The verifier renders the report again and compares the bytes, so a change to the wording, the
+//! style sheet or the plots needs a new exhibit version.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +13,8 @@ use pastnet_protocol::{CellId, StationId};
 
 use super::plot::{MAX_PLOTTED_SENSORS, Plots};
 use super::{
-    describe_duration, describe_findings, describe_gaps, describe_interval, describe_row_counts,
+    describe_duration, describe_findings, describe_gaps, describe_interval, describe_range,
+    describe_row_counts,
 };
 use crate::{Findings, SensorFindings};
 
@@ -35,7 +39,7 @@ pub(crate) fn render_report(
                 h1 { "Exhibit of sensor readings" }
                 p {
                     "This report summarizes the " (findings.count_rows()) " rows of " code { "readings.csv" } ". "
-                    "It is not itself evidence. To check the rows, obtain the root fingerprint from a source other "
+                    "It proves nothing about other sensors or times. To check the rows and this report, obtain the root fingerprint from a source other "
                     "than this exhibit and run " code { "pastnet verify DIRECTORY --root FINGERPRINT" } "."
                 }
                 table { @for (label, text) in describe_findings(findings) { tr { th { (label) } td { (text) } } } }
@@ -64,7 +68,7 @@ fn render_sensor(
     html! {
         h2 { "Sensor " (findings.sensor) " at site " (findings.site) }
         table {
-            tr { th { "Range" } td { (describe_interval(range.from_ms, range.to_ms)) } }
+            tr { th { "Range" } td { (describe_range(findings)) } }
             tr { th { "Rows" } td { (describe_row_counts(findings)) } }
             tr { th { "Gaps" } td { (findings.gap_count) @for gap in describe_gaps(findings) { br; (gap) } } }
         }

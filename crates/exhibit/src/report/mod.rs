@@ -83,6 +83,17 @@ fn describe_interval(from_ms: u64, to_ms: u64) -> String {
     }
 }
 
+fn describe_range(sensor: &SensorFindings) -> String {
+    let interval = describe_interval(sensor.from_ms, sensor.to_ms);
+    if sensor.complete_until_ms == sensor.to_ms {
+        return interval;
+    }
+    format!(
+        "{interval}, but complete only until {}",
+        format_timestamp(sensor.complete_until_ms)
+    )
+}
+
 fn describe_duration(duration_ms: u64) -> String {
     let units = [(86_400_000, "d"), (3_600_000, "h"), (60_000, "min")];
     let (unit_ms, unit) = units

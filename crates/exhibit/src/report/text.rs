@@ -4,7 +4,9 @@ use std::fmt;
 
 use pastnet_client::rows::format_timestamp;
 
-use super::{describe_findings, describe_gaps, describe_interval, describe_row_counts};
+use super::{
+    describe_findings, describe_gaps, describe_interval, describe_range, describe_row_counts,
+};
 use crate::Findings;
 
 impl fmt::Display for Findings {
@@ -20,7 +22,7 @@ impl fmt::Display for Findings {
                 sensor.sensor, sensor.site
             )?;
             let mut write_line = |label: &str, text: &str| writeln!(output, "  {label:<20} {text}");
-            write_line("Range", &describe_interval(sensor.from_ms, sensor.to_ms))?;
+            write_line("Range", &describe_range(sensor))?;
             write_line("Rows", &describe_row_counts(sensor))?;
             if let Some(time_ms) = sensor.compromise_time_ms {
                 write_line("Compromised from", &format_timestamp(time_ms))?;

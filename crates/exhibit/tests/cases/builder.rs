@@ -102,6 +102,19 @@ impl History {
         (0..).zip(&self.seals).map(create_day_page).collect()
     }
 
+    /// Returns the pages with the second day's replaced by genuine summaries from before that day.
+    pub fn list_pages_with_early_summaries(&self) -> Vec<EvidencePage> {
+        let (mut pages, from_ms) = (self.list_pages(), START_MS + DAY_MS);
+        pages[1] = create_page(
+            &self.cell,
+            from_ms..from_ms + DAY_MS,
+            from_ms,
+            &create_listing(&[], &[]),
+            Vec::new(),
+        );
+        pages
+    }
+
     pub fn write(&self, directory: &Path) -> Findings {
         write_exhibit(directory, &self.cell, self.list_pages())
     }

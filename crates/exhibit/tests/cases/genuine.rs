@@ -107,6 +107,17 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
         },
     );
     add_case(
+        "summaries-older-than-range",
+        "but complete only until 2027-01-16T08:00:00.000Z",
+        &|directory, history| {
+            write_exhibit(
+                directory,
+                &history.cell,
+                history.list_pages_with_early_summaries(),
+            );
+        },
+    );
+    add_case(
         "expired",
         "0 verified, 0 tainted, 72 unverifiable",
         &|directory, mut history| {
@@ -248,6 +259,18 @@ fn add_newer_record_cases(cases: &mut CaseWriter<'_>) {
             history.seals.iter_mut().for_each(Vec::clear);
             history.write(directory);
             history.cell.declare_stations(0..7, END_MS, None);
+            Some(history.cell.registry)
+        },
+    );
+    cases.add_case(
+        "emptied-by-retired-stations",
+        (3, "Completeness unproven"),
+        |directory, mut history| {
+            history.seals.iter_mut().for_each(Vec::clear);
+            history.write(directory);
+            history.cell.replace_station(0, 7, END_MS, &[]);
+            history.cell.replace_station(1, 8, END_MS, &[]);
+            history.cell.declare_stations(2..3, END_MS, None);
             Some(history.cell.registry)
         },
     );

@@ -152,6 +152,31 @@ fn add_row_cases(cases: &mut CaseWriter<'_>) {
 }
 
 fn add_evidence_cases(cases: &mut CaseWriter<'_>) {
+    cases.add_rejected(
+        "conflict-across-pages",
+        "conflicts with one of an earlier page",
+        |directory, mut history| {
+            // Each page verifies alone, so the exhibit is joined from two that the writer accepts.
+            let fork = [TestReading::at_time(0, START_MS + 2 * DAY_MS)];
+            history.seals[2] = vec![history.cell.sign_seal(0..5, &fork)];
+            let mut pages = history.list_pages();
+            let last_part = tempfile::tempdir().unwrap();
+            write_exhibit(last_part.path(), &history.cell, pages.split_off(2));
+            write_exhibit(directory, &history.cell, pages);
+            for (name, header_line_count) in [(CSV, 1), ("evidence.jsonl", 0)] {
+                let text = fs::read_to_string(last_part.path().join(name)).unwrap();
+                edit_lines(directory, name, |lines| {
+                    lines.extend(text.lines().skip(header_line_count).map(str::to_owned))
+                });
+            }
+            replace_text(
+                directory,
+                "exhibit.json",
+                &(END_MS - DAY_MS).to_string(),
+                &END_MS.to_string(),
+            );
+        },
+    );
     let mut add_case = |name, error, edit: &dyn Fn(&mut Vec<EvidencePage>, &History)| {
         cases.add_tampered(name, error, |directory, history| {
             edit_pages(directory, |pages| edit(pages, &history))

@@ -10,16 +10,19 @@ use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::{RootFingerprint, decode_records};
 use pastnet_exhibit::{VerifyOptions, verify_exhibit};
 
+use crate::arguments::parse_time_ms;
+
 const INCONCLUSIVE_EXIT_CODE: u8 = 3;
 
 const EXAMPLES: &str = "\
 Examples:
   pastnet verify january --root FINGERPRINT
   pastnet verify january --root FINGERPRINT --records deployment/registry
+  pastnet verify january --root FINGERPRINT --sensor sensor-3 --from 2027-01-01T00:00:00Z --to 2027-02-01T00:00:00Z
   pastnet verify january --root FINGERPRINT --timestamp-roots authority.pem --json
 
 Exit codes:
-  0  Every row and verdict is supported, and no row is omitted
+  0  Every row and verdict is supported, and no row is omitted from the printed ranges
   1  The exhibit is rejected
   3  The rows match the evidence, but a verified row is no longer verified under --records,
      or completeness is unproven";
@@ -34,6 +37,15 @@ pub struct Arguments {
     /// Fingerprint of the root key, from a source other than the exhibit
     #[arg(long, value_name = "FINGERPRINT")]
     root: RootFingerprint,
+    /// Reject the exhibit unless it includes this sensor (repeatable)
+    #[arg(long = "sensor", value_name = "ID")]
+    sensors: Vec<String>,
+    /// Reject the exhibit if its range starts after this time
+    #[arg(long = "from", value_name = "TIME", value_parser = parse_time_ms)]
+    from_ms: Option<u64>,
+    /// Reject the exhibit unless it is complete until this time
+    #[arg(long = "to", value_name = "TIME", value_parser = parse_time_ms)]
+    to_ms: Option<u64>,
     /// Newer registry records: a deployment's `registry` or an exhibit's `registry.txt` (repeatable)
     #[arg(long, value_name = "FILE")]
     records: Vec<PathBuf>,
@@ -66,13 +78,17 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         options.timestamp_roots = Some(parse_file(path, TrustedRoots::from_pem)?);
     }
     let findings = verify_exhibit(&arguments.directory, arguments.root, options)
+        .and_then(|findings| {
+            findings.check_coverage(&arguments.sensors, arguments.from_ms, arguments.to_ms)?;
+            Ok(findings)
+        })
         .context("the exhibit is rejected")?;
     let row_count = findings.count_rows();
     let text = if arguments.json {
         serde_json::to_string_pretty(&findings)?
     } else if findings.is_conclusive() {
         format!(
-            "{findings}\nAccepted: the evidence supports all {row_count} rows and their verdicts, and no row is omitted."
+            "{findings}\nAccepted: the evidence supports all {row_count} rows and their verdicts, and no row is omitted from the ranges above. The exhibit proves nothing about other sensors or times."
         )
     } else {
         format!(
