@@ -47,3 +47,10 @@ sensor's unsettled ranges (pending readings and index holes) with a digest each:
   compromised ones included, hidden under the stations' squares.
 - The first latency run, on a machine with a load average of 130 to 180, gave a p99 of 0.6 to 1.2 s and
   said nothing about the gateway.
+
+## Still open
+
+Two of nine sensor-year plots took just over the 1 s target (1.01 and 1.08 s). Each of the seven
+single-threaded stations spends about 0.4 CPU-seconds on that read, and the gateway verifies about 50,000
+seal signatures again every time. A shared cache of verified seal statements would be safe, since it holds
+no verdict, but was not tried.
