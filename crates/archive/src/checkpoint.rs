@@ -41,7 +41,8 @@ impl Checkpoint {
         Ok(bytes)
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+    /// Parses a checkpoint file, without checking its signatures.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
         let [VERSION, compressed @ ..] = bytes else {
             bail!(
                 "the checkpoint's version is {:?}; expected {VERSION}",

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-/// The most combinations that either half of a search enumerates.
-const MAX_COMBINATIONS: usize = 1 << 16;
+/// The most combinations that either half of a search enumerates. Two colluding notaries can give
+/// each index 19 candidates, and a half of the longest window has four groups.
+const MAX_COMBINATIONS: usize = 1 << 17;
 
 /// Chooses one value from each group so that the chosen values XOR to zero.
 ///
@@ -60,9 +61,14 @@ mod tests {
     }
 
     #[test]
+    fn searches_the_longest_window_with_the_junk_of_two_notaries() {
+        assert!(find_zero_sum(&vec![vec![0; 19]; 8]).is_some());
+    }
+
+    #[test]
     fn reports_a_mismatch_an_empty_group_and_an_oversized_search() {
         assert_eq!(find_zero_sum(&[vec![1, 2], vec![4]]), None);
         assert_eq!(find_zero_sum(&[vec![0], vec![]]), None);
-        assert_eq!(find_zero_sum(&vec![vec![0; 300]; 4]), None);
+        assert_eq!(find_zero_sum(&vec![vec![0; 400]; 4]), None);
     }
 }

@@ -88,11 +88,12 @@ fn excerpts_beyond_the_signers_allowance_are_not_logged() {
         cell.run_for(100);
         cell.get_status(HONEST).log_bytes
     };
-    let log_sizes: Vec<u64> = (0..70)
+    let log_sizes: Vec<u64> = (0..100)
         .map(|step| offer_lower_time(&mut cell, step))
         .collect();
-    assert!(log_sizes[0] < log_sizes[40]);
-    assert_eq!(log_sizes[50], log_sizes[69]);
+    // The allowance of 262,144 entries is spent by the 88th excerpt.
+    assert!(log_sizes[80] < log_sizes[85]);
+    assert_eq!(log_sizes[90], log_sizes[99]);
 }
 
 #[test]

@@ -46,7 +46,7 @@ pub struct TestCell {
     /// Whether each sensor takes a reading every second.
     pub is_sampling: bool,
     pub acked_count: usize,
-    sensors: Vec<Sensor>,
+    pub sensors: Vec<Sensor>,
     queue: VecDeque<(usize, Output)>,
 }
 
@@ -291,7 +291,7 @@ impl TestCell {
     }
 
     /// A fatal error stops the station, as it stops a process.
-    fn handle_input(&mut self, position: usize, input: Input<'_>) {
+    pub fn handle_input(&mut self, position: usize, input: Input<'_>) {
         let now = self.get_now();
         let Some(station) = self.stations.get_mut(position) else {
             return;
@@ -312,7 +312,7 @@ impl TestCell {
         }
     }
 
-    fn deliver_outputs(&mut self) {
+    pub fn deliver_outputs(&mut self) {
         while let Some((sender, output)) = self.queue.pop_front() {
             match output {
                 Output::Peer { station, message } => {

@@ -35,7 +35,7 @@ pub struct Arguments {
     /// Verdicts withstand this many captured stations per cell; below f
     #[arg(long, value_name = "N", default_value_t = Parameters::default().quorum.k)]
     k: u8,
-    /// Bytes per witness, 4 to 16
+    /// Bytes per witness, 4 to 16. Below 8, captured notaries can guess witnesses
     #[arg(long, value_name = "BYTES", default_value_t = Parameters::default().witness_length)]
     witness_length: u8,
     /// How long a reading can wait for its witnesses [default: 180d]
