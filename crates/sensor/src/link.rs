@@ -22,6 +22,13 @@ const EXCLUSION_S: u16 = 600;
 /// All sensors of a cell prefer one origin for this long, which makes its batches larger.
 const ORIGIN_TURN_MS: u64 = 3_000;
 
+/// The unit of `fastest_round_trip`.
+const RELAY_ROUND_TRIP_UNIT_MS: u64 = 100;
+/// An ack is slow if its round trip exceeds twice the fastest by this many units.
+const SLOW_RELAY_MARGIN: u8 = 3;
+/// How often slow relays are tried again. Each trial delays one ack.
+const RELAY_TRIAL_INTERVAL_S: u32 = 3_600;
+
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum AttemptState {
     Unused,
@@ -79,6 +86,10 @@ pub(crate) struct Link {
     pub attempts: [Attempt; MAX_IN_FLIGHT],
     origins: Rotation<MAX_SLOTS>,
     relays: Rotation<MAX_RELAYS>,
+    /// The bitmap of the relays whose last ack was slow.
+    slow_relays: u8,
+    /// The shortest round trip since the last trial of slow relays.
+    fastest_round_trip: u8,
     /// The local time in seconds up to which backoffs and exclusions have been counted down.
     advanced_to_s: u32,
     /// The slots of the last three valid acks. A dead or slow slot is in none.
@@ -96,6 +107,8 @@ impl Link {
             attempts: [Attempt::UNUSED; MAX_IN_FLIGHT],
             origins: Rotation::new(),
             relays: Rotation::new(),
+            slow_relays: 0,
+            fastest_round_trip: u8::MAX,
             advanced_to_s: 0,
             recent_slots: [u16::MAX; 3],
             round_trip_ms: INITIAL_ROUND_TRIP_MS,
@@ -149,6 +162,9 @@ impl Link {
         let now_s = (now / 1000) as u32;
         let elapsed_s = now_s.wrapping_sub(self.advanced_to_s);
         if elapsed_s > 0 {
+            if now_s / RELAY_TRIAL_INTERVAL_S != self.advanced_to_s / RELAY_TRIAL_INTERVAL_S {
+                (self.slow_relays, self.fastest_round_trip) = (0, u8::MAX);
+            }
             self.advanced_to_s = now_s;
             self.origins.advance(elapsed_s.min(255) as u8);
             self.relays.advance(elapsed_s.min(255) as u8);
@@ -173,6 +189,7 @@ impl Link {
             .iter()
             .fold(0, |union, slots| union | slots);
         let preferred_slots = responsive_slots & !self.excluded_slots;
+        let fast_relays = u16::from(!self.slow_relays);
         let first_slot = (turn % slot_count as u64) as usize;
         let first_relay = match self.relays.previous {
             u8::MAX => config.sensor.number() as usize,
@@ -181,8 +198,20 @@ impl Link {
         (
             self.origins
                 .choose(slot_count, first_slot, preferred_slots, true),
-            (self.relays).choose(config.relay_count.into(), first_relay, u16::MAX, false),
+            (self.relays).choose(config.relay_count.into(), first_relay, fast_relays, false),
         )
+    }
+
+    /// Marks `relay` as slow or not. A late ack ends a backoff, so that alone does not avoid it.
+    fn classify_relay(&mut self, relay: u8, round_trip_ms: u64) {
+        let round_trip = round_trip_ms.div_ceil(RELAY_ROUND_TRIP_UNIT_MS).min(255) as u8;
+        self.fastest_round_trip = self.fastest_round_trip.min(round_trip);
+        let is_slow = round_trip
+            > self
+                .fastest_round_trip
+                .saturating_mul(2)
+                .saturating_add(SLOW_RELAY_MARGIN);
+        self.slow_relays = self.slow_relays & !(1 << relay) | u8::from(is_slow) << relay;
     }
 
     /// Records a transmitted frame and sets its timeout, replacing the least useful attempt.
@@ -225,6 +254,8 @@ impl Link {
         attempt.state = AttemptState::Unused;
         self.origins.record_success(attempt.origin);
         self.relays.record_success(attempt.relay);
+        let relay = attempt.relay;
+        self.classify_relay(relay, round_trip_ms);
         // The cap limits what a station gains by delaying acks.
         let sample_ms = round_trip_ms.min(4_000) as u32;
         self.round_trip_ms = ((3 * u32::from(self.round_trip_ms) + sample_ms) / 4) as u16;

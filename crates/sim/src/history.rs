@@ -86,6 +86,8 @@ pub struct Setup {
     pub witness_retention_ms: u64,
     /// The longest delay between a scheduled sample and its `taken` event, if the driver bounds it.
     pub max_sampling_delay_ms: Option<u64>,
+    /// Latency is measured for the readings taken from this time on.
+    pub warm_up_end_ms: u64,
     pub at_ms: u64,
 }
 

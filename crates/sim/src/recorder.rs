@@ -47,6 +47,7 @@ impl Recorder {
             clock_tolerance_ms: parameters.clock_tolerance_ms,
             witness_retention_ms: parameters.witness_retention_ms,
             max_sampling_delay_ms,
+            warm_up_end_ms: timeline.warm_up_end_ms,
             at_ms: timeline.start_ms,
         }));
         for sensor in &topology.sensors {

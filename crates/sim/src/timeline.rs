@@ -75,6 +75,8 @@ pub struct Transition {
 pub struct Timeline {
     pub seed: u64,
     pub start_ms: u64,
+    /// Latency is measured for the readings taken from this time on.
+    pub warm_up_end_ms: u64,
     /// When sensors close their windows.
     pub end_ms: u64,
     /// When the final queries start at the latest.
@@ -90,6 +92,7 @@ impl Timeline {
         let mut timeline = Self {
             seed: scenario.seed,
             start_ms,
+            warm_up_end_ms: start_ms + scenario.warm_up.ms,
             end_ms,
             deadline_ms: end_ms + scenario.settle_timeout.ms,
             ..Self::default()

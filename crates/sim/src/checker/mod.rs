@@ -162,7 +162,8 @@ impl Checker {
             }
         }
         Ok(Report::new(
-            setup.at_ms..self.last_event_ms,
+            &setup,
+            self.last_event_ms,
             logs.values(),
             self.violations,
             self.query_counts,

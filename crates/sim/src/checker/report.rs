@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
 
 use serde::Serialize;
 
 use super::sensor_log::SensorLog;
-use crate::history::{Rule, Usage};
+use crate::history::{Rule, Setup, Usage};
 
 /// The number of violations of each rule that a report describes; the rest are only counted.
 const MAX_EXAMPLES_PER_RULE: u64 = 5;
@@ -131,6 +130,7 @@ pub struct Report {
     pub sensors_with_healthy_relay: Yield,
     /// From taking a reading to its ack.
     pub ack_latency: Percentiles,
+    pub ack_latency_with_healthy_relay: Percentiles,
     /// From taking a reading to the end of the first query that reported it verified.
     pub verification_latency: Percentiles,
     pub forged_count: u64,
@@ -146,20 +146,22 @@ pub struct Report {
 
 impl Report {
     pub(super) fn new<'a>(
-        time_range_ms: Range<u64>,
+        setup: &Setup,
+        end_ms: u64,
         logs: impl Iterator<Item = &'a SensorLog>,
         violations: Violations,
         queries: QueryCounts,
         usage: &[Usage],
     ) -> Self {
         let mut report = Self {
-            started_ms: time_range_ms.start,
-            duration_ms: time_range_ms.end.saturating_sub(time_range_ms.start),
+            started_ms: setup.at_ms,
+            duration_ms: end_ms.saturating_sub(setup.at_ms),
             violation_counts: violations.counts,
             violations: violations.examples,
             all_sensors: Yield::default(),
             sensors_with_healthy_relay: Yield::default(),
             ack_latency: Percentiles::default(),
+            ack_latency_with_healthy_relay: Percentiles::default(),
             verification_latency: Percentiles::default(),
             forged_count: 0,
             forged_verified_count: 0,
@@ -170,7 +172,11 @@ impl Report {
                 .collect(),
             last_verified_ms_by_second: BTreeMap::new(),
         };
-        let (mut ack_samples_ms, mut verification_samples_ms) = (Vec::new(), Vec::new());
+        let [
+            mut ack_samples_ms,
+            mut healthy_ack_samples_ms,
+            mut verification_samples_ms,
+        ] = [const { Vec::new() }; 3];
         for log in logs {
             report.forged_count += log.forged.len() as u64;
             report.forged_verified_count += log
@@ -187,13 +193,15 @@ impl Report {
             }
             for taken in &log.taken {
                 let verified_ms = log.get_first_verified_ms(taken.key);
-                ack_samples_ms.extend(
-                    taken
-                        .acked_ms
-                        .map(|time_ms| time_ms.saturating_sub(taken.taken_ms)),
-                );
-                verification_samples_ms
-                    .extend(verified_ms.map(|time_ms| time_ms.saturating_sub(taken.taken_ms)));
+                let get_latency_ms = |time_ms: Option<u64>| {
+                    time_ms
+                        .filter(|_| taken.taken_ms >= setup.warm_up_end_ms)
+                        .map(|time_ms| time_ms.saturating_sub(taken.taken_ms))
+                };
+                ack_samples_ms.extend(get_latency_ms(taken.acked_ms));
+                healthy_ack_samples_ms
+                    .extend(get_latency_ms(taken.acked_ms).filter(|_| log.facts.has_healthy_relay));
+                verification_samples_ms.extend(get_latency_ms(verified_ms));
                 let last_ms = report
                     .last_verified_ms_by_second
                     .entry(taken.taken_ms / 1000)
@@ -202,6 +210,7 @@ impl Report {
             }
         }
         report.ack_latency = Percentiles::from_samples(ack_samples_ms);
+        report.ack_latency_with_healthy_relay = Percentiles::from_samples(healthy_ack_samples_ms);
         report.verification_latency = Percentiles::from_samples(verification_samples_ms);
         report
     }
@@ -285,6 +294,11 @@ impl fmt::Display for Report {
             self.sensors_with_healthy_relay
         )?;
         writeln!(formatter, "ack latency           {}", self.ack_latency)?;
+        writeln!(
+            formatter,
+            "with a healthy relay  {}",
+            self.ack_latency_with_healthy_relay
+        )?;
         writeln!(
             formatter,
             "verification latency  {}",

@@ -96,6 +96,7 @@ fn start_checker() -> Checker {
         clock_tolerance_ms: 2000,
         witness_retention_ms: 1_000_000,
         max_sampling_delay_ms: Some(0),
+        warm_up_end_ms: 0,
         at_ms: 0,
     };
     let facts = SensorFacts {

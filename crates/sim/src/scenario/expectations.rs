@@ -13,6 +13,7 @@ pub struct Expectations {
     pub min_timely_percent: Option<f64>,
     /// The most readings and samples that honest sensors may lose or skip.
     pub max_lost: Option<u64>,
+    /// Over honest sensors that hear a healthy relay.
     pub max_ack_p99: Option<Interval>,
     pub max_verification_p99: Option<Interval>,
     /// The least number of queries by a reader that was cut off from a quorum.
@@ -85,7 +86,7 @@ impl Expectations {
             ),
             (
                 "ack p99 in ms",
-                Some(report.ack_latency.p99_ms),
+                Some(report.ack_latency_with_healthy_relay.p99_ms),
                 to_ms(self.max_ack_p99),
             ),
             (

@@ -37,6 +37,9 @@ pub struct Scenario {
     /// How long after `duration` every reading must have its verdict.
     #[serde(default = "get_default_settle_timeout")]
     pub settle_timeout: Interval,
+    /// Readings taken this early are left out of the latency percentiles.
+    #[serde(default)]
+    pub warm_up: Interval,
     pub deployment: DeploymentShape,
     pub sensors: Vec<SensorClass>,
     #[serde(default)]

@@ -68,6 +68,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         seed,
         duration: Interval { ms: duration_ms },
         settle_timeout: Interval::from_seconds(if is_long { 1800 } else { 400 }),
+        warm_up: Interval::default(),
         deployment: DeploymentShape {
             stations: slot_count + [0, 0, 2, slot_count][random.random_range(0..4)],
             f: Some(f),
