@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::report::ProcessUsage;
+use crate::report::read_memory_bytes;
 
 const MIN_RESIDENT_BYTES: u64 = 64_000_000;
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
@@ -27,7 +27,7 @@ impl Default for HugePageSwitch {
 impl HugePageSwitch {
     pub fn check_memory(&mut self, now: Instant) {
         if self.next_check_at.is_some_and(|time| time <= now) {
-            let is_large = ProcessUsage::measure().resident_bytes >= MIN_RESIDENT_BYTES;
+            let is_large = read_memory_bytes("VmRSS:") >= MIN_RESIDENT_BYTES;
             self.next_check_at = (!is_large).then_some(now + CHECK_INTERVAL);
             if is_large {
                 allow_huge_pages(true);

@@ -56,19 +56,22 @@ impl ProcessUsage {
     /// Measures the calling process.
     pub fn measure() -> Self {
         let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let get_bytes = |field: &str| {
-            let value = status.lines().find_map(|line| line.strip_prefix(field))?;
-            Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
-        };
         Self {
             cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
-            resident_bytes: get_bytes("VmRSS:").unwrap_or(0),
-            peak_resident_bytes: get_bytes("VmHWM:").unwrap_or(0),
+            resident_bytes: read_memory_bytes("VmRSS:"),
+            peak_resident_bytes: read_memory_bytes("VmHWM:"),
             open_descriptors: std::fs::read_dir("/proc/self/fd").map_or(0, Iterator::count) as u64,
             fsyncs: pastnet_storage::get_os_sync_count(),
         }
     }
+}
+
+/// Returns a memory figure of `/proc/self/status`, or 0.
+pub(crate) fn read_memory_bytes(field: &str) -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let value = status.lines().find_map(|line| line.strip_prefix(field));
+    let kibibytes = value.and_then(|value| value.trim().strip_suffix(" kB")?.parse::<u64>().ok());
+    kibibytes.unwrap_or(0) * 1024
 }
 
 impl StationReport {

@@ -28,6 +28,8 @@ const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// IPv4 and TCP headers with the timestamp option.
 const SEGMENT_HEADER_BYTES: u64 = 52;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Maintenance waits this long for another wake-up before it causes its own.
+const MAINTENANCE_SLACK: Duration = Duration::from_millis(200);
 
 /// A connection's `mio` token. Numbers are reused only after 2^32 connections.
 type ConnectionId = u32;
@@ -308,7 +310,7 @@ impl Backhaul {
         self.dial_waiting_peers(now);
     }
 
-    /// Returns how long the event loop may sleep after [`Self::flush_output`]; at most 1 s.
+    /// Returns how long the event loop may sleep after [`Self::flush_output`]; about 1 s at most.
     pub fn get_poll_timeout(&self, now: Instant) -> Duration {
         if self.is_listener_ready || !self.read_queue.is_empty() || !self.reader_queue.is_empty() {
             return Duration::ZERO;
@@ -316,7 +318,7 @@ impl Backhaul {
         self.waiting_peers
             .iter()
             .filter_map(|peer_id| self.peers.get(peer_id)?.next_dial_at)
-            .fold(self.next_maintenance_at, Instant::min)
+            .fold(self.next_maintenance_at + MAINTENANCE_SLACK, Instant::min)
             .saturating_duration_since(now)
     }
 
