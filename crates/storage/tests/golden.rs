@@ -105,29 +105,12 @@ fn check_files(file_system: Arc<dyn FileSystem>) {
     }
 }
 
-/// Opening a log writes to it, so the tests work on a copy.
-fn copy_directory(source: &Path, prefix: &str, target: &MemoryFileSystem) {
-    for entry in std::fs::read_dir(source).unwrap().map(Result::unwrap) {
-        let name = format!("{prefix}{}", entry.file_name().display());
-        if entry.path().is_dir() {
-            copy_directory(&entry.path(), &format!("{name}/"), target);
-        } else {
-            target
-                .replace_file(&name, &std::fs::read(entry.path()).unwrap())
-                .unwrap();
-        }
-    }
-}
-
 #[test]
 fn version_1_files_are_readable() {
-    let file_system = MemoryFileSystem::new(0);
-    copy_directory(
-        &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/v1"),
-        "",
-        &file_system,
-    );
-    check_files(Arc::new(file_system));
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/v1");
+    check_files(Arc::new(
+        MemoryFileSystem::load_directory(&directory).unwrap(),
+    ));
 }
 
 #[test]

@@ -200,7 +200,7 @@ impl Notary {
         segment.set_signatures(signatures);
         if self.is_missing(&segment.id())? {
             self.sealer.get_slot(proposer).decode_after_ms = 0;
-            self.store_seal(shared, segment, leaves)?;
+            self.store_seal(shared, segment, leaves, proposal.is_sufficient)?;
             self.broadcast_seal_message(shared, SealMessage::Announce { id: segment.id() });
         }
         Ok(())

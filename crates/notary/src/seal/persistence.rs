@@ -86,16 +86,18 @@ impl Notary {
             return Ok(false);
         };
         segment.set_signatures(signatures);
-        self.store_seal(shared, &segment, &leaves)?;
+        self.store_seal(shared, &segment, &leaves, false)?;
         Ok(true)
     }
 
     /// Durably stores a valid seal with its canonical `leaves`, and prunes what it replaces.
+    /// It ends the epoch's turns if `is_sufficient`, or if it takes most of the sealable readings.
     pub(super) fn store_seal(
         &mut self,
         shared: &mut Shared,
         segment: &Segment,
         leaves: &[Vec<u8>],
+        is_sufficient: bool,
     ) -> Result<()> {
         let id = segment.id();
         // A stale disk is rebuilt from all its segments after a restart, and checkpointed when it is caught up.
@@ -126,7 +128,8 @@ impl Notary {
             self.write_checkpoint(shared)?;
         }
         if sealed_count > 0 {
-            let is_sufficient = self.is_enough_covered(shared, sealed_count, sealed_count);
+            let is_sufficient =
+                is_sufficient || self.is_enough_covered(shared, sealed_count, sealed_count);
             self.sealer
                 .schedule
                 .note_seal(shared.now.wall_ms, &id.root, is_sufficient);

@@ -33,6 +33,8 @@ pub(super) struct Proposal {
     /// When the proposal is checked next; `None` once it is signed or refused for good.
     pub check_ms: Option<u64>,
     pub is_awaiting_certificates: bool,
+    /// True if it covered enough when it was made or checked, so that its seal ends the epoch.
+    pub is_sufficient: bool,
 }
 
 /// Decoding is costly, so it waits until the proposal is admissible or has a quorum.
@@ -55,6 +57,7 @@ impl Proposal {
             is_in_turn: false,
             check_ms: Some(now_ms),
             is_awaiting_certificates: false,
+            is_sufficient: false,
         }
     }
 }
@@ -150,6 +153,7 @@ impl Notary {
             ?trigger,
             "proposing a seal"
         );
+        let is_sufficient = segment.reading_count() as usize == reading_count;
         let bytes = segment.to_bytes();
         let mut proposal = Proposal::new(
             segment.statement(),
@@ -160,6 +164,7 @@ impl Notary {
             },
             now.monotonic_ms,
         );
+        proposal.is_sufficient = is_sufficient;
         self.broadcast_seal_message(shared, SealMessage::Propose { segment: bytes });
         self.endorse(shared, &mut proposal);
         self.sealer.get_slot(self.slot).proposal = Some(proposal);
@@ -307,11 +312,13 @@ impl Notary {
         // A later time than the local one is harmless, because the certificate is then kept for a
         // later seal. Refusing it would let a captured slot veto seals with one late testimony.
         let exact_count = comparison.exact_count;
+        proposal.is_sufficient =
+            proposal.is_in_turn && self.is_enough_covered(shared, exact_count, 0);
         let is_useful = 2 * exact_count >= segment.reading_count() as usize
             && ((is_backlogged && exact_count >= BACKLOG_READINGS * 3 / 8)
                 || *size_bytes >= LARGE_FILE_BYTES
                 || is_near_limit(leaves)
-                || (proposal.is_in_turn && self.is_enough_covered(shared, exact_count, 0)));
+                || proposal.is_sufficient);
         if !is_useful {
             tracing::debug!(
                 cell = self.cell.0,

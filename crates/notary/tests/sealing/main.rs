@@ -2,6 +2,7 @@
 
 mod captured;
 mod cell;
+mod golden;
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand::{Rng, SeedableRng};
@@ -170,6 +171,22 @@ impl MemoryFileSystem {
         Self {
             state: Arc::new(Mutex::new(state)),
         }
+    }
+
+    /// Creates a disk with a copy of the files under `path`, so that a test leaves them unchanged.
+    pub fn load_directory(path: &Path) -> io::Result<Self> {
+        let (file_system, mut directories) = (Self::new(0), vec![String::new()]);
+        while let Some(directory) = directories.pop() {
+            for entry in std::fs::read_dir(path.join(&directory))? {
+                let name = join_path(&directory, &entry?.file_name().to_string_lossy());
+                if path.join(&name).is_dir() {
+                    directories.push(name);
+                } else {
+                    file_system.replace_file(&name, &std::fs::read(path.join(&name))?)?;
+                }
+            }
+        }
+        Ok(file_system)
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
