@@ -127,7 +127,7 @@ fn invalid_faults_are_refused_with_their_cause() {
         ),
         (
             r#"kind = "crash", at = "1", stations = {}"#,
-            "expected a value such as 100ms",
+            "such as 100ms",
         ),
         (
             r#"kind = "crash", at = "1h", stations = {}"#,

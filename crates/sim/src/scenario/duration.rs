@@ -1,6 +1,7 @@
 //! Durations in scenario files, such as `"100ms"`, `"10s"` and `"-3h"`.
 
-use jiff::{SignedDuration, Span, SpanRelativeTo};
+use jiff::SignedDuration;
+use pastnet_deployment::time::parse_duration;
 use serde::{Deserialize, Serialize};
 
 /// A signed duration.
@@ -27,14 +28,13 @@ impl TryFrom<String> for Offset {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        let duration = text
-            .parse::<Span>()
-            .and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()));
-        let duration = duration.map_err(|_| {
-            format!("duration is {text:?}, expected a value such as 100ms, 10s, 5m, 1h or 180d")
-        })?;
+        let (sign, magnitude) = text
+            .strip_prefix('-')
+            .map_or((1, &text[..]), |magnitude| (-1, magnitude));
+        let duration =
+            parse_duration(magnitude).map_err(|error| format!("duration is {text:?}: {error}"))?;
         Ok(Self {
-            ms: duration.as_millis() as i64,
+            ms: sign * duration.as_millis() as i64,
         })
     }
 }

@@ -86,7 +86,8 @@ impl Expectations {
             ),
             (
                 "ack p99 in ms",
-                Some(report.ack_latency_with_healthy_relay.p99_ms),
+                (report.sensors_with_healthy_relay.acked > 0)
+                    .then_some(report.ack_latency_with_healthy_relay.p99_ms),
                 to_ms(self.max_ack_p99),
             ),
             (
@@ -104,7 +105,7 @@ impl Expectations {
             if let Some(maximum) =
                 maximum.filter(|maximum| value.is_none_or(|value| value > *maximum))
             {
-                let value = value.map_or("unbounded".to_owned(), |value| value.to_string());
+                let value = value.map_or("not measurable".to_owned(), |value| value.to_string());
                 misses.push(format!("{name}: {value}, expected at most {maximum}"));
             }
         }

@@ -65,6 +65,10 @@ impl Adversary {
                     complete,
                 }
             }
+            Response::Statements { .. } if self.has(Behaviour::OmitRows) => Response::Statements {
+                statements: Vec::new(),
+                has_more: false,
+            },
             Response::RecordIds(mut ids) => {
                 self.hide_declarations(registry, &mut ids);
                 Response::RecordIds(ids)

@@ -1,6 +1,7 @@
 //! The clients of a scenario as sans-IO state machines, which the simulator and the runner of real
 //! processes drive alike. All `now_ms` arguments are the true Unix time.
 
+mod declarations;
 mod device;
 mod field;
 mod queries;

@@ -7,17 +7,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use pastnet_client::{
     CellReader, Operation, OutgoingRequest, Page, Query, ReaderOptions, RegistryWriter,
 };
-use pastnet_evidence::{Declaration, Record, RecordBody, RecordKey, Registry, Subject, Withdrawal};
+use pastnet_evidence::{RecordKey, Registry};
 use pastnet_protocol::{CellId, SensorId, StationId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::RunContext;
+use super::declarations::{Submission, create_submissions};
 use super::queries::{Purpose, QueryLog};
-use crate::history::{self, Event, Rule};
-use crate::scenario::FaultKind;
+use crate::history::{Event, Rule};
 use crate::schedule::Schedule;
-use crate::timeline::NEVER;
 
 /// The sweep interval after the workload has ended, if the scenario's is longer.
 const SETTLE_SWEEP_INTERVAL_MS: u64 = 12_000;
@@ -27,17 +26,6 @@ const RETRY_DELAY_MS: u64 = 1_000;
 const SWEEP_BUCKET_MS: u64 = 32_000;
 /// Point queries are skipped while this many tasks are in progress.
 const MAX_TASKS: usize = 64;
-
-/// A declaration or a withdrawal to submit.
-#[derive(Clone)]
-struct Submission {
-    /// The declaration, followed by its withdrawal if that is the submission.
-    records: Vec<Record>,
-    id: String,
-    /// The declared nodes and the compromise time; `None` for a withdrawal.
-    declaration: Option<(history::Subject, u64)>,
-    is_retry: bool,
-}
 
 enum Action {
     Sweep,
@@ -146,86 +134,16 @@ impl CellReaders {
             .random_range(0..readers.context.scenario.queries.sweep_interval.ms);
         readers.actions.push(start_ms + phase_ms, Action::Sweep);
         readers.schedule_point_query(start_ms);
-        readers.schedule_declarations(operator_key)?;
+        for (due_ms, submission) in create_submissions(&readers.context, cell, operator_key)? {
+            readers.actions.push(due_ms, Action::Submit(submission));
+            readers.open_submission_count += 1;
+        }
         Ok(readers)
     }
 
     /// Returns whether every sensor has had its final query.
     pub fn is_finished(&self) -> bool {
         self.unfinished.is_empty() && self.open_submission_count == 0
-    }
-
-    fn schedule_declarations(&mut self, operator_key: &RecordKey) -> anyhow::Result<()> {
-        let RunContext {
-            topology, timeline, ..
-        } = &self.context;
-        let fingerprint = topology.registry.fingerprint();
-        let is_first_cell = topology.sensors[0].id.cell() == self.cell;
-        for (position, fault) in timeline.faults.iter().enumerate() {
-            let FaultKind::Declare { offset } = fault.kind else {
-                continue;
-            };
-            let compromise_ms = fault.start_ms.saturating_add_signed(offset.ms);
-            let sensors = (topology.list_cell_sensors(self.cell).iter())
-                .filter(|sensor| fault.sensors.contains(&sensor.id))
-                .map(|sensor| {
-                    (
-                        Subject::Sensors(vec![sensor.id]),
-                        history::Subject::Sensor(sensor.name.clone()),
-                    )
-                });
-            let stations = fault
-                .stations
-                .iter()
-                .filter(|_| is_first_cell)
-                .map(|&station| {
-                    let name = topology.get_station_name(station).to_owned();
-                    (
-                        Subject::Station {
-                            station,
-                            last_proven_period: None,
-                        },
-                        history::Subject::Station(name),
-                    )
-                });
-            for (subject, named_subject) in sensors.chain(stations) {
-                let reason = format!("fault {}", position + 1);
-                let body = RecordBody::Declaration(Declaration {
-                    subject,
-                    at_ms: compromise_ms,
-                    reason: reason.clone(),
-                });
-                let record = operator_key.sign_record(&fingerprint, fault.start_ms, body)?;
-                let withdrawal = RecordBody::Withdrawal(Withdrawal {
-                    declaration: record.id(),
-                    scope: record.scope(),
-                    reason,
-                });
-                let id = hex::encode(&record.id()[..8]);
-                let declaration = Submission {
-                    records: vec![record.clone()],
-                    id,
-                    declaration: Some((named_subject, compromise_ms)),
-                    is_retry: false,
-                };
-                self.actions
-                    .push(fault.start_ms, Action::Submit(declaration.clone()));
-                self.open_submission_count += 1;
-                if fault.end_ms != NEVER {
-                    let submission = Submission {
-                        records: vec![
-                            record,
-                            operator_key.sign_record(&fingerprint, fault.end_ms, withdrawal)?,
-                        ],
-                        declaration: None,
-                        ..declaration
-                    };
-                    self.actions.push(fault.end_ms, Action::Submit(submission));
-                    self.open_submission_count += 1;
-                }
-            }
-        }
-        Ok(())
     }
 
     fn schedule_point_query(&mut self, now_ms: u64) {

@@ -377,6 +377,9 @@ impl Generator {
         stations: &[usize],
         kind: FaultKind,
     ) {
+        if stations.is_empty() {
+            return;
+        }
         let names = stations
             .iter()
             .map(|station| format!("station-{station}"))

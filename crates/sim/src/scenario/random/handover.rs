@@ -25,24 +25,20 @@ impl Generator {
             absent_before,
             FaultKind::BackhaulOutage {},
         );
-        self.add_station_fault(
-            (handover_ms, after_ms),
-            absent_after,
-            FaultKind::BackhaulOutage {},
-        );
 
         let has_theft = self.random.random_ratio(1, 3);
         let mut behaviours = vec![Behaviour::OmitRows, Behaviour::HideDeclarations];
         let age = Interval {
             ms: self.random.random_range(0..8_000),
         };
-        let failure = match self.random.random_range(0..if has_theft { 2 } else { 5 }) {
+        let failure = match self.random.random_range(0..if has_theft { 2 } else { 7 }) {
             0 => FaultKind::Crash {},
             1 => FaultKind::PowerLoss {
                 torn: self.random.random(),
                 after_disk_calls: None,
             },
             2 => FaultKind::EmptyDisk {},
+            3 | 4 => FaultKind::Replace {},
             _ => FaultKind::OldDisk { age },
         };
         if matches!(failure, FaultKind::Crash {} | FaultKind::PowerLoss { .. }) {
@@ -60,8 +56,18 @@ impl Generator {
             captured,
             FaultKind::Capture { behaviours },
         );
-        let downtime_ms = self.random.random_range(1..2_000);
-        self.add_station_fault((handover_ms, Some(downtime_ms)), shared, failure);
+        // A replacement needs a quorum without the retired station, so one member fewer is absent.
+        let is_replacement = failure.is_succession();
+        self.add_station_fault(
+            (handover_ms, after_ms),
+            &absent_after[usize::from(is_replacement)..],
+            FaultKind::BackhaulOutage {},
+        );
+        let downtime_ms = (!is_replacement).then(|| self.random.random_range(1..2_000));
+        if is_replacement {
+            self.add_station_fault((handover_ms, None), shared, FaultKind::Crash {});
+        }
+        self.add_station_fault((handover_ms, downtime_ms), shared, failure);
 
         let sensor = self.choose_sensor();
         if has_theft {

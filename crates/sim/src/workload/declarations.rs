@@ -1,0 +1,97 @@
+//! The records that a scenario's `declare` faults make the operator submit.
+
+use pastnet_evidence::{Declaration, Record, RecordBody, RecordKey, Subject, Withdrawal};
+use pastnet_protocol::CellId;
+
+use super::RunContext;
+use crate::history;
+use crate::scenario::FaultKind;
+use crate::timeline::NEVER;
+
+/// A declaration or a withdrawal to submit.
+#[derive(Clone)]
+pub struct Submission {
+    /// The declaration, followed by its withdrawal if that is the submission.
+    pub records: Vec<Record>,
+    pub id: String,
+    /// The declared nodes and the compromise time; `None` for a withdrawal.
+    pub declaration: Option<(history::Subject, u64)>,
+    pub is_retry: bool,
+}
+
+/// Signs the submissions of the operator of `cell`, each with its due time.
+pub fn create_submissions(
+    context: &RunContext,
+    cell: CellId,
+    operator_key: &RecordKey,
+) -> anyhow::Result<Vec<(u64, Submission)>> {
+    let mut submissions = Vec::new();
+    let RunContext {
+        topology, timeline, ..
+    } = context;
+    let fingerprint = topology.registry.fingerprint();
+    let is_first_cell = topology.sensors[0].id.cell() == cell;
+    for (position, fault) in timeline.faults.iter().enumerate() {
+        let FaultKind::Declare { offset } = fault.kind else {
+            continue;
+        };
+        let compromise_ms = fault.start_ms.saturating_add_signed(offset.ms);
+        let sensors = (topology.list_cell_sensors(cell).iter())
+            .filter(|sensor| fault.sensors.contains(&sensor.id))
+            .map(|sensor| {
+                (
+                    Subject::Sensors(vec![sensor.id]),
+                    history::Subject::Sensor(sensor.name.clone()),
+                )
+            });
+        let stations = fault
+            .stations
+            .iter()
+            .filter(|_| is_first_cell)
+            .map(|&station| {
+                let name = topology.get_station_name(station).to_owned();
+                (
+                    Subject::Station {
+                        station,
+                        last_proven_period: None,
+                    },
+                    history::Subject::Station(name),
+                )
+            });
+        for (subject, named_subject) in sensors.chain(stations) {
+            let reason = format!("fault {}", position + 1);
+            let body = RecordBody::Declaration(Declaration {
+                subject,
+                at_ms: compromise_ms,
+                reason: reason.clone(),
+            });
+            let record = operator_key.sign_record(&fingerprint, fault.start_ms, body)?;
+            let withdrawal = RecordBody::Withdrawal(Withdrawal {
+                declaration: record.id(),
+                scope: record.scope(),
+                reason,
+            });
+            let id = hex::encode(&record.id()[..8]);
+            let declaration = Submission {
+                records: vec![record.clone()],
+                id,
+                declaration: Some((named_subject, compromise_ms)),
+                is_retry: false,
+            };
+            submissions.push((fault.start_ms, declaration.clone()));
+
+            if fault.end_ms != NEVER {
+                let submission = Submission {
+                    records: vec![
+                        record,
+                        operator_key.sign_record(&fingerprint, fault.end_ms, withdrawal)?,
+                    ],
+                    declaration: None,
+                    ..declaration
+                };
+                submissions.push((fault.end_ms, submission));
+            }
+        }
+    }
+    Ok(submissions)
+}
