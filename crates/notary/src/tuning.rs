@@ -7,15 +7,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// An origin sends its batch at wall-clock multiples of this, so that all origins of a cell
-    /// share one commit at each notary.
+    /// An origin sends its batch once in this time. The origins of a cell send together, and so share
+    /// one commit at each notary; cells take turns, so that a shared disk sees no bursts.
     pub batch_window_ms: u64,
-    /// Cells delay the ends of their windows by different times up to this, so that stations that
-    /// share a machine or a disk do not all commit at once.
-    pub window_spread_ms: u64,
-    /// A relay with moderate traffic reads its radio once per window, this long before the end. A
-    /// value of at least `batch_window_ms` makes it forward every frame on arrival.
-    pub relay_lead_ms: u64,
     /// A batch of at least this many frame bytes is sent without waiting for the window.
     pub early_batch_bytes: usize,
     /// The least time between two early batches.
@@ -32,9 +26,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            batch_window_ms: 100,
-            window_spread_ms: 0,
-            relay_lead_ms: 8,
+            batch_window_ms: 135,
             early_batch_bytes: 1000,
             early_batch_interval_ms: 10,
             commit_delay_ms: 2,
@@ -47,7 +39,7 @@ impl Default for Tuning {
 impl Tuning {
     /// Returns the time from `wall_ms` to the end of the present batch window of `cell`.
     pub(crate) fn compute_window_delay_ms(&self, cell: CellId, wall_ms: u64) -> u64 {
-        let offset_ms = compute_cell_offset_ms(cell, self.window_spread_ms);
+        let offset_ms = compute_cell_offset_ms(cell, self.batch_window_ms);
         compute_delay_ms(wall_ms, self.batch_window_ms, offset_ms)
     }
 
@@ -89,7 +81,6 @@ mod tests {
     fn tasks_run_once_per_interval_at_the_end_of_a_window() {
         let tuning = Tuning {
             batch_window_ms: 110,
-            window_spread_ms: 20,
             ..Tuning::default()
         };
         let mut first_times_ms = std::collections::BTreeSet::new();

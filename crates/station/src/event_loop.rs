@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
 use pastnet_evidence::{RecordBody, Registry, Scope, TransportPeer};
-use pastnet_notary::{FatalError, Input, Output, StationLogic, Tuning};
+use pastnet_notary::{FatalError, Input, Output, StationLogic};
 use pastnet_protocol::StationId;
 use pastnet_transport::{Backhaul, Directory, Endpoint, FIRST_BACKHAUL_TOKEN, TransportKey};
 
@@ -16,9 +16,10 @@ use crate::Clock;
 use crate::http::{HttpResponse, HttpServer};
 use crate::huge_pages::HugePageSwitch;
 use crate::prometheus::encode_metrics;
-use crate::radio::{RADIO_TOKEN, Radio};
+use crate::radio::Radio;
 use crate::report::{ProcessUsage, REPORT_PATH, StationReport};
 
+const RADIO_TOKEN: Token = Token(0);
 /// The metrics server uses the tokens from here to [`FIRST_BACKHAUL_TOKEN`].
 const FIRST_HTTP_TOKEN: Token = Token(1);
 /// An iteration stops reading the radio after this many datagrams or bytes.
@@ -34,7 +35,6 @@ const DRAIN_TIME: Duration = Duration::from_millis(300);
 pub struct RuntimeConfig {
     pub station: StationId,
     pub transport_key: TransportKey,
-    pub tuning: Tuning,
     pub radio_address: SocketAddr,
     pub backhaul_address: SocketAddr,
     pub metrics_address: SocketAddr,
@@ -63,7 +63,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     pub fn bind(config: RuntimeConfig, logic: L, clock: C) -> Result<Self> {
         let poll = Poll::new().context("cannot create the event queue")?;
         let registry = poll.registry();
-        let radio = Radio::bind(config.radio_address, config.tuning)
+        let radio = Radio::bind(config.radio_address, registry, RADIO_TOKEN)
             .with_context(|| format!("cannot bind the radio address {}", config.radio_address))?;
         let address = config.backhaul_address;
         let backhaul = Backhaul::bind(address, config.station.0, config.transport_key, registry)
@@ -99,7 +99,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             let now = Instant::now();
             self.backhaul.flush_output(now);
             self.huge_pages.check_memory(now);
-            let mut timeout = self.plan_wait(now)?;
+            let mut timeout = self.get_poll_timeout(now);
             if is_stopping.load(Ordering::Relaxed) {
                 let deadline = *stop_deadline.get_or_insert(now + DRAIN_TIME);
                 if now >= deadline {
@@ -119,28 +119,22 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
                     token => self.serve_http(token),
                 }
             }
-            self.radio.handle_timeout(self.clock.get_now());
             self.radio.socket.is_readable &= stop_deadline.is_none();
             self.process_inputs()?;
         }
     }
 
-    /// Returns how long the loop may wait for events.
-    fn plan_wait(&mut self, instant: Instant) -> Result<Duration> {
-        let now = self.clock.get_now();
-        let read_at_ms = self
-            .radio
-            .update_schedule(now, self.poll.registry())
-            .context("cannot register the radio socket")?;
+    fn get_poll_timeout(&self, now: Instant) -> Duration {
         if self.radio.socket.is_readable {
-            return Ok(Duration::ZERO);
+            return Duration::ZERO;
         }
-        let deadline_ms = self
+        let logic_timeout_ms = self
             .logic
             .get_next_timeout()
-            .min(read_at_ms.unwrap_or(u64::MAX));
-        let timeout = Duration::from_millis(deadline_ms.saturating_sub(now.monotonic_ms));
-        Ok(self.backhaul.get_poll_timeout(instant).min(timeout))
+            .saturating_sub(self.clock.get_now().monotonic_ms);
+        self.backhaul
+            .get_poll_timeout(now)
+            .min(Duration::from_millis(logic_timeout_ms))
     }
 
     /// Gives each peer, the radio and the readers one quantum. The clock is read after the bytes,

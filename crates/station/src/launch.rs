@@ -83,7 +83,6 @@ pub fn run_station_with<L: StationLogic>(
     let config = RuntimeConfig {
         station: directory.station,
         transport_key,
-        tuning,
         radio_address: directory.listen.radio.unwrap_or(station.radio_address),
         backhaul_address: directory
             .listen

@@ -10,7 +10,6 @@ mod lock;
 pub mod process;
 mod prometheus;
 mod radio;
-mod read_schedule;
 pub mod report;
 
 pub use clock::{Clock, SystemClock};

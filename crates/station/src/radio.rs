@@ -1,4 +1,4 @@
-//! The UDP socket of the radio bridge, its counters, and when it is read.
+//! The UDP socket of the radio bridge and its counters.
 
 use std::io;
 use std::net::SocketAddr;
@@ -6,58 +6,31 @@ use std::os::fd::{AsFd, AsRawFd};
 
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
-use pastnet_notary::{Now, Tuning};
 use pastnet_protocol::MAX_FRAME_BYTES;
 use pastnet_udp::BatchSocket;
 
-use crate::read_schedule::ReadSchedule;
 use crate::report::RadioCounters;
 
-pub(crate) const RADIO_TOKEN: Token = Token(0);
 /// The kernel caps this at `net.core.rmem_max` and drops what exceeds it; sensors retransmit.
 const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 
 pub(crate) struct Radio {
     pub socket: BatchSocket,
     pub counters: RadioCounters,
-    schedule: ReadSchedule,
-    /// Whether a datagram wakes the event loop.
-    is_registered: bool,
 }
 
 impl Radio {
-    /// Binds the socket. [`Self::update_schedule`] registers it.
-    pub fn bind(address: SocketAddr, tuning: Tuning) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, registry: &mio::Registry, token: Token) -> io::Result<Self> {
+        let socket = BatchSocket::bind(address, SOCKET_BUFFER_BYTES)?;
+        registry.register(
+            &mut SourceFd(&socket.as_fd().as_raw_fd()),
+            token,
+            Interest::READABLE,
+        )?;
         Ok(Self {
-            socket: BatchSocket::bind(address, SOCKET_BUFFER_BYTES)?,
+            socket,
             counters: RadioCounters::default(),
-            schedule: ReadSchedule::new(tuning),
-            is_registered: false,
         })
-    }
-
-    /// Chooses between reading on arrival and on a timer, and returns the timer's monotonic time.
-    pub fn update_schedule(
-        &mut self,
-        now: Now,
-        registry: &mio::Registry,
-    ) -> io::Result<Option<u64>> {
-        let read_at_ms = self.schedule.plan_read(now, self.counters);
-        let source = &mut SourceFd(&self.socket.as_fd().as_raw_fd());
-        match (
-            read_at_ms,
-            std::mem::replace(&mut self.is_registered, read_at_ms.is_none()),
-        ) {
-            (None, false) => registry.register(source, RADIO_TOKEN, Interest::READABLE)?,
-            (Some(_), true) => registry.deregister(source)?,
-            _ => {}
-        }
-        Ok(read_at_ms)
-    }
-
-    /// Marks the socket as readable if its timer is due.
-    pub fn handle_timeout(&mut self, now: Now) {
-        self.socket.is_readable |= self.schedule.take_due_read(now);
     }
 
     /// Makes one system call and returns its datagrams, except those longer than a frame.
