@@ -25,6 +25,9 @@ pub(super) struct PlainRun {
     first_tag: usize,
     /// The chain position after the last row, until the series takes it.
     cursor: Option<WitnessCursor>,
+    /// The chain position after the last window that lay behind the series' cursor. A late frame
+    /// holds many consecutive windows, and only the first then needs a seek from the seed.
+    late_cursor: Option<WitnessCursor>,
 }
 
 impl Ledger {
@@ -46,6 +49,7 @@ impl Ledger {
                 positions,
                 first_tag,
                 cursor: Some(cursor),
+                late_cursor: None,
             });
         }
         let mut tags = vec![0; readings.len()];
@@ -119,7 +123,7 @@ pub(super) fn find_valid_window(
     if range.start < run.positions.start || range.end > run.positions.end {
         return window
             .is_covered_by(&series.rows[range.clone()])
-            .then(|| search_window(series, range, rules, secret))?;
+            .then(|| search_window(series, range, &mut run.late_cursor, rules, secret))?;
     }
     let tags = &tags[run.first_tag + range.start - run.positions.start..][..range.len()];
     let sum = series
@@ -141,6 +145,7 @@ pub(super) fn find_valid_window(
 fn search_window(
     series: &mut Series,
     range: Range<usize>,
+    late_cursor: &mut Option<WitnessCursor>,
     rules: &Rules,
     secret: &SlotSecret,
 ) -> Option<ValidWindow> {
@@ -153,10 +158,10 @@ fn search_window(
             .compute_tag(rules.slot, sensor, &reading)
             .map(|tag| layout.truncate_tag(tag))
     };
-    let mut cursor = series
-        .cursor
-        .clone()
-        .unwrap_or_else(|| secret.derive_cursor(sensor));
+    let first_reading = series.rows.get(range.start)?.reading();
+    let mut cursor = (series.cursor.iter().chain(&*late_cursor))
+        .find(|cursor| cursor.can_reach(&first_reading))
+        .map_or_else(|| secret.derive_cursor(sensor), Clone::clone);
     let mut groups: Vec<Vec<(usize, u128)>> = Vec::new();
     let mut positions = range.start..range.start;
     for rivals in series.rows[range].chunk_by(|left, right| left.index == right.index) {
@@ -207,6 +212,8 @@ fn search_window(
         .is_none_or(|saved| cursor.index() >= saved.index())
     {
         series.cursor = Some(cursor);
+    } else {
+        *late_cursor = Some(cursor);
     }
     Some(ValidWindow { readings, witness })
 }
