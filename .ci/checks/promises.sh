@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Records what clients see while a small cluster fails under load, checks the record against the
+# promises, and checks that the checker detects altered records. Needs only Python 3.11.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+export PYTHONDONTWRITEBYTECODE=1
+work_directory=$(mktemp -d)
+trap 'echo "The record is kept in $work_directory" >&2' ERR
+
+python3 tests/promises/record.py "$work_directory/run" --binary "$PASTNET" --stations 21 \
+    --sensors 600 --duration 60 --fault-duration 5 --seal-interval 8s --readers 2
+python3 tests/promises/check.py "$work_directory/run" --mutations
+rm -rf "$work_directory"

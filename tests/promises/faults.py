@@ -1,0 +1,172 @@
+"""Faults on the local station processes of the recorder's own deployment."""
+
+import os
+import random
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from clients import ATTEMPT_COUNT, Clients
+from recorded_cluster import Cluster, get_time_ms
+
+# With f = 3 a cell tolerates two faulty stations, and a third ends its quorum.
+TOLERATED_COUNT = 2
+FAULT_KINDS = ["kill", "pause", "empty_disk", "old_disk", "corrupt_disk", "quorum_loss"]
+
+
+def signal_process(pid: int, signal_number: int) -> None:
+    """Sends SIGKILL or SIGSTOP, and returns once the process no longer runs."""
+    os.kill(pid, signal_number)
+    expected_states = "ZX" if signal_number == signal.SIGKILL else "T"
+    while True:
+        try:
+            paths = list(Path(f"/proc/{pid}/task").glob("*/stat"))
+            if all(path.read_text().rpartition(") ")[2][0] in expected_states for path in paths):
+                return
+        except (FileNotFoundError, ProcessLookupError):
+            pass
+        time.sleep(0.005)
+
+
+def corrupt_file(data_directory: Path) -> str:
+    """Inverts a byte of, truncates or deletes one file with content. Returns a description."""
+    paths = [path for path in data_directory.rglob("*") if path.is_file() and path.stat().st_size]
+    path = random.choice(paths)
+    content = bytearray(path.read_bytes())
+    # Logs are preallocated with zeros.
+    offset = random.randrange(len(content.rstrip(b"\0")) or 1)
+    action = random.choice(["invert", "invert", "truncate", "delete"])
+    if action == "invert":
+        content[offset] ^= 0xFF
+        path.write_bytes(content)
+    elif action == "truncate":
+        os.truncate(path, offset)
+    else:
+        path.unlink()
+    return f"{action} {path.relative_to(data_directory)} at {offset}"
+
+
+class FaultInjector:
+    """Runs rounds. In each, every cell suffers one fault, and then all stations are started."""
+
+    def __init__(self, cluster: Cluster, sensors_by_cell: dict[int, list[str]]) -> None:
+        self.cluster = cluster
+        self.sensors_by_cell = sensors_by_cell
+        self.round_count = 0
+        self.refresh_status()
+
+    def refresh_status(self) -> None:
+        status = self.cluster.get_status()
+        self.stations = {station["id"]: station for station in status["stations"]}
+        self.cells: dict[int, list[str]] = {c["id"]: c["stations"] for c in status["cells"]}
+
+    def start_stations(self) -> None:
+        result = self.cluster.run_command("up", "--timeout=120s")
+        self.refresh_status()
+        if result.returncode:
+            self.cluster.record_violation("liveness", f"`up` failed: {result.stderr}")
+
+    def check_processes(self) -> None:
+        """Records each member that stopped since the last round, when no fault was active."""
+        previous_stations = self.stations
+        self.refresh_status()
+        for name, station in self.stations.items():
+            if station["pid"] is None and previous_stations.get(name, {}).get("pid"):
+                self.cluster.record_violation("crash", f"{name} stopped without a fault")
+
+    def signal_stations(self, names: list[str], signal_number: int) -> None:
+        for name in names:
+            if pid := self.stations[name]["pid"]:
+                signal_process(pid, signal_number)
+
+    def resume_stations(self, names: list[str]) -> None:
+        for name in names:
+            if pid := self.stations[name]["pid"]:
+                os.kill(pid, signal.SIGCONT)
+
+    def get_data_directory(self, name: str) -> Path:
+        return Path(self.stations[name]["data_directory"])
+
+    def take_snapshot(self, name: str, snapshot: Path) -> None:
+        self.signal_stations([name], signal.SIGSTOP)
+        try:
+            shutil.copytree(self.get_data_directory(name), snapshot)
+        finally:
+            self.resume_stations([name])
+
+    def damage_disk(self, name: str, kind: str) -> str:
+        """Kills the station and alters its data directory. Returns a description."""
+        data_directory = self.get_data_directory(name)
+        snapshot = self.cluster.directory / "snapshots" / name
+        if kind == "old_disk" and not snapshot.exists():
+            self.take_snapshot(name, snapshot)
+            time.sleep(random.uniform(0.2, 2))
+        self.signal_stations([name], signal.SIGKILL)
+        if kind == "corrupt_disk":
+            return corrupt_file(data_directory)
+        shutil.rmtree(data_directory)
+        if kind == "old_disk":
+            snapshot.rename(data_directory)
+        return kind
+
+    def inject_fault(self, cell: int, duration_s: float) -> None:
+        kind = FAULT_KINDS[(cell + self.round_count) % len(FAULT_KINDS)]
+        members = self.cells[cell]
+        names = random.sample(members, TOLERATED_COUNT + (kind == "quorum_loss"))
+        if kind == "corrupt_disk":
+            # Corruption can stay undetected until a scrub, so it always affects the same slots.
+            names = members[:TOLERATED_COUNT]
+        elif kind == "old_disk":
+            # One snapshot is as old as the run or the previous rollback, and one is seconds old.
+            names = [members[-1], random.choice(members[:-1])]
+        if not (self.cluster.directory / "snapshots" / members[-1]).exists():
+            self.take_snapshot(members[-1], self.cluster.directory / "snapshots" / members[-1])
+        time.sleep(random.uniform(0, duration_s / 3))
+        is_paused = kind == "pause" or (kind == "quorum_loss" and random.random() < 0.5)
+        details = []
+        if kind.endswith("_disk"):
+            details = [self.damage_disk(name, kind) for name in names]
+        else:
+            self.signal_stations(names, signal.SIGSTOP if is_paused else signal.SIGKILL)
+        start_ms = get_time_ms()
+        self.cluster.record_event("fault", kind=kind, cell=cell, stations=names, details=details)
+        time.sleep(duration_s * 2 / 3)
+        if kind == "quorum_loss":
+            sensors = self.sensors_by_cell.get(cell, [])
+            self.cluster.record_event("outage", sensors=sensors, start_ms=start_ms)
+        if is_paused:
+            self.resume_stations(names)
+
+    def run_round(self, duration_s: float, is_blackout: bool) -> None:
+        """With `is_blackout`, all stations are killed before the faulty ones have recovered."""
+        self.check_processes()
+        with ThreadPoolExecutor(len(self.cells)) as executor:
+            list(executor.map(lambda cell: self.inject_fault(cell, duration_s), self.cells))
+        if is_blackout:
+            self.refresh_status()
+            self.signal_stations(list(self.stations), signal.SIGKILL)
+            start_ms = get_time_ms()
+            self.cluster.record_event("fault", kind="blackout")
+            time.sleep(duration_s)
+            sensors = [name for names in self.sensors_by_cell.values() for name in names]
+            self.cluster.record_event("outage", sensors=sensors, start_ms=start_ms)
+        self.start_stations()
+        self.round_count += 1
+
+    def replace_station(self, clients: Clients, cell: int) -> None:
+        """Declares a member of `cell` captured, kills another one, and replaces the first."""
+        self.check_processes()
+        retired, killed = random.sample(self.cells[cell], 2)
+        self.cluster.record_event("fault", kind="replace", cell=cell, stations=[retired, killed])
+        clients.declare_compromise("station", retired, get_time_ms() - 20_000)
+        self.signal_stations([killed], signal.SIGKILL)
+        for _ in range(ATTEMPT_COUNT):
+            flags = f"--id={retired}", f"--new-id={retired}b", "--reason=test", "--yes"
+            if self.cluster.run_command("replace-station", *flags).returncode == 0:
+                break
+            time.sleep(1)
+        else:
+            self.cluster.record_violation("liveness", f"cannot replace {retired}")
+        self.start_stations()

@@ -1,0 +1,232 @@
+"""The checker's input: what sensors took, what operators declared and what readers received.
+
+It is loaded from a directory that `record.py` wrote, or from the history file of
+`pastnet scenario`. All times are Unix milliseconds.
+"""
+
+import csv
+import json
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from datetime import datetime
+from functools import cache
+from itertools import groupby
+from pathlib import Path
+from typing import Any, NamedTuple
+
+RECORD_VERSION = 1
+Event = dict[str, Any]
+
+
+class Reading(NamedTuple):
+    """A reading's identity. `values` are exact decimals, and a missing value is empty."""
+
+    sensor_index: int
+    timestamp_ms: int
+    values: tuple[str, ...]
+
+
+class Row(NamedTuple):
+    reading: Reading
+    verdict: str
+    reason: str
+    received_at_ms: int | None
+    clock_error_ms: int | None
+
+
+@dataclass
+class Answer:
+    """One sensor's part of a response. `is_complete` means that the reader reported success."""
+
+    source: str
+    sensor: str
+    from_ms: float
+    to_ms: float
+    start_ms: int
+    end_ms: int
+    is_complete: bool
+    is_cut_off: bool
+    is_final: bool
+    rows: list[Row]
+
+
+@dataclass
+class Declaration:
+    """It can be in force from `start_ms` to `withdrawn_ms`.
+
+    It must be in force from `acknowledged_ms` to `withdrawing_ms`.
+    """
+
+    compromise_ms: int
+    start_ms: int
+    acknowledged_ms: float = math.inf
+    withdrawing_ms: float = math.inf
+    withdrawn_ms: float = math.inf
+
+
+@dataclass
+class SensorHistory:
+    """`taken`, `forged` and `acked` map a reading to the time of that event."""
+
+    taken: dict[Reading, int] = field(default_factory=dict)
+    forged: dict[Reading, int] = field(default_factory=dict)
+    acked: dict[Reading, int] = field(default_factory=dict)
+    declarations: list[Declaration] = field(default_factory=list)
+    # Intervals during which fewer than a quorum of the sensor's cell ran.
+    outages: list[tuple[int, int]] = field(default_factory=list)
+    # The time of the theft, and the latest sampling time that the sensor had processed by then.
+    theft: tuple[int, int] | None = None
+    can_finish: bool = True
+
+
+@dataclass
+class History:
+    sensors: dict[str, SensorHistory]
+    # Yields the answers by ascending `end_ms`.
+    read_answers: Callable[[], Iterable[Answer]]
+    # Pairs of rule and detail that answers cannot show, such as a rejected exhibit.
+    failures: list[tuple[str, str]]
+
+
+def read_events(path: Path, skipped_prefix: str = "\0") -> Iterator[Event]:
+    with path.open() as lines:
+        yield from (json.loads(line) for line in lines if not line.startswith(skipped_prefix))
+
+
+def parse_reading(event: Event) -> Reading:
+    values = tuple(value or "" for value in event["values"])
+    return Reading(event["index"], event["timestamp_ms"], values)
+
+
+@cache
+def parse_time_ms(text: str) -> int:
+    return round(datetime.fromisoformat(text).timestamp() * 1000)
+
+
+def load_events(events: Iterable[Event], history: History, is_thief: bool = False) -> None:
+    """Adds the sensor and operator events of one producer to `history`."""
+    latest_readings: dict[tuple[str, int], Reading] = {}
+    declarations: dict[str, Declaration] = {}
+    for event in events:
+        kind, at_ms = event["event"], event["at_ms"]
+        if kind in ("taken", "forged"):
+            sensor, reading = history.sensors[event["sensor"]], parse_reading(event)
+            (sensor.forged if is_thief or kind == "forged" else sensor.taken).setdefault(
+                reading, at_ms
+            )
+            if kind == "taken":
+                latest_readings[event["sensor"], event["index"]] = reading
+        elif kind == "acked":
+            reading = latest_readings[event["sensor"], event["index"]]
+            history.sensors[event["sensor"]].acked.setdefault(reading, at_ms)
+        elif kind == "stolen":
+            sensor = history.sensors[event["sensor"]]
+            sensor.theft = sensor.theft or (at_ms, event["last_sample_ms"])
+        elif kind == "destroyed" or (kind == "sensor" and event["is_isolated"]):
+            history.sensors[event["sensor"]].can_finish = False
+        elif kind == "outage":
+            for name in event["sensors"]:
+                history.sensors[name].outages.append((event["start_ms"], at_ms))
+        elif kind == "declaring":
+            declarations[event["id"]] = Declaration(event["compromise_ms"], at_ms)
+            if name := event["subject"].get("sensor"):
+                history.sensors[name].declarations.append(declarations[event["id"]])
+        elif kind == "declared":
+            declarations[event["id"]].acknowledged_ms = at_ms
+        elif kind == "withdrawing":
+            declarations[event["id"]].withdrawing_ms = at_ms
+        elif kind == "withdrawn":
+            declarations[event["id"]].withdrawn_ms = at_ms
+        elif kind == "violation":
+            history.failures.append((event["rule"], event["detail"]))
+        elif kind == "recovered":
+            raise ValueError("a history with a cell recovery is not supported")
+
+
+def read_rows(path: Path) -> Iterator[tuple[str, list[Row]]]:
+    """Yields each sensor's rows from a CSV response, with a reading's variables merged."""
+    with path.open(newline="") as lines:
+        # An interrupted response can end inside a line.
+        reader = csv.reader(line for line in lines if line.endswith("\n"))
+        next(reader, None)
+        for sensor, sensor_lines in groupby(reader, key=lambda line: line[1]):
+            rows: list[Row] = []
+            first_variable = None
+            for line in sensor_lines:
+                _, _, index, timestamp, variable, value, _, verdict, reason, received, error = line
+                first_variable = first_variable or variable
+                previous_values = () if variable == first_variable else rows.pop().reading.values
+                reading = Reading(int(index), parse_time_ms(timestamp), (*previous_values, value))
+                received_at_ms = parse_time_ms(received) if received else None
+                clock_error_ms = int(error) if error else None
+                rows.append(Row(reading, verdict, reason, received_at_ms, clock_error_ms))
+            yield sensor, rows
+
+
+def load_record(directory: Path) -> History:
+    """Loads the `record` directory of a run of `record.py`."""
+    events = list(read_events(directory / "events.jsonl"))
+    if events[0]["version"] != RECORD_VERSION:
+        raise ValueError(f"record version is {events[0]['version']}, expected {RECORD_VERSION}")
+    responses = sorted((e for e in events if e["event"] == "response"), key=lambda e: e["at_ms"])
+
+    def create_answer(response: Event, sensor: str, rows: list[Row]) -> Answer:
+        start_ms, end_ms = response["start_ms"], response["at_ms"]
+        outages = history.sensors[sensor].outages
+        return Answer(
+            source=response["file"],
+            sensor=sensor,
+            from_ms=response["from_ms"] or 0,
+            to_ms=response["to_ms"] or math.inf,
+            start_ms=start_ms,
+            end_ms=end_ms,
+            is_complete=response["is_complete"],
+            is_cut_off=any(start < start_ms and end_ms < end for start, end in outages),
+            is_final=response["is_final"],
+            rows=rows,
+        )
+
+    def read_answers() -> Iterator[Answer]:
+        for response in responses:
+            sensors_without_rows = set(response["sensors"] or history.sensors)
+            for sensor, rows in read_rows(directory / response["file"]):
+                sensors_without_rows.remove(sensor)
+                yield create_answer(response, sensor, rows)
+            yield from (create_answer(response, sensor, []) for sensor in sensors_without_rows)
+
+    history = History(defaultdict(SensorHistory), read_answers, [])
+    load_events(events, history)
+    load_events(read_events(directory / "fleet.jsonl"), history)
+    for path in directory.glob("thief-*.jsonl"):
+        load_events(read_events(path), history, is_thief=True)
+    return history
+
+
+def load_scenario_history(path: Path) -> History:
+    """Loads a `pastnet scenario --history` file, without the verdicts of its own checker."""
+
+    def parse_row(row: Event) -> Row:
+        times = row["received_at_ms"], row["clock_error_ms"]
+        return Row(parse_reading(row), row["verdict"], row.get("reason", ""), *times)
+
+    def read_answers() -> Iterator[Answer]:
+        for query in read_events(path, '{"event":"taken"'):
+            if query["event"] == "query":
+                yield Answer(
+                    source="scenario",
+                    sensor=query["sensor"],
+                    from_ms=query["from_ms"],
+                    to_ms=query["to_ms"],
+                    start_ms=query["started_ms"],
+                    end_ms=query["at_ms"],
+                    is_complete=query["is_complete"],
+                    is_cut_off=query.get("is_cut_off", False),
+                    is_final=query.get("is_final", False),
+                    rows=[parse_row(row) for row in query["rows"]],
+                )
+
+    history = History(defaultdict(SensorHistory), read_answers, [])
+    load_events(read_events(path, '{"event":"query"'), history)
+    return history

@@ -1,0 +1,88 @@
+"""Shows that each rule can fail, by altering a history that passes."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from history import Answer, Declaration, History, Reading, SensorHistory
+from rules import KEY_PERIOD_MS, check_history
+
+# A mutation alters one intact sensor's history and its final answer, whose rows are all verified.
+Mutation = Callable[[SensorHistory, Answer], object]
+
+
+def replace_first_row(answer: Answer, **fields: object) -> None:
+    answer.rows[0] = answer.rows[0]._replace(**fields)  # type: ignore[arg-type]
+
+
+def alter_reading(answer: Answer, **fields: object) -> Reading:
+    reading = answer.rows[0].reading._replace(**fields)  # type: ignore[arg-type]
+    replace_first_row(answer, reading=reading)
+    return reading
+
+
+def verify_forgery(sensor: SensorHistory, answer: Answer, theft_ms: int, **fields: object) -> None:
+    sensor.theft = (theft_ms, theft_ms)
+    sensor.forged[alter_reading(answer, **fields)] = answer.start_ms
+
+
+def ignore_declaration(sensor: SensorHistory, answer: Answer) -> None:
+    compromise_ms = answer.rows[-1].reading.timestamp_ms
+    sensor.declarations.append(Declaration(compromise_ms, answer.start_ms - 2, answer.start_ms - 1))
+
+
+MUTATIONS: list[tuple[str, str, Mutation]] = [
+    ("durability", "omit an acked reading", lambda _, a: a.rows.pop(0)),
+    ("authenticity", "change a value", lambda _, a: alter_reading(a, values=("-1",))),
+    ("authenticity", "change a timestamp", lambda _, a: alter_reading(a, timestamp_ms=1)),
+    ("authenticity", "change an index", lambda _, a: alter_reading(a, sensor_index=10**6)),
+    (
+        "forward_security",
+        "verify a rewritten reading",
+        lambda s, a: verify_forgery(s, a, a.start_ms, values=("-1",)),
+    ),
+    (
+        "forward_security",
+        "verify a new index in an erased key period",
+        lambda s, a: verify_forgery(s, a, a.start_ms + KEY_PERIOD_MS, sensor_index=10**6),
+    ),
+    ("ordering", "verify a fork", lambda s, a: verify_forgery(s, a, 0, values=("-1",))),
+    ("ordering", "reverse time", lambda s, a: verify_forgery(s, a, 0, sensor_index=10**6)),
+    ("taint", "ignore a declaration", ignore_declaration),
+    ("stability", "revert to pending", lambda _, a: replace_first_row(a, verdict="pending")),
+    ("stability", "raise received_at", lambda _, a: replace_first_row(a, received_at_ms=a.end_ms)),
+    ("soundness", "taint without cause", lambda _, a: replace_first_row(a, verdict="tainted")),
+    ("soundness", "invent a conflict", lambda _, a: replace_first_row(a, verdict="unverifiable")),
+    ("quorum", "answer without a quorum", lambda _, a: setattr(a, "is_cut_off", True)),
+    ("quorum", "ack without a quorum", lambda s, a: s.outages.append((0, a.end_ms))),
+    ("time_bounds", "backdate received_at", lambda _, a: replace_first_row(a, received_at_ms=1)),
+    ("shape", "repeat a row", lambda _, a: a.rows.append(a.rows[-1])),
+    ("liveness", "never ack", lambda s, _: s.acked.clear()),
+]
+
+
+def find_undetected_mutations(history: History) -> list[str]:
+    """Returns the descriptions of the mutations that their rule does not report."""
+    answers_by_sensor: dict[str, list[Answer]] = {}
+    for answer in history.read_answers():
+        answers_by_sensor.setdefault(answer.sensor, []).append(answer)
+    name, (*earlier_answers, final_answer) = next(
+        (name, answers)
+        for name, answers in answers_by_sensor.items()
+        if not history.sensors[name].theft
+        and not history.sensors[name].declarations
+        and len(answers[-1].rows) > 1
+        and any(a.rows[:1] == answers[-1].rows[:1] for a in answers[:-1])
+    )
+    original = history.sensors[name]
+
+    def list_violated_rules(mutation: Mutation) -> set[str]:
+        sensor = SensorHistory(dict(original.taken), acked=dict(original.acked))
+        rows = [row for row in final_answer.rows if row.verdict == "verified"]
+        answer = replace(final_answer, rows=rows)
+        mutation(sensor, answer)
+        altered = History({name: sensor}, lambda: [*earlier_answers, answer], [])
+        return set(check_history(altered).violations)
+
+    if rules := list_violated_rules(lambda _, __: None):
+        raise ValueError(f"the unaltered history of {name} violates {rules}")
+    return [text for rule, text, mutation in MUTATIONS if rule not in list_violated_rules(mutation)]

@@ -1,0 +1,238 @@
+"""Provisions a deployment, runs it under load and faults, and records what its clients see.
+
+It uses only the public commands and the HTTP API. `check.py DIRECTORY` checks the record.
+"""
+
+import argparse
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from clients import Clients
+from faults import FaultInjector
+from recorded_cluster import Cluster, fetch_sensors_by_cell, get_time_ms
+
+FIRST_PORT = 20_000
+FAST_PERIOD_MS = 1_000
+SETTLE_TIMEOUT_S = 90
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("directory", type=Path, help="receives the deployment and the record")
+    parser.add_argument("--binary", type=Path, default="target/release/pastnet", help="pastnet")
+    parser.add_argument("--stations", type=int, default=300, help="number of stations")
+    parser.add_argument("--sensors", type=int, default=40_000, help="ten take one reading a second")
+    parser.add_argument("--duration", type=float, default=240, help="seconds of load")
+    parser.add_argument("--seal-interval", default="30s", help="time between seals")
+    parser.add_argument("--fault-duration", type=float, default=12, help="seconds per round")
+    parser.add_argument("--readers", type=int, default=6, help="concurrent readers")
+    parser.add_argument(
+        "--provision",
+        metavar="IP,IP,...",
+        help="only provision, with the stations spread over these hosts and listed in hosts/IP",
+    )
+    parser.add_argument(
+        "--external",
+        action="store_true",
+        help="record against the running stations of --provision, and inject no station fault",
+    )
+    return parser.parse_args()
+
+
+def get_sensor_class(number: int) -> tuple[int, str]:
+    """Returns the sample period in milliseconds and the variables. 3% take 30% of the readings."""
+    position = number % 200
+    if position < 6:
+        return FAST_PERIOD_MS, "stage;discharge;temperature"
+    return (10_000, "moisture") if position < 135 else (60_000, "level;temperature")
+
+
+def provision_deployment(arguments: argparse.Namespace) -> None:
+    directory: Path = arguments.directory
+    directory.mkdir(parents=True)
+    sensor_rows = ["id,sample period,variables"]
+    for number in range(arguments.sensors):
+        period_ms, variables = get_sensor_class(number)
+        sensor_rows.append(f"sensor-{number},{period_ms}ms,{variables}")
+    (directory / "sensors.csv").write_text("\n".join(sensor_rows) + "\n")
+    stations_flag = f"--stations={arguments.stations}"
+    if arguments.provision:
+        hosts = arguments.provision.split(",")
+        station_rows = ["id,host"]
+        (directory / "hosts").mkdir()
+        for number in range(arguments.stations):
+            host = hosts[number % len(hosts)]
+            station_rows.append(f"station-{number},{host}:{FIRST_PORT + 2 * number}")
+            with (directory / "hosts" / host).open("a") as names:
+                print(f"station-{number}", file=names)
+        (directory / "stations.csv").write_text("\n".join(station_rows) + "\n")
+        stations_flag = "--stations-file=stations.csv"
+    flags = (
+        stations_flag,
+        "--sensors-file=sensors.csv",
+        f"--seal-interval={arguments.seal_interval}",
+    )
+    command = [arguments.binary, "init", "--deployment=deployment", *flags]
+    subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+
+
+class Workload:
+    """Each `run_*` method is one concurrent activity."""
+
+    def __init__(self, cluster: Cluster, arguments: argparse.Namespace) -> None:
+        self.cluster = cluster
+        self.arguments = arguments
+        status = cluster.get_status()
+        self.clients = Clients(cluster, status["gateway_url"], status["root_fingerprint"])
+        self.sensors_by_cell = fetch_sensors_by_cell(status["gateway_url"])
+        self.sensors = [name for names in self.sensors_by_cell.values() for name in names]
+        fast_sensors = [
+            name
+            for name in self.sensors
+            if get_sensor_class(int(name.removeprefix("sensor-")))[0] == FAST_PERIOD_MS
+        ]
+        random.shuffle(fast_sensors)
+        share = min(len(fast_sensors) // 3, 48)
+        self.stolen_sensors = fast_sensors[:share]
+        self.declared_sensors = fast_sensors[share : 2 * share]
+        self.frequently_read_sensors = fast_sensors[: 3 * share]
+        self.injector = FaultInjector(cluster, self.sensors_by_cell)
+        self.start_s = time.monotonic()
+        self.is_stopping = threading.Event()
+
+    def get_progress(self) -> float:
+        return float((time.monotonic() - self.start_s) / self.arguments.duration)
+
+    def wait_for_progress(self, progress: float) -> bool:
+        """Returns False if the run ends first."""
+        return not self.is_stopping.wait((progress - self.get_progress()) * self.arguments.duration)
+
+    def run_fleet(self) -> None:
+        """Runs all sensors, and kills and restarts them once."""
+        flags = "fleet", "--radio-loss=0.02", "--drain-timeout=180s", "--json"
+        fleet = self.cluster.start_sensors("fleet", self.cluster.deployment, *flags)
+        self.wait_for_progress(0.65)
+        fleet.kill()
+        fleet.wait()
+        self.cluster.record_event("fault", kind="kill_fleet")
+        # SIGKILL can interrupt the write of the last history line.
+        history_path = self.cluster.record_directory / "fleet.jsonl"
+        os.truncate(history_path, history_path.read_bytes().rfind(b"\n") + 1)
+        fleet = self.cluster.start_sensors("fleet", self.cluster.deployment, *flags)
+        self.wait_for_progress(1)
+        fleet.terminate()
+        if fleet.wait():
+            self.cluster.record_violation("liveness", f"`fleet` exited with {fleet.returncode}")
+        self.is_stopping.set()
+
+    def run_reader(self) -> None:
+        while not self.is_stopping.wait(0.05):
+            interface = random.choices(["query", "gateway", "exhibit"], [3, 16, 1])[0]
+            population = random.choice([self.frequently_read_sensors, self.sensors])
+            from_ms = to_ms = None
+            if random.random() < 0.3:
+                from_ms = get_time_ms() // 1000 * 1000 - random.randrange(120) * 1000
+                to_ms = from_ms + random.randrange(1, 90) * 1000
+            sensors = random.sample(population, random.choice([1, 1, 3]))
+            self.clients.read_rows(interface, sensors, from_ms, to_ms)
+
+    def run_cell_reader(self) -> None:
+        """Reads up to 1,000 sensors of one cell at a time."""
+        while not self.is_stopping.wait(1):
+            sensors = random.choice(list(self.sensors_by_cell.values()))
+            self.clients.read_rows("query", sensors[:1000])
+
+    def run_operator(self) -> None:
+        while not self.is_stopping.wait(2):
+            self.clients.declare_sensor(random.choice(self.declared_sensors))
+
+    def run_thief(self) -> None:
+        for number, progress in enumerate((0.1, 0.4, 0.75)):
+            if self.wait_for_progress(progress):
+                sensors = self.stolen_sensors[number::3]
+                self.clients.steal_sensors(sensors, FAST_PERIOD_MS, self.arguments.duration / 8)
+
+    def run_faults(self) -> None:
+        cells = list(self.injector.cells)
+        replaced_cells = random.sample(cells, min(2, len(cells) - 1) or 1)
+        blackout_progress = [0.4]
+        while self.get_progress() < 0.95 and not self.is_stopping.is_set():
+            is_blackout = bool(blackout_progress) and self.get_progress() > blackout_progress[0]
+            if is_blackout:
+                blackout_progress.pop()
+            self.injector.run_round(self.arguments.fault_duration, is_blackout)
+            if replaced_cells and self.injector.round_count % 2 == 0:
+                self.injector.replace_station(self.clients, replaced_cells.pop())
+
+    def run_activity(self, activity: Callable[[], None]) -> None:
+        try:
+            activity()
+        except BaseException:
+            self.is_stopping.set()
+            raise
+
+    def record_run(self) -> None:
+        activities = [self.run_fleet, self.run_cell_reader, self.run_operator, self.run_thief]
+        activities += [self.run_reader] * self.arguments.readers
+        if not self.arguments.external:
+            activities.append(self.run_faults)
+        with ThreadPoolExecutor(len(activities)) as executor:
+            try:
+                list(executor.map(self.run_activity, activities))
+            finally:
+                self.is_stopping.set()
+        self.injector.check_processes()
+        self.wait_for_verdicts()
+        self.clients.read_rows("query", [], is_final=True)
+        for exhibit in self.clients.exhibits[:20]:
+            self.clients.verify_exhibit(exhibit)
+        for path in (self.cluster.deployment / "run").rglob("*.log"):
+            if "panicked" in path.read_text():
+                self.cluster.record_violation("crash", f"{path} has a panic")
+
+    def wait_for_verdicts(self) -> None:
+        """Reads everything until no intact sensor has a pending row, or until the timeout."""
+        deadline_s = time.monotonic() + SETTLE_TIMEOUT_S
+        stolen_sensors = set(self.stolen_sensors)
+        while time.monotonic() < deadline_s:
+            time.sleep(6)
+            if self.clients.read_rows("query", []):
+                responses = (self.cluster.record_directory / "responses").glob("*.csv")
+                with max(responses, key=lambda path: int(path.name.split("-")[0])).open() as lines:
+                    pending_sensors = {line.split(",")[1] for line in lines if ",pending," in line}
+                if pending_sensors <= stolen_sensors:
+                    return
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    arguments.binary = arguments.binary.resolve()
+    arguments.directory = arguments.directory.resolve()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if not arguments.external:
+        provision_deployment(arguments)
+    if arguments.provision:
+        return
+    cluster = Cluster(arguments.binary, arguments.directory)
+    try:
+        result = cluster.run_command("up", "--timeout=120s")
+        if result.returncode:
+            raise RuntimeError(f"`up` failed: {result.stderr}")
+        Workload(cluster, arguments).record_run()
+    finally:
+        for child in cluster.children:
+            child.kill()
+        cluster.run_command("down")
+
+
+if __name__ == "__main__":
+    main()

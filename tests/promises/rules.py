@@ -1,0 +1,217 @@
+"""The promises of README.md, docs/threat-model.md and docs/querying.md as rules over a history."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from history import Answer, History, Reading, Row, SensorHistory
+
+CLOCK_TOLERANCE_MS = 2_000
+KEY_PERIOD_MS = 10_000
+# `received_at` is rounded down to a second.
+RECEIPT_SLACK_MS = CLOCK_TOLERANCE_MS + 1_000
+
+
+@dataclass
+class Report:
+    """`counts` says how often each rule had something to check."""
+
+    counts: Counter[str] = field(default_factory=Counter)
+    violations: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
+
+
+class Checker:
+    """Checks answers in the order in which they ended."""
+
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.report = Report()
+        # Per sensor and reading: when it was first reported verified, the `received_at` then, and
+        # the earliest compromise time that must never taint it.
+        self.verified: dict[str, dict[Reading, tuple[int, int, float]]] = defaultdict(dict)
+        self.finished_sensors: set[str] = set()
+
+    def add_violation(self, rule: str, answer: Answer, detail: str) -> None:
+        context = f"{answer.sensor} in {answer.source} ({answer.start_ms}..{answer.end_ms})"
+        self.report.violations[rule].append(f"{context}: {detail}")
+
+    def check_answer(self, answer: Answer) -> None:
+        sensor = self.history.sensors[answer.sensor]
+        self.report.counts["complete answers" if answer.is_complete else "incomplete answers"] += 1
+        self.report.counts["rows"] += len(answer.rows)
+        self.check_shape(answer)
+        self.check_quorum(answer)
+        compromise_ms = self.check_taint(answer, sensor)
+        for row in answer.rows:
+            if row.verdict == "verified":
+                self.check_verified_row(answer, sensor, row)
+            elif row.verdict == "unverifiable" and row.reading in sensor.taken:
+                is_conflict = row.reason == "conflict" and bool(sensor.forged)
+                is_unclocked = row.reason == "clock_unknown" and row.clock_error_ms is None
+                if not is_conflict and not is_unclocked:
+                    self.add_violation("soundness", answer, f"no cause for {row}")
+        if answer.is_complete:
+            self.check_completeness(answer, sensor)
+        if answer.is_final:
+            self.check_liveness(answer, sensor)
+        for row in answer.rows:
+            if row.verdict == "verified":
+                safe_ms = min(answer.end_ms + 1, compromise_ms)
+                first_report = (answer.end_ms, row.received_at_ms or 0, safe_ms)
+                self.verified[answer.sensor].setdefault(row.reading, first_report)
+
+    def check_shape(self, answer: Answer) -> None:
+        """Rows lie in the requested range, in index order, without duplicates."""
+        readings = [row.reading for row in answer.rows]
+        if len({(row.reading, row.clock_error_ms) for row in answer.rows}) != len(readings):
+            self.add_violation("shape", answer, "a reading appears twice")
+        if any(not answer.from_ms <= r.timestamp_ms < answer.to_ms for r in readings):
+            self.add_violation("shape", answer, "a row is outside the requested range")
+        indices = [row.reading.sensor_index for row in answer.rows if row.verdict == "verified"]
+        if indices != sorted(indices):
+            self.add_violation("shape", answer, "verified rows are not in index order")
+
+    def check_quorum(self, answer: Answer) -> None:
+        """A reader without a quorum reports failure, and no verdict but `pending`."""
+        if answer.is_cut_off:
+            self.report.counts["answers without a quorum"] += 1
+            if answer.is_complete or any(row.verdict != "pending" for row in answer.rows):
+                self.add_violation("quorum", answer, "success or a verdict without a quorum")
+
+    def check_taint(self, answer: Answer, sensor: SensorHistory) -> float:
+        """An acknowledged declaration applies to every later query, and nothing else taints.
+
+        Returns the earliest compromise time that was in force throughout the query.
+        """
+        certain_ms = possible_ms = math.inf
+        for declaration in sensor.declarations:
+            if (
+                declaration.start_ms <= answer.end_ms
+                and answer.start_ms <= declaration.withdrawn_ms
+            ):
+                possible_ms = min(possible_ms, declaration.compromise_ms)
+            is_acknowledged = declaration.acknowledged_ms < answer.start_ms
+            if is_acknowledged and answer.end_ms < declaration.withdrawing_ms:
+                certain_ms = min(certain_ms, declaration.compromise_ms)
+        for row in answer.rows:
+            latest_ms = max(row.reading.timestamp_ms, row.received_at_ms or 0)
+            if row.verdict == "tainted":
+                self.report.counts["tainted rows"] += 1
+                if latest_ms < possible_ms:
+                    self.add_violation("soundness", answer, f"no declaration taints {row}")
+            elif row.verdict == "verified":
+                forged_ms = sensor.forged.get(row.reading, 0)
+                if row.reading in sensor.taken:
+                    forged_ms = 0
+                if max(latest_ms, forged_ms - RECEIPT_SLACK_MS) >= certain_ms:
+                    self.add_violation("taint", answer, f"T = {certain_ms}, but {row}")
+            elif answer.is_complete and row.reading.timestamp_ms >= certain_ms:
+                self.add_violation("taint", answer, f"T = {certain_ms}, but {row}")
+        return certain_ms
+
+    def check_verified_row(self, answer: Answer, sensor: SensorHistory, row: Row) -> None:
+        """It was made with the sensor's keys, not backdated, and its time bounds are true."""
+        reading = row.reading
+        created_ms = sensor.taken.get(reading) or sensor.forged.get(reading)
+        if created_ms is None or (reading not in sensor.taken and sensor.theft is None):
+            self.add_violation("authenticity", answer, f"no holder of the keys made {row}")
+            return
+        if sensor.theft and reading not in sensor.taken:
+            theft_ms, last_sample_ms = sensor.theft
+            used_indices = (r.sensor_index for r, at_ms in sensor.taken.items() if at_ms < theft_ms)
+            is_backdated = reading.timestamp_ms // KEY_PERIOD_MS < last_sample_ms // KEY_PERIOD_MS
+            if is_backdated or reading.sensor_index <= max(used_indices, default=-1):
+                self.add_violation("forward_security", answer, f"stolen at {theft_ms}, but {row}")
+        if row.received_at_ms is None or row.clock_error_ms is None:
+            self.add_violation("time_bounds", answer, f"a bound is missing in {row}")
+        elif row.received_at_ms > answer.end_ms + CLOCK_TOLERANCE_MS:
+            self.add_violation("time_bounds", answer, f"received in the future: {row}")
+        elif row.received_at_ms < min(created_ms, reading.timestamp_ms) - RECEIPT_SLACK_MS:
+            self.add_violation("time_bounds", answer, f"created at {created_ms}, but {row}")
+        elif reading in sensor.taken and reading.timestamp_ms - row.clock_error_ms > created_ms:
+            self.add_violation("time_bounds", answer, f"taken by {created_ms}, but {row}")
+
+    def check_completeness(self, answer: Answer, sensor: SensorHistory) -> None:
+        """A successful answer has all that was acked, and keeps all that was verified."""
+        # A forgery can differ from a certified reading only in its clock error.
+        rows = {row.reading: row for row in answer.rows}
+        rows.update((row.reading, row) for row in answer.rows if row.received_at_ms)
+        from_ms, to_ms, start_ms = answer.from_ms, answer.to_ms, answer.start_ms
+        durability_count = stability_count = 0
+        for reading, acked_ms in sensor.acked.items():
+            if acked_ms < start_ms and from_ms <= reading.timestamp_ms < to_ms:
+                durability_count += 1
+                if reading not in rows:
+                    self.add_violation("durability", answer, f"no {reading}, acked at {acked_ms}")
+        for reading, (verified_ms, received_at_ms, safe_ms) in self.verified[answer.sensor].items():
+            if verified_ms >= start_ms or not from_ms <= reading.timestamp_ms < to_ms:
+                continue
+            stability_count += 1
+            row = rows.get(reading)
+            # `check_taint` tests that a taint has a cause, so a bound on `received_at` is enough.
+            if (
+                row is None
+                or row.verdict not in ("verified", "tainted")
+                or (row.received_at_ms or math.inf) >= safe_ms
+            ):
+                detail = f"{reading} was verified at {verified_ms}, received at {received_at_ms}"
+                self.add_violation("stability", answer, f"{detail}; now {row}")
+            elif (row.received_at_ms or 0) > received_at_ms:
+                self.report.counts["rows with a later received_at than at first"] += 1
+        self.report.counts["acked readings looked up"] += durability_count
+        self.report.counts["verified readings looked up again"] += stability_count
+
+    def check_liveness(self, answer: Answer, sensor: SensorHistory) -> None:
+        """After the faults, every reading of an intact sensor is acked and has its verdict."""
+        self.finished_sensors.add(answer.sensor)
+        self.report.counts.update(f"finally {row.verdict}" for row in answer.rows)
+        if not answer.is_complete:
+            self.add_violation("liveness", answer, "the final query failed")
+        elif sensor.can_finish and not sensor.theft:
+            decided = {row.reading for row in answer.rows if row.verdict != "pending"}
+            for reading in sensor.taken:
+                if reading not in decided or reading not in sensor.acked:
+                    self.add_violation("liveness", answer, f"{reading} is pending or unacked")
+
+    def check_sensor(self, name: str, sensor: SensorHistory) -> None:
+        """Applies the rules that span all answers."""
+        violations, verified = self.report.violations, self.verified[name]
+        for first, second in pairwise(sorted(verified)):
+            is_reversed = first.timestamp_ms > second.timestamp_ms
+            if is_reversed or first.sensor_index == second.sensor_index:
+                violations["ordering"].append(f"{name}: {first} and {second} were both verified")
+        for start_ms, end_ms in sensor.outages:
+            for reading, acked_ms in sensor.acked.items():
+                # A `taken` event precedes the first transmission, so the timestamp is compared
+                # only to exclude events that a restarted sensor repeats.
+                taken_ms = min(sensor.taken.get(reading, 0), reading.timestamp_ms)
+                if start_ms < taken_ms and acked_ms < end_ms:
+                    violations["quorum"].append(f"{name}: {reading} was acked without a quorum")
+        if sensor.taken and name not in self.finished_sensors:
+            violations["liveness"].append(f"{name} has no final answer")
+        forged = sensor.forged.keys() - sensor.taken.keys()
+        self.report.counts.update(
+            {
+                "taken": len(sensor.taken),
+                "acked": len(sensor.acked.keys() & sensor.taken.keys()),
+                "ever verified": len(verified),
+                "forged": len(forged),
+                "forged and ever verified": len(forged & verified.keys()),
+                "sensor declarations": len(sensor.declarations),
+            }
+        )
+
+
+def check_history(history: History) -> Report:
+    """Returns every violation in `history`. A history without a verified reading is one."""
+    checker = Checker(history)
+    for answer in history.read_answers():
+        checker.check_answer(answer)
+    for name, sensor in history.sensors.items():
+        checker.check_sensor(name, sensor)
+    for rule, detail in history.failures:
+        checker.report.violations[rule].append(detail)
+    if not checker.report.counts["ever verified"]:
+        checker.report.violations["liveness"].append("no reading was ever verified")
+    return checker.report
