@@ -350,3 +350,39 @@ fn evidence_gives_vouches_and_a_preview() {
         }
     );
 }
+
+/// Returns a cell in which three honest stations hold the certificates and two hostile ones deny them.
+fn create_cell_needing_write_back() -> MockCell {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    cell.set_behavior(0, Behavior::Omit);
+    cell.set_behavior(1, Behavior::Omit);
+    cell.stations[..5]
+        .iter_mut()
+        .for_each(|station| station.page_leaf_count = 100);
+    cell.stations[5..]
+        .iter_mut()
+        .for_each(|station| station.has_certificates = false);
+    cell
+}
+
+#[test]
+fn write_back_reaches_honest_stations_whose_summaries_are_shorter() {
+    assert_complete(
+        &create_cell_needing_write_back().read_all(),
+        READING_COUNT,
+        "short summaries",
+    );
+}
+
+#[test]
+fn write_back_that_no_quorum_lists_is_an_error() {
+    let mut cell = create_cell_needing_write_back();
+    cell.set_behavior(5, Behavior::Down);
+    cell.set_behavior(6, Behavior::Down);
+    let result = cell.read_all();
+    assert!(result.error.is_some());
+    assert_eq!(
+        result.list_readings().last().unwrap().verdict,
+        Verdict::NoQuorum
+    );
+}

@@ -42,7 +42,6 @@ pub(super) fn check_query(
         log,
         query,
         violations,
-        counts,
         compromise,
         is_cell_declared: declared_count > setup.k,
     };
@@ -63,7 +62,6 @@ struct QueryCheck<'a> {
     log: &'a mut SensorLog,
     query: &'a Query,
     violations: &'a mut Violations,
-    counts: &'a mut QueryCounts,
     compromise: CompromiseBounds,
     /// Whether more than `k` stations of the sensor's cell may be declared.
     is_cell_declared: bool,
@@ -360,10 +358,6 @@ impl QueryCheck<'_> {
                     Verdict::Verified | Verdict::Tainted => continue,
                     Verdict::Unverifiable if self.is_cell_declared => continue,
                     Verdict::Pending if !query.is_complete => continue,
-                    Verdict::Pending if !query.is_final => {
-                        self.counts.rows_pending_again += 1;
-                        continue;
-                    }
                     verdict => format!("{verdict:?} ({})", row.reason),
                 },
             };

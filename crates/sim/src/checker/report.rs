@@ -48,8 +48,6 @@ pub struct QueryCounts {
     pub incomplete: u64,
     pub cut_off: u64,
     pub rows: u64,
-    /// Rows of complete answers that were `pending` after they had been verified.
-    pub rows_pending_again: u64,
 }
 
 /// What became of the readings of a set of sensors.
@@ -280,7 +278,6 @@ impl fmt::Display for Report {
             incomplete,
             cut_off,
             rows,
-            rows_pending_again,
         } = self.queries;
         writeln!(
             formatter,
@@ -311,7 +308,7 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             formatter,
-            "queries               {total}, {incomplete} without a quorum, {cut_off} cut off; {rows} rows, {rows_pending_again} pending again"
+            "queries               {total}, {incomplete} without a quorum, {cut_off} cut off; {rows} rows"
         )?;
         for usage in &self.peak_usage {
             writeln!(

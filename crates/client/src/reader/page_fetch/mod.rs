@@ -220,6 +220,11 @@ impl PageFetch {
             if !self.has_exhausted_slots(session) {
                 return remainder;
             }
+            if self.is_write_back_open() {
+                // The next call continues, because one call can return only one remainder.
+                self.is_due(session, session.now_ms + 1);
+                return remainder.or_else(|| self.narrow_or_give_up(session));
+            }
         }
         self.mark_complete(session);
         remainder
@@ -348,9 +353,19 @@ impl PageFetch {
         self.evaluation = Some(evaluation);
     }
 
+    /// Returns whether fewer than `q` slots list a certificate that an earlier reader may have counted.
+    fn is_write_back_open(&self) -> bool {
+        let state = self.evaluation.as_ref().zip(self.write_back.as_ref());
+        state.is_some_and(|(evaluation, write_back)| {
+            !evaluation
+                .unstable_readings
+                .is_disjoint(&write_back.readings)
+        })
+    }
+
     /// Returns whether there is a quorum and no further response could improve a verdict.
     fn is_evaluation_final(&self, session: &Session) -> bool {
-        let (Some(evaluation), Some(write_back)) = (&self.evaluation, &self.write_back) else {
+        let (Some(evaluation), Some(_)) = (&self.evaluation, &self.write_back) else {
             return false;
         };
         let registry = session.get_registry();
@@ -362,9 +377,7 @@ impl PageFetch {
             .filter(|held| !registry.is_signature_declared(&held.summary.signature))
             .count();
         evaluation.has_quorum
-            && evaluation
-                .unstable_readings
-                .is_disjoint(&write_back.readings)
+            && !self.is_write_back_open()
             && !evaluation.lacks_undeclared_signers
             && (!session.keep_evidence
                 || undeclared_count > usize::from(registry.parameters().quorum.k))
@@ -376,18 +389,15 @@ impl PageFetch {
             .evaluation
             .as_ref()
             .filter(|evaluation| evaluation.has_quorum);
-        let Some((evaluation, write_back)) = evaluation.zip(self.write_back.as_ref()) else {
+        let Some(write_back) = evaluation.and(self.write_back.as_ref()) else {
             return false;
         };
-        // Giving up a write-back can show a once verified reading as pending, so it gets the time
-        // for its two requests. Undeclared signers are only awaited from stations that keep up.
-        let wait_ms = if evaluation
-            .unstable_readings
-            .is_disjoint(&write_back.readings)
-        {
-            UNDECLARED_SIGNER_HEDGE_DELAYS * self.get_hedge_delay_ms(session)
-        } else {
+        // Giving up a write-back loses the page's quorum, so it gets the time for its two
+        // requests. Undeclared signers are only awaited from stations that keep up.
+        let wait_ms = if self.is_write_back_open() {
             2 * session.options.request_timeout_ms
+        } else {
+            UNDECLARED_SIGNER_HEDGE_DELAYS * self.get_hedge_delay_ms(session)
         };
         let is_awaited = |slot: &Slot| {
             (!slot.is_idle() || slot.held.is_none()) && slot.failure_count < MAX_AWAITED_FAILURES

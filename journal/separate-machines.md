@@ -1,0 +1,20 @@
+# Fault runs on separate machines
+
+**Setup.** 300 stations on seven 2-core machines, sensors and readers on an eighth: 40,000 sensors, 4,000 uneven readings/s, 10%
+radio loss, five captured stations, ten stolen sensors, declarations and a withdrawal, for five minutes. From outside: power loss
+of one host, a 3:4 partition for 35 s, power loss of all hosts, a one-way partition, the readers cut off from four hosts, and
+another power loss. The hosts ran at 96 to 100% CPU.
+
+**First run: failed.** Four readings of one sensor had been verified and came back `pending (awaiting_witnesses)` from the final
+query, which claimed to be complete. They verified again minutes later, after a seal.
+
+**Cause** (inferred from the code, then reproduced against mock stations). The cell had two captured stations that injected junk
+and omitted rows. Three honest notaries listed the certificate. With the two hostile summaries they formed a quorum for the page,
+so the reader did not shorten it. The other two honest notaries held more junk, had ended their summaries earlier, and so never
+counted and never got the write-back. The reader then gave up silently.
+
+**Why no test had seen it.** The checker counted a verified reading that turned pending in a complete query, 45 times in this run,
+but reported it only in the final query. That tolerance is gone: any such row is a violation.
+
+**Fix.** While a write-back is open, the page shrinks to the longest shorter summary. If none is left, the page has no quorum and the
+query fails. Both cases have a test that fails on the old reader.
