@@ -2,17 +2,15 @@
 
 ## 30 bytes a frame, 180 readings in 4,096 bytes
 
-With varints a frame is 34 bytes. A relay can spool a frame for hours, so fields cannot be deltas
-against receiver state. Three changes gave 29.2:
+A relay can spool a frame for hours, so fields cannot be deltas against receiver state. With varints a
+frame is 34 bytes, given two savings: a single value has no channel count and its scale shares a byte
+with the clock class, and a first transmission is unique through its index, so only retransmissions
+carry the attempt counter.
 
-| Change | Gain |
-|---|---|
-| The grid's phase is a function of the sensor number, so a timestamp is a 28-bit tick and load is still spread over the period. With sensor, key epoch and index it packs into 10 bytes, and the payload length follows from the datagram's. | 5 bytes |
-| A first transmission is unique through its index, so only retransmissions carry the attempt counter. | 1 to 3 bytes |
-| A single value has no channel count, and its scale shares a byte with the clock class. | 3 bytes |
-
-The 34 bytes already include the last two. A sample period that is not a multiple of 5 s gets the
-34-byte form.
+The last 5 bytes come from making the grid's phase a function of the sensor number. A timestamp is
+then a 28-bit tick, and load is still spread over the period. With sensor, key epoch and index it
+packs into 10 bytes, and the payload length follows from the datagram's. A sample period that is not
+a multiple of 5 s gets the 34-byte form.
 
 Keys and accumulators take 1,064 bytes and everything else about 430, which leaves 2,600. A header
 byte in front of each buffered payload would give 171 readings. Storing the payload's first byte only
