@@ -85,6 +85,11 @@ impl<'a, W: Workload> Recorder<'a, W> {
             }
         }
         self.pending_values.clear();
+        self.flush_history()
+    }
+
+    /// Writes the reported events to the history file.
+    pub fn flush_history(&mut self) -> Result<()> {
         self.history.as_mut().map_or(Ok(()), History::flush)
     }
 }

@@ -335,6 +335,8 @@ impl<'a, W: Workload> Worker<'a, W> {
     }
 
     fn persist(&mut self) -> Result<()> {
+        // The new states lack the acked readings, so a later run could not repeat their events.
+        self.recorder.flush_history()?;
         let at_ms = get_wall_ms();
         for &position in &self.touched {
             let sensor = &mut self.devices[position].sensor;
