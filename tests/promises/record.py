@@ -192,6 +192,9 @@ class Workload:
                 self.is_stopping.set()
         self.injector.check_processes()
         self.wait_for_verdicts()
+        if not self.arguments.external:
+            # The final answer then comes from what the stations recover from their disks.
+            self.injector.run_round(1, is_blackout=True)
         self.clients.read_rows("query", [], is_final=True)
         for exhibit in self.clients.exhibits[:20]:
             self.clients.verify_exhibit(exhibit)
