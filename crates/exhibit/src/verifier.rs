@@ -35,7 +35,10 @@ pub fn verify_exhibit(
     let registry = decode_records(&read_file(directory, REGISTRY_FILE)?)
         .and_then(|records| Registry::from_records(fingerprint, records))
         .with_context(|| {
-            format!("{REGISTRY_FILE} is not a valid registry of root fingerprint {fingerprint}")
+            format!(
+                "{REGISTRY_FILE} is not a valid registry of root fingerprint {fingerprint} \
+                 (the fingerprint is wrong, or the exhibit is altered or of another deployment)"
+            )
         })?;
     let mut newer_registry = registry.clone();
     let new_records = newer_registry

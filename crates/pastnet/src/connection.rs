@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use pastnet_client::{Client, ClientError, Page, Query};
 use pastnet_deployment::Deployment;
 use pastnet_evidence::{Record, Registry, Scope};
@@ -68,6 +68,10 @@ impl Connection {
         self.find_in_registry(&format!("sensor {name:?}"), |registry| {
             registry.find_sensor(name)
         })
+        .map_err(|error| {
+            let hint = suggest_sensor(&self.client.get_registry(), name);
+            anyhow!("{error}{hint}")
+        })
     }
 
     /// Returns the station called `name`.
@@ -103,4 +107,24 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+/// Returns the end of an error message for `name`, which is not a sensor of `registry`.
+pub fn suggest_sensor(registry: &Registry, name: &str) -> String {
+    if registry.find_station(name).is_some() {
+        return "; it is a station".to_owned();
+    }
+    let site_sensors = registry.list_site_sensors(name);
+    if let Some(sensor) = site_sensors.last().and_then(|id| registry.get_sensor(*id)) {
+        return format!("; it is a site, with the sensor {:?}", sensor.name);
+    }
+    // A spreadsheet drops leading zeros, and people drop prefixes and letter case.
+    let lowercase_name = name.to_lowercase();
+    let list_names = || registry.list_sensors().map(|(_, sensor)| &sensor.name);
+    list_names()
+        .filter(|candidate| candidate.to_lowercase().ends_with(&lowercase_name))
+        .min_by_key(|candidate| candidate.len())
+        .or_else(|| list_names().next())
+        .map(|candidate| format!("; one known sensor is {candidate:?}"))
+        .unwrap_or_default()
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::Result;
 use pastnet_client::rows::format_timestamp;
 use pastnet_client::{Query, VerdictChanges};

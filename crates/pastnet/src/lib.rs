@@ -14,6 +14,7 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use clap::Parser;
+use pastnet_client::ClientError;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -44,6 +45,11 @@ pub fn run() -> ExitCode {
         Ok(exit_code) => exit_code,
         Err(error) => {
             eprintln!("error: {error:#}");
+            if matches!(error.downcast_ref(), Some(ClientError::NoQuorum { .. })) {
+                eprintln!(
+                    "`pastnet status` shows the stations; `pastnet up` starts the local ones."
+                );
+            }
             ExitCode::FAILURE
         }
     }

@@ -279,6 +279,20 @@ fn dead_station_is_exposed_from_its_last_signature() {
 }
 
 #[test]
+fn unknown_sensor_error_names_a_similar_identifier() {
+    let cluster = Cluster::start(7, 12, FAST_TESTIMONY);
+    for (name, expected) in [
+        ("1", r#"one known sensor is "sensor-1""#),
+        ("Sensor-11", r#"one known sensor is "sensor-11""#),
+        ("site-3", r#"it is a site, with the sensor "sensor-3""#),
+        ("station-1", "it is a station"),
+    ] {
+        let message = cluster.run_failing(&["query", "--sensor", name]);
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
 fn without_a_quorum_rows_are_pending_and_commands_fail() {
     let cluster = Cluster::start(7, 1, FAST_TESTIMONY);
     replay_values(&cluster, "sensor-0");

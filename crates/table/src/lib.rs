@@ -6,7 +6,8 @@
 
 mod split;
 
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 
 /// The header must be among this many leading non-empty rows.
 const MAX_HEADER_SEARCH_ROWS: usize = 1000;
@@ -14,11 +15,10 @@ const MAX_HEADER_SEARCH_ROWS: usize = 1000;
 /// A failure to read a table or to find one of its columns.
 #[derive(Debug, thiserror::Error)]
 pub enum TableError {
-    #[error("cannot read {} as UTF-8 text: {cause}", path.display())]
-    Read {
-        path: PathBuf,
-        cause: std::io::Error,
-    },
+    #[error("cannot read the file: {0}")]
+    Read(io::Error),
+    #[error("the file is not UTF-8 text; save it as \"CSV UTF-8\"")]
+    NotUtf8,
     #[error("the file is empty")]
     Empty,
     #[error("line {line}: a quoted field has no closing quote")]
@@ -86,9 +86,9 @@ pub struct Table {
 impl Table {
     /// Reads the UTF-8 file at `path` and calls [`Table::parse`].
     pub fn read(path: &Path, is_header: impl Fn(&Row) -> bool) -> Result<Self, TableError> {
-        let text = std::fs::read_to_string(path).map_err(|cause| TableError::Read {
-            path: path.to_owned(),
-            cause,
+        let text = std::fs::read_to_string(path).map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidData => TableError::NotUtf8,
+            _ => TableError::Read(error),
         })?;
         Self::parse(&text, is_header)
     }

@@ -61,7 +61,8 @@ impl ImportTable {
         self.columns.contains_key(&field) && self.table.header.contains_name(name)
     }
 
-    /// Describes which column supplies each field, so that an operator can spot a wrong match.
+    /// Describes which column supplies each field and which are ignored, so that an operator can
+    /// spot a wrong or missing match.
     pub fn describe_columns(&self) -> String {
         let describe = |(field, column): (&Field, &usize)| {
             format!(
@@ -71,7 +72,17 @@ impl ImportTable {
             )
         };
         let descriptions: Vec<String> = self.columns.iter().map(describe).collect();
-        format!("{}: {}", self.path.display(), descriptions.join(", "))
+        let description = format!("{}: {}", self.path.display(), descriptions.join(", "));
+        let header = &self.table.header;
+        let ignored_names: Vec<&str> = (0..header.count_fields())
+            .filter(|column| !self.columns.values().any(|used| used == column))
+            .map(|column| header.get_cell(column))
+            .filter(|name| !name.is_empty())
+            .collect();
+        if ignored_names.is_empty() {
+            return description;
+        }
+        format!("{description}\n  ignored columns (see --FIELD-column): {ignored_names:?}")
     }
 
     /// Returns one station per row, or an error that lists every bad row.

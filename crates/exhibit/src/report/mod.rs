@@ -88,6 +88,9 @@ fn describe_range(sensor: &SensorFindings) -> String {
     if sensor.complete_until_ms == sensor.to_ms {
         return interval;
     }
+    if sensor.complete_until_ms <= sensor.from_ms {
+        return format!("{interval}, which is after the as-of time, so no part of it is complete");
+    }
     format!(
         "{interval}, but complete only until {}",
         format_timestamp(sensor.complete_until_ms)

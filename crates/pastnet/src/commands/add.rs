@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::Context;
 use clap::ArgGroup;
 use pastnet_admin::{Addition, Session};

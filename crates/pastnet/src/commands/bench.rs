@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::{print, println};
 use anyhow::{Result, ensure};
 use pastnet_bench::{BenchOptions, Load, run_benchmark};
 use signal_hook::consts::{SIGINT, SIGTERM};

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::Result;
 use pastnet_deployment::Deployment;
 use pastnet_station::process::stop_services;

@@ -14,7 +14,7 @@ use pastnet_exhibit::{Findings, export_archived_exhibit, export_exhibit};
 use pastnet_protocol::SensorId;
 
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
-use crate::connection::Connection;
+use crate::connection::{Connection, suggest_sensor};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -54,11 +54,10 @@ impl Arguments {
     fn find_sensors(&self, registry: &Registry) -> Result<Vec<SensorId>> {
         let mut sensors = Vec::new();
         for name in &self.sensors {
-            sensors.push(
-                registry
-                    .find_sensor(name)
-                    .with_context(|| format!("sensor {name:?} is not in the registry"))?,
-            );
+            sensors.push(registry.find_sensor(name).with_context(|| {
+                let hint = suggest_sensor(registry, name);
+                format!("sensor {name:?} is not in the registry{hint}")
+            })?);
         }
         for site in &self.sites {
             let site_sensors = registry.list_site_sensors(site);

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, Result};
 use pastnet_deployment::Deployment;
 use pastnet_fleet::{Fleet, Pace, RunOptions};

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::println;
 use clap::ArgGroup;
 use pastnet_deployment::{Deployment, DeploymentSpec, PlanReport};
 use pastnet_evidence::Parameters;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use pastnet_admin::{KeyRole, Session, list_keys};
 use pastnet_deployment::Deployment;
 use pastnet_evidence::{Record, Scope};

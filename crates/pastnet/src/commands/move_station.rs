@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::process::ExitCode;
 
+use anstream::println;
 use pastnet_admin::Session;
 use pastnet_deployment::import::{derive_addresses, parse_address};
 use pastnet_deployment::{Deployment, StationAddresses};

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::println;
 use pastnet_admin::Session;
 use pastnet_deployment::Deployment;
 

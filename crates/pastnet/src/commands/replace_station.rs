@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anstream::println;
 use pastnet_admin::{NewStation, ReplacementOptions, Session};
 use pastnet_deployment::Deployment;
 use pastnet_deployment::import::{derive_addresses, parse_address};

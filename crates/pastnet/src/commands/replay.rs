@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use pastnet_client::Query;

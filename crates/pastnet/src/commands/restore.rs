@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
 use pastnet_admin::Session;

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use anstream::println;
 use anyhow::{Context, Result};
 use pastnet_sim::checker::{Report, check_history};
 use pastnet_sim::history::HistoryWriter;

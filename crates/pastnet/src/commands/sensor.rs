@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use pastnet_deployment::Deployment;
 use pastnet_fleet::Fleet;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anstream::{print, println};
 use anyhow::Result;
 use pastnet_client::Client;
 use pastnet_deployment::Deployment;

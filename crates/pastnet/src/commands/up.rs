@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::Result;
 use pastnet_deployment::Deployment;
 use pastnet_station::process::{Service, start_services};

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::{RootFingerprint, decode_records};
 use pastnet_exhibit::{VerifyOptions, verify_exhibit};
@@ -34,7 +34,8 @@ pub struct Arguments {
     /// Exhibit directory
     #[arg(value_name = "DIR")]
     directory: PathBuf,
-    /// Fingerprint of the root key, from a source other than the exhibit
+    /// Fingerprint of the root key, from a source other than the exhibit. The operator finds it
+    /// in `pastnet status` and as `root_fingerprint` in `deployment.toml`
     #[arg(long, value_name = "FINGERPRINT")]
     root: RootFingerprint,
     /// Reject the exhibit unless it includes this sensor (repeatable)
@@ -68,6 +69,11 @@ fn parse_file<T, E: Into<anyhow::Error>>(
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    ensure!(
+        arguments.directory.is_dir(),
+        "{} is not a directory; pass the exhibit's directory, unpacked if it is a ZIP file",
+        arguments.directory.display()
+    );
     let mut options = VerifyOptions::default();
     for path in &arguments.records {
         options

@@ -82,7 +82,9 @@ fn parse_id_prefix(text: &str) -> Result<String, String> {
     if !(MIN_ID_DIGITS..=64).contains(&text.len())
         || !text.bytes().all(|digit| digit.is_ascii_hexdigit())
     {
-        return Err(format!("expected {MIN_ID_DIGITS} to 64 hexadecimal digits"));
+        return Err(format!(
+            "expected a declaration's id from `pastnet log`: {MIN_ID_DIGITS} to 64 hexadecimal digits"
+        ));
     }
     Ok(text.to_ascii_lowercase())
 }
