@@ -76,6 +76,20 @@ impl PageEvaluation {
         }
     }
 
+    /// Returns, in ascending order, the readings that are verified or in [`Self::unstable_readings`].
+    pub(super) fn list_certified_readings(&self, selection: &Selection) -> Vec<ReadingKey> {
+        let sensors = selection.sensors.iter().zip(&self.sensors);
+        sensors
+            .flat_map(|(range, evaluation)| {
+                let certified = evaluation
+                    .readings
+                    .iter()
+                    .filter(|reading| reading.verdict == Verdict::Verified || is_unstable(reading));
+                certified.map(|reading| (range.sensor, reading.index, reading.timestamp_ms))
+            })
+            .collect()
+    }
+
     /// Returns the certificates of [`Self::unstable_readings`].
     pub(super) fn list_write_back_excerpts(
         &self,

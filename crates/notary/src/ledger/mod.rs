@@ -71,6 +71,8 @@ pub(crate) struct Counters {
     pub stored_blocks: u64,
     pub vouched_readings: u64,
     pub certified_readings: u64,
+    /// Entries of this station's own testimony that changed a row at an index that is not closed.
+    pub open_own_entries: u64,
     pub sealed_readings: u64,
     pub skipped_samples: u64,
 }

@@ -227,6 +227,8 @@ impl Ledger {
                 .last_index = row.index;
             let is_newly_certified = is_new && slot_count == quorum.size();
             effect.new_entry_count += usize::from(is_new);
+            self.counters.open_own_entries +=
+                u64::from(attester.is_own && series.closed.find(row.index).is_none());
             self.certified_count += usize::from(is_newly_certified);
             self.counters.certified_readings += u64::from(is_newly_certified);
             if is_newly_certified || vouch_flag != 0 {

@@ -293,6 +293,7 @@ impl Notary {
         {
             return Ok(false);
         }
+        let open_own_entries = self.ledger.counters.open_own_entries;
         let has_changed = match resolved {
             Some(leaves) => {
                 self.ledger
@@ -302,7 +303,8 @@ impl Notary {
         };
         if has_changed {
             // Own testimony is durable before anyone sees it, so a new one proves that the log lost it.
-            if attester.is_own && !self.is_caught_up() {
+            // That does not hold at a closed index, whose testimony was pruned on purpose.
+            if self.ledger.counters.open_own_entries > open_own_entries && !self.is_caught_up() {
                 self.mark_stale(shared)?;
             }
             let location = self.append_record(&LogRecord::Evidence(evidence));

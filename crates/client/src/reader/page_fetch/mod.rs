@@ -4,7 +4,6 @@ mod narrowing;
 mod no_quorum;
 mod requests;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pastnet_evidence::read::{Selection, SensorRange};
@@ -27,7 +26,9 @@ const UNDECLARED_SIGNER_HEDGE_DELAYS: u64 = 8;
 /// that an earlier reader saw as verified, so later ones need not be awaited.
 struct WriteBack {
     started_at_ms: u64,
-    readings: BTreeSet<ReadingKey>,
+    /// Ascending. Includes the readings that `q` slots listed, because a captured slot can omit one
+    /// from its next summary.
+    readings: Vec<ReadingKey>,
     excerpts: Vec<Excerpt>,
 }
 
@@ -346,7 +347,7 @@ impl PageFetch {
             let excerpts = evaluation.list_write_back_excerpts(&self.selection, &self.pool);
             self.write_back = Some(WriteBack {
                 started_at_ms: session.now_ms,
-                readings: evaluation.unstable_readings.clone(),
+                readings: evaluation.list_certified_readings(&self.selection),
                 excerpts,
             });
         }
@@ -357,9 +358,8 @@ impl PageFetch {
     fn is_write_back_open(&self) -> bool {
         let state = self.evaluation.as_ref().zip(self.write_back.as_ref());
         state.is_some_and(|(evaluation, write_back)| {
-            !evaluation
-                .unstable_readings
-                .is_disjoint(&write_back.readings)
+            let mut unstable_readings = evaluation.unstable_readings.iter();
+            unstable_readings.any(|key| write_back.readings.binary_search(key).is_ok())
         })
     }
 
