@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,7 +14,15 @@ from recorded_cluster import Cluster, get_time_ms
 
 # With f = 3 a cell tolerates two faulty stations, and a third ends its quorum.
 TOLERATED_COUNT = 2
-FAULT_KINDS = ["kill", "pause", "empty_disk", "old_disk", "corrupt_disk", "quorum_loss"]
+FAULT_KINDS = [
+    "kill",
+    "pause",
+    "empty_disk",
+    "old_disk",
+    "old_keys_and_disk",
+    "corrupt_disk",
+    "quorum_loss",
+]
 
 
 def signal_process(pid: int, signal_number: int) -> None:
@@ -86,30 +95,42 @@ class FaultInjector:
             if pid := self.stations[name]["pid"]:
                 os.kill(pid, signal.SIGCONT)
 
-    def get_data_directory(self, name: str) -> Path:
-        return Path(self.stations[name]["data_directory"])
+    def get_station_directory(self, name: str) -> Path:
+        return Path(self.stations[name]["data_directory"]).parent
 
     def take_snapshot(self, name: str, snapshot: Path) -> None:
         self.signal_stations([name], signal.SIGSTOP)
         try:
-            shutil.copytree(self.get_data_directory(name), snapshot)
+            shutil.copytree(self.get_station_directory(name), snapshot)
         finally:
             self.resume_stations([name])
 
     def damage_disk(self, name: str, kind: str) -> str:
-        """Kills the station and alters its data directory. Returns a description."""
-        data_directory = self.get_data_directory(name)
+        """Kills the station and alters its files. Returns a description."""
+        directory = self.get_station_directory(name)
         snapshot = self.cluster.directory / "snapshots" / name
-        if kind == "old_disk" and not snapshot.exists():
+        if kind.startswith("old_") and not snapshot.exists():
             self.take_snapshot(name, snapshot)
             time.sleep(random.uniform(0.2, 2))
         self.signal_stations([name], signal.SIGKILL)
         if kind == "corrupt_disk":
-            return corrupt_file(data_directory)
-        shutil.rmtree(data_directory)
-        if kind == "old_disk":
-            snapshot.rename(data_directory)
+            return corrupt_file(directory / "data")
+        for part in ("data", "keys") if kind == "old_keys_and_disk" else ("data",):
+            shutil.rmtree(directory / part)
+            if kind.startswith("old_"):
+                (snapshot / part).rename(directory / part)
+        if kind.startswith("old_"):
+            shutil.rmtree(snapshot)
         return kind
+
+    def interrupt_recovery(self, name: str) -> None:
+        """Starts the station, and kills it again at about the time of its catch-up."""
+        directory = self.get_station_directory(name)
+        with (self.cluster.deployment / "run" / f"{name}-interrupted.log").open("ab") as log:
+            command = [str(self.cluster.binary), "station", f"--directory={directory}"]
+            with subprocess.Popen(command, stdout=log, stderr=log) as process:
+                time.sleep(0.02 * 50 ** random.random())
+                process.kill()
 
     def inject_fault(self, cell: int, duration_s: float) -> None:
         kind = FAULT_KINDS[(cell + self.round_count) % len(FAULT_KINDS)]
@@ -118,7 +139,7 @@ class FaultInjector:
         if kind == "corrupt_disk":
             # Corruption can stay undetected until a scrub, so it always affects the same slots.
             names = members[:TOLERATED_COUNT]
-        elif kind == "old_disk":
+        elif kind.startswith("old_"):
             # One snapshot is as old as the run or the previous rollback, and one is seconds old.
             names = [members[-1], random.choice(members[:-1])]
         if not (self.cluster.directory / "snapshots" / members[-1]).exists():
@@ -128,6 +149,7 @@ class FaultInjector:
         details = []
         if kind.endswith("_disk"):
             details = [self.damage_disk(name, kind) for name in names]
+            self.interrupt_recovery(names[0])
         else:
             self.signal_stations(names, signal.SIGSTOP if is_paused else signal.SIGKILL)
         start_ms = get_time_ms()

@@ -88,6 +88,8 @@ class History:
     read_answers: Callable[[], Iterable[Answer]]
     # Pairs of rule and detail that answers cannot show, such as a rejected exhibit.
     failures: list[tuple[str, str]]
+    # Whether outages can fill a sensor's buffer, so that it evicts readings with custody receipts.
+    allows_eviction: bool = False
 
 
 def read_events(path: Path, skipped_prefix: str = "\0") -> Iterator[Event]:
@@ -227,6 +229,6 @@ def load_scenario_history(path: Path) -> History:
                     rows=[parse_row(row) for row in query["rows"]],
                 )
 
-    history = History(defaultdict(SensorHistory), read_answers, [])
+    history = History(defaultdict(SensorHistory), read_answers, [], allows_eviction=True)
     load_events(read_events(path, '{"event":"query"'), history)
     return history

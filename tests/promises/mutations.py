@@ -25,6 +25,10 @@ def verify_forgery(sensor: SensorHistory, answer: Answer, theft_ms: int, **field
     sensor.forged[alter_reading(answer, **fields)] = answer.start_ms
 
 
+def invent_conflict(_: SensorHistory, answer: Answer) -> None:
+    replace_first_row(answer, verdict="unverifiable", reason="conflict", received_at_ms=None)
+
+
 def ignore_declaration(sensor: SensorHistory, answer: Answer) -> None:
     compromise_ms = answer.rows[-1].reading.timestamp_ms
     sensor.declarations.append(Declaration(compromise_ms, answer.start_ms - 2, answer.start_ms - 1))
@@ -51,7 +55,7 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("stability", "revert to pending", lambda _, a: replace_first_row(a, verdict="pending")),
     ("stability", "raise received_at", lambda _, a: replace_first_row(a, received_at_ms=a.end_ms)),
     ("soundness", "taint without cause", lambda _, a: replace_first_row(a, verdict="tainted")),
-    ("soundness", "invent a conflict", lambda _, a: replace_first_row(a, verdict="unverifiable")),
+    ("soundness", "invent a conflict", invent_conflict),
     ("quorum", "answer without a quorum", lambda _, a: setattr(a, "is_cut_off", True)),
     ("quorum", "ack without a quorum", lambda s, a: s.outages.append((0, a.end_ms))),
     ("time_bounds", "backdate received_at", lambda _, a: replace_first_row(a, received_at_ms=1)),

@@ -9,6 +9,7 @@ from history import Answer, History, Reading, Row, SensorHistory
 
 CLOCK_TOLERANCE_MS = 2_000
 KEY_PERIOD_MS = 10_000
+MAX_WINDOW_LENGTH = 7
 # `received_at` is rounded down to a second.
 RECEIPT_SLACK_MS = CLOCK_TOLERANCE_MS + 1_000
 
@@ -47,7 +48,11 @@ class Checker:
             if row.verdict == "verified":
                 self.check_verified_row(answer, sensor, row)
             elif row.verdict == "unverifiable" and row.reading in sensor.taken:
-                is_conflict = row.reason == "conflict" and bool(sensor.forged)
+                # A captured station can add a copy that differs only in its clock error or its
+                # count of skipped samples. The genuine reading must then be certified beside it.
+                is_copy = any(r.reading == row.reading and r.received_at_ms for r in answer.rows)
+                is_copy = is_copy and row.received_at_ms is None
+                is_conflict = row.reason == "conflict" and (is_copy or sensor.theft is not None)
                 is_unclocked = row.reason == "clock_unknown" and row.clock_error_ms is None
                 if not is_conflict and not is_unclocked:
                     self.add_violation("soundness", answer, f"no cause for {row}")
@@ -64,8 +69,9 @@ class Checker:
     def check_shape(self, answer: Answer) -> None:
         """Rows lie in the requested range, in index order, without duplicates."""
         readings = [row.reading for row in answer.rows]
-        if len({(row.reading, row.clock_error_ms) for row in answer.rows}) != len(readings):
-            self.add_violation("shape", answer, "a reading appears twice")
+        certified = [row.reading for row in answer.rows if row.received_at_ms]
+        if len(set(certified)) != len(certified):
+            self.add_violation("shape", answer, "a certified reading appears twice")
         if any(not answer.from_ms <= r.timestamp_ms < answer.to_ms for r in readings):
             self.add_violation("shape", answer, "a row is outside the requested range")
         indices = [row.reading.sensor_index for row in answer.rows if row.verdict == "verified"]
@@ -163,16 +169,28 @@ class Checker:
         self.report.counts["verified readings looked up again"] += stability_count
 
     def check_liveness(self, answer: Answer, sensor: SensorHistory) -> None:
-        """After the faults, every reading of an intact sensor is acked and has its verdict."""
+        """After the faults, every reading of an intact sensor is acked and has its verdict.
+
+        If the history allows eviction, an unacked reading may be lost, with its window's verdicts.
+        """
         self.finished_sensors.add(answer.sensor)
         self.report.counts.update(f"finally {row.verdict}" for row in answer.rows)
         if not answer.is_complete:
             self.add_violation("liveness", answer, "the final query failed")
         elif sensor.can_finish and not sensor.theft:
             decided = {row.reading for row in answer.rows if row.verdict != "pending"}
+            lost = sensor.taken.keys() - {row.reading for row in answer.rows}
             for reading in sensor.taken:
-                if reading not in decided or reading not in sensor.acked:
+                if reading in decided and reading in sensor.acked:
+                    continue
+                distances = (abs(other.sensor_index - reading.sensor_index) for other in lost)
+                is_near_loss = any(distance < MAX_WINDOW_LENGTH for distance in distances)
+                if not self.history.allows_eviction or not (reading in decided or is_near_loss):
                     self.add_violation("liveness", answer, f"{reading} is pending or unacked")
+                elif reading in decided:
+                    self.report.counts["evicted and delivered"] += 1
+                else:
+                    self.report.counts["lost" if reading in lost else "pending beside a loss"] += 1
 
     def check_sensor(self, name: str, sensor: SensorHistory) -> None:
         """Applies the rules that span all answers."""
