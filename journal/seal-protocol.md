@@ -30,7 +30,10 @@ proposals. Overlap costs only space, so there are no locks.
 ## Found by tests and review
 
 - An interval's turns first ended when a seal took more readings than it left. With 5 s intervals, testimony arrives in the same tick
-  as the seal, and 66 intervals gave 78 to 80 seals. The rule is now the signers' own acceptance rule.
+  as the seal, and 66 intervals gave 78 to 80 seals. Applying the signers' acceptance rule when the seal is stored
+  still gave 70 to 76, because that testimony had arrived by then. Keeping the result of the check itself gives 65.
+- A notary that copied a year of seals to an empty disk peaked at 69 MB: each seal left open windows, which are evaluated only after
+  catch-up. Pruning now drops them, and the peak is 17 MB. The copy took 69 and 140 s in two runs on a loaded machine.
 - A proposal was decoded without a limit once it had `q` signatures. A captured slot could replay a sealed statement over a body that
   is costly to decode. All decoding now shares one allowance per slot.
 - Restoring a cell failed for every seal of the present key period, because the recovery record listed no roots when no member
