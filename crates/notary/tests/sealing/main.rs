@@ -161,9 +161,16 @@ fn unsealed_storage_is_flat_over_sixty_intervals_with_and_without_an_absent_nota
 
 #[test]
 fn power_loss_at_each_disk_call_of_a_seal_loses_nothing() {
+    // Runs are deterministic, so one of them finds the 100 ms step in which the first seal is stored.
+    let (mut probe, mut sealed_ms) = (start_cell(), 0);
+    while probe.list_segments(3).is_empty() {
+        assert!(sealed_ms < INTERVAL_MS + 1000, "the first seal is late");
+        probe.run_for(100);
+        sealed_ms += 100;
+    }
     let start_before_seal = || {
         let mut cell = start_cell();
-        cell.run_for(INTERVAL_MS - 100);
+        cell.run_for(sealed_ms - 100);
         cell
     };
     let mut reference = start_before_seal();
