@@ -43,6 +43,9 @@ Once `pending` after `verified` was a violation, 15 of 2,564 seeds failed.
 
 The same 4,000 seeds then passed. The second defect needed no lost disk, and appeared once in more than 20,000 seeds.
 
+Of the next 12,000 seeds one failed. Two stations with different wrong clocks and a captured one formed a read quorum, and fresh readings were
+reported `expired`. A summary now states an unconfirmed clock's time no later than the last confirmed time plus the time elapsed.
+
 ## Slow relays set the ack latency
 
 With a 100 ms backhaul and two slow stations per cell, the ack p99 was 5.3 s. A timeout backed a slow relay off, but its late ack was valid

@@ -116,12 +116,15 @@ impl KeyStore {
         self.evolve_signer(now)
     }
 
+    /// Returns a lower bound on the true time: the last confirmed time plus the time elapsed since.
+    pub fn get_trusted_time_ms(&self, now: Now) -> u64 {
+        self.trusted_time.wall_ms + (now.monotonic_ms - self.trusted_time.monotonic_ms)
+    }
+
     /// Erases the keys of the periods that have ended by elapsed time since the last confirmed one.
     /// Evolution is irreversible, so it never follows an unconfirmed wall clock.
     pub fn evolve_signer(&mut self, now: Now) -> Result<()> {
-        let period = get_key_period(
-            self.trusted_time.wall_ms + (now.monotonic_ms - self.trusted_time.monotonic_ms),
-        );
+        let period = get_key_period(self.get_trusted_time_ms(now));
         if period > self.signer.period() {
             self.signer
                 .evolve_to(period)

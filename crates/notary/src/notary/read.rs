@@ -118,10 +118,19 @@ impl Notary {
         let record_ids = shared
             .registry()
             .list_relevant_record_ids(self.cell, &sensors);
+        // Readers expire readings by this time, so an unconfirmed clock must not advance it.
+        let as_of_ms = if self.is_ready(shared.now) {
+            shared.now.wall_ms
+        } else {
+            shared
+                .now
+                .wall_ms
+                .min(shared.keys.get_trusted_time_ms(shared.now))
+        };
         let body = SummaryBody {
             nonce,
             selection,
-            as_of_ms: shared.now.wall_ms,
+            as_of_ms,
             complete,
             record_ids,
             listings,
