@@ -23,8 +23,10 @@ pub struct Audit {
     pub verified: u64,
     /// Returned as taken, with another verdict.
     pub unverified: u64,
-    /// Acked and not returned.
+    /// Acked, and omitted by a read that had a quorum.
     pub lost: u64,
+    /// Acked, and not returned because the reads failed.
+    pub unread: u64,
     /// Returned and never taken, returned with other contents, or returned twice.
     pub wrong: u64,
     pub duration_s: f64,
@@ -35,6 +37,7 @@ impl Audit {
         self.verified += other.verified;
         self.unverified += other.unverified;
         self.lost += other.lost;
+        self.unread += other.unread;
         self.wrong += other.wrong;
     }
 }
@@ -128,10 +131,13 @@ async fn audit_cell(client: Client, mut records: BTreeMap<SensorId, SensorRecord
             }
         }
         for (sensor, audit) in audits {
-            let counts = audit.finish(&records[&sensor]);
+            let mut counts = audit.finish(&records[&sensor]);
             // A wrong reading, or one that a successful read omits, is final.
             let is_final = counts.wrong > 0 || (counts.lost > 0 && !has_failed);
             if is_final || counts.unverified + counts.lost == 0 || read_count == MAX_READ_COUNT {
+                if has_failed {
+                    counts.unread = std::mem::take(&mut counts.lost);
+                }
                 total.add_counts(&counts);
                 records.remove(&sensor);
             }
@@ -188,7 +194,7 @@ mod tests {
             unverified: 1,
             lost: 3,
             wrong: 4,
-            duration_s: 0.0,
+            ..Audit::default()
         };
         assert_eq!(audit.finish(&record), expected);
     }

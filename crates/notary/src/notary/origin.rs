@@ -19,6 +19,12 @@ pub const MAX_BATCH_FRAMES: usize = 4096;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// Frame bytes that may await a quorum. Further frames are dropped, and their sensors retry.
 const MAX_PENDING_BYTES: usize = 8 << 20;
+/// Of those, the bytes in batches that fewer than `q` slots have answered. More would only lengthen
+/// the peers' queues, until batches time out and heartbeats starve. See `journal/runtime.md`.
+const MAX_UNANSWERED_BYTES: usize = 1 << 20;
+/// The limit while the oldest of those batches is older than [`CONGESTION_DELAY_MS`].
+const MAX_CONGESTED_BYTES: usize = 64 << 10;
+const CONGESTION_DELAY_MS: u64 = 700;
 /// How long a frame that asks for individual shares, or excludes slots, waits for more than `q`.
 const EXTRA_SHARE_WAIT_MS: u64 = 500;
 const BATCH_TIMEOUT_MS: u64 = 5000;
@@ -71,6 +77,23 @@ impl Origin {
         self.flush_ms.min(self.review_ms)
     }
 
+    /// Returns false while the cell is so far behind that a further frame must be dropped.
+    fn has_capacity(&self, quorum_size: usize, now_ms: u64) -> bool {
+        if self.pending_bytes < MAX_CONGESTED_BYTES {
+            return true;
+        }
+        let batches = self.batches.iter().flatten();
+        let mut unanswered = batches
+            .filter(|batch| batch.responses.len() < quorum_size)
+            .peekable();
+        let limit = match unanswered.peek() {
+            Some(oldest) if now_ms - oldest.sent_ms >= CONGESTION_DELAY_MS => MAX_CONGESTED_BYTES,
+            _ => MAX_UNANSWERED_BYTES,
+        };
+        self.pending_bytes < MAX_PENDING_BYTES
+            && unanswered.map(|batch| batch.frames.len()).sum::<usize>() < limit
+    }
+
     fn finish_batch(&mut self, position: usize) {
         if let Some(batch) = self.batches[position].take() {
             self.pending_bytes -= batch.frames.len();
@@ -101,6 +124,13 @@ impl Notary {
                 .outbox
                 .send(relay, &PeerMessage::Downlink { token, datagram });
         }
+        if !self
+            .origin
+            .has_capacity(self.ledger.rules.quorum.size(), shared.now.monotonic_ms)
+        {
+            self.counters.refused_frames += 1;
+            return;
+        }
         // An unknown sensor may be one whose record has not arrived, so its frame is not rejected.
         let Some(series) = self.ledger.get_series(frame.sensor()) else {
             return;
@@ -115,10 +145,6 @@ impl Notary {
             return shared.outbox.send(relay, &PeerMessage::Rejected { token });
         }
         let (origin, tuning, now) = (&mut self.origin, &shared.tuning, shared.now);
-        if origin.pending_bytes >= MAX_PENDING_BYTES {
-            self.counters.refused_frames += 1;
-            return;
-        }
         if origin.routes.is_empty() {
             origin.flush_ms =
                 now.monotonic_ms + tuning.compute_window_delay_ms(self.cell, now.wall_ms);

@@ -175,13 +175,15 @@ fn power_loss_at_each_disk_call_of_a_seal_loses_nothing() {
     };
     let mut reference = start_before_seal();
     let first_call = reference.stations[3].data.get_call_count();
-    reference.run_for(100);
+    // The seal starts at the end of the first batch window of the next interval.
+    let seal_delay_ms = 100 + pastnet_notary::Tuning::default().batch_window_ms;
+    reference.run_for(seal_delay_ms);
     assert_eq!(reference.list_segments(3).len(), 1);
     for call in 0..reference.stations[3].data.get_call_count() - first_call {
         let mut cell = start_before_seal();
         let (acked_count, data) = (cell.acked_count, cell.stations[3].data.clone());
         data.fail_calls_after(call);
-        cell.run_for(100);
+        cell.run_for(seal_delay_ms);
         data.clear_faults();
         // The process restarts first, on whatever the page cache holds, and loses power after that.
         cell.filter = Box::new(|sender, receiver, _| sender != 3 && receiver != 3);
