@@ -32,7 +32,7 @@ can be made to mean.
 | E2 | The keys of `q` retired stations gave an emptied exhibit exit code 0, even with the current registry. | Summaries under retired keys do not prove completeness | Case `emptied-by-retired-stations` |
 | E3 | A page boundary between the two sides of a fork showed both as verified, in a dishonest cell. | Verified indices must ascend across pages | Case `conflict-across-pages` |
 | E4 | Genuine summaries from before a day, placed between fresh pages, made that day a proven gap. No key was needed. | Each sensor has a "complete until" time, where the gap search ends | `early_summaries_prove_no_gap_and_fail_the_required_coverage` |
-| O1 | A captured station could block its own replacement by signing more statements than the command would download. | The list is capped, seals first | `flood_from_one_source_does_not_displace_a_root_that_several_hold` |
+| O1 | A captured station could block its own replacement by signing more statements than the command would download. | The list is capped, seals first | `floods_do_not_displace_corroborated_roots` |
 | O2 | Revoking an operator key retained records by their date, which the thief chooses. | The command lists the records and takes `--void` | |
 
 The tests of N1 to N4 failed before their fixes. The others were found by reading, and their tests came with the fixes.
@@ -61,6 +61,17 @@ exit code 3 for an exhibit made in the last hour before three of its five signer
   one epoch, and TLS resumption is off.
 - Erasure: chain states are overwritten in place and zeroized on drop, the previous signer file and sensor state are
   overwritten, and the systemd unit disables core dumps and swap. Hash states on the stack are not erased.
+
+## Fuzzing
+
+No target found a crash. The parser targets ran for 200 s each: 39 million inputs for `radio`, 13 million for `backhaul`,
+4 million for `segment`, 2.7 million for `secret_state`, 1.8 million for `exhibit` and 200,000 for `log`. `node` ran 13,600 action
+sequences in its final form, on six processes for 240 s. It starts seven nodes for each input, so it manages about ten a second.
+
+Its first versions looked clean and tested little. libFuzzer's length control kept inputs at 6 bytes, and zero bytes, the most
+common, meant an invalid payload sent to no station. A planted panic, on testimony for index 2^32 - 1, showed this: three runs
+of 100 s missed it, the last of them after those corrections. The corpus of the 240 s run does trigger it. So the 10 s run in CI
+shows only that `node` works, and a real search needs many minutes.
 
 ## Left as limits
 
