@@ -41,6 +41,10 @@ A page that was fetched ahead can wait behind a slow pipe for minutes, and would
   verified reading could have shown as pending. Found by rereading; the slow-link test now includes a write-back.
 - **Waiting for every write-back.** Under ingest each new summary has new certificates that too few stations list. Only those seen at the
   first quorum are awaited: they include all that an earlier reader can have seen as verified.
+- **Completing a page after a write-back that did not finish.** It showed a once verified reading as `pending` in a query that exited 0. The
+  mock tests missed it, and a run on separate machines with two captured stations found it. Such a page is now narrowed or has no quorum.
+  The simulator then found a second path: a captured slot lists a certificate and omits it from its next summary. Every reading that was
+  certified at the first quorum is now awaited, not only those that too few slots listed.
 - **Expecting row formatting to dominate.** For a sensor-year (3,153,600 rows, 5.6 CPU-s), 60% was Ed25519, since each hourly seal has its
   own keys. CSV formatting was about 5%.
 
