@@ -1,0 +1,90 @@
+# The independent promise check
+
+The simulator's checker was written together with its workloads, and drives the library. So a separate model instance, which had
+written none of the system, listed the promises from the brief, the README and `docs/`, and wrote `tests/promises/`. It uses only
+the public commands and the HTTP API. Of the simulator it read only the history format, to check hostile runs too.
+
+## Promises and rules
+
+| Promise | Rule |
+|---|---|
+| An acked reading survives crashes, restarts, lost disks and the loss of all stations at once | `durability`: every successful answer has every reading acked before it began, thieves' included |
+| A verified reading has exactly the sensor's index, timestamp and values | `authenticity` |
+| Stolen state rewrites nothing, and dates nothing in an erased key period | `forward_security` |
+| Verified indices increase and timestamps never decrease, over all readers and all time | `ordering` |
+| A declaration taints from T on | `taint`, with no delay allowed, as `docs/querying.md` states; the brief allows 60 s |
+| A reading verified before T stays verified, through seals, repair and replacement | `stability` |
+| A verdict may be pending but is never wrong | `quorum`: no success, verdict or ack without one; `soundness`: every taint and conflict has a cause |
+| `received_at` and `clock_error_ms` are true bounds | `time_bounds`; one side only for the clock error |
+| Rows are in range and in index order | `shape` |
+| Stations catch up unaided, and every reading gets its verdict | `liveness`, `crash` |
+| The gateway and exhibits give the rows of `query`; an exhibit verifies, also after replacements | All rules apply to all three; `exhibit` |
+
+Not checked here: forward security of station keys, secrecy of witnesses, bounded memory, latency, SensorThings, Parquet, the
+archive, and `recover-cell`. SIGKILL keeps unsynced writes, and the recorder cuts no link, so power loss and partitions come only
+from the scenario. Its thieves run unmodified copies, which fork but do not backdate; backdating comes from the scenario too.
+
+## Method
+
+`record.py` runs 300 stations and 40,000 sensors for 240 s at 4,000 readings/s, 30% of them from 3% of the sensors, with 2% radio
+loss and a seal every 30 s. In each round every cell suffers one fault: two stations are killed, paused, emptied, rolled back or
+corrupted, or three are stopped. Once all stations are killed before the faulty ones have recovered, and once the fleet is killed.
+Two stations are declared and replaced while another member is dead. 48 sensors are copied and run beside the original.
+Later runs also roll back `keys/` with `data/`, kill stations during catch-up, and restart all before the final query.
+
+`check.py --mutations` alters a passing record in 18 ways, and requires the matching rule to report each.
+
+## Runs
+
+All on one 32-core virtual machine shared with other work, pinned to 8 cores.
+
+| | First | Repeat, `5ade33d` | Final, `f79a209` | First hostile | Final hostile, `f79a209` |
+|---|---|---|---|---|---|
+| Cell faults | 294 | 462 | 378 | scenario | scenario |
+| Readings taken | 938,588 | 945,040 | 934,946 | 941,840 | 964,053 |
+| Readings acked | 938,561 | 945,040 | 934,946 | 936,589 | 964,025 |
+| Rows checked | 3,889,011 | 3,723,970 | 3,488,943 | 9,650,899 | 8,470,243 |
+| Lookups of acked readings | 3,841,043 | 3,681,199 | 3,464,559 | 5,884,518 | 6,011,824 |
+| Lookups of verified readings | 2,578,541 | 2,406,097 | 2,216,395 | 4,527,930 | 3,448,394 |
+| Answers for one sensor, without a quorum | 5,170 | 4,246 | 4,486 | 18,563 | 15,020 |
+| Sensor declarations | 86 | 86 | 84 | 106 | 106 |
+| Forged readings | 3,627 | 5,319 | 3,331 | 4,496 | 6,741 |
+| Of those, verified while undeclared | 1,843 | 3,199 | 1,784 | 2,679 | 3,903 |
+| Exhibits verified | 266 | 290 | 237 | none | none |
+| Violations | 27, `liveness` | 0 | 0 | 0 under the present rules | 0 |
+
+The hostile runs are `check.py` over the history of `scenarios/basin-everything.toml`. Under the first rules, the first one had
+378 `soundness`, 115 `shape` and 5,034 `liveness` reports; the findings explain them. Its jams, partitions and blackout left 81.6%
+of honest readings verified within 60 s, and 92.1% in the final run.
+
+A denser run, with 98 stations, 8,000 sensors, 322 cell faults in 150 s and a seal every 4 s, took 119,417 readings and had no
+violation. `.ci/checks/promises.sh` runs 21 stations, and took 85 s on 2 cores.
+
+## Findings
+
+| Finding | Evidence | Change |
+|---|---|---|
+| `fleet` lost `acked` events when killed: it stored the state, which lacks acked readings, before it wrote the history | First run: 27 readings of 3 sensors were never reported acked | The history is written first |
+| An exhibit of a future range said "complete only until" that future time | `exhibit --from 2030-…` | It says that no part is complete |
+| `received_at` of a verified row can rise between queries when stations are captured | 197 rows in `capture.toml`, 3,595 in the first hostile run; 1 s in those inspected | Documented. It never passed the first `verified` answer, so no verdict changed |
+| With captured stations, a verified row can have an `unverifiable` copy with the same index, timestamp and values | 76 in the first hostile run's final answers | Documented: filter on `verdict` |
+| Sensors with a full buffer evict unacked readings that have custody receipts | First hostile run: 4,999 arrived without an ack; 19 of 2 sensors were lost, and left 16 others pending, 4 of them acked | None: a documented limit, and no acked reading was lost |
+| "All files have mode 0600" was false for locks, logs and the archive | `find` | The manual is corrected; their directories have mode 0700 |
+
+Three of the checker's first rules were stricter than any promise, and were replaced after they failed. `received_at` had to
+be monotonic; it must now stay before the first `verified` answer, and before any T under which the row was verified. No two rows
+could be equal and no genuine values could be a `conflict`; that now holds unless a certified row stands beside the copy. Every
+reading had to be acked; that still holds for `record.py`, but a scenario may evict.
+
+## As a new user
+
+From a fresh clone, with a prebuilt binary: the demo, the README's commands, spreadsheets, and some 45 typical mistakes. These
+needed guessing and were fixed:
+
+- `init … | head` panicked on the closed pipe, as could every command that prints.
+- A spreadsheet column such as `Interval` was ignored silently, so every sensor got the default period. Ignored columns are listed.
+- A missing file and a workbook both gave "cannot read as UTF-8 text".
+- An unknown sensor gave no hint that the name was a site, a station or in another letter case.
+- A stopped cluster gave no pointer to `status` and `up`.
+- `verify` with a mistyped path said "the exhibit is rejected", a wrong fingerprint read like tampering, and nothing said where to
+  find the fingerprint. `withdraw` did not say which id it takes.
