@@ -18,6 +18,9 @@ use crate::shared::Shared;
 pub const MAX_PER_ORIGIN_AND_INDEX: usize = 1;
 /// Segment lookups per second and origin, for frames that repeat sealed indices.
 const LOOKUPS_PER_SECOND: u32 = 200;
+/// A lookup parses a segment header with one entry per sensor, so it counts once per this many
+/// sensors. Otherwise retransmissions after an overload would take all of a large cell's CPU.
+const SENSORS_PER_LOOKUP_UNIT: usize = 1000;
 /// Uncommitted log bytes at which a commit no longer waits.
 const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
 
@@ -260,7 +263,13 @@ impl Notary {
         if is_rate_limited && *lookup_count >= LOOKUPS_PER_SECOND {
             return false;
         }
-        *lookup_count += u32::from(is_rate_limited);
+        if is_rate_limited {
+            *lookup_count += self
+                .ledger
+                .list_series()
+                .len()
+                .div_ceil(SENSORS_PER_LOOKUP_UNIT) as u32;
+        }
         for leaf in self.sealer.find_archived_leaves(frame.sensor(), timestamps) {
             let Ok(leaf) = LeafRef::parse(&leaf) else {
                 continue;
