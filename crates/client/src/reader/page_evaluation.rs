@@ -76,7 +76,8 @@ impl PageEvaluation {
         }
     }
 
-    /// Returns, in ascending order, the readings that are verified or in [`Self::unstable_readings`].
+    /// Returns, in ascending order, the readings that have a certificate or a seal, whatever their
+    /// verdict: more evidence or a new record can still make one unstable.
     pub(super) fn list_certified_readings(&self, selection: &Selection) -> Vec<ReadingKey> {
         let sensors = selection.sensors.iter().zip(&self.sensors);
         sensors
@@ -84,7 +85,7 @@ impl PageEvaluation {
                 let certified = evaluation
                     .readings
                     .iter()
-                    .filter(|reading| reading.verdict == Verdict::Verified || is_unstable(reading));
+                    .filter(|reading| reading.received_at_s.is_some());
                 certified.map(|reading| (range.sensor, reading.index, reading.timestamp_ms))
             })
             .collect()
