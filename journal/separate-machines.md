@@ -18,3 +18,6 @@ but reported it only in the final query. That tolerance is gone: any such row is
 
 **Fix.** While a write-back is open, the page shrinks to the longest shorter summary. If none is left, the page has no quorum and the
 query fails. Both cases have a test that fails on the old reader.
+
+The fix was incomplete. Under the stricter checker 0.6% of simulator seeds failed, through two more paths: a captured slot that
+omits a certificate after the write-back, and a reading that was tainted or compromised at the first quorum. See `seed-runs.md`.
