@@ -21,3 +21,6 @@ query fails. Both cases have a test that fails on the old reader.
 
 The fix was incomplete. Under the stricter checker 0.6% of simulator seeds failed, through two more paths: a captured slot that
 omits a certificate after the write-back, and a reading that was tainted or compromised at the first quorum. See `seed-runs.md`.
+
+**Second run (957919c): passed.** The same workload and faults, but on 4-core hosts, so it had more CPU than the first. 1,195,373
+readings were taken and all verified, with 0 violations in 7.3 million rows; 93.6% verified within 60 s, the outages included.
