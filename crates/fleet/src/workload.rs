@@ -57,12 +57,6 @@ pub trait Workload: Send {
     fn on_acked(&mut self, _sensor: &SensorInfo, _index: u32, _at_ms: u64) {}
 }
 
-/// Samples on the grid, with the values of [`generate_value`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct SyntheticWorkload;
-
-impl Workload for SyntheticWorkload {}
-
 /// Synthetic values, with every sensor at this pace.
 impl Workload for Pace {
     fn get_pace(&mut self, _: &SensorInfo) -> Pace {

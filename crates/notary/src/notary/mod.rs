@@ -248,7 +248,8 @@ impl Notary {
         } else if now_ms >= self.testifier.get_next_timeout() {
             self.run_testifier(shared)?;
         }
-        self.run_origin_timers(shared)
+        self.run_origin_timers(shared);
+        Ok(())
     }
 
     /// Does the work that is not urgent. Runs once a second.

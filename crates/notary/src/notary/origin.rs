@@ -9,7 +9,6 @@ use pastnet_protocol::{
 use smallvec::SmallVec;
 
 use super::Notary;
-use crate::Result;
 use crate::message::{CellMessage, PeerMessage};
 use crate::packed::{iterate_items, push_item};
 use crate::shared::Shared;
@@ -160,7 +159,7 @@ impl Notary {
         }
     }
 
-    pub(super) fn run_origin_timers(&mut self, shared: &mut Shared) -> Result<()> {
+    pub(super) fn run_origin_timers(&mut self, shared: &mut Shared) {
         let now_ms = shared.now.monotonic_ms;
         if now_ms >= self.origin.flush_ms {
             self.flush_batch(shared);
@@ -178,7 +177,6 @@ impl Notary {
             }
             self.origin.trim_batches();
         }
-        Ok(())
     }
 
     /// Records the shares of `slot`, and acks the frames that now have enough.
