@@ -68,6 +68,26 @@ no idle run was made. A sensor that hears only slow stations cannot be helped, s
   quorum to confirm its clock and signs nothing; bytes of a corrupted frame taken for a witness; the first windows of a series that starts above
   index 0; a window that spans `witness_retention`.
 
+## The sealing rule assumed that the input ends
+
+With `is_sealed`, the checker required that no station holds a certified reading outside seals at the deadline. Seeds 65027 and 88569
+broke that with a correct cell. A thief had filled the one candidate per origin and index for indices that the genuine device had still
+to deliver, so every frame of many blocks was refused, and only the one-block probe of each outage was saved: one block in 9 to 26 s.
+The device was still delivering at the deadline, and the readings left over had been certified within the last 70 s, for which a seal
+waits on purpose.
+
+| Option | Outcome |
+|---|---|
+| Two candidates per origin and index | The thief holds the same keys and fills both. The window search would exceed its bound |
+| Shorter frames after a refusal | Drains these seeds sooner, but a thief who fills more indices moves the same race elsewhere |
+| A longer `settle_timeout` | The same |
+| Check after the input has ended | Chosen |
+
+If a stolen sensor's device has not drained at the deadline, the simulator disconnects the radio, runs for the selection delay and two
+seal intervals, and then requires the same count of zero on every station. That is 110 to 160 s in the random scenarios, against the
+400 s that a drained run gets. Every other run, and every other rule, is judged at the deadline as before. The two real sealing
+defects of [seed-runs.md](seed-runs.md) hold their readings indefinitely, so the later check sees them too.
+
 ## Mutations
 
 `scripts/check-mutations.sh` lowers the quorum by one, skips the log's fsync, keeps a sensor's time key, keeps a station's signing key, ignores

@@ -7,6 +7,7 @@ mod expiry;
 mod message;
 mod persistence;
 mod proposal;
+mod redundancy;
 mod renewal;
 mod schedule;
 mod selection;

@@ -225,7 +225,7 @@ impl Notary {
         }
     }
 
-    fn mark_leaves_sealed(&mut self, leaves: &[Vec<u8>]) {
+    pub(super) fn mark_leaves_sealed(&mut self, leaves: &[Vec<u8>]) {
         for leaf in leaves.iter().filter_map(|leaf| LeafRef::parse(leaf).ok()) {
             self.ledger.mark_sealed(&leaf);
         }

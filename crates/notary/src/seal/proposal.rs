@@ -131,6 +131,7 @@ impl Notary {
         ) else {
             return Ok(());
         };
+        self.prune_redundant_certificates(shared)?;
         let (leaves, reading_count, earliest_s) = self
             .create_selection(shared, trigger == Trigger::Backlog)
             .collect_leaves(&self.ledger);

@@ -3,10 +3,7 @@
 use std::ops::Range;
 
 use pastnet_evidence::read::{Request, Response, Selection, SensorRange};
-use pastnet_evidence::{
-    Excerpt, LeafWriter, MerkleTree, NamedKey, RecordBody, Revocation, Statement, StatementKind,
-    hash_leaf,
-};
+use pastnet_evidence::{Excerpt, LeafWriter, NamedKey, RecordBody, Revocation};
 use pastnet_notary::StationLogic;
 use pastnet_notary::message::{CellMessage, Evidence, Inventory, encode_value};
 use pastnet_notary::packed::push_item;
@@ -39,16 +36,7 @@ fn sign_junk(
             received_s,
         );
     }
-    let leaf = leaf.finish();
-    let tree = MerkleTree::from_leaf_hashes(vec![hash_leaf(&leaf)]);
-    let statement = Statement::from_tree(StatementKind::Testimony, CELL, &tree);
-    Excerpt {
-        statement,
-        signatures: vec![cell.sign(signer, &statement)],
-        leaf_index: 0,
-        leaf,
-        proof: Vec::new(),
-    }
+    cell.sign_testimony(signer, leaf.finish())
 }
 
 /// Announces `excerpt` to the honest station and answers its request.

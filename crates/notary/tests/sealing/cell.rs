@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use pastnet_deployment::{DeploymentSpec, Provisioned, SensorClass, provision};
 use pastnet_evidence::read::{Request, Response, SegmentId};
-use pastnet_evidence::{LeafRef, Parameters, Signature, Signer, Statement};
+use pastnet_evidence::{
+    Excerpt, LeafRef, MerkleTree, Parameters, Signature, Signer, Statement, StatementKind,
+    hash_leaf,
+};
 use pastnet_notary::message::{CellMessage, PeerMessage, SealMessage};
 use pastnet_notary::{
     Input, Node, NodeConfig, Now, Output, SIGNER_FILE, SlotStatus, StationLogic, Tuning,
@@ -194,6 +197,19 @@ impl TestCell {
         )
         .unwrap();
         signer.sign(&statement.digest(&self.provisioned.registry.fingerprint()))
+    }
+
+    /// Returns testimony of the station at `signer` that consists of `leaf`.
+    pub fn sign_testimony(&self, signer: usize, leaf: Vec<u8>) -> Excerpt {
+        let tree = MerkleTree::from_leaf_hashes(vec![hash_leaf(&leaf)]);
+        let statement = Statement::from_tree(StatementKind::Testimony, CELL, &tree);
+        Excerpt {
+            statement,
+            signatures: vec![self.sign(signer, &statement)],
+            leaf_index: 0,
+            leaf,
+            proof: Vec::new(),
+        }
     }
 
     pub fn get_status(&self, position: usize) -> SlotStatus {

@@ -3,6 +3,7 @@
 mod captured;
 mod cell;
 mod golden;
+mod redundancy;
 
 use std::cell::RefCell;
 use std::rc::Rc;

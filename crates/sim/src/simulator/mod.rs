@@ -38,6 +38,8 @@ const WARM_UP_MS: u64 = 3_000;
 const MAX_LATENCY_MS: u64 = 3;
 /// How often the end of the workload is tested for.
 const COMPLETION_CHECK_INTERVAL_MS: u64 = 1_000;
+/// A seal waits this long, plus two testimony intervals, for the missing testimony of a reading.
+const MAX_WITNESS_DELAY_MS: u64 = 60_000;
 /// The workload starts this long after a key period's start at most, so some runs cross into the next.
 const START_OFFSET_RANGE_MS: std::ops::Range<u64> = 3_100_000..3_600_000;
 
@@ -62,6 +64,8 @@ struct World {
     /// The arrival time of the last message on each link, which later ones do not overtake.
     link_arrivals_ms: BTreeMap<(StationId, StationId), u64>,
     field: Field,
+    /// False once frames no longer reach the stations.
+    is_radio_connected: bool,
     readers: Vec<CellReaders>,
     operators: Vec<Operator>,
     scanner: Option<probes::SecretScanner>,
@@ -78,7 +82,7 @@ pub fn simulate_scenario(scenario: &Scenario, writer: Option<HistoryWriter>) -> 
     while !world.readers.iter().all(CellReaders::is_finished) {
         world.step()?;
     }
-    world.check_hosts();
+    world.check_hosts()?;
     world.context.recorder.finish()
 }
 
@@ -127,6 +131,7 @@ impl World {
                 .collect(),
             link_arrivals_ms: BTreeMap::new(),
             field: Field::new(context.clone(), sensors)?,
+            is_radio_connected: true,
             readers: CellReaders::create_all(&context, &provisioned.operator_key, &may_finish)?,
             operators: Operator::create_all(&context, &deployment),
             scanner: probes::SecretScanner::create(&context, &provisioned.issuer)?,
@@ -172,7 +177,9 @@ impl World {
             let station = self.hosts[usize::from(station.0)]
                 .successor
                 .unwrap_or(station);
-            self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
+            if self.is_radio_connected {
+                self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
+            }
         }
         (0..self.operators.len()).try_for_each(|position| self.run_operator(position))?;
         (0..self.readers.len() + self.operators.len())
@@ -327,7 +334,7 @@ impl World {
             .collect()
     }
 
-    fn check_hosts(&self) {
+    fn check_hosts(&mut self) -> Result<()> {
         if !self.operators.iter().all(Operator::is_finished) {
             self.context.recorder.record_violation(
                 Rule::Liveness,
@@ -338,12 +345,36 @@ impl World {
         for host in &self.hosts {
             probes::check_signing_keys(&self.context, host, self.now_ms);
         }
-        if !self.may_finish.load(Ordering::Acquire) {
-            for (rule, detail) in self.list_unsettled_conditions() {
-                self.context
-                    .recorder
-                    .record_violation(rule, detail, self.now_ms);
-            }
+        if self.may_finish.load(Ordering::Acquire) {
+            return Ok(());
         }
+        let mut conditions = self.list_unsettled_conditions();
+        if self.context.scenario.expect.is_sealed && self.field.has_undrained_stolen_device() {
+            conditions.retain(|(rule, _)| *rule != Rule::Boundedness);
+            conditions.extend(self.wait_for_last_seal()?);
+        }
+        for (rule, detail) in conditions {
+            self.context
+                .recorder
+                .record_violation(rule, detail, self.now_ms);
+        }
+        Ok(())
+    }
+
+    /// Disconnects the radio, and returns the `Boundedness` conditions that remain once the last
+    /// readings have had the time to be sealed. A thief can delay the genuine device's frames
+    /// without limit, so its readings may be certified too close to the deadline for any seal.
+    fn wait_for_last_seal(&mut self) -> Result<Vec<(Rule, String)>> {
+        self.is_radio_connected = false;
+        let parameters = self.context.topology.registry.parameters();
+        let deadline_ms = self.now_ms
+            + MAX_WITNESS_DELAY_MS
+            + 2 * (parameters.testimony_interval_ms + parameters.seal_interval_ms);
+        while self.now_ms < deadline_ms {
+            self.step()?;
+        }
+        let mut conditions = self.list_unsettled_conditions();
+        conditions.retain(|(rule, _)| *rule == Rule::Boundedness);
+        Ok(conditions)
     }
 }

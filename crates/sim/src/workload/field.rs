@@ -166,6 +166,16 @@ impl Field {
             })
     }
 
+    /// Returns whether the genuine device of a stolen sensor still has blocks to deliver.
+    pub fn has_undrained_stolen_device(&self) -> bool {
+        let faults = self.context.timeline.faults.iter();
+        faults
+            .filter(|fault| matches!(fault.kind, FaultKind::Steal { .. }))
+            .flat_map(|fault| &fault.sensors)
+            .filter_map(|sensor| self.context.topology.find_sensor(*sensor))
+            .any(|position| !self.devices[position].is_drained())
+    }
+
     fn drive_device(
         &mut self,
         now_ms: u64,
