@@ -65,6 +65,10 @@ impl SensorConfig {
         }
     }
 
+    pub(crate) fn get_used_relay_count(&self) -> u8 {
+        self.relay_count.min(MAX_RELAYS as u8)
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         Quorum::new(self.quorum.f, self.quorum.k)?;
         self.layout().validate()?;

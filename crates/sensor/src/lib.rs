@@ -20,6 +20,7 @@ mod link;
 mod memory;
 mod receive;
 mod rotation;
+mod route;
 mod sampling;
 mod sensor;
 mod state;

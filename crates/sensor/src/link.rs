@@ -1,12 +1,12 @@
-//! The volatile state of the radio link: frames in flight, timeouts, rotation and exclusions.
+//! The volatile state of the radio link: frames in flight, timeouts and exclusions.
 //! A restart resets all of it.
 
 use core::ops::Range;
 
 use pastnet_protocol::{FrameDigest, LinkTag, MAX_SLOTS};
 
-use crate::rotation::Rotation;
-use crate::{MAX_RELAYS, SensorConfig};
+use crate::SensorConfig;
+use crate::route::{Route, Router};
 
 const MAX_IN_FLIGHT: usize = 4;
 const INITIAL_ROUND_TRIP_MS: u16 = 400;
@@ -16,16 +16,15 @@ const MAX_TIMEOUT_MS: u32 = 16_000;
 const INDIVIDUAL_SHARES_DELAY_MS: u32 = 600;
 /// This many consecutive timeouts are treated as random loss and do not lengthen the timeout.
 const RANDOM_LOSS_FAILURES: u8 = 3;
+/// All relays but one may be dead, so each of the others adds this many, as far as they fit in
+/// [`MAX_RELAY_SEARCH_MS`]. A long round trip indicates congestion and leaves room for none.
+const FAILURES_PER_FURTHER_RELAY: u8 = 4;
+const MAX_RELAY_SEARCH_MS: u32 = 6_000;
 /// After this many consecutive timeouts the link is considered down.
 const OUTAGE_FAILURES: u8 = 8;
+/// The count of consecutive timeouts stops here, where the timeout has reached its maximum.
+const MAX_FAILURES: u8 = 24;
 const EXCLUSION_S: u16 = 600;
-/// All sensors of a cell prefer one origin for this long, which makes its batches larger.
-const ORIGIN_TURN_MS: u64 = 3_000;
-
-/// The unit of `fastest_round_trip`.
-const RELAY_ROUND_TRIP_UNIT_MS: u64 = 100;
-/// An ack is slow if its round trip exceeds twice the fastest by this many units.
-const SLOW_RELAY_MARGIN: u8 = 3;
 /// How often slow relays are tried again. Each trial delays one ack.
 const RELAY_TRIAL_INTERVAL_S: u32 = 3_600;
 
@@ -48,8 +47,7 @@ pub(crate) struct Attempt {
     pub first_index: u32,
     pub block_count: u8,
     pub timeout_ms: u16,
-    pub origin: u8,
-    pub relay: u8,
+    pub route: Route,
     pub has_challenge: bool,
     pub state: AttemptState,
 }
@@ -62,8 +60,10 @@ impl Attempt {
         first_index: 0,
         block_count: 0,
         timeout_ms: 0,
-        origin: 0,
-        relay: 0,
+        route: Route {
+            origin: 0,
+            relay: 0,
+        },
         has_challenge: false,
         state: AttemptState::Unused,
     };
@@ -84,16 +84,9 @@ impl Attempt {
 #[derive(Clone)]
 pub(crate) struct Link {
     pub attempts: [Attempt; MAX_IN_FLIGHT],
-    origins: Rotation<MAX_SLOTS>,
-    relays: Rotation<MAX_RELAYS>,
-    /// The bitmap of the relays whose last ack was slow.
-    slow_relays: u8,
-    /// The shortest round trip since the last trial of slow relays.
-    fastest_round_trip: u8,
+    router: Router,
     /// The local time in seconds up to which backoffs and exclusions have been counted down.
     advanced_to_s: u32,
-    /// The slots of the last three valid acks. A dead or slow slot is in none.
-    recent_slots: [u16; 3],
     round_trip_ms: u16,
     excluded_slots: u16,
     exclusion_s: u16,
@@ -105,12 +98,8 @@ impl Link {
     pub const fn new() -> Self {
         Self {
             attempts: [Attempt::UNUSED; MAX_IN_FLIGHT],
-            origins: Rotation::new(),
-            relays: Rotation::new(),
-            slow_relays: 0,
-            fastest_round_trip: u8::MAX,
+            router: Router::new(),
             advanced_to_s: 0,
-            recent_slots: [u16::MAX; 3],
             round_trip_ms: INITIAL_ROUND_TRIP_MS,
             excluded_slots: 0,
             exclusion_s: 0,
@@ -163,11 +152,10 @@ impl Link {
         let elapsed_s = now_s.wrapping_sub(self.advanced_to_s);
         if elapsed_s > 0 {
             if now_s / RELAY_TRIAL_INTERVAL_S != self.advanced_to_s / RELAY_TRIAL_INTERVAL_S {
-                (self.slow_relays, self.fastest_round_trip) = (0, u8::MAX);
+                self.router.forget_slow_relays();
             }
             self.advanced_to_s = now_s;
-            self.origins.advance(elapsed_s.min(255) as u8);
-            self.relays.advance(elapsed_s.min(255) as u8);
+            self.router.advance(elapsed_s.min(255) as u8);
             self.exclusion_s = u32::from(self.exclusion_s).saturating_sub(elapsed_s) as u16;
             if self.exclusion_s == 0 {
                 self.excluded_slots = 0;
@@ -181,44 +169,19 @@ impl Link {
     }
 
     /// Chooses the origin and the relay of the next frame.
-    pub fn choose_route(&mut self, wall_ms: u64, config: &SensorConfig) -> (u8, u8) {
-        let slot_count = config.quorum.slot_count();
-        let turn = wall_ms / ORIGIN_TURN_MS + u64::from(config.sensor.cell().0);
-        let responsive_slots = self
-            .recent_slots
-            .iter()
-            .fold(0, |union, slots| union | slots);
-        let preferred_slots = responsive_slots & !self.excluded_slots;
-        let fast_relays = u16::from(!self.slow_relays);
-        let first_slot = (turn % slot_count as u64) as usize;
-        let first_relay = match self.relays.previous {
-            u8::MAX => config.sensor.number() as usize,
-            previous => usize::from(previous) + 1,
-        };
-        (
-            self.origins
-                .choose(slot_count, first_slot, preferred_slots, true),
-            (self.relays).choose(config.relay_count.into(), first_relay, fast_relays, false),
-        )
-    }
-
-    /// Marks `relay` as slow or not. A late ack ends a backoff, so that alone does not avoid it.
-    fn classify_relay(&mut self, relay: u8, round_trip_ms: u64) {
-        let round_trip = round_trip_ms.div_ceil(RELAY_ROUND_TRIP_UNIT_MS).min(255) as u8;
-        self.fastest_round_trip = self.fastest_round_trip.min(round_trip);
-        let is_slow = round_trip
-            > self
-                .fastest_round_trip
-                .saturating_mul(2)
-                .saturating_add(SLOW_RELAY_MARGIN);
-        self.slow_relays = self.slow_relays & !(1 << relay) | u8::from(is_slow) << relay;
+    pub fn choose_route(&mut self, wall_ms: u64, config: &SensorConfig) -> Route {
+        (self.router).choose_route(wall_ms, self.failure_count, self.excluded_slots, config)
     }
 
     /// Records a transmitted frame and sets its timeout, replacing the least useful attempt.
-    pub fn start_attempt(&mut self, attempt: Attempt) {
+    pub fn start_attempt(&mut self, attempt: Attempt, config: &SensorConfig) {
         let base_ms = (2 * u32::from(self.round_trip_ms) + 200).max(MIN_TIMEOUT_MS)
             + INDIVIDUAL_SHARES_DELAY_MS * u32::from(self.wants_individual_shares);
-        let timeout_ms = (RANDOM_LOSS_FAILURES..self.failure_count)
+        let random_loss_failures = (RANDOM_LOSS_FAILURES
+            + FAILURES_PER_FURTHER_RELAY * (config.get_used_relay_count() - 1))
+            .min((MAX_RELAY_SEARCH_MS / base_ms) as u8)
+            .max(RANDOM_LOSS_FAILURES);
+        let timeout_ms = (random_loss_failures..self.failure_count)
             .fold(base_ms, |timeout_ms, _| {
                 (timeout_ms * 3 / 2).min(MAX_TIMEOUT_MS)
             });
@@ -241,9 +204,8 @@ impl Link {
             return;
         }
         attempt.state = AttemptState::TimedOut;
-        self.origins.record_failure(attempt.origin);
-        self.relays.record_failure(attempt.relay);
-        self.failure_count = (self.failure_count + 1).min(2 * OUTAGE_FAILURES);
+        self.router.record_timeout(attempt.route);
+        self.failure_count = (self.failure_count + 1).min(MAX_FAILURES);
         // The exclusions themselves may be what denies the quorum.
         self.wants_individual_shares |= self.excluded_slots != 0 && self.failure_count >= 2;
     }
@@ -252,14 +214,10 @@ impl Link {
     pub fn complete_attempt(&mut self, position: usize, round_trip_ms: u64, valid_slots: u16) {
         let attempt = &mut self.attempts[position];
         attempt.state = AttemptState::Unused;
-        self.origins.record_success(attempt.origin);
-        self.relays.record_success(attempt.relay);
-        let relay = attempt.relay;
-        self.classify_relay(relay, round_trip_ms);
+        (self.router).record_ack(attempt.route, round_trip_ms, valid_slots);
         // The cap limits what a station gains by delaying acks.
         let sample_ms = round_trip_ms.min(4_000) as u32;
         self.round_trip_ms = ((3 * u32::from(self.round_trip_ms) + sample_ms) / 4) as u16;
-        self.recent_slots = [valid_slots, self.recent_slots[0], self.recent_slots[1]];
         self.wants_individual_shares = false;
         self.resume();
     }
@@ -298,6 +256,6 @@ impl Link {
     /// Forgets the failures of a slot that has a new holder.
     pub fn reset_slot(&mut self, slot: u8) {
         self.excluded_slots &= !(1 << slot);
-        self.origins.record_success(slot);
+        self.router.reset_slot(slot);
     }
 }

@@ -1,13 +1,14 @@
-//! Rotation over origins or relays, with exponential backoff from those that time out.
+//! Rotation over origins or relays, which avoids those that time out.
 
 const FIRST_BACKOFF_S: u32 = 10;
+const MAX_FAILURE_COUNT: u8 = 7;
 
-/// The backoff state of up to `N` targets.
+/// The consecutive timeouts and the backoff of up to `N` targets.
 #[derive(Clone, Copy)]
 pub(crate) struct Rotation<const N: usize> {
     failure_counts: [u8; N],
     backoff_s: [u8; N],
-    /// The target of the previous frame.
+    /// The target of the previous frame, or `u8::MAX` before the first.
     pub previous: u8,
 }
 
@@ -27,24 +28,15 @@ impl<const N: usize> Rotation<N> {
         }
     }
 
-    /// Chooses one of the first `count` targets, searching cyclically from `start`. In order of
-    /// priority it avoids the previous target if `must_change`, a longer backoff, and targets
-    /// outside the `preferred` bitmap.
-    pub fn choose(&mut self, count: usize, start: usize, preferred: u16, must_change: bool) -> u8 {
-        let count = count.min(N);
-        let target = (0..count)
-            .map(|step| (start + step) % count)
-            .min_by_key(|&target| {
-                let is_repeated = must_change && target == usize::from(self.previous);
-                (
-                    is_repeated,
-                    self.backoff_s[target],
-                    preferred >> target & 1 == 0,
-                )
-            })
-            .unwrap_or(0);
-        self.previous = target as u8;
-        self.previous
+    /// The consecutive timeouts of `target` plus `bias`, capped so that all targets are equal after
+    /// a long outage. With `may_probe` the timeouts count only during the target's backoff, which
+    /// detects its recovery at the risk of one more timeout.
+    ///
+    /// The remaining backoff is no substitute: the target that failed last has the longest, even
+    /// if no other works.
+    pub fn get_penalty(&self, target: usize, bias: u8, may_probe: bool) -> u8 {
+        let is_probed = may_probe && self.backoff_s[target] == 0;
+        (self.failure_counts[target] * u8::from(!is_probed) + bias).min(MAX_FAILURE_COUNT)
     }
 
     pub fn record_success(&mut self, target: u8) {
@@ -55,6 +47,16 @@ impl<const N: usize> Rotation<N> {
     pub fn record_failure(&mut self, target: u8) {
         let failure_count = &mut self.failure_counts[usize::from(target)];
         self.backoff_s[usize::from(target)] = (FIRST_BACKOFF_S << *failure_count).min(255) as u8;
-        *failure_count = (*failure_count + 1).min(5);
+        *failure_count = (*failure_count + 1).min(MAX_FAILURE_COUNT);
     }
+}
+
+/// Returns the target below `count` with the least key, the first in cyclic order from `start`.
+pub(crate) fn find_best_target<K: Ord>(
+    count: usize,
+    start: usize,
+    get_key: impl Fn(usize) -> K,
+) -> u8 {
+    let targets = (0..count).map(|step| (start + step) % count);
+    targets.min_by_key(|&target| get_key(target)).unwrap_or(0) as u8
 }

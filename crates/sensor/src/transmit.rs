@@ -38,7 +38,7 @@ impl Sensor {
         self.ensure_started(now);
         self.link.advance(now);
         let selection = self.select_blocks()?;
-        let (origin, relay) = self
+        let route = self
             .link
             .choose_route(self.clock.get_estimate_ms(now), &self.config);
         // A frame that starts with an unsent block is unique without a counter.
@@ -51,7 +51,7 @@ impl Sensor {
         }
         let header = FrameHeader {
             sensor: self.config.sensor,
-            origin,
+            origin: route.origin,
             attempt: match (has_challenge, is_retransmission) {
                 (true, _) => self.rekey_chain.derive_challenge(self.attempt),
                 (false, true) => self.attempt,
@@ -70,23 +70,23 @@ impl Sensor {
             .take_while(|entry| self.is_pending(entry) && writer.push(entry.to_block(&mut scratch)))
             .count() as u8;
         let link_keys = self.memory.split(&self.config.layout()).link_keys;
-        let frame = writer.finish(&LinkKey(link_keys[usize::from(origin)]));
+        let frame = writer.finish(&LinkKey(link_keys[usize::from(route.origin)]));
         self.unsent_index = self
             .unsent_index
             .max(selection.first_index + u32::from(block_count));
-        self.link.start_attempt(Attempt {
+        let attempt = Attempt {
             digest: frame.digest,
             link_tag: frame.link_tag,
             sent_at: now,
             first_index: selection.first_index,
             block_count,
-            origin,
-            relay,
+            route,
             has_challenge,
             ..Attempt::UNUSED
-        });
+        };
+        self.link.start_attempt(attempt, &self.config);
         Some(Transmission {
-            relay,
+            relay: route.relay,
             length: frame.length,
             is_retransmission,
         })

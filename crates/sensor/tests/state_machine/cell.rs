@@ -28,6 +28,8 @@ pub struct MockCell {
     /// The Unix time at which each block was first stored.
     pub stored_at_ms: BTreeMap<u32, u64>,
     pub dead_slots: u16,
+    /// The shares of these slots reach another origin last.
+    pub slow_slots: u16,
     /// These slots return invalid shares.
     pub corrupt_slots: u16,
     /// Frames are spooled and answered with custody receipts.
@@ -45,6 +47,7 @@ impl MockCell {
             blocks: BTreeMap::new(),
             stored_at_ms: BTreeMap::new(),
             dead_slots: 0,
+            slow_slots: 0,
             corrupt_slots: 0,
             is_spooling: false,
             digests: HashSet::new(),
@@ -98,6 +101,7 @@ impl MockCell {
             return None;
         }
         if !frame.wants_individual_shares() {
+            shares[1..].sort_by_key(|(slot, _)| self.slow_slots >> slot & 1);
             shares.truncate(self.config.quorum.size());
         }
         let length = encode_ack(&frame, stated_ms, &shares, &mut reply);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pastnet_protocol::{CellId, Decimal, MAX_FRAME_BYTES, Quorum, RekeySecret, SensorId};
+use pastnet_protocol::{CellId, Decimal, Frame, MAX_FRAME_BYTES, Quorum, RekeySecret, SensorId};
 use pastnet_sensor::{CellSecrets, Error, MAX_STATE_BYTES, Sensor, SensorConfig, TakenReading};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -12,6 +12,8 @@ use crate::cell::MockCell;
 /// 2027-01-15T08:00:00Z.
 pub const START_MS: u64 = 1_800_000_000_000;
 pub const REKEY_SECRET: RekeySecret = RekeySecret([0xaa; 32]);
+/// What a slow relay or origin adds to a round trip.
+pub const SLOW_STATION_DELAY_MS: u64 = 3_000;
 
 pub fn create_config() -> SensorConfig {
     SensorConfig {
@@ -33,6 +35,10 @@ pub struct Harness {
     pub is_sampling: bool,
     pub loss: f64,
     pub reply_delay_ms: u64,
+    /// The bitmap of the relays that forward nothing.
+    pub dead_relays: u8,
+    /// The bitmap of the relays that add [`SLOW_STATION_DELAY_MS`] to a round trip.
+    pub slow_relays: u8,
     /// The rate error of the sensor's monotonic clock.
     pub drift_ppm: u64,
     /// The probability of a power loss before and after each state write and transmission.
@@ -40,6 +46,8 @@ pub struct Harness {
     /// The readings that were persisted.
     pub taken: BTreeMap<u32, TakenReading>,
     pub acked: BTreeSet<u32>,
+    /// The time from the timestamp of each acked reading to its ack.
+    pub ack_delays_ms: Vec<u64>,
     pub skipped_count: u32,
     pub frames: Vec<Vec<u8>>,
     pub relays: Vec<u8>,
@@ -70,10 +78,13 @@ impl Harness {
             is_sampling: true,
             loss: 0.0,
             reply_delay_ms: 120,
+            dead_relays: 0,
+            slow_relays: 0,
             drift_ppm: 0,
             power_loss: 0.0,
             taken: BTreeMap::new(),
             acked: BTreeSet::new(),
+            ack_delays_ms: Vec::new(),
             skipped_count: 0,
             frames: Vec::new(),
             relays: Vec::new(),
@@ -140,6 +151,9 @@ impl Harness {
                     "index {index} is acked but not stored"
                 );
                 self.acked.insert(index);
+                let timestamp_ms = self.cell.blocks[&index].timestamp_ms;
+                self.ack_delays_ms
+                    .push(self.wall_ms.saturating_sub(timestamp_ms));
             })
     }
 
@@ -159,12 +173,16 @@ impl Harness {
             let frame = &frame[..transmission.length];
             self.frames.push(frame.to_vec());
             self.relays.push(transmission.relay);
-            if !self.rng.random_bool(self.loss)
+            if self.dead_relays >> transmission.relay & 1 == 0
+                && !self.rng.random_bool(self.loss)
                 && let Some(reply) = self.cell.handle_frame(self.wall_ms, frame)
                 && !self.rng.random_bool(self.loss)
             {
-                self.replies
-                    .insert((self.wall_ms + self.reply_delay_ms, reply));
+                let origin = Frame::parse(frame).unwrap().origin();
+                let slow_count = u64::from(self.slow_relays >> transmission.relay & 1)
+                    + u64::from(self.cell.slow_slots >> origin & 1);
+                let delay_ms = self.reply_delay_ms + slow_count * SLOW_STATION_DELAY_MS;
+                self.replies.insert((self.wall_ms + delay_ms, reply));
             }
             self.maybe_lose_power();
         }

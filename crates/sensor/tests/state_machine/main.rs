@@ -7,3 +7,4 @@ mod harness;
 mod keys;
 mod outage;
 mod power_loss;
+mod routing;
