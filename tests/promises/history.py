@@ -73,6 +73,9 @@ class SensorHistory:
     taken: dict[Reading, int] = field(default_factory=dict)
     forged: dict[Reading, int] = field(default_factory=dict)
     acked: dict[Reading, int] = field(default_factory=dict)
+    # The indices that the sensor removed from a full buffer, and the readings per witness window.
+    evicted_indices: set[int] = field(default_factory=set)
+    window_length: int = 1
     declarations: list[Declaration] = field(default_factory=list)
     # Intervals during which fewer than a quorum of the sensor's cell ran.
     outages: list[tuple[int, int]] = field(default_factory=list)
@@ -88,8 +91,8 @@ class History:
     read_answers: Callable[[], Iterable[Answer]]
     # Pairs of rule and detail that answers cannot show, such as a rejected exhibit.
     failures: list[tuple[str, str]]
-    # Whether outages can fill a sensor's buffer, so that it evicts readings with custody receipts.
-    allows_eviction: bool = False
+    # Whether stations may be captured, and so may add uncertified copies of a reading.
+    allows_copies: bool = False
 
 
 def read_events(path: Path, skipped_prefix: str = "\0") -> Iterator[Event]:
@@ -126,7 +129,13 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
         elif kind == "stolen":
             sensor = history.sensors[event["sensor"]]
             sensor.theft = sensor.theft or (at_ms, event["last_sample_ms"])
-        elif kind == "destroyed" or (kind == "sensor" and event["is_isolated"]):
+        elif kind == "evicted":
+            history.sensors[event["sensor"]].evicted_indices.add(event["index"])
+        elif kind == "sensor":
+            sensor = history.sensors[event["sensor"]]
+            sensor.window_length = event["window_length"]
+            sensor.can_finish = not event["is_isolated"]
+        elif kind == "destroyed":
             history.sensors[event["sensor"]].can_finish = False
         elif kind == "outage":
             for name in event["sensors"]:
@@ -229,6 +238,6 @@ def load_scenario_history(path: Path) -> History:
                     rows=[parse_row(row) for row in query["rows"]],
                 )
 
-    history = History(defaultdict(SensorHistory), read_answers, [], allows_eviction=True)
+    history = History(defaultdict(SensorHistory), read_answers, [], allows_copies=True)
     load_events(read_events(path, '{"event":"query"'), history)
     return history

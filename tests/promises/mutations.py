@@ -29,6 +29,20 @@ def invent_conflict(_: SensorHistory, answer: Answer) -> None:
     replace_first_row(answer, verdict="unverifiable", reason="conflict", received_at_ms=None)
 
 
+def invent_conflict_after_theft(sensor: SensorHistory, answer: Answer) -> None:
+    sensor.theft = (answer.end_ms, answer.end_ms)
+    invent_conflict(sensor, answer)
+
+
+def add_copy(_: SensorHistory, answer: Answer) -> None:
+    copy = answer.rows[-1]._replace(verdict="unverifiable", reason="conflict", received_at_ms=None)
+    answer.rows.append(copy)
+
+
+def lose_unacked_reading(sensor: SensorHistory, answer: Answer) -> None:
+    del sensor.acked[answer.rows.pop().reading]
+
+
 def ignore_declaration(sensor: SensorHistory, answer: Answer) -> None:
     compromise_ms = answer.rows[-1].reading.timestamp_ms
     sensor.declarations.append(Declaration(compromise_ms, answer.start_ms - 2, answer.start_ms - 1))
@@ -56,11 +70,14 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("stability", "raise received_at", lambda _, a: replace_first_row(a, received_at_ms=a.end_ms)),
     ("soundness", "taint without cause", lambda _, a: replace_first_row(a, verdict="tainted")),
     ("soundness", "invent a conflict", invent_conflict),
+    ("soundness", "invent a conflict without a fork", invent_conflict_after_theft),
     ("quorum", "answer without a quorum", lambda _, a: setattr(a, "is_cut_off", True)),
     ("quorum", "ack without a quorum", lambda s, a: s.outages.append((0, a.end_ms))),
     ("time_bounds", "backdate received_at", lambda _, a: replace_first_row(a, received_at_ms=1)),
     ("shape", "repeat a row", lambda _, a: a.rows.append(a.rows[-1])),
+    ("shape", "copy a row without a captured station", add_copy),
     ("liveness", "never ack", lambda s, _: s.acked.clear()),
+    ("liveness", "lose a reading without an eviction", lose_unacked_reading),
 ]
 
 

@@ -4,12 +4,12 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import pairwise
+from typing import NamedTuple
 
 from history import Answer, History, Reading, Row, SensorHistory
 
 CLOCK_TOLERANCE_MS = 2_000
 KEY_PERIOD_MS = 10_000
-MAX_WINDOW_LENGTH = 7
 # `received_at` is rounded down to a second.
 RECEIPT_SLACK_MS = CLOCK_TOLERANCE_MS + 1_000
 
@@ -22,15 +22,28 @@ class Report:
     violations: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
 
 
+class Verification(NamedTuple):
+    """A `verified` answer. No compromise time from `safe_ms` on may taint the reading."""
+
+    end_ms: int
+    received_at_ms: int
+    safe_ms: float
+
+
+def is_contradiction(reading: Reading, other: Reading) -> bool:
+    """Returns whether the readings share an index, or their timestamps decrease with it."""
+    first, second = sorted((reading, other))
+    return first.sensor_index == second.sensor_index or first.timestamp_ms > second.timestamp_ms
+
+
 class Checker:
     """Checks answers in the order in which they ended."""
 
     def __init__(self, history: History) -> None:
         self.history = history
         self.report = Report()
-        # Per sensor and reading: when it was first reported verified, the `received_at` then, and
-        # the earliest compromise time that must never taint it.
-        self.verified: dict[str, dict[Reading, tuple[int, int, float]]] = defaultdict(dict)
+        # Per sensor and reading: the first `verified` answer, and each that lowered `safe_ms`.
+        self.verified: dict[str, dict[Reading, list[Verification]]] = defaultdict(dict)
         self.finished_sensors: set[str] = set()
 
     def add_violation(self, rule: str, answer: Answer, detail: str) -> None:
@@ -41,37 +54,50 @@ class Checker:
         sensor = self.history.sensors[answer.sensor]
         self.report.counts["complete answers" if answer.is_complete else "incomplete answers"] += 1
         self.report.counts["rows"] += len(answer.rows)
-        self.check_shape(answer)
+        self.check_shape(answer, sensor)
         self.check_quorum(answer)
         compromise_ms = self.check_taint(answer, sensor)
         for row in answer.rows:
             if row.verdict == "verified":
                 self.check_verified_row(answer, sensor, row)
             elif row.verdict == "unverifiable" and row.reading in sensor.taken:
-                # A captured station can add a copy that differs only in its clock error or its
-                # count of skipped samples. The genuine reading must then be certified beside it.
-                is_copy = any(r.reading == row.reading and r.received_at_ms for r in answer.rows)
-                is_copy = is_copy and row.received_at_ms is None
-                is_conflict = row.reason == "conflict" and (is_copy or sensor.theft is not None)
-                is_unclocked = row.reason == "clock_unknown" and row.clock_error_ms is None
-                if not is_conflict and not is_unclocked:
-                    self.add_violation("soundness", answer, f"no cause for {row}")
+                self.check_unverifiable_row(answer, sensor, row)
         if answer.is_complete:
             self.check_completeness(answer, sensor)
         if answer.is_final:
             self.check_liveness(answer, sensor)
+        verified = self.verified[answer.sensor]
         for row in answer.rows:
             if row.verdict == "verified":
                 safe_ms = min(answer.end_ms + 1, compromise_ms)
-                first_report = (answer.end_ms, row.received_at_ms or 0, safe_ms)
-                self.verified[answer.sensor].setdefault(row.reading, first_report)
+                reports = verified.setdefault(row.reading, [])
+                if not reports or safe_ms < reports[-1].safe_ms:
+                    reports.append(Verification(answer.end_ms, row.received_at_ms or 0, safe_ms))
 
-    def check_shape(self, answer: Answer) -> None:
-        """Rows lie in the requested range, in index order, without duplicates."""
+    def check_unverifiable_row(self, answer: Answer, sensor: SensorHistory, row: Row) -> None:
+        """A genuine reading is unverifiable only without a clock, as a copy, or through a fork."""
+        # A copy differs from the certified reading in its clock error or its skipped samples.
+        is_copy = row.received_at_ms is None and any(
+            other.reading == row.reading and other.received_at_ms for other in answer.rows
+        )
+        is_forked = sensor.theft is not None and any(
+            is_contradiction(row.reading, forged) for forged in sensor.forged
+        )
+        is_conflict = row.reason == "conflict" and (is_copy or is_forked)
+        is_unclocked = row.reason == "clock_unknown" and row.clock_error_ms is None
+        if not is_conflict and not is_unclocked:
+            self.add_violation("soundness", answer, f"no cause for {row}")
+
+    def check_shape(self, answer: Answer, sensor: SensorHistory) -> None:
+        """Rows lie in the requested range, in index order, without duplicates.
+
+        Only a captured station or a thief can add an uncertified copy.
+        """
         readings = [row.reading for row in answer.rows]
         certified = [row.reading for row in answer.rows if row.received_at_ms]
-        if len(set(certified)) != len(certified):
-            self.add_violation("shape", answer, "a certified reading appears twice")
+        distinct = certified if self.history.allows_copies or sensor.theft else readings
+        if len(set(distinct)) != len(distinct):
+            self.add_violation("shape", answer, "a reading appears twice")
         if any(not answer.from_ms <= r.timestamp_ms < answer.to_ms for r in readings):
             self.add_violation("shape", answer, "a row is outside the requested range")
         indices = [row.reading.sensor_index for row in answer.rows if row.verdict == "verified"]
@@ -150,9 +176,12 @@ class Checker:
                 durability_count += 1
                 if reading not in rows:
                     self.add_violation("durability", answer, f"no {reading}, acked at {acked_ms}")
-        for reading, (verified_ms, received_at_ms, safe_ms) in self.verified[answer.sensor].items():
-            if verified_ms >= start_ms or not from_ms <= reading.timestamp_ms < to_ms:
+        for reading, reports in self.verified[answer.sensor].items():
+            if reports[0].end_ms >= start_ms or not from_ms <= reading.timestamp_ms < to_ms:
                 continue
+            verified_ms, received_at_ms, safe_ms = next(
+                report for report in reversed(reports) if report.end_ms < start_ms
+            )
             stability_count += 1
             row = rows.get(reading)
             # `check_taint` tests that a taint has a cause, so a bound on `received_at` is enough.
@@ -171,7 +200,7 @@ class Checker:
     def check_liveness(self, answer: Answer, sensor: SensorHistory) -> None:
         """After the faults, every reading of an intact sensor is acked and has its verdict.
 
-        If the history allows eviction, an unacked reading may be lost, with its window's verdicts.
+        A reading that the sensor evicted without an ack may be lost, with its window's verdicts.
         """
         self.finished_sensors.add(answer.sensor)
         self.report.counts.update(f"finally {row.verdict}" for row in answer.rows)
@@ -180,12 +209,16 @@ class Checker:
         elif sensor.can_finish and not sensor.theft:
             decided = {row.reading for row in answer.rows if row.verdict != "pending"}
             lost = sensor.taken.keys() - {row.reading for row in answer.rows}
+            lost_indices = {reading.sensor_index for reading in lost} & sensor.evicted_indices
             for reading in sensor.taken:
                 if reading in decided and reading in sensor.acked:
                     continue
-                distances = (abs(other.sensor_index - reading.sensor_index) for other in lost)
-                is_near_loss = any(distance < MAX_WINDOW_LENGTH for distance in distances)
-                if not self.history.allows_eviction or not (reading in decided or is_near_loss):
+                index = reading.sensor_index
+                is_delivered = reading in sensor.acked or index in sensor.evicted_indices
+                is_near_loss = any(
+                    abs(other - index) < sensor.window_length for other in lost_indices
+                )
+                if not is_delivered or not (reading in decided or is_near_loss):
                     self.add_violation("liveness", answer, f"{reading} is pending or unacked")
                 elif reading in decided:
                     self.report.counts["evicted and delivered"] += 1
@@ -196,8 +229,7 @@ class Checker:
         """Applies the rules that span all answers."""
         violations, verified = self.report.violations, self.verified[name]
         for first, second in pairwise(sorted(verified)):
-            is_reversed = first.timestamp_ms > second.timestamp_ms
-            if is_reversed or first.sensor_index == second.sensor_index:
+            if is_contradiction(first, second):
                 violations["ordering"].append(f"{name}: {first} and {second} were both verified")
         for start_ms, end_ms in sensor.outages:
             for reading, acked_ms in sensor.acked.items():

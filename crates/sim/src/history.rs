@@ -35,6 +35,12 @@ pub enum Event {
     },
     /// A sensor skipped a sample because its buffer was full.
     Skipped { sensor: String, at_ms: u64 },
+    /// A sensor with a full buffer removed the block at `index`, which had a custody receipt or an ack.
+    Evicted {
+        sensor: String,
+        index: u32,
+        at_ms: u64,
+    },
     /// A sensor stopped for good without closing its windows.
     Destroyed { sensor: String, at_ms: u64 },
     /// A thief copied a sensor's state. `last_sample_ms` is the latest sampling time that the sensor
@@ -218,6 +224,7 @@ impl Event {
             | Self::Usage(Usage { at_ms, .. })
             | Self::Acked { at_ms, .. }
             | Self::Skipped { at_ms, .. }
+            | Self::Evicted { at_ms, .. }
             | Self::Destroyed { at_ms, .. }
             | Self::Stolen { at_ms, .. }
             | Self::Declaring { at_ms, .. }

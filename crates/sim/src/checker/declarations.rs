@@ -6,9 +6,6 @@ use anyhow::{Context, Result};
 
 use crate::history::{Query, Subject};
 
-/// The time for which a reader may reuse registry records.
-const PROPAGATION_MS: u64 = 5_000;
-
 pub(super) struct Declaration {
     compromise_ms: u64,
     started_ms: u64,
@@ -20,7 +17,7 @@ pub(super) struct Declaration {
 impl Declaration {
     fn is_certain(&self, query: &Query) -> bool {
         self.acked_ms
-            .is_some_and(|acked_ms| acked_ms + PROPAGATION_MS <= query.started_ms)
+            .is_some_and(|acked_ms| acked_ms < query.started_ms)
             && self
                 .withdrawal_started_ms
                 .is_none_or(|started_ms| started_ms > query.at_ms)
@@ -30,7 +27,7 @@ impl Declaration {
         self.started_ms <= query.at_ms
             && self
                 .withdrawal_acked_ms
-                .is_none_or(|acked_ms| acked_ms + PROPAGATION_MS > query.started_ms)
+                .is_none_or(|acked_ms| acked_ms >= query.started_ms)
     }
 }
 

@@ -84,6 +84,7 @@ impl Checker {
                 at_ms,
             } => self.get_log(sensor)?.record_ack(*index, *at_ms)?,
             Event::Skipped { sensor, .. } => self.get_log(sensor)?.skipped_count += 1,
+            Event::Evicted { sensor, index, .. } => self.get_log(sensor)?.record_eviction(*index),
             Event::Destroyed { sensor, .. } => self.get_log(sensor)?.is_destroyed = true,
             Event::Stolen {
                 sensor,

@@ -34,9 +34,9 @@ pub(super) fn check_query(
         .iter()
         .map(|row| (ReadingKey::from_row(row), row))
         .collect();
-    // Rows with one key differ in metadata that the history does not hold. The best verdict stands for them.
-    rows.sort_by_key(|(key, row)| (*key, row.verdict));
-    rows.dedup_by_key(|(key, _)| *key);
+    // Rows with one key differ in their clock error or their count of skipped samples. The certified
+    // one comes first and stands for the reading; the others are copies.
+    rows.sort_by_key(|(key, row)| (*key, row.received_at_ms.is_none(), row.verdict));
     let mut check = QueryCheck {
         setup,
         log,
@@ -46,9 +46,14 @@ pub(super) fn check_query(
         is_cell_declared: declared_count > setup.k,
     };
     check.check_shape();
-    for (key, row) in &rows {
-        check.check_row(*key, row);
+    for group in rows.chunk_by(|(left, _), (right, _)| left == right) {
+        let (key, row) = group[0];
+        check.check_row(key, row);
+        for (_, copy) in &group[1..] {
+            check.check_copy(key, copy);
+        }
     }
+    rows.dedup_by_key(|(key, _)| *key);
     if query.is_complete || query.is_final {
         check.check_completeness(&rows);
     }
@@ -130,13 +135,23 @@ impl QueryCheck<'_> {
         match row.verdict {
             Verdict::Verified => {
                 self.check_authenticity(key);
-                self.check_taint(key, row);
                 self.check_time_bounds(key, row);
                 self.check_ordering(key);
             }
             Verdict::Tainted => self.check_tainted_row(key, row),
             Verdict::Unverifiable => self.check_unverifiable_row(key, row),
             Verdict::Pending => {}
+        }
+        if row.verdict != Verdict::Pending || self.query.is_complete {
+            self.check_taint(key, row);
+        }
+        self.check_received_limit(key, row);
+    }
+
+    /// Checks a further row with the index, timestamp and values of another. Only one can be certified.
+    fn check_copy(&mut self, key: ReadingKey, row: &Row) {
+        if row.received_at_ms.is_some() || row.verdict == Verdict::Verified {
+            self.report_reading(Rule::Ordering, key, "is certified twice in one answer");
         }
     }
 
@@ -177,12 +192,37 @@ impl QueryCheck<'_> {
     fn check_taint(&mut self, key: ReadingKey, row: &Row) {
         if let Some(compromise_ms) = self.compromise.certain_ms
             && get_latest_time_ms(row) >= compromise_ms
+            && row.verdict != Verdict::Tainted
         {
-            self.report_reading(
-                Rule::Taint,
-                key,
-                &format!("is verified despite a declaration at {compromise_ms}"),
+            let problem = format!(
+                "is {:?} despite a declaration at {compromise_ms}",
+                row.verdict
             );
+            self.report_reading(Rule::Taint, key, &problem);
+        }
+    }
+
+    /// Checks that no compromise time could taint `row` that an earlier `verified` answer rules out.
+    fn check_received_limit(&mut self, key: ReadingKey, row: &Row) {
+        let Ok(position) = self.log.find_verified(key.index) else {
+            return;
+        };
+        let verified = &mut self.log.verified[position];
+        if verified.key != key || self.is_cell_declared || !self.query.is_complete {
+            return;
+        }
+        let limit_ms = verified.received_limit_ms;
+        if verified.limited_ms < self.query.started_ms
+            && let Some(received_at_ms) = row.received_at_ms.filter(|time_ms| *time_ms >= limit_ms)
+        {
+            let problem = format!("has received_at {received_at_ms}, expected below {limit_ms}");
+            self.report_reading(Rule::Stability, key, &problem);
+        } else if let Some(compromise_ms) = self.compromise.certain_ms
+            && row.verdict == Verdict::Verified
+            && compromise_ms < limit_ms
+        {
+            verified.received_limit_ms = compromise_ms;
+            verified.limited_ms = self.query.at_ms;
         }
     }
 
@@ -265,13 +305,13 @@ impl QueryCheck<'_> {
             );
             return self.report_reading(Rule::Ordering, key, &problem);
         }
-        self.log.verified.insert(
-            position,
-            VerifiedReading {
-                key,
-                first_verified_ms: self.query.at_ms,
-            },
-        );
+        let verified = VerifiedReading {
+            key,
+            first_verified_ms: self.query.at_ms,
+            received_limit_ms: self.query.at_ms + self.get_clock_slack_ms() + 1,
+            limited_ms: self.query.at_ms,
+        };
+        self.log.verified.insert(position, verified);
     }
 
     fn check_tainted_row(&mut self, key: ReadingKey, row: &Row) {
@@ -297,7 +337,9 @@ impl QueryCheck<'_> {
 
     fn check_unverifiable_row(&mut self, key: ReadingKey, row: &Row) {
         let is_justified = match row.reason.as_str() {
-            "conflict" => self.log.theft.is_some() || self.log.get_genuine(key).is_none(),
+            "conflict" => {
+                self.log.get_genuine(key).is_none() || self.log.has_contradicting_forgery(key)
+            }
             "clock_unknown" => row.clock_error_ms.is_none(),
             "notaries_compromised" => self.is_cell_declared,
             "expired" => {
@@ -312,17 +354,6 @@ impl QueryCheck<'_> {
                 Rule::Soundness,
                 key,
                 &format!("is unverifiable without cause, reason {:?}", row.reason),
-            );
-        }
-        if let Some(compromise_ms) = self
-            .compromise
-            .certain_ms
-            .filter(|time_ms| row.timestamp_ms >= *time_ms)
-        {
-            self.report_reading(
-                Rule::Taint,
-                key,
-                &format!("is not tainted despite a declaration at {compromise_ms}"),
             );
         }
     }
@@ -348,6 +379,7 @@ impl QueryCheck<'_> {
             let VerifiedReading {
                 key,
                 first_verified_ms,
+                ..
             } = self.log.verified[position];
             if first_verified_ms >= query.started_ms {
                 continue;
@@ -356,7 +388,8 @@ impl QueryCheck<'_> {
                 None => "missing".to_owned(),
                 Some(row) => match row.verdict {
                     Verdict::Verified | Verdict::Tainted => continue,
-                    Verdict::Unverifiable if self.is_cell_declared => continue,
+                    // `check_unverifiable_row` tests that more than `k` stations are declared.
+                    Verdict::Unverifiable if row.reason == "notaries_compromised" => continue,
                     Verdict::Pending if !query.is_complete => continue,
                     verdict => format!("{verdict:?} ({})", row.reason),
                 },

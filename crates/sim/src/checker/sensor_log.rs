@@ -33,6 +33,13 @@ impl ReadingKey {
         Self::new(row.index, row.timestamp_ms, &row.values)
     }
 
+    /// Returns whether both readings cannot be verified: they share an index, or their timestamps
+    /// decrease with their indices.
+    fn contradicts(self, other: Self) -> bool {
+        let (first, second) = (self.min(other), self.max(other));
+        first.index == second.index || first.timestamp_ms > second.timestamp_ms
+    }
+
     fn from_reading(reading: &Reading) -> Self {
         Self::new(reading.index, reading.timestamp_ms, &reading.values)
     }
@@ -42,6 +49,8 @@ pub(super) struct TakenReading {
     pub key: ReadingKey,
     pub taken_ms: u64,
     pub acked_ms: Option<u64>,
+    /// Whether the sensor removed the reading from a full buffer.
+    is_evicted: bool,
     /// Whether the final query returned the reading.
     pub is_stored: bool,
     /// Whether a query returned the reading with a verdict other than `pending`.
@@ -52,6 +61,11 @@ pub(super) struct VerifiedReading {
     pub key: ReadingKey,
     /// The end of the first query that reported the reading verified.
     pub first_verified_ms: u64,
+    /// Every later `received_at` must precede this time, or some declaration would taint the reading
+    /// although it was verified before, or in spite of, that declaration's compromise time.
+    pub received_limit_ms: u64,
+    /// The end of the query that set `received_limit_ms`.
+    pub limited_ms: u64,
 }
 
 /// The first theft of a sensor's state. A later theft gives the thief nothing more.
@@ -112,6 +126,7 @@ impl SensorLog {
             key,
             taken_ms: reading.at_ms,
             acked_ms: None,
+            is_evicted: false,
             is_stored: false,
             has_verdict: false,
         });
@@ -125,6 +140,15 @@ impl SensorLog {
         self.taken[position].acked_ms.get_or_insert(at_ms);
         self.rekeyed_ms = self.rekeyed_ms.map(|time_ms| time_ms.min(at_ms));
         Ok(())
+    }
+
+    /// Records an eviction, unless the sensor holds too few later readings to have a full buffer.
+    pub fn record_eviction(&mut self, index: u32) {
+        if let Some(position) = self.find_taken(index)
+            && self.taken.len() - position >= MIN_BUFFERED_READINGS
+        {
+            self.taken[position].is_evicted = true;
+        }
     }
 
     pub fn record_theft(&mut self, last_sample_ms: u64, at_ms: u64) {
@@ -154,8 +178,7 @@ impl SensorLog {
     /// Returns whether a window of the reading at `position` may stay incomplete through no fault of
     /// the stations.
     ///
-    /// A sensor may evict an unacked block that has a custody receipt, but only once later readings fill
-    /// its buffer. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
+    /// An evicted block without an ack may never arrive. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
     /// series that starts above index 0 has incomplete first windows, and a thief can fork windows. After a
     /// recovery, too few notaries remain for the windows that a sensor opened with its previous keys.
     /// A window that spans `witness_retention` loses its first blocks to expiry.
@@ -174,11 +197,7 @@ impl SensorLog {
                         .theft
                         .as_ref()
                         .is_some_and(|theft| acked_ms >= theft.at_ms),
-                    None => {
-                        is_silenced
-                            || self.theft.is_some()
-                            || self.taken.len() - neighbour > MIN_BUFFERED_READINGS
-                    }
+                    None => is_silenced || self.theft.is_some() || self.taken[neighbour].is_evicted,
                 });
         let lacks_predecessors = position < reach as usize && self.taken[0].key.index > 0;
         let first_needed = &self.taken[position.saturating_sub(reach as usize)];
@@ -189,6 +208,11 @@ impl SensorLog {
         let outlasts_retention =
             last_taken.taken_ms.saturating_sub(first_needed.taken_ms) >= self.witness_retention_ms;
         is_truncated || has_hole || lacks_predecessors || has_lost_notaries || outlasts_retention
+    }
+
+    /// Returns whether a thief sent a reading that contradicts the index or the timestamp of `key`.
+    pub fn has_contradicting_forgery(&self, key: ReadingKey) -> bool {
+        self.theft.is_some() && self.forged.keys().any(|forged| forged.contradicts(key))
     }
 
     /// Returns the position of `index` in `taken`.

@@ -229,22 +229,16 @@ fn verified_readings_must_be_ordered_across_queries() {
 }
 
 #[test]
-fn declaration_must_apply_after_five_seconds() {
-    assert_rules(
-        create_declaration(90, 110),
-        [create_answer(114, Verdict::Verified, &[])],
-        &[],
-    );
-    assert_rules(
-        create_declaration(90, 110),
-        [create_answer(115, Verdict::Verified, &[])],
-        &[Rule::Taint],
-    );
-    assert_rules(
-        create_declaration(90, 110),
-        [create_answer(115, Verdict::Tainted, &[])],
-        &[],
-    );
+fn declaration_must_taint_every_later_query() {
+    for (at_s, verdict, expected) in [
+        (110, Verdict::Verified, &[][..]),
+        (111, Verdict::Verified, &[Rule::Taint]),
+        (111, Verdict::Pending, &[Rule::Taint]),
+        (111, Verdict::Tainted, &[]),
+    ] {
+        let answer = create_answer(at_s, verdict, &[]);
+        assert_rules(create_declaration(90, 110), [answer], expected);
+    }
 }
 
 #[test]
@@ -332,4 +326,80 @@ fn final_answer_must_not_be_pending() {
         ..create_query(500, vec![create_row(&create_genuine(), Verdict::Pending)])
     };
     assert_rules(vec![], [Event::Query(query)], &[Rule::Liveness]);
+}
+
+#[test]
+fn received_at_must_not_rise_past_a_verification_or_its_compromise_time() {
+    for (compromise_s, received_s, verdict, expected) in [
+        (500, 104, Verdict::Verified, &[][..]),
+        (500, 120, Verdict::Verified, &[Rule::Stability]),
+        (103, 104, Verdict::Tainted, &[Rule::Stability]),
+    ] {
+        let row = Row {
+            received_at_ms: Some(received_s * 1000),
+            ..create_row(&create_genuine(), verdict)
+        };
+        let answers = [
+            create_answer(110, Verdict::Verified, &[]),
+            Event::Query(create_query(140, vec![row])),
+        ];
+        assert_rules(create_declaration(compromise_s, 105), answers, expected);
+    }
+}
+
+#[test]
+fn conflict_of_a_genuine_reading_needs_a_contradicting_forgery() {
+    for (forged, expected) in [
+        (create_reading(6, 110, "9", 110), &[Rule::Soundness][..]),
+        (create_reading(6, 99, "9", 110), &[]),
+        (create_reading(5, 110, "9", 110), &[]),
+    ] {
+        let row = Row {
+            reason: "conflict".to_owned(),
+            ..create_row(&create_genuine(), Verdict::Unverifiable)
+        };
+        let answer = Event::Query(create_query(120, vec![row]));
+        assert_rules(create_theft(105, &[&forged]), [answer], expected);
+    }
+}
+
+#[test]
+fn copy_of_a_certified_reading_must_not_be_certified() {
+    for (received_at_ms, expected) in [(None, &[][..]), (Some(100_000), &[Rule::Ordering])] {
+        let copy = Row {
+            received_at_ms,
+            ..create_row(&create_genuine(), Verdict::Pending)
+        };
+        let rows = vec![copy, create_row(&create_genuine(), Verdict::Verified)];
+        assert_rules(vec![], [Event::Query(create_query(110, rows))], expected);
+    }
+}
+
+#[test]
+fn unacked_reading_may_be_lost_only_by_eviction_from_a_full_buffer() {
+    for (later_count, is_evicted, expected) in [
+        (20, true, &[][..]),
+        (20, false, &[Rule::Liveness]),
+        (2, true, &[Rule::Liveness]),
+    ] {
+        let later: Vec<_> = (7..7 + later_count)
+            .map(|index| create_reading(index, 110, "2", 110))
+            .collect();
+        let mut events = vec![Event::Taken(create_reading(6, 110, "2", 110))];
+        events.extend(later.iter().cloned().map(Event::Taken));
+        events.extend(is_evicted.then(|| Event::Evicted {
+            sensor: SENSOR.to_owned(),
+            index: 6,
+            at_ms: 110_000,
+        }));
+        let rows = std::iter::once(&create_genuine())
+            .chain(&later)
+            .map(|reading| create_row(reading, Verdict::Verified))
+            .collect();
+        let query = Query {
+            is_final: true,
+            ..create_query(500, rows)
+        };
+        assert_rules(events, [Event::Query(query)], expected);
+    }
 }

@@ -196,7 +196,16 @@ impl Device {
             })
             .collect();
         let name = self.plan.name.clone();
-        match take(sensor, local_ms, &values) {
+        let first_buffered_index = get_first_buffered_index(sensor);
+        let result = take(sensor, local_ms, &values);
+        for index in first_buffered_index..get_first_buffered_index(sensor) {
+            recorder.record_event(Event::Evicted {
+                sensor: name.clone(),
+                index,
+                at_ms: now_ms,
+            });
+        }
+        match result {
             Ok(TakenReading {
                 index,
                 timestamp_ms,
@@ -265,6 +274,10 @@ impl Device {
         self.boot_ms
             .saturating_add(u64::try_from(elapsed_ms).unwrap_or(u64::MAX))
     }
+}
+
+fn get_first_buffered_index(sensor: &Sensor) -> u32 {
+    sensor.next_index() - sensor.buffered_block_count()
 }
 
 fn save_state(sensor: &mut Sensor) -> Vec<u8> {
