@@ -3,27 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
+use anyhow::{Context, Result, ensure};
+use pastnet_client::{CollectionKind, StatementCollector};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_deployment::{
-    SigningHistory, StationAddresses, Succession, get_exposure_limit, list_station_cells,
-};
-use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Registry, Scope, Signature, SignatureVerifier, Statement, Station};
+use pastnet_deployment::{SigningHistory, StationAddresses, Succession, list_station_cells};
+use pastnet_evidence::{Registry, Scope, Station};
 use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use crate::Session;
 use crate::addition::require_distinct_addresses;
-
-/// Time for the members to exchange what a revoked station sent last, and for gossip to bring the
-/// revocation to a member that missed the write.
-const REVOCATION_DELAY: Duration = Duration::from_secs(3);
-/// Bounds what one member can make this process download: about 150,000 statements, which is more
-/// than an honest member stores of one signer.
-const MAX_STATEMENT_PAGES: usize = 32;
 
 /// The station that takes over from the one called `retired_name`.
 #[derive(Clone, Debug)]
@@ -77,7 +67,6 @@ impl Session {
             Ok((builder.finish(), succession.successor.name))
         };
         build_change(SigningHistory::default())?;
-        let mut history = SigningHistory::default();
         if !cells.is_empty() {
             if !options.skips_wait {
                 cells.iter().try_for_each(|cell| {
@@ -92,19 +81,14 @@ impl Session {
                 "revoked station {}; collecting the statements that it signed",
                 retired.name
             );
-            std::thread::sleep(REVOCATION_DELAY);
         }
-        let quorum_size = registry.parameters().quorum.size();
-        for &cell in &cells {
-            let sources = self.collect_statements(cell, retired.id, &mut history);
-            ensure!(
-                sources.len() >= quorum_size,
-                "only {} members of cell {cell} listed the station's signatures, and {quorum_size} must; \
+        let collector = self
+            .collect_statements(CollectionKind::Replacement, &[retired.id])
+            .context(
+                "too few members listed the station's signatures; \
                  the station stays revoked, so run this command again",
-                sources.len()
-            );
-        }
-        let (change, name) = build_change(history)?;
+            )?;
+        let (change, name) = build_change(collector.build_history(retired.id))?;
         self.commit_change(change)?;
         self.publish_changes_of(&cells)?;
         Ok(name)
@@ -158,25 +142,18 @@ impl Session {
             "{} members of cell {cell} answer, which is a quorum; use `pastnet replace-station`",
             answering.len()
         );
+        let lost_ids: Vec<StationId> = lost.iter().map(|station| station.id).collect();
+        let collector = self
+            .collect_statements(CollectionKind::Recovery, &lost_ids)
+            .context("a survivor does not answer; start it, or name it as lost too")?;
         let mut successions = Vec::new();
         for (position, (retired, new_station)) in lost.iter().zip(new_stations).enumerate() {
-            let mut history = SigningHistory::default();
-            let sources = self.collect_statements(cell, retired.id, &mut history);
-            if let Some(station) = survivors
-                .difference(&sources)
-                .find_map(|id| registry.get_station(*id))
-            {
-                bail!(
-                    "survivor {:?} does not answer; start it, or name it as lost too",
-                    station.name
-                );
-            }
             successions.push(create_succession(
                 &registry,
                 retired,
                 new_station,
                 position,
-                history,
+                collector.build_history(retired.id),
             ));
         }
         if let Some(archive) = &archive {
@@ -212,73 +189,20 @@ impl Session {
         Ok(())
     }
 
-    /// Adds what the other members of `cell` know `signer` to have signed, and returns the members
-    /// that answered.
+    /// Returns a completed collection of what `signers` have signed.
     fn collect_statements(
         &self,
-        cell: CellId,
-        signer: StationId,
-        history: &mut SigningHistory,
-    ) -> BTreeSet<StationId> {
-        let registry = self.get_registry();
-        let from_period = get_exposure_limit(&registry, signer, get_wall_time_ms());
-        let members = registry
-            .get_members(cell)
-            .unwrap_or_default()
-            .iter()
-            .map(|member| member.station);
-        let members: Vec<StationId> = members.filter(|member| *member != signer).collect();
-        let requests = members
-            .iter()
-            .map(|member| self.fetch_statements(*member, cell, signer, from_period));
-        let mut verifier = SignatureVerifier::default();
-        let mut sources = BTreeSet::new();
-        for (member, statements) in members
-            .iter()
-            .zip(self.runtime.block_on(join_all(requests)))
-        {
-            if let Some(statements) = statements {
-                history.add_statements(&registry, &mut verifier, signer, &statements);
-                sources.insert(*member);
-            }
-        }
-        sources
-    }
-
-    async fn fetch_statements(
-        &self,
-        member: StationId,
-        cell: CellId,
-        signer: StationId,
-        from_period: u32,
-    ) -> Option<Vec<(Statement, Signature)>> {
-        let mut all_statements: Vec<(Statement, Signature)> = Vec::new();
-        for _ in 0..MAX_STATEMENT_PAGES {
-            let after = all_statements.last().map(|(statement, _)| statement.root);
-            let request = Request::ListStatements {
-                cell,
-                signer,
-                from_period,
-                after,
-            };
-            let Ok(Response::Statements {
-                statements,
-                has_more,
-            }) = self.client.request(member, &request).await
-            else {
-                return None;
-            };
-            all_statements.extend(statements);
-            if !has_more {
-                return Some(all_statements);
-            }
-        }
-        // Failing here would let a captured station block its replacement by signing enough.
-        tracing::warn!(
-            "station {member} lists more than {} statements; ignoring the rest",
-            all_statements.len()
+        kind: CollectionKind,
+        signers: &[StationId],
+    ) -> Result<StatementCollector> {
+        let collector =
+            StatementCollector::new(self.get_registry(), kind, signers, get_wall_time_ms());
+        let collector = self.runtime.block_on(
+            (self.client.clone())
+                .run_operation(collector, |collector| collector.poll_result().is_some()),
         );
-        Some(all_statements)
+        collector.poll_result().expect("the operation has ended")?;
+        Ok(collector)
     }
 }
 

@@ -1,8 +1,8 @@
 //! Quorum reads and registry writes that trust no single station.
 //!
-//! [`CellReader`], [`RegistrySync`] and [`RegistryWriter`] are sans-IO state machines, which the
-//! simulator runs directly. [`Client`] drives them over the transport, and [`rows`] writes pages as
-//! CSV, JSON Lines or Parquet.
+//! [`CellReader`], [`RegistrySync`], [`RegistryWriter`] and [`StatementCollector`] are sans-IO state
+//! machines, which the simulator runs directly. [`Client`] drives them over the transport, and
+//! [`rows`] writes pages as CSV, JSON Lines or Parquet.
 
 mod client;
 mod driver;
@@ -14,6 +14,7 @@ mod preview;
 mod reader;
 mod registry;
 pub mod rows;
+mod statements;
 mod stream;
 
 pub use client::Client;
@@ -24,4 +25,5 @@ pub use pastnet_evidence::Reading;
 pub use preview::VerdictChanges;
 pub use reader::CellReader;
 pub use registry::{RegistrySync, RegistryWriter};
+pub use statements::{CollectionKind, StatementCollector};
 pub use stream::PageStream;

@@ -5,7 +5,7 @@ mod mock;
 use mock::{Behavior, FAULTY_BEHAVIORS, LATENCY_MS, MockCell, READINGS_PER_SEAL, ReadResult};
 use pastnet_client::{ClientError, Operation, Query, ReaderOptions, VerdictChanges};
 use pastnet_evidence::test_support::{CELL, SENSOR, TestReading, create_readings};
-use pastnet_evidence::{StatementKind, UNCERTIFIED, Verdict};
+use pastnet_evidence::{RecordBody, Revocation, StatementKind, UNCERTIFIED, Verdict};
 use pastnet_protocol::{SensorId, StationId};
 
 const SEAL_COUNT: u32 = 10;
@@ -63,6 +63,24 @@ fn any_two_faulty_stations_hide_nothing_and_cause_no_timeout() {
             assert!(cell.now_ms < 1_500, "{context} took {} ms", cell.now_ms);
         }
     }
+}
+
+#[test]
+fn summary_of_a_revoked_station_does_not_count() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let station = cell.keys.registry.get_station(StationId(0)).unwrap();
+    let revocation = RecordBody::Revocation(Revocation {
+        key: station.transport_key,
+        reason: "replacement".to_owned(),
+        retained_records: Vec::new(),
+    });
+    let revocation = cell.keys.add_root_record(revocation);
+    cell.store_record(1..7, &revocation);
+    cell.set_behavior(1, Behavior::Silent);
+    assert_complete(&cell.clone().read_all(), READING_COUNT, "five others");
+    cell.set_behavior(2, Behavior::Silent);
+    let error = cell.read_all().error.unwrap().to_string();
+    assert!(error.contains("it is revoked"), "{error}");
 }
 
 #[test]

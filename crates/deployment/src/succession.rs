@@ -187,8 +187,8 @@ impl ChangeBuilder {
 
     /// Excludes `station` from the backhaul, unless it is excluded already. Needs the root key.
     ///
-    /// Publish this before collecting a [`SigningHistory`]: otherwise a reading can be verified by
-    /// a signature that the replacement then fails to list.
+    /// Publish this before collecting a [`SigningHistory`]: only members that hold the revocation
+    /// give a final list of the station's signatures.
     pub fn revoke_station(&mut self, station: StationId, reason: &str) -> Result<()> {
         let registry = self.get_registry();
         let key = registry

@@ -7,6 +7,7 @@ use pastnet_protocol::{CellId, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::ledger::{IndexRange, encode_compact_leaves};
+pub use crate::notary::StatementGroup;
 pub use crate::seal::{PageRequest, SealMessage};
 
 /// The version of the backhaul messages.
@@ -107,6 +108,15 @@ pub enum CellMessage<'a> {
         blocks: &'a [u8],
     },
     Seal(SealMessage),
+    /// Asks, during the catch-up of a stale disk, for the latest statements that `signer` signed.
+    GetRecentStatements {
+        signer: StationId,
+    },
+    /// Answers [`Self::GetRecentStatements`].
+    RecentStatements {
+        signer: StationId,
+        groups: Vec<StatementGroup>,
+    },
 }
 
 /// What each slot tells the others once per testimony interval.

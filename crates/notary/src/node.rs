@@ -200,6 +200,7 @@ impl Node {
             }
             Request::WriteBack { cell, .. }
             | Request::ListStatements { cell, .. }
+            | Request::ListFinalStatements { cell, .. }
             | Request::ListSegments { cell, .. }
             | Request::PutSegment { cell, .. }
             | Request::GetSegment { cell, .. } => cell,

@@ -14,6 +14,7 @@ use crate::registry::RecordFetch;
 const MAX_EVIDENCE_BYTES: usize = 128 << 20;
 /// The most responses over which one station may spread the evidence of one page.
 const MAX_EVIDENCE_RESPONSES: u32 = 64;
+const REVOKED: &str = "it is revoked";
 
 enum PendingRequest {
     Summary {
@@ -109,6 +110,15 @@ impl Slot {
         self.held = None;
         self.evidence = EvidenceState::NotRequested;
         self.summary_due_at_ms = Some(session.now_ms + session.options.retry_delay_ms);
+    }
+
+    /// Discards the summary if the station has been revoked. It may list certificates with testimony
+    /// of its own that no other member holds, and that its replacement therefore voids.
+    pub(super) fn discard_revoked_summary(&mut self, session: &mut Session) {
+        if self.held.is_some() && session.get_registry().is_station_revoked(self.station) {
+            self.request = None;
+            self.record_failure(session, REVOKED.to_owned());
+        }
     }
 
     /// Forgets the pending request, keeping the summary, so that it can be repeated if needed.
@@ -298,6 +308,9 @@ impl Slot {
         summary: Summary,
         requested_at_ms: u64,
     ) -> Result<(), String> {
+        if session.get_registry().is_station_revoked(self.station) {
+            return Err(REVOKED.to_owned());
+        }
         summary
             .verify(&session.view.0, &mut session.verifier)
             .map_err(|error| error.to_string())?;

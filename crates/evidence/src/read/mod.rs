@@ -167,6 +167,15 @@ pub enum Request {
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
+    /// Like [`Self::ListStatements`], for a revoked member. The station answers once it has copied
+    /// the testimony of `q - 1` peers that hold the revocation, and from then until the replacement
+    /// it stores no other testimony of `signer`.
+    ListFinalStatements {
+        cell: CellId,
+        signer: StationId,
+        from_period: u32,
+        after: Option<Hash>,
+    },
 }
 
 /// Names a stored segment.

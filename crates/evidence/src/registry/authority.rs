@@ -72,6 +72,12 @@ impl Registry {
         self.revocations.contains_key(key)
     }
 
+    /// Returns whether the root key has revoked the transport key of `station`.
+    pub fn is_station_revoked(&self, station: StationId) -> bool {
+        self.get_station(station)
+            .is_some_and(|station| self.is_key_revoked(&station.transport_key))
+    }
+
     /// Returns false if `record`'s signer is revoked and its latest revocation does not retain
     /// the record. A station should refuse such a record from a client.
     pub fn is_record_effective(&self, record: &Record) -> bool {

@@ -1,7 +1,9 @@
 //! Start-up: a notary copies what its peers hold before it vouches, signs or answers a reader.
 
-use super::Notary;
+use pastnet_protocol::StationId;
+
 use super::exchange::REQUEST_TIMEOUT_MS;
+use super::{Notary, StatementGroup};
 use crate::marks::SlotMark;
 use crate::message::{BlockCursor, CellMessage};
 use crate::shared::Shared;
@@ -10,13 +12,14 @@ use crate::{Now, Result};
 /// How long a notary that has enough peers waits for the others, which may hold a vouch that it lost.
 const STRAGGLER_WAIT_MS: u64 = 1500;
 
-/// What is being copied from one peer. Segments come last, because a peer may seal and prune
-/// anything that the earlier stages have not copied yet.
+/// What is being copied from one peer. Segments follow the unsealed data, because a peer may seal
+/// and prune anything that the earlier stages have not copied yet. Only a stale disk needs `Statements`.
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     RecordsAndTestimony,
     Blocks { from: BlockCursor, timeout_ms: u64 },
     Segments { since_ms: u64 },
+    Statements { signer_slot: u8, timeout_ms: u64 },
     Complete,
 }
 
@@ -123,6 +126,36 @@ impl Notary {
         };
     }
 
+    pub(super) fn handle_recent_statements(
+        &mut self,
+        shared: &mut Shared,
+        slot: u8,
+        signer: StationId,
+        groups: &[StatementGroup],
+    ) {
+        if let Stage::Statements { signer_slot, .. } =
+            self.catch_up.sources[usize::from(slot)].stage
+            && self.find_slot(signer) == Some(signer_slot)
+            && !self.is_caught_up()
+        {
+            self.store_recent_statements(shared, slot, signer, groups);
+            self.catch_up.sources[usize::from(slot)].stage =
+                self.get_statements_stage(signer_slot + 1);
+        }
+    }
+
+    /// Returns the stage that copies the statements of the slots from `signer_slot` on.
+    fn get_statements_stage(&self, signer_slot: u8) -> Stage {
+        if self.catch_up.is_stale && usize::from(signer_slot) < self.members.len() {
+            Stage::Statements {
+                signer_slot,
+                timeout_ms: 0,
+            }
+        } else {
+            Stage::Complete
+        }
+    }
+
     /// Moves each peer's copy forward, and ends the catch-up when enough are complete.
     pub(super) fn advance_catch_up(&mut self, shared: &mut Shared) -> Result<()> {
         if self.is_caught_up() {
@@ -181,6 +214,11 @@ impl Notary {
                 timeout_ms: 0,
             };
         }
+        if let Stage::Segments { since_ms } = stage
+            && self.synchronize_segments(shared, slot, since_ms)?
+        {
+            stage = self.get_statements_stage(0);
+        }
         Ok(match stage {
             Stage::Blocks { from, timeout_ms } if now_ms >= timeout_ms => {
                 self.send(shared, slot, CellMessage::ListBlocks { from });
@@ -189,10 +227,16 @@ impl Notary {
                     timeout_ms: now_ms + REQUEST_TIMEOUT_MS,
                 }
             }
-            Stage::Segments { since_ms }
-                if self.synchronize_segments(shared, slot, since_ms)? =>
-            {
-                Stage::Complete
+            Stage::Statements {
+                signer_slot,
+                timeout_ms,
+            } if now_ms >= timeout_ms => {
+                let signer = self.members[usize::from(signer_slot)];
+                self.send(shared, slot, CellMessage::GetRecentStatements { signer });
+                Stage::Statements {
+                    signer_slot,
+                    timeout_ms: now_ms + REQUEST_TIMEOUT_MS,
+                }
             }
             _ => stage,
         })

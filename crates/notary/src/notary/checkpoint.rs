@@ -40,7 +40,9 @@ impl Notary {
     /// Copies the whole state to a new log file and removes the older files.
     pub fn write_checkpoint(&mut self, shared: &mut Shared) -> Result<()> {
         self.commit_log(shared)?;
+        self.save_recent_statements(shared)?;
         let file_number = self.log.rotate()?;
+        self.append_fence_checkpoint();
         for number in 0..self.ledger.list_series().len() {
             let series = self.ledger.list_series()[number].view_all_rows();
             let (sensor, ranges) = (series.sensor, series.closed.as_slice().to_vec());

@@ -277,7 +277,8 @@ impl Notary {
     }
 
     /// Records verified testimony, and logs it if it changed a row. Returns false if its signer's
-    /// allowance is exhausted. `resolved` holds its leaves if they were built from the present rows.
+    /// allowance is exhausted or its signer is fenced. `resolved` holds its leaves if they were built
+    /// from the present rows.
     pub(super) fn store_evidence(
         &mut self,
         shared: &mut Shared,
@@ -292,6 +293,12 @@ impl Notary {
             && !self.ledger.has_testimony_capacity(&attester)
         {
             return Ok(false);
+        }
+        if self.is_fenced(&evidence) {
+            return Ok(false);
+        }
+        if let Some((statement, signature)) = evidence.get_parts() {
+            self.retain_statement(shared, statement, signature);
         }
         let open_own_entries = self.ledger.counters.open_own_entries;
         let has_changed = match resolved {
@@ -325,6 +332,9 @@ impl Notary {
             monotonic_ms: shared.now.monotonic_ms,
             stored_s: 0,
         };
+        if let Some((statement, signature)) = evidence.get_parts() {
+            self.retain_statement(shared, statement, signature);
+        }
         if self
             .get_attester(shared, evidence)
             .is_some_and(|attester| self.apply_evidence(evidence, &attester, arrival))

@@ -5,8 +5,10 @@ mod checkpoint;
 mod clock;
 mod evidence;
 mod exchange;
+mod fence;
 mod origin;
 mod read;
+mod recent_statements;
 mod record;
 mod rekey;
 mod repair;
@@ -25,7 +27,10 @@ use self::catch_up::CatchUp;
 use self::clock::ClockSamples;
 use self::evidence::EvidenceTable;
 use self::exchange::Exchange;
+use self::fence::Fence;
 use self::origin::Origin;
+use self::recent_statements::RecentStatements;
+pub use self::recent_statements::StatementGroup;
 pub(crate) use self::record::LogRecord;
 use self::rekey::Rekeys;
 use self::save::Saver;
@@ -74,6 +79,8 @@ pub(crate) struct Notary {
     pub sealer: Sealer,
     view: RegistryView,
     evidence: EvidenceTable,
+    recent_statements: RecentStatements,
+    fence: Fence,
     pub clock: ClockSamples,
     origin: Origin,
     saver: Saver,
@@ -141,6 +148,8 @@ impl Notary {
             sealer: Sealer::open(shared, cell),
             view: RegistryView::new(registry, cell),
             evidence: EvidenceTable::default(),
+            recent_statements: RecentStatements::default(),
+            fence: Fence::default(),
             clock: ClockSamples::new(
                 rules.quorum.size(),
                 rules.clock_tolerance_ms,
@@ -159,6 +168,8 @@ impl Notary {
             log,
         };
         notary.rekeys.load(registry, cell, tenure.slot);
+        notary.update_revoked_members(shared);
+        notary.load_recent_statements(shared)?;
         let is_complete = notary.replay_log(shared, &locations)?;
         if is_stale || !is_complete {
             notary.mark_stale(shared)?;
@@ -177,6 +188,7 @@ impl Notary {
     pub fn adapt_to_registry(&mut self, shared: &Shared) -> bool {
         self.ledger.update_sensors(shared.registry());
         self.rekeys.load(shared.registry(), self.cell, self.slot);
+        self.update_revoked_members(shared);
         !self.needs_reopen() && self.view == RegistryView::new(shared.registry(), self.cell)
     }
 
@@ -228,7 +240,14 @@ impl Notary {
                 self.handle_block_page(shared, slot, from, next, blocks)
             }
             CellMessage::Seal(message) => self.handle_seal_message(shared, slot, message)?,
+            CellMessage::GetRecentStatements { signer } => {
+                self.send_recent_statements(shared, slot, signer)
+            }
+            CellMessage::RecentStatements { signer, groups } => {
+                self.handle_recent_statements(shared, slot, signer, &groups)
+            }
         }
+        self.note_copied_peers();
         self.advance_catch_up(shared)
     }
 
@@ -258,7 +277,7 @@ impl Notary {
         if is_clock_confirmed {
             shared.keys.confirm_time(shared.now)?;
         }
-        if !is_clock_confirmed || !self.is_caught_up() {
+        if !is_clock_confirmed || !self.is_caught_up() || self.is_awaiting_informed_peers() {
             self.broadcast_heartbeat(shared, true);
         }
         self.saver.renew_lookup_budgets();
@@ -410,6 +429,7 @@ impl Notary {
         if heartbeat.needs_reply {
             self.send(shared, slot, self.create_heartbeat(shared, false));
         }
+        self.note_informed_peer(shared, slot, &heartbeat);
         self.handle_inventory(shared, slot, heartbeat.inventory);
     }
 }

@@ -29,6 +29,11 @@ impl Notary {
         if self.evidence.has_uncommitted() {
             self.commit_log(shared)?;
         }
+        if let Request::ListFinalStatements { signer, .. } = request
+            && let Some(refusal) = self.fence_signer(shared, signer)?
+        {
+            return Ok(Response::Refused(refusal));
+        }
         let store = self.sealer.store();
         let response = match request {
             Request::Summary { .. } if !self.is_caught_up() => {
@@ -56,6 +61,12 @@ impl Notary {
                     segments,
                 }),
             Request::ListStatements {
+                signer,
+                from_period,
+                after,
+                ..
+            }
+            | Request::ListFinalStatements {
                 signer,
                 from_period,
                 after,

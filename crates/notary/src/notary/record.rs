@@ -1,7 +1,7 @@
 //! The records of a slot's log, and their replay.
 
 use pastnet_evidence::LeafRef;
-use pastnet_protocol::{Frame, ReadingRef, SensorId};
+use pastnet_protocol::{Frame, ReadingRef, SensorId, StationId};
 use pastnet_storage::Location;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,8 @@ pub enum LogRecord<'a> {
     },
     /// A record of the seal protocol.
     Seal(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// This notary has given a final list of what the revoked station signed.
+    Fence(StationId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -172,6 +174,7 @@ impl Notary {
                     sealed_readings,
                 } => self.ledger.restore_closed(sensor, &ranges, sealed_readings),
                 LogRecord::Seal(bytes) => is_complete &= self.replay_seal_record(bytes)?,
+                LogRecord::Fence(signer) => self.restore_fence(signer),
             }
         }
         self.evidence.note_committed();

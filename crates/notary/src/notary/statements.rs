@@ -28,7 +28,10 @@ impl Selection {
 
     fn add_statement(&mut self, statement: Statement, signature: &Signature) {
         self.latest_period = self.latest_period.max(Some(signature.period));
-        if signature.period >= self.get_first_period() {
+        // A captured signer can sign one root in several periods, and the record needs the latest.
+        let is_latest = (self.statements.get(&statement.root))
+            .is_none_or(|(_, listed)| listed.period < signature.period);
+        if is_latest && signature.period >= self.get_first_period() {
             self.statements
                 .insert(statement.root, (statement, signature.clone()));
         }
@@ -68,6 +71,9 @@ impl Notary {
     }
 
     fn select_testimony(&mut self, signer: StationId, selection: &mut Selection) {
+        for (statement, signature) in self.recent_statements.list_statements(self.cell, signer) {
+            selection.add_statement(statement, &signature);
+        }
         let entries = self
             .evidence
             .list_ids(0)

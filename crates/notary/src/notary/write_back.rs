@@ -33,7 +33,8 @@ impl Notary {
         if has_excerpts && by_sensor.is_empty() {
             return Ok(false);
         }
-        for (sensor, evidence_list) in by_sensor {
+        for (sensor, mut evidence_list) in by_sensor {
+            evidence_list.retain(|evidence| !self.is_fenced(evidence));
             let Some(certified) = self.find_new_certificates(shared, sensor, &evidence_list) else {
                 continue;
             };

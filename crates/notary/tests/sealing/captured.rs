@@ -12,13 +12,13 @@ use pastnet_protocol::{ReadingRef, SensorId};
 use crate::cell::{CELL, TestCell};
 use crate::start_cell;
 
-const SENSOR: SensorId = SensorId::new(CELL, 0);
+pub const SENSOR: SensorId = SensorId::new(CELL, 0);
 const HONEST: usize = 0;
 const CAPTURED: usize = 6;
-const MISSING_VALUE: &[u8] = &[0x5c];
+pub const MISSING_VALUE: &[u8] = &[0x5c];
 
 /// Returns testimony of the station at `signer` for readings that the sensor never took.
-fn sign_junk(
+pub fn sign_junk(
     cell: &TestCell,
     signer: usize,
     indices: Range<u32>,

@@ -4,6 +4,7 @@ mod captured;
 mod cell;
 mod golden;
 mod redundancy;
+mod replacement;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -20,6 +21,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 const INTERVAL_MS: u64 = 10_000;
+/// Fills for two key periods; `statements_file_is_flat_after_two_key_periods` checks its size.
+const STATEMENTS_FILE: &str = "cell-0/statements";
 
 fn start_cell() -> TestCell {
     TestCell::start(Parameters {
@@ -132,7 +135,7 @@ fn unsealed_storage_is_flat_over_sixty_intervals_with_and_without_an_absent_nota
             cell.run_for(INTERVAL_MS);
             let files = cell.stations[0].data.list_all_files().into_iter();
             let file_bytes: u64 = files
-                .filter(|(name, _)| !name.contains("segments"))
+                .filter(|(name, _)| !name.contains("segments") && name != STATEMENTS_FILE)
                 .map(|(_, length)| length)
                 .sum();
             samples.push((cell.get_status(0).unsealed_readings, file_bytes));

@@ -3,31 +3,29 @@
 //! It follows `pastnet replace-station` and `pastnet recover-cell`: revoke the station, collect the
 //! statements that it signed, sign the change with the production builder, and publish it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use pastnet_client::{Operation, OutgoingRequest, RegistryWriter};
-use pastnet_deployment::{
-    Change, ChangeBuilder, SigningHistory, Succession, get_exposure_limit, list_station_cells,
+use pastnet_client::{
+    CollectionKind, Operation, OutgoingRequest, RegistryWriter, StatementCollector,
 };
-use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Registry, SignatureVerifier};
-use pastnet_protocol::{CellId, StationId};
+use pastnet_deployment::{Change, ChangeBuilder, Succession, list_station_cells};
+use pastnet_evidence::Registry;
+use pastnet_protocol::StationId;
 
 use super::provisioning::SimulatedDeployment;
 use crate::history::Event;
 use crate::scenario::FaultKind;
 use crate::workload::RunContext;
 
-/// The pause between a revocation and the collection of statements, and between attempts.
-const STEP_DELAY_MS: u64 = 3_000;
-/// How long a round of the collection waits for the members.
-const COLLECTION_TIME_MS: u64 = 2_000;
+/// The pause before a failed step is repeated.
+const RETRY_DELAY_MS: u64 = 3_000;
+/// The number of request ids that are reserved for one step.
+const STEP_REQUEST_IDS: u64 = 1 << 32;
 
 enum Stage {
     Waiting,
-    Revoking,
     Collecting,
     Publishing,
     Finished,
@@ -38,18 +36,17 @@ pub struct Operator {
     context: RunContext,
     deployment: Arc<SimulatedDeployment>,
     is_recovery: bool,
-    histories: BTreeMap<StationId, SigningHistory>,
+    /// Ascending.
+    retired_stations: Vec<StationId>,
     registry: Arc<Registry>,
     stage: Stage,
     next_step_ms: u64,
     /// The registry write in progress, with its records for a retry.
     writer: Option<RegistryWriter>,
     records: Vec<pastnet_evidence::Record>,
-    /// The cell, signer and member of each statement request that has no answer yet.
-    unanswered: BTreeMap<u64, (CellId, StationId, StationId)>,
+    collector: Option<StatementCollector>,
     /// Added to the request ids of the present step, so that late answers to earlier steps match nothing.
     first_request_id: u64,
-    requests: VecDeque<OutgoingRequest>,
     /// The signed change with each retired station, until the driver installs the successors.
     installation: Option<(Change, Vec<StationId>)>,
 }
@@ -67,19 +64,14 @@ impl Operator {
                 context: context.clone(),
                 deployment: deployment.clone(),
                 is_recovery: matches!(fault.kind, FaultKind::Recover {}),
-                histories: fault
-                    .stations
-                    .iter()
-                    .map(|station| (*station, SigningHistory::default()))
-                    .collect(),
+                retired_stations: Vec::from_iter(BTreeSet::from_iter(fault.stations.clone())),
                 registry: context.topology.registry.clone(),
                 stage: Stage::Waiting,
                 next_step_ms: fault.start_ms,
                 writer: None,
                 records: Vec::new(),
-                unanswered: BTreeMap::new(),
+                collector: None,
                 first_request_id: 0,
-                requests: VecDeque::new(),
                 installation: None,
             })
             .collect()
@@ -98,25 +90,33 @@ impl Operator {
     pub fn advance(&mut self, now_ms: u64) -> Result<()> {
         if let Some(result) = self.writer.as_ref().and_then(RegistryWriter::poll_result) {
             self.writer = None;
-            self.next_step_ms = now_ms + STEP_DELAY_MS;
             if result.is_ok() {
                 self.records.clear();
                 self.context.topology.update_registry(self.registry.clone());
+            } else {
+                self.next_step_ms = now_ms + RETRY_DELAY_MS;
             }
         }
-        if now_ms < self.next_step_ms || self.writer.is_some() {
+        if let Some(collector) =
+            (self.collector).take_if(|collector| collector.poll_result().is_some())
+        {
+            if collector.poll_result() == Some(Ok(())) {
+                self.first_request_id += STEP_REQUEST_IDS;
+                return self.start_publication(now_ms, &collector);
+            }
+            self.next_step_ms = now_ms + RETRY_DELAY_MS;
+        }
+        if now_ms < self.next_step_ms || self.writer.is_some() || self.collector.is_some() {
             return Ok(());
         }
-        self.first_request_id += 1 << 32;
+        self.first_request_id += STEP_REQUEST_IDS;
         if !self.records.is_empty() {
             self.start_write(now_ms);
             return Ok(());
         }
-        self.next_step_ms = now_ms + COLLECTION_TIME_MS;
         match self.stage {
             Stage::Waiting => self.start_revocation(now_ms)?,
-            Stage::Collecting if self.has_enough_answers() => self.start_publication(now_ms)?,
-            Stage::Revoking | Stage::Collecting => self.request_statements(now_ms),
+            Stage::Collecting => self.start_collection(now_ms),
             Stage::Publishing | Stage::Finished => self.stage = Stage::Finished,
         }
         Ok(())
@@ -134,71 +134,40 @@ impl Operator {
 
     fn start_revocation(&mut self, now_ms: u64) -> Result<()> {
         self.registry = self.context.topology.get_latest_registry();
-        self.stage = Stage::Revoking;
+        self.stage = Stage::Collecting;
         if !self.is_recovery {
             let mut builder = self.start_builder(now_ms);
-            self.histories
-                .keys()
+            self.retired_stations
+                .iter()
                 .try_for_each(|station| builder.revoke_station(*station, "scenario"))?;
             self.publish_change(now_ms, &builder.finish());
         }
         Ok(())
     }
 
-    fn request_statements(&mut self, now_ms: u64) {
-        self.stage = Stage::Collecting;
-        self.unanswered.clear();
-        for &signer in self.histories.keys() {
-            let from_period = get_exposure_limit(&self.registry, signer, now_ms);
-            for cell in list_station_cells(&self.registry, signer) {
-                let message = Request::ListStatements {
-                    cell,
-                    signer,
-                    from_period,
-                    after: None,
-                }
-                .encode();
-                let members = self.registry.get_members(cell).unwrap_or_default().iter();
-                for station in members
-                    .map(|member| member.station)
-                    .filter(|station| !self.histories.contains_key(station))
-                {
-                    let request_id = self.first_request_id + self.unanswered.len() as u64;
-                    self.unanswered.insert(request_id, (cell, signer, station));
-                    self.requests.push_back(OutgoingRequest {
-                        request_id,
-                        station,
-                        message: message.clone(),
-                    });
-                }
-            }
+    fn start_collection(&mut self, now_ms: u64) {
+        let kind = if self.is_recovery {
+            CollectionKind::Recovery
+        } else {
+            CollectionKind::Replacement
+        };
+        let collector =
+            StatementCollector::new(self.registry.clone(), kind, &self.retired_stations, now_ms);
+        self.collector.insert(collector).handle_timeout(now_ms);
+    }
+
+    /// Returns the write or the collection in progress.
+    fn get_operation(&mut self) -> Option<&mut dyn Operation> {
+        match (&mut self.writer, &mut self.collector) {
+            (Some(writer), _) => Some(writer),
+            (_, Some(collector)) => Some(collector),
+            (None, None) => None,
         }
     }
 
-    /// A replacement needs a quorum of each cell, and a recovery all survivors.
-    fn has_enough_answers(&self) -> bool {
-        let quorum = self.registry.parameters().quorum;
-        let max_silent_count = if self.is_recovery {
-            0
-        } else {
-            (quorum.slot_count() - quorum.size()).saturating_sub(self.histories.len())
-        };
-        let count_silent = |cell| {
-            self.unanswered
-                .values()
-                .filter(|entry| entry.0 == cell)
-                .map(|entry| entry.2)
-                .collect::<BTreeSet<_>>()
-                .len()
-        };
-        self.unanswered
-            .values()
-            .all(|(cell, ..)| count_silent(*cell) <= max_silent_count)
-    }
-
-    fn start_publication(&mut self, now_ms: u64) -> Result<()> {
+    fn start_publication(&mut self, now_ms: u64, collector: &StatementCollector) -> Result<()> {
         let mut successions = Vec::new();
-        for (station, history) in &self.histories {
+        for station in &self.retired_stations {
             let retired = self
                 .registry
                 .get_station(*station)
@@ -206,7 +175,7 @@ impl Operator {
             successions.push(Succession::new(
                 retired,
                 &format!("{}-successor", retired.name),
-                history.clone(),
+                collector.build_history(*station),
             ));
         }
         let (issuer, first_retired) = (&self.deployment.provisioned.issuer, successions[0].retired);
@@ -232,7 +201,7 @@ impl Operator {
         }
         let change = builder.finish();
         self.publish_change(now_ms, &change);
-        self.installation = Some((change, self.histories.keys().copied().collect()));
+        self.installation = Some((change, self.retired_stations.clone()));
         self.stage = Stage::Publishing;
         Ok(())
     }
@@ -255,47 +224,32 @@ impl Operator {
 
 impl Operation for Operator {
     fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
-        if let (Some(writer), Some(request_id)) = (
-            &mut self.writer,
-            request_id.checked_sub(self.first_request_id),
-        ) {
-            writer.handle_response(now_ms, request_id, response);
-        } else if let Some(Ok(Response::Statements {
-            statements,
-            has_more: false,
-        })) = response.map(Response::decode)
-            && let Some((_, signer, _)) = self.unanswered.remove(&request_id)
-            && let Some(history) = self.histories.get_mut(&signer)
+        if let Some(request_id) = request_id.checked_sub(self.first_request_id)
+            && let Some(operation) = self.get_operation()
         {
-            history.add_statements(
-                &self.registry,
-                &mut SignatureVerifier::default(),
-                signer,
-                &statements,
-            );
+            operation.handle_response(now_ms, request_id, response);
         }
     }
 
     fn handle_timeout(&mut self, now_ms: u64) {
-        if let Some(writer) = &mut self.writer {
-            writer.handle_timeout(now_ms);
+        if let Some(operation) = self.get_operation() {
+            operation.handle_timeout(now_ms);
         }
     }
 
     fn poll_request(&mut self) -> Option<OutgoingRequest> {
-        self.requests.pop_front().or_else(|| {
-            let request = self.writer.as_mut()?.poll_request()?;
-            Some(OutgoingRequest {
-                request_id: self.first_request_id + request.request_id,
-                ..request
-            })
+        let request = self.get_operation()?.poll_request()?;
+        Some(OutgoingRequest {
+            request_id: self.first_request_id + request.request_id,
+            ..request
         })
     }
 
     fn get_next_timeout(&self) -> Option<u64> {
-        match &self.writer {
-            Some(writer) => writer.get_next_timeout(),
-            None => (!self.is_finished()).then_some(self.next_step_ms),
+        match (&self.writer, &self.collector) {
+            (Some(writer), _) => writer.get_next_timeout(),
+            (_, Some(collector)) => collector.get_next_timeout(),
+            (None, None) => (!self.is_finished()).then_some(self.next_step_ms),
         }
     }
 

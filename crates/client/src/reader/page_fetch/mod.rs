@@ -297,7 +297,7 @@ impl PageFetch {
     }
 
     /// After a registry change, restarts the slots that have a new holder and reopens the page.
-    fn update_members(&mut self, session: &Session) {
+    fn update_members(&mut self, session: &mut Session) {
         let registry = session.get_registry();
         if std::mem::replace(&mut self.registry_length, registry.len()) == registry.len() {
             return;
@@ -307,6 +307,9 @@ impl PageFetch {
             let previous = previous_slots.next().filter(|slot| slot.station == station);
             self.slots
                 .push(previous.unwrap_or_else(|| Slot::new(station)));
+        }
+        for slot in &mut self.slots {
+            slot.discard_revoked_summary(session);
         }
         (self.evaluation, self.is_complete) = (None, false);
     }

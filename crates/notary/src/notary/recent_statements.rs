@@ -1,0 +1,269 @@
+//! Keeps the signatures of each member's latest testimony after a seal has pruned the testimony.
+//!
+//! An exhibit can carry that testimony, so the signer's replacement must still list its roots.
+
+use std::collections::BTreeMap;
+
+use pastnet_evidence::{Hash, Signature, Statement, StatementKind, get_key_period, hash_leaf};
+use pastnet_protocol::{CellId, StationId};
+use serde::{Deserialize, Serialize};
+
+use super::Notary;
+use crate::Result;
+use crate::message::{CellMessage, decode_versioned, encode_versioned};
+use crate::shared::Shared;
+
+/// Two key periods at a testimony interval of 1.8 s, in about 400 KB.
+const MAX_STATEMENTS_PER_SIGNER: usize = 4096;
+const FILE_VERSION: u8 = 1;
+
+/// Each list is in ascending order of period.
+type GroupsBySigner = BTreeMap<StationId, Vec<StatementGroup>>;
+
+/// The file is the version byte, [`GroupsBySigner`] in postcard encoding, and a hash of both.
+fn get_file_name(cell: CellId) -> String {
+    format!("cell-{}/statements", cell.0)
+}
+
+/// Testimony statements that one signer signed with one key, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatementGroup {
+    period: u32,
+    #[serde(with = "serde_bytes")]
+    key_proof: Vec<u8>,
+    entries: Vec<SignedRoot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct SignedRoot {
+    root: Hash,
+    leaf_count: u32,
+    #[serde(with = "serde_bytes")]
+    signature_bytes: [u8; 64],
+}
+
+impl StatementGroup {
+    fn has_key_of(&self, signature: &Signature) -> bool {
+        self.period == signature.period && self.key_proof == signature.key_proof
+    }
+}
+
+/// Iterates over the statements in `groups`, which `signer` signed for `cell`.
+fn expand_groups(
+    cell: CellId,
+    signer: StationId,
+    groups: &[StatementGroup],
+) -> impl Iterator<Item = (Statement, Signature)> {
+    groups.iter().flat_map(move |group| {
+        group.entries.iter().map(move |entry| {
+            let statement = Statement {
+                kind: StatementKind::Testimony,
+                cell,
+                leaf_count: entry.leaf_count,
+                root: entry.root,
+            };
+            let signature = Signature {
+                station: signer,
+                period: group.period,
+                key_proof: group.key_proof.clone(),
+                bytes: entry.signature_bytes,
+            };
+            (statement, signature)
+        })
+    })
+}
+
+/// For each signer, the verified testimony statements of its latest two key periods.
+#[derive(Default)]
+pub struct RecentStatements {
+    groups: GroupsBySigner,
+}
+
+impl RecentStatements {
+    /// Returns true if the root of `statement` is held with a signature by the key of `signature`.
+    pub fn contains(&self, statement: &Statement, signature: &Signature) -> bool {
+        let groups = self.get_groups(signature.station).iter();
+        groups
+            .filter(|group| group.has_key_of(signature))
+            .any(|group| {
+                group
+                    .entries
+                    .iter()
+                    .any(|entry| entry.root == statement.root)
+            })
+    }
+
+    /// Iterates over the statements of `signer`.
+    pub fn list_statements(
+        &self,
+        cell: CellId,
+        signer: StationId,
+    ) -> impl Iterator<Item = (Statement, Signature)> {
+        expand_groups(cell, signer, self.get_groups(signer))
+    }
+
+    fn get_groups(&self, signer: StationId) -> &[StatementGroup] {
+        self.groups.get(&signer).map_or(&[], Vec::as_slice)
+    }
+
+    /// A signature of a period after `current_period` does not displace those of earlier periods.
+    fn insert(&mut self, statement: &Statement, signature: &Signature, current_period: u32) {
+        if self.contains(statement, signature) {
+            return;
+        }
+        let groups = self.groups.entry(signature.station).or_default();
+        let existing_index = groups.iter().position(|group| group.has_key_of(signature));
+        let index = existing_index.unwrap_or_else(|| {
+            let index = groups.partition_point(|group| group.period <= signature.period);
+            let group = StatementGroup {
+                period: signature.period,
+                key_proof: signature.key_proof.clone(),
+                entries: Vec::new(),
+            };
+            groups.insert(index, group);
+            index
+        });
+        groups[index].entries.push(SignedRoot {
+            root: statement.root,
+            leaf_count: statement.leaf_count,
+            signature_bytes: signature.bytes,
+        });
+        let statement_count: usize = groups.iter().map(|group| group.entries.len()).sum();
+        if statement_count > MAX_STATEMENTS_PER_SIGNER {
+            groups[0].entries.remove(0);
+        }
+        let latest_period = groups[groups.len() - 1].period.min(current_period);
+        groups.retain(|group| {
+            !group.entries.is_empty() && group.period >= latest_period.saturating_sub(1)
+        });
+    }
+}
+
+impl Notary {
+    /// Keeps verified testimony's `statement` and `signature`, if the signer holds a slot.
+    pub(super) fn retain_statement(
+        &mut self,
+        shared: &Shared,
+        statement: &Statement,
+        signature: &Signature,
+    ) {
+        if self.members.contains(&signature.station) {
+            let current_period = get_key_period(shared.keys.get_trusted_time_ms(shared.now));
+            self.recent_statements
+                .insert(statement, signature, current_period);
+        }
+    }
+
+    /// Loads the statements that the last checkpoint saved. The log holds the later ones.
+    pub(super) fn load_recent_statements(&mut self, shared: &Shared) -> Result<()> {
+        let Some(bytes) = shared.data.read_file(&get_file_name(self.cell))? else {
+            return Ok(());
+        };
+        let saved = (bytes.split_last_chunk())
+            .filter(|(encoded, checksum)| hash_leaf(encoded) == **checksum)
+            .and_then(|(encoded, _)| decode_versioned::<GroupsBySigner>(FILE_VERSION, encoded));
+        match saved {
+            Some(mut groups) => {
+                groups.retain(|signer, _| self.members.contains(signer));
+                self.recent_statements = RecentStatements { groups };
+            }
+            // The other members list the same statements.
+            None => tracing::warn!(
+                cell = self.cell.0,
+                "the statements file is damaged or not of version {FILE_VERSION}; ignoring it"
+            ),
+        }
+        Ok(())
+    }
+
+    /// Must precede the removal of log files.
+    pub(super) fn save_recent_statements(&self, shared: &Shared) -> Result<()> {
+        let mut bytes = encode_versioned(FILE_VERSION, &self.recent_statements.groups);
+        bytes.extend(hash_leaf(&bytes));
+        Ok(shared
+            .data
+            .replace_file(&get_file_name(self.cell), &bytes)?)
+    }
+
+    pub(super) fn send_recent_statements(&self, shared: &mut Shared, slot: u8, signer: StationId) {
+        let groups = self.recent_statements.get_groups(signer).to_vec();
+        self.send(
+            shared,
+            slot,
+            CellMessage::RecentStatements { signer, groups },
+        );
+    }
+
+    /// Keeps the statements that `slot` sent, up to the first one with an invalid signature.
+    pub(super) fn store_recent_statements(
+        &mut self,
+        shared: &mut Shared,
+        slot: u8,
+        signer: StationId,
+        groups: &[StatementGroup],
+    ) {
+        let statements = expand_groups(self.cell, signer, groups);
+        for (statement, signature) in statements.take(MAX_STATEMENTS_PER_SIGNER) {
+            if self.recent_statements.contains(&statement, &signature) {
+                continue;
+            }
+            let registry = shared.replica.registry();
+            let digest = statement.digest(&registry.fingerprint());
+            if (shared.verifier.verify(registry, &digest, &signature)).is_err() {
+                return self.note_invalid(slot);
+            }
+            self.retain_statement(shared, &statement, &signature);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIGNER: StationId = StationId(3);
+
+    fn insert_statement(table: &mut RecentStatements, number: u32, period: u32, current: u32) {
+        let mut root = [0; 32];
+        root[..4].copy_from_slice(&number.to_be_bytes());
+        let statement = Statement {
+            kind: StatementKind::Testimony,
+            cell: CellId(0),
+            leaf_count: number,
+            root,
+        };
+        let signature = Signature {
+            station: SIGNER,
+            period,
+            key_proof: Vec::new(),
+            bytes: [0; 64],
+        };
+        table.insert(&statement, &signature, current);
+    }
+
+    fn list_numbers(table: &RecentStatements) -> Vec<u32> {
+        let statements = table.list_statements(CellId(0), SIGNER);
+        statements
+            .map(|(statement, _)| statement.leaf_count)
+            .collect()
+    }
+
+    #[test]
+    fn only_a_later_signature_of_a_past_period_expires_statements() {
+        let mut table = RecentStatements::default();
+        insert_statement(&mut table, 0, 10, 10);
+        insert_statement(&mut table, 1, 11, 500);
+        insert_statement(&mut table, 1, 11, 500);
+        assert_eq!(list_numbers(&table), [0, 1]);
+        insert_statement(&mut table, 2, 900, 12);
+        assert_eq!(list_numbers(&table), [1, 2]);
+    }
+
+    #[test]
+    fn oldest_statements_are_dropped_at_the_limit() {
+        let mut table = RecentStatements::default();
+        let limit = MAX_STATEMENTS_PER_SIGNER as u32;
+        (0..limit + 2).for_each(|number| insert_statement(&mut table, number, 10, 10));
+        assert_eq!(list_numbers(&table), Vec::from_iter(2..limit + 2));
+    }
+}
