@@ -10,7 +10,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use cell::{CELL, SENSOR_COUNT, STATION_COUNT, TestCell};
-use pastnet_deployment::{ChangeBuilder, SigningHistory, StationSpec, Succession};
+use pastnet_deployment::{Change, ChangeBuilder, SigningHistory, StationSpec, Succession};
 use pastnet_evidence::read::{Request, Response, SegmentId};
 use pastnet_evidence::{LeafRef, LeafWriter, Parameters, RecordKey};
 use pastnet_notary::get_segment_directory;
@@ -108,6 +108,38 @@ fn propose(cell: &mut TestCell, hostile: &[usize], leaves: &[Vec<u8>]) -> Segmen
         is_signed: true,
         ..segment.id()
     }
+}
+
+/// Returns a replacement of `retired` that lists none of the roots that it signed.
+fn create_replacement(cell: &TestCell, retired: StationId) -> Change {
+    let provisioned = &cell.provisioned;
+    let root_key = RecordKey::from_seed(&provisioned.root_key.to_seed());
+    let mut builder = ChangeBuilder::new(
+        provisioned.registry.clone(),
+        provisioned.coverage.clone(),
+        root_key,
+        cell.now_ms,
+    );
+    let successor = StationSpec {
+        name: "successor".to_owned(),
+        region: None,
+        coordinates: None,
+        addresses: None,
+    };
+    let succession = Succession {
+        retired,
+        successor,
+        history: SigningHistory::default(),
+    };
+    builder
+        .replace_station(
+            &provisioned.issuer,
+            &succession,
+            "test",
+            &mut ChaCha8Rng::seed_from_u64(1),
+        )
+        .unwrap();
+    builder.finish()
 }
 
 type Edit = fn(usize, &mut ReadingRef<'_>, &mut u32);
@@ -402,35 +434,7 @@ fn seal_that_loses_a_signature_to_a_replacement_is_signed_again() {
     cell.filter = Box::new(|_, _, _| true);
     (cell.is_sampling, cell.stations[0].node) = (false, None);
 
-    // The replacement lists none of the roots that station 0 signed.
-    let provisioned = &cell.provisioned;
-    let root_key = RecordKey::from_seed(&provisioned.root_key.to_seed());
-    let mut builder = ChangeBuilder::new(
-        provisioned.registry.clone(),
-        provisioned.coverage.clone(),
-        root_key,
-        cell.now_ms,
-    );
-    let successor = StationSpec {
-        name: "successor".to_owned(),
-        region: None,
-        coordinates: None,
-        addresses: None,
-    };
-    let succession = Succession {
-        retired: StationId(0),
-        successor,
-        history: SigningHistory::default(),
-    };
-    builder
-        .replace_station(
-            &provisioned.issuer,
-            &succession,
-            "test",
-            &mut ChaCha8Rng::seed_from_u64(1),
-        )
-        .unwrap();
-    let change = builder.finish();
+    let change = create_replacement(&cell, StationId(0));
     let count_signers = |cell: &TestCell, position: usize, id: &SegmentId| {
         let count = |reader: SegmentReader<'_>| {
             Ok(change

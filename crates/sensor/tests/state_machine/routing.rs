@@ -1,6 +1,6 @@
 //! The choice of relay and origin while some are dead or slow. Times are virtual.
 
-use pastnet_protocol::{CellId, SensorId};
+use pastnet_protocol::{CellId, Quorum, SensorId};
 use pastnet_sensor::SensorConfig;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -73,5 +73,31 @@ fn a_slow_relay_is_avoided_even_if_it_answered_before_the_fast_one() {
         harness.relays.clear();
         harness.run_for(300_000);
         assert_eq!(harness.relays, [2; 30]);
+    }
+}
+
+/// With six slots and three relays, equal rotations would pair each relay with only two origins.
+#[test]
+fn only_working_relay_is_paired_with_every_origin_after_an_outage() {
+    for working_relay in 0..3 {
+        for dead_slots in (0..1 << 6).filter(|slots: &u16| slots.count_ones() == 2) {
+            let config = SensorConfig {
+                quorum: Quorum { f: 3, k: 1 },
+                ..create_config()
+            };
+            let mut harness = Harness::with_config(config, 0);
+            harness.run_for(60_000);
+            harness.dead_relays = 0b111;
+            harness.run_for(600_000);
+            let acked_count = harness.acked.len();
+            harness.dead_relays &= !(1 << working_relay);
+            harness.cell.dead_slots = dead_slots;
+            // Three rounds over the relays, at up to 20 s a frame, after the frame in flight.
+            harness.run_for(200_000);
+            assert!(
+                harness.acked.len() > acked_count,
+                "relay {working_relay}, dead slots {dead_slots:#b}"
+            );
+        }
     }
 }
