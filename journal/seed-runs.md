@@ -7,17 +7,45 @@
 | 957919c | 18 |
 | 5778319, where a write-back awaits every certified reading | 12 |
 
-None of the 12 reports a wrong `verified` or a lost acked reading as its first violation. **All are open.**
+None of the 12 reported a wrong `verified` or a lost acked reading as its first violation. They had five causes. The seed numbers
+hold for commit 56d91fa only, because any change of timing changes what a seed does.
 
-| Seeds | Violation | What is known |
+| Seeds | Violation | Cause | Fix |
+|---|---|---|---|
+| 9938, 27044, 39412, 46415, 58064, 65406, 86371 | An unsealed `verified` reading is `pending` again | A replacement record omitted a root of the retired station | [station-replacement.md](station-replacement.md) |
+| 11737 | A station holds a certified reading outside seals | Its certificate was 1 s earlier than the seal, so pruning kept it. A replacement then voided one signature, which made it equal to the seal | A proposer first drops the certificates that are no earlier than a stored seal |
+| 74845 | The same | The station accepted a later certificate of a sealed reading, because a damaged segment failed the lookup. The repair pruned only that segment's readings | The same |
+| 65027, 88569 | The same | A stolen sensor's own device was still delivering at the deadline | The checker's rule; see [fault-testing.md](fault-testing.md) |
+| 70038 | A reading stays `pending (witness_mismatch)` | During an outage the sensor rotated over 6 origins and 3 relays in lockstep. Its only working relay got only the crashed and the captured origin, so six blocks were never saved | Each relay is tried with every origin; see [tail-latency.md](tail-latency.md) |
+
+## Redundant certificates
+
+The leak of one row was the smaller part. Peers that hold the seal will not sign the reading again, so they refused every proposal of
+that station, whatever else it contained. With a different such row on each member, a cell would have stopped sealing.
+
+| Option | Outcome |
+|---|---|
+| Signers accept a reading that they hold in a seal | Not built. It would put fresh signatures on a seal whose signers may have been declared since |
+| Refuse a write-back while a segment is damaged | Not built. It fails reads, and does not cover the replacement |
+| Compare with the stored seals before each proposal | Chosen. It covers any cause, and reads a segment only for a sensor with a certificate at a closed index |
+
+A kept certificate that falls below `q` signatures is not covered. It blocks no proposal, and counts as uncertified until it expires.
+
+## Wrong guesses
+
+- **The common factors were no cause.** All four sealing failures have a capture and a declaration, but no declaration mattered, and
+  the four had three causes. Printing each ledger's rows once a second separated them in one run.
+- **`witness_mismatch` suggested the window search or repair.** The captured origin's junk only supplied the reason. The radio trace
+  showed that the genuine blocks never reached a working origin.
+- **Scenario files made poor regression tests.** Those of 11737 and 74845 passed without their fix as soon as the sensor's routing
+  changed. Each cause has a directed test instead, which fails without its fix.
+
+## Runs after the fixes
+
+| Commit | Seeds | Failed |
 |---|---|---|
-| 9938, 27044, 39412, 46415, 58064, 65406, 86371 | An unsealed `verified` reading is `pending` again | Each replaces a station. In the two that were traced, the reading verified 3 to 4 s after the replacement began, and had no certificate after the record arrived. Probably the retiring station's testimony reached the members after their statements were collected, so the record does not list its root |
-| 11737, 65027, 74845, 88569 | A station still holds certified readings outside seals at the end | Not diagnosed |
-| 70038 | A reading stays `pending (witness_mismatch)`, with a captured station | Not diagnosed |
-
-**An untried fix for the first group.** Members that hold the revocation of a station could refuse its further testimony, so that
-no certificate with an unlisted root reaches `q` listings. A notary that catches up from an empty disk still needs the older
-testimony, and a write-back that depends on refused testimony would fail the read, so both need an answer first.
+| b866b3a | 201,500 to 210,499 | 0 |
+| ba4f003, with `is_sealed` in every scenario that allows it instead of a quarter | 210,500 to 220,499 | 0 |
 
 # Overload
 
