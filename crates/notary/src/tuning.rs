@@ -18,6 +18,9 @@ pub struct Tuning {
     pub commit_delay_ms: u64,
     /// The least time between two commits.
     pub commit_interval_ms: u64,
+    /// The time between testimonies while old readings need this notary's vouch for their
+    /// certificates, as they do when another slot fails. See `journal/tail-latency.md`.
+    pub urgent_testimony_interval_ms: u64,
     /// A certified reading is compressed in memory once its sensor has one this much later.
     /// Testimony that arrives after that must be fetched in full.
     pub packing_age_ms: u64,
@@ -31,6 +34,7 @@ impl Default for Tuning {
             early_batch_interval_ms: 10,
             commit_delay_ms: 2,
             commit_interval_ms: 10,
+            urgent_testimony_interval_ms: 1000,
             packing_age_ms: 80_000,
         }
     }

@@ -91,6 +91,7 @@ pub(crate) struct Ledger {
     /// Rows with a certificate and no seal.
     certified_count: usize,
     unsigned_vouch_count: usize,
+    has_urgent_vouch: bool,
 }
 
 impl Ledger {
@@ -105,6 +106,7 @@ impl Ledger {
             row_count: 0,
             certified_count: 0,
             unsigned_vouch_count: 0,
+            has_urgent_vouch: false,
         };
         ledger.update_sensors(registry);
         ledger

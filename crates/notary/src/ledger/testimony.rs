@@ -37,9 +37,16 @@ impl Ledger {
         self.unsigned_vouch_count
     }
 
+    /// Returns true if an old reading that has no certificate was vouched for since the last
+    /// [`Self::take_vouches`].
+    pub fn has_urgent_vouch(&self) -> bool {
+        self.has_urgent_vouch
+    }
+
     /// Moves as many unsigned vouches as fit one testimony into `leaves`.
     pub fn take_vouches(&mut self, leaves: &mut ResolvedLeaves) {
         leaves.clear();
+        self.has_urgent_vouch = false;
         let mut entries = Vec::new();
         for series in self
             .series

@@ -11,6 +11,9 @@ use super::{Ledger, Rules};
 /// Sensors whose tags are computed together: enough to fill the lanes, and few enough that their
 /// rows are still cached when the windows are checked.
 const SENSORS_PER_PASS: usize = 64;
+/// A vouch is urgent if its reading is this old and has no certificate. With the default windows
+/// and all slots signing, readings sampled every 10 s are certified by then.
+const URGENT_AGE_MS: u64 = 38_000;
 
 enum Outcome {
     /// The window needs no further work.
@@ -116,6 +119,8 @@ impl Ledger {
                 .map_or(0, |payload| u64::from(payload.skipped_count()));
             self.counters.vouched_readings += 1;
             self.unsigned_vouch_count += 1;
+            self.has_urgent_vouch |=
+                row.timestamp_ms + URGENT_AGE_MS <= wall_ms && !row.is_settled(rules.quorum);
             series.unsigned_vouches.push(Vouch {
                 index: row.index,
                 received_s,

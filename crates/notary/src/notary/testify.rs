@@ -27,6 +27,8 @@ struct CompactTestimony {
 pub struct Testifier {
     /// When the next testimony and heartbeat are due.
     testimony_ms: u64,
+    /// When testimony is due for an urgent vouch, without a heartbeat.
+    urgent_testimony_ms: Option<u64>,
     /// When changed windows are evaluated next.
     vouching_ms: Option<u64>,
     /// Own testimony that waits for the commit.
@@ -43,7 +45,7 @@ pub struct Testifier {
 impl Testifier {
     pub fn get_next_timeout(&self) -> u64 {
         let retry_ms = self.deferred.front().map(|(retry_ms, ..)| *retry_ms);
-        [self.vouching_ms, retry_ms]
+        [self.vouching_ms, self.urgent_testimony_ms, retry_ms]
             .into_iter()
             .flatten()
             .fold(self.testimony_ms, u64::min)
@@ -91,19 +93,30 @@ impl Notary {
             self.testifier.is_heartbeat_due = true;
             self.schedule_commit(shared);
         }
+        let is_urgent_testimony_due = (self.testifier.urgent_testimony_ms)
+            .take_if(|due_ms| *due_ms <= now.monotonic_ms)
+            .is_some();
         if !self.is_ready(now) {
             return Ok(());
         }
         if self.ledger.has_changed_windows() {
             self.ledger.vouch_changed_windows(now.wall_ms);
         }
-        let threshold = if is_interval_over {
+        let threshold = if is_interval_over || is_urgent_testimony_due {
             1
         } else {
             MAX_TESTIMONY_READINGS
         };
         while self.ledger.unsigned_vouch_count() >= threshold && self.prepare_signer(shared)? {
             self.sign_vouches(shared)?;
+        }
+        if !self.ledger.has_urgent_vouch() {
+            self.testifier.urgent_testimony_ms = None;
+        } else if self.testifier.urgent_testimony_ms.is_none() {
+            let tuning = &shared.tuning;
+            let interval_ms = tuning.urgent_testimony_interval_ms;
+            let delay_ms = tuning.compute_task_delay_ms(self.cell, now.wall_ms, interval_ms);
+            self.testifier.urgent_testimony_ms = Some(now.monotonic_ms.saturating_add(delay_ms));
         }
         Ok(())
     }
