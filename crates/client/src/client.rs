@@ -81,6 +81,20 @@ impl Client {
         Ok(self.get_registry())
     }
 
+    /// Like [`Self::refresh_registry`] for the global records and those of every cell, including
+    /// the cells that only the fetched records define.
+    pub async fn refresh_all_scopes(&self) -> Result<Arc<Registry>, ClientError> {
+        loop {
+            let cells = self.get_registry().list_cells();
+            let cell_scopes = cells.iter().copied().map(Scope::Cell);
+            let scopes: Vec<Scope> = cell_scopes.chain([Scope::Global]).collect();
+            let result = self.refresh_registry(&scopes).await;
+            if self.get_registry().list_cells() == cells {
+                return result;
+            }
+        }
+    }
+
     /// Returns once `q` slots of every affected cell have stored `records` durably; see
     /// [`RegistryWriter`]. After an error the records may still take effect, and repeating the
     /// call is harmless.

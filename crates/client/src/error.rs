@@ -5,6 +5,8 @@ use std::fmt;
 use pastnet_evidence::Registry;
 use pastnet_protocol::{CellId, StationId};
 
+use crate::get_station_name;
+
 /// A failed or incomplete operation.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
@@ -56,12 +58,10 @@ impl StationFailure {
     const MAX_CAUSE_CHARACTERS: usize = 200;
 
     pub(crate) fn new(registry: &Registry, station: StationId, cause: &str) -> Self {
-        let definition = registry.get_station(station);
         let printable = cause.chars().filter(|character| !character.is_control());
         Self {
             station,
-            station_name: definition
-                .map_or_else(|| station.0.to_string(), |station| station.name.clone()),
+            station_name: get_station_name(registry, station),
             cause: printable.take(Self::MAX_CAUSE_CHARACTERS).collect(),
         }
     }

@@ -24,6 +24,6 @@ pub use page::{Page, PageEvidence, Query, Series, Vouch};
 pub use pastnet_evidence::Reading;
 pub use preview::VerdictChanges;
 pub use reader::CellReader;
-pub use registry::{RegistrySync, RegistryWriter};
+pub use registry::{RegistrySync, RegistryWriter, get_station_name};
 pub use statements::{CollectionKind, StatementCollector};
 pub use stream::PageStream;

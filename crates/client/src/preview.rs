@@ -11,7 +11,6 @@ use crate::Page;
 /// The effect of some records on the pages added so far. Closing blocks are not counted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VerdictChanges {
-    pub examined_count: u64,
     /// The number of readings by verdict name before and after, where the two differ.
     pub changed_counts: BTreeMap<(&'static str, &'static str), u64>,
 }
@@ -57,7 +56,6 @@ impl VerdictChanges {
     fn add_readings(&mut self, readings_before: &[Reading], readings_after: &[Reading]) {
         for (before, after) in readings_before.iter().zip(readings_after) {
             if Payload::decode(&before.payload).is_ok_and(|payload| !payload.is_closing()) {
-                self.examined_count += 1;
                 let names = (before.verdict.name(), after.verdict.name());
                 if names.0 != names.1 {
                     *self.changed_counts.entry(names).or_default() += 1;

@@ -363,7 +363,6 @@ fn evidence_gives_vouches_and_a_preview() {
     assert_eq!(
         changes,
         VerdictChanges {
-            examined_count: 11,
             changed_counts: [(("verified", "tainted"), 4)].into()
         }
     );

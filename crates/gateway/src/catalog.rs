@@ -71,10 +71,3 @@ impl Catalog {
             .ok()
     }
 }
-
-/// Returns the name of `station`, or its number if `registry` does not define it.
-pub fn get_station_name(registry: &Registry, station: pastnet_protocol::StationId) -> String {
-    registry
-        .get_station(station)
-        .map_or_else(|| station.0.to_string(), |station| station.name.clone())
-}

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use pastnet_client::{Client, ClientError, Page, PageStream, Query};
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Reading, Sensor, hash_leaf};
 use pastnet_protocol::{Decimal, Payload, SensorId};
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,6 @@ use tokio::task::JoinSet;
 
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
-use crate::state::get_now_ms;
 
 const WINDOW_GROWTH_FACTOR: u64 = 8;
 const MAX_PARALLEL_PARTS: u64 = 8;
@@ -46,7 +46,7 @@ pub fn get_channel_value(reading: &Reading, channel: usize) -> Option<Option<Dec
 
 /// Returns the part of `range_ms` in which `sensor` is expected to have sampled.
 fn get_active_range_ms(sensor: &Sensor, range_ms: &Range<u64>) -> Range<u64> {
-    let end_ms = range_ms.end.min(get_now_ms()).max(range_ms.start);
+    let end_ms = range_ms.end.min(get_wall_time_ms()).max(range_ms.start);
     sensor.installed_at_ms.clamp(range_ms.start, end_ms)..end_ms
 }
 

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use pastnet_archive::Archive;
 use pastnet_client::{Client, ReaderOptions};
-use pastnet_evidence::Scope;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -96,12 +95,6 @@ impl Gateway {
     /// Returns a catalog at most `max_age` old, and whether a quorum of every cell confirmed it.
     pub async fn refresh_catalog(&self, max_age: Duration) -> (Arc<Catalog>, bool) {
         let refresh = async {
-            let cells = self.client.get_registry().list_cells();
-            let scopes: Vec<Scope> = cells
-                .into_iter()
-                .map(Scope::Cell)
-                .chain([Scope::Global])
-                .collect();
             let options = ReaderOptions {
                 quorum_timeout_ms: REFRESH_TIMEOUT_MS,
                 ..*self.client.get_options()
@@ -109,7 +102,7 @@ impl Gateway {
             self.client
                 .clone()
                 .with_options(options)
-                .refresh_registry(&scopes)
+                .refresh_all_scopes()
                 .await
                 .is_ok()
         };
@@ -162,9 +155,4 @@ impl Gateway {
                 ApiError::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
             })
     }
-}
-
-/// Returns the wall clock in Unix milliseconds.
-pub fn get_now_ms() -> u64 {
-    jiff::Timestamp::now().as_millisecond().max(0) as u64
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use pastnet_client::get_station_name;
 use pastnet_evidence::{Member, Registry, Station};
 use pastnet_notary::{PeerStatus, SlotStatus, Status};
 use pastnet_protocol::{CellId, StationId};
@@ -113,13 +114,7 @@ impl<'a> Assessor<'a> {
             self.assess_member(cell, member.station, &reported)
                 .bytes_per_day += bytes_per_day;
         }
-        let get_name = |member: &Member| {
-            let station = self.registry.get_station(member.station);
-            station.map_or_else(
-                || member.station.0.to_string(),
-                |station| station.name.clone(),
-            )
-        };
+        let get_name = |member: &Member| get_station_name(self.registry, member.station);
         let get_median = |get_value: fn(&SlotStatus) -> Option<u64>| {
             find_median(serving.iter().map(|slot| get_value(slot))).flatten()
         };

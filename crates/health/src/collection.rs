@@ -1,10 +1,11 @@
 //! Asks the stations for their reports, and samples verdicts.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::future::join_all;
 use pastnet_client::{Client, Query};
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{Registry, Verdict};
 use pastnet_protocol::{CellId, Payload, SensorId, StationId};
@@ -89,11 +90,4 @@ fn select_sensors(registry: &Registry, cell: CellId) -> Vec<SensorId> {
         .map(|(id, _)| id)
         .step_by(step.max(1))
         .collect()
-}
-
-fn get_wall_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_millis() as u64
 }

@@ -139,4 +139,10 @@ pub struct ArchiveProgress {
 impl ArchiveProgress {
     /// The JSON file in the gateway's directory.
     pub const FILE_NAME: &str = "progress.json";
+
+    /// Reads the file in `gateway_directory`. A missing or invalid one means no progress.
+    pub fn load(gateway_directory: &std::path::Path) -> Self {
+        let json = std::fs::read(gateway_directory.join(Self::FILE_NAME)).unwrap_or_default();
+        serde_json::from_slice(&json).unwrap_or_default()
+    }
 }

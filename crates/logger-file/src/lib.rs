@@ -192,7 +192,7 @@ fn count_header_continuation_rows(table: &Table, time_column: Option<usize>) -> 
             .any(|cell| cell.parse::<f64>().is_ok_and(f64::is_finite));
         match time_column {
             Some(index) => !is_time(row.get_cell(index)) && !has_number,
-            None => row.cells.iter().all(|cell| is_rdb_field_format(cell)),
+            None => row.is_rdb_format_row(),
         }
     };
     if time_column.is_none()
@@ -233,12 +233,4 @@ fn is_time(cell: &str) -> bool {
     let groups = cell.split(|character: char| !character.is_ascii_digit());
     let group_count = groups.filter(|group| !group.is_empty()).count();
     cell.parse::<f64>().is_err() && (group_count >= 3 || group_count == 2 && cell.contains(':'))
-}
-
-/// Accepts an optional width followed by a type letter, such as `14n`.
-fn is_rdb_field_format(cell: &str) -> bool {
-    let type_letter = cell.trim_start_matches(|character: char| character.is_ascii_digit());
-    ["s", "n", "d"]
-        .iter()
-        .any(|letter| type_letter.eq_ignore_ascii_case(letter))
 }

@@ -39,3 +39,11 @@ impl TimeRangeArguments {
         Ok(range)
     }
 }
+
+/// Parses a `--reason`, which must not be blank.
+pub fn parse_reason(text: &str) -> Result<String, &'static str> {
+    Some(text.trim())
+        .filter(|text| !text.is_empty())
+        .map(str::to_owned)
+        .ok_or("the reason is empty")
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use pastnet_client::{Client, ClientError, Page, Query};
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{Record, Registry, Scope};
+use pastnet_evidence::{Record, Registry};
 use pastnet_protocol::{SensorId, StationId};
 use tokio::runtime::Runtime;
 
@@ -36,15 +36,9 @@ impl Connection {
         })
     }
 
-    /// Fetches the acknowledged records of every cell; see [`Client::refresh_registry`].
+    /// Fetches the acknowledged records of every cell; see [`Client::refresh_all_scopes`].
     pub fn refresh_registry(&self) -> Result<Arc<Registry>, ClientError> {
-        let cells = self.client.get_registry().list_cells();
-        let scopes: Vec<Scope> = cells
-            .into_iter()
-            .map(Scope::Cell)
-            .chain([Scope::Global])
-            .collect();
-        self.runtime.block_on(self.client.refresh_registry(&scopes))
+        self.runtime.block_on(self.client.refresh_all_scopes())
     }
 
     /// Applies `find` to the local registry, and if that gives nothing, to the stations' registry.

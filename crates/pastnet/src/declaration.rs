@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anstream::println;
 use anyhow::Result;
 use pastnet_client::rows::format_timestamp;
-use pastnet_client::{Query, VerdictChanges};
+use pastnet_client::{Query, VerdictChanges, get_station_name};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Declaration, Record, RecordBody, Registry, Subject, get_period_start_ms};
 use pastnet_protocol::{SensorId, StationId};
@@ -18,21 +18,6 @@ use crate::connection::Connection;
 const CONFIRMED_PREVIEW_TIMEOUT: Duration = Duration::from_secs(1);
 const INTERACTIVE_PREVIEW_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_LISTED_NAMES: usize = 5;
-
-/// Parses a `--reason`, which must not be blank.
-pub fn parse_reason(text: &str) -> Result<String, &'static str> {
-    Some(text.trim())
-        .filter(|text| !text.is_empty())
-        .map(str::to_owned)
-        .ok_or("the reason is empty")
-}
-
-/// Returns the name of `station`, or its number if it has no definition.
-pub fn get_station_name(registry: &Registry, station: StationId) -> String {
-    registry
-        .get_station(station)
-        .map_or_else(|| station.to_string(), |station| station.name.clone())
-}
 
 /// Returns the names of the sensors or the station that `subject` identifies.
 pub fn list_subject_names(registry: &Registry, subject: &Subject) -> Vec<String> {

@@ -1,5 +1,6 @@
 //! Argument parsing, logging and dispatch for the `pastnet` binary.
 
+mod archive_location;
 pub mod arguments;
 mod commands;
 pub mod confirmation;
@@ -7,6 +8,7 @@ pub mod connection;
 pub mod declaration;
 pub mod demo;
 pub mod inventory;
+mod record_id;
 pub mod replay_workload;
 mod services;
 

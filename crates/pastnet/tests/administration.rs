@@ -11,6 +11,8 @@ const FAST_PARAMETERS: [&str; 4] = ["--sample-period", "200ms", "--testimony-int
 #[test]
 fn added_cell_and_sensors_deliver_verified_readings() {
     let cluster = Cluster::start(7, 4, &FAST_PARAMETERS);
+    let registry_path = cluster.get_path("deployment/registry");
+    let first_registry = fs::read(&registry_path).unwrap();
     cluster.run_ok(&[
         "add",
         "--stations",
@@ -31,6 +33,10 @@ fn added_cell_and_sensors_deliver_verified_readings() {
     );
     let history = cluster.run_fleet("2s");
     assert!(history.taken.contains_key(&("sensor-15".to_owned(), 0)));
+    cluster.assert_all_verified(&history);
+
+    // A reader whose registry lacks the new cell must still return that cell's readings.
+    fs::write(registry_path, first_registry).unwrap();
     cluster.assert_all_verified(&history);
 }
 

@@ -98,10 +98,14 @@ fn corrupt_and_lost_segments_are_copied_from_peers() {
 #[test]
 fn cell_that_lost_every_station_is_restored_from_the_archive() {
     let cluster = Cluster::start(7, 10, &PARAMETERS);
+    let deployment = cluster.open_deployment();
+    let gateway_directory = deployment.get_gateway_directory();
+    std::fs::create_dir_all(&gateway_directory).unwrap();
+    let config = "archive = 'configured'";
+    std::fs::write(gateway_directory.join("gateway.toml"), config).unwrap();
+    let location = gateway_directory.join("configured");
     cluster.run_ok(&["up"]);
     let (history, ids) = create_sealed_history(&cluster);
-    let deployment = cluster.open_deployment();
-    let location = deployment.get_gateway_directory().join("archive");
     let runtime = tokio::runtime::Runtime::new().unwrap();
     wait_for("the archive to hold every seal", || {
         let archive = Archive::open(

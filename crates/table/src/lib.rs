@@ -70,6 +70,15 @@ impl Row {
             .rposition(|cell| !cell.is_empty())
             .map_or(0, |index| index + 1)
     }
+
+    /// Returns whether every field is an optional width and a type letter, such as `15s`. Such a row
+    /// follows the header of a USGS RDB file.
+    pub fn is_rdb_format_row(&self) -> bool {
+        self.cells[..self.count_fields()].iter().all(|cell| {
+            let type_letter = cell.trim_start_matches(|character: char| character.is_ascii_digit());
+            matches!(type_letter, "s" | "S" | "n" | "N" | "d" | "D")
+        })
+    }
 }
 
 /// A header and the non-empty rows around it.

@@ -20,3 +20,10 @@ pub(crate) fn list_member_stations(registry: &Registry, cell: CellId) -> Vec<Sta
         .map(|member| member.station)
         .collect()
 }
+
+/// Returns the name of `station`, or its number if `registry` does not define it.
+pub fn get_station_name(registry: &Registry, station: StationId) -> String {
+    registry
+        .get_station(station)
+        .map_or_else(|| station.to_string(), |station| station.name.clone())
+}

@@ -41,7 +41,7 @@ impl ImportTable {
             if table
                 .rows
                 .first()
-                .is_some_and(|row| table.separator == '\t' && is_rdb_format_row(row))
+                .is_some_and(|row| table.separator == '\t' && row.is_rdb_format_row())
             {
                 table.rows.remove(0);
             }
@@ -339,13 +339,4 @@ impl<'a> RowReader<'a> {
 
 fn parse_name(text: &str) -> Result<String, String> {
     spec::check_name(text).map(|()| text.to_owned())
-}
-
-/// USGS RDB files follow the header with a row of column formats, such as `15s` and `16n`.
-fn is_rdb_format_row(row: &Row) -> bool {
-    let is_format = |cell: &String| {
-        let width = cell.strip_suffix(['s', 'S', 'n', 'N', 'd', 'D']);
-        width.is_some_and(|width| width.parse::<u32>().is_ok())
-    };
-    row.cells[..row.count_fields()].iter().all(is_format)
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
+use pastnet_client::get_station_name;
 use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Record, RecordBody, Registry, Subject};
 use serde_json::{Value, json};
 
-use crate::catalog::get_station_name;
 use crate::error::{ApiResult, get_quorum_status};
 use crate::parameters::Parameters;
 use crate::state::{DECLARATION_MAX_AGE, Gateway};

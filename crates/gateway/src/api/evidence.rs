@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
+use pastnet_client::get_station_name;
 use pastnet_client::rows::{ChannelLabels, format_timestamp};
 use pastnet_client::{Page, Query};
 use pastnet_evidence::{Reading, Registry, StatementKind, Verdict, get_period_start_ms};
@@ -12,7 +13,6 @@ use pastnet_protocol::{Payload, SensorId, get_clock_error_ms};
 use serde_json::{Value, json};
 
 use super::selection::resolve_one_sensor;
-use crate::catalog::get_station_name;
 use crate::error::{ApiError, ApiResult, get_quorum_status};
 use crate::parameters::Parameters;
 use crate::scan::read_page;

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
+use pastnet_client::get_station_name;
 use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::Station;
 use pastnet_protocol::SensorId;
 use serde_json::{Value, json};
 
 use super::selection::find_sensor;
-use crate::catalog::{Catalog, get_station_name};
+use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::Parameters;
 use crate::state::{CATALOG_MAX_AGE, Gateway};

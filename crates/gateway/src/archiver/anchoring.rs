@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use pastnet_anchor::{MAX_TOKEN_BYTES, TimestampRequest, Token, TrustedRoots};
 use pastnet_archive::{TokenId, get_tls_provider};
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_protocol::CellId;
 use reqwest::Url;
 use reqwest::header::CONTENT_TYPE;
 
 use super::Archiver;
 use crate::config::TimestampAuthority;
-use crate::state::get_now_ms;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -126,7 +126,7 @@ impl Archiver {
                     .with_context(|| format!("timestamp authority {}", authority.name))?;
                 self.archive.save_token(cell, &id, &token).await?;
                 self.count_object("token");
-                self.update_progress(|progress| progress.last_anchor_ms = Some(get_now_ms()));
+                self.update_progress(|progress| progress.last_anchor_ms = Some(get_wall_time_ms()));
             }
         }
         Ok(())

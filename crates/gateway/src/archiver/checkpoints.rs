@@ -6,6 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use pastnet_archive::{Checkpoint, CheckpointId, CheckpointPage};
 use pastnet_client::Query;
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::{SegmentId, SensorRange};
 use pastnet_evidence::{Hash, LeafRef, StatementKind};
 use pastnet_protocol::{CellId, SensorId};
@@ -13,7 +14,6 @@ use pastnet_storage::SegmentReader;
 
 use super::Archiver;
 use super::segments::is_near_replacement;
-use crate::state::get_now_ms;
 
 /// Added to two seal intervals, the age at which a seal with no successor gets its checkpoint.
 const SETTLING_DELAY_MS: u64 = 10_000;
@@ -42,7 +42,7 @@ impl Archiver {
         // many times larger than the segment.
         let is_settled = |id: &SegmentId| {
             id.last_ms < newest_ms
-                || id.last_ms + 2 * seal_interval_ms + SETTLING_DELAY_MS < get_now_ms()
+                || id.last_ms + 2 * seal_interval_ms + SETTLING_DELAY_MS < get_wall_time_ms()
         };
         seals.retain(|id| !finished_roots.contains(&id.root) && is_settled(id));
         if checkpoints.is_empty() && !seals.is_empty() {

@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use pastnet_archive::Archive;
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_health::ArchiveProgress;
 use pastnet_protocol::CellId;
 use tokio::time::sleep;
@@ -23,7 +24,7 @@ use tokio::time::sleep;
 use self::anchoring::Authority;
 use crate::Config;
 use crate::metrics::{ARCHIVE_FAILURES, ARCHIVED_OBJECTS, LAST_ARCHIVE_PASS};
-use crate::state::{CATALOG_MAX_AGE, Gateway, get_now_ms};
+use crate::state::{CATALOG_MAX_AGE, Gateway};
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(300);
@@ -63,9 +64,7 @@ impl Archiver {
             .iter()
             .map(Authority::load)
             .collect::<Result<_>>()?;
-        let saved_progress =
-            std::fs::read(directory.join(ArchiveProgress::FILE_NAME)).unwrap_or_default();
-        let progress = Mutex::new(serde_json::from_slice(&saved_progress).unwrap_or_default());
+        let progress = Mutex::new(ArchiveProgress::load(&directory));
         Ok(Self {
             gateway,
             archive,
@@ -84,8 +83,10 @@ impl Archiver {
             if self.run_pass(&mut cells).await {
                 self.gateway
                     .metrics
-                    .set_gauge(LAST_ARCHIVE_PASS, get_now_ms() as f64 / 1000.0);
-                self.update_progress(|progress| progress.last_archived_ms = Some(get_now_ms()));
+                    .set_gauge(LAST_ARCHIVE_PASS, get_wall_time_ms() as f64 / 1000.0);
+                self.update_progress(|progress| {
+                    progress.last_archived_ms = Some(get_wall_time_ms())
+                });
             }
             let seal_interval = Duration::from_millis(
                 self.gateway
@@ -115,7 +116,7 @@ impl Archiver {
             .parameters()
             .seal_interval_ms
             .saturating_mul(RECENT_SEAL_INTERVALS);
-        let now_ms = get_now_ms();
+        let now_ms = get_wall_time_ms();
         let jobs: Vec<_> = catalog
             .registry
             .list_cells()

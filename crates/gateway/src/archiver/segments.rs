@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use pastnet_client::get_station_name;
 use pastnet_evidence::read::{Request, Response, SegmentId};
 use pastnet_evidence::{Registry, SignatureVerifier, Statement};
 use pastnet_protocol::{CellId, StationId};
@@ -12,9 +13,10 @@ use pastnet_storage::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
 use tokio::time::timeout;
 
 use super::Archiver;
-use crate::catalog::get_station_name;
 
-/// At 4,096 ids a page, this is 30 years of hourly seals.
+/// The most ids in one page of an honest station's list.
+const MAX_PAGE_IDS: usize = 4096;
+/// 30 years of hourly seals.
 const MAX_LIST_PAGES: usize = 64;
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 /// After this many failed downloads, a station is not asked again in the pass.
@@ -119,7 +121,7 @@ impl Archiver {
             from_ms = segments.last().map_or(from_ms, |id| id.first_ms);
             ids.extend(segments);
             ensure!(
-                ids.len() <= MAX_LIST_PAGES * 4096,
+                ids.len() <= MAX_LIST_PAGES * MAX_PAGE_IDS,
                 "the station lists too many segments"
             );
             if !has_more {

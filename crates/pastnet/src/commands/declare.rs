@@ -12,11 +12,9 @@ use pastnet_evidence::{Declaration, RecordBody, Subject, get_key_period};
 use pastnet_protocol::SensorId;
 use pastnet_table::{Row, Table};
 
-use crate::arguments::{DeploymentArgument, parse_time_ms};
+use crate::arguments::{DeploymentArgument, parse_reason, parse_time_ms};
 use crate::connection::Connection;
-use crate::declaration::{
-    describe_declaration, group_sensor_declarations, parse_reason, submit_records,
-};
+use crate::declaration::{describe_declaration, group_sensor_declarations, submit_records};
 
 const KEY_PERIOD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PRINTED_LINES: usize = 20;

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use pastnet_evidence::{Registry, RootFingerprint};
 use pastnet_exhibit::{Findings, export_archived_exhibit, export_exhibit};
 use pastnet_protocol::SensorId;
 
+use crate::archive_location::find_gateway_archive;
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
 use crate::connection::{Connection, suggest_sensor};
 
@@ -84,14 +85,13 @@ impl Arguments {
             tracing::warn!("recently added sensors may be unknown: {error}");
         }
         let sensors = self.find_sensors(&client.get_registry())?;
-        let local_archive =
-            Some(deployment.get_gateway_directory().join("archive")).filter(|path| path.is_dir());
-        let location = self
-            .tokens_from
-            .as_deref()
-            .or(local_archive.as_ref().and_then(|path| path.to_str()));
+        // Tokens are optional, so a remote archive is contacted only on request.
+        let location = match &self.tokens_from {
+            None => find_gateway_archive(deployment)?.filter(|path| Path::new(path).is_dir()),
+            location => location.clone(),
+        };
         let archive = location
-            .map(|location| Archive::open(location, deployment.get_root_fingerprint()))
+            .map(|location| Archive::open(&location, deployment.get_root_fingerprint()))
             .transpose()?;
         runtime.block_on(export_exhibit(
             client,

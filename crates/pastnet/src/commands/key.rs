@@ -8,8 +8,9 @@ use pastnet_admin::{KeyRole, Session, list_keys};
 use pastnet_deployment::Deployment;
 use pastnet_evidence::{Record, Scope};
 
-use crate::arguments::{DeploymentArgument, parse_time_ms};
+use crate::arguments::{DeploymentArgument, parse_reason, parse_time_ms};
 use crate::confirmation::require_confirmation;
+use crate::record_id::{format_short_id, has_id_prefix, parse_id_prefix};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -56,13 +57,13 @@ enum Action {
         #[arg(long)]
         name: String,
         /// Why the key is revoked; shown by `pastnet log`
-        #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        #[arg(long, value_name = "TEXT", value_parser = parse_reason)]
         reason: String,
         /// Also void the key's records that are dated from this time on
         #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
         void_from: Option<u64>,
         /// Also void this record, whatever its date: at least 8 digits of its id; repeatable
-        #[arg(long = "void", value_name = "RECORD")]
+        #[arg(long = "void", value_name = "RECORD", value_parser = parse_id_prefix)]
         void_ids: Vec<String>,
         /// Skip the confirmation
         #[arg(long)]
@@ -109,8 +110,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                     .filter(|record| has_id_prefix(record, prefix))
                     .count();
                 anyhow::ensure!(
-                    prefix.len() >= 8 && match_count == 1,
-                    "--void {prefix:?} matches {match_count} of the key's effective records; expected 8 or more digits that match one"
+                    match_count == 1,
+                    "--void {prefix:?} matches {match_count} of the key's effective records; expected exactly one"
                 );
             }
             eprintln!(
@@ -121,7 +122,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 let date = pastnet_client::rows::format_timestamp(record.get_issued_at_ms());
                 eprintln!(
                     "  {outcome:<5} {} {date} {}",
-                    hex::encode(&record.id()[..6]),
+                    format_short_id(&record.id()),
                     record.get_body().get_kind()
                 );
             }
@@ -147,8 +148,4 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn has_id_prefix(record: &Record, prefix: &str) -> bool {
-    hex::encode(record.id()).starts_with(&prefix.to_ascii_lowercase())
 }

@@ -4,17 +4,16 @@ use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use pastnet_client::get_station_name;
 use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Record, RecordBody, Registry, SlotChange};
 use serde_json::json;
 
 use crate::arguments::DeploymentArgument;
 use crate::connection::Connection;
-use crate::declaration::{
-    describe_declaration, describe_names, get_station_name, list_subject_names,
-};
+use crate::declaration::{describe_declaration, describe_names, list_subject_names};
+use crate::record_id::format_short_id;
 
-const SHORT_ID_BYTES: usize = 6;
 const EXAMPLES: &str = "\
 Examples:
   pastnet log
@@ -88,7 +87,7 @@ fn format_text(registry: &Registry, record: &Record) -> String {
     format!(
         "{}  {}  {:10}  {:11}  {}{}{}",
         format_timestamp(record.get_issued_at_ms()),
-        hex::encode(&record.id()[..SHORT_ID_BYTES]),
+        format_short_id(&record.id()),
         registry
             .get_signer_name(record.get_signer())
             .unwrap_or_default()
@@ -185,20 +184,15 @@ fn describe_record(registry: &Registry, record: &Record) -> String {
                 .collect::<Vec<_>>(),
         ),
         RecordBody::Reader(holder) | RecordBody::Operator(holder) => {
-            format!(
-                "key {} for {:?}",
-                hex::encode(&holder.key[..SHORT_ID_BYTES]),
-                holder.name
-            )
+            format!("key {} for {:?}", format_short_id(&holder.key), holder.name)
         }
         RecordBody::Revocation(revocation) => {
-            format!("key {}", hex::encode(&revocation.key[..SHORT_ID_BYTES]))
+            format!("key {}", format_short_id(&revocation.key))
         }
         RecordBody::Declaration(declaration) => describe_declaration(registry, declaration),
-        RecordBody::Withdrawal(withdrawal) => format!(
-            "of {}",
-            hex::encode(&withdrawal.declaration[..SHORT_ID_BYTES])
-        ),
+        RecordBody::Withdrawal(withdrawal) => {
+            format!("of {}", format_short_id(&withdrawal.declaration))
+        }
         RecordBody::Parameters(parameters) => {
             format!("f = {}, k = {}", parameters.quorum.f, parameters.quorum.k)
         }

@@ -6,7 +6,8 @@ use anstream::println;
 use pastnet_admin::{NewStation, Session};
 use pastnet_deployment::Deployment;
 
-use crate::arguments::DeploymentArgument;
+use crate::archive_location::find_gateway_archive;
+use crate::arguments::{DeploymentArgument, parse_reason};
 use crate::confirmation::require_confirmation;
 
 /// Rebuild a cell that has lost its quorum for good
@@ -25,10 +26,10 @@ pub struct Arguments {
     #[arg(long, value_name = "ID", required = true, num_args = 1..)]
     lost: Vec<String>,
     /// Why the cell is recovered; shown by `pastnet log` and in exhibits
-    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "TEXT", value_parser = parse_reason)]
     reason: String,
     /// The archive whose seals must stay valid: a directory or s3://BUCKET/PREFIX [default: the
-    /// local gateway's archive directory, if there is one]
+    /// local gateway's archive, if there is one]
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
     /// Skip the confirmation
@@ -38,11 +39,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let deployment = Deployment::open(&arguments.deployment.directory)?;
-    let local_archive =
-        Some(deployment.get_gateway_directory().join("archive")).filter(|path| path.is_dir());
-    let archive = arguments
-        .archive
-        .or(local_archive.map(|path| path.display().to_string()));
+    let archive = match arguments.archive {
+        None => find_gateway_archive(&deployment)?,
+        location => location,
+    };
     let session = Session::open(&deployment)?;
     let question = format!(
         "Retire {} permanently, and give up the proof that the cell's history is complete?",

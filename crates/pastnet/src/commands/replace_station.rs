@@ -9,7 +9,7 @@ use pastnet_admin::{NewStation, ReplacementOptions, Session};
 use pastnet_deployment::Deployment;
 use pastnet_deployment::import::{derive_addresses, parse_address};
 
-use crate::arguments::{DeploymentArgument, parse_duration};
+use crate::arguments::{DeploymentArgument, parse_duration, parse_reason};
 use crate::confirmation::require_confirmation;
 
 const EXAMPLES: &str = "\
@@ -36,7 +36,7 @@ pub struct Arguments {
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
     host: Option<SocketAddr>,
     /// Why the station is replaced; shown by `pastnet log`
-    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "TEXT", value_parser = parse_reason)]
     reason: String,
     /// How long to wait for the cell's previous replacement to complete
     #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = parse_duration)]

@@ -3,11 +3,12 @@
 use std::process::ExitCode;
 
 use anstream::println;
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use pastnet_admin::Session;
 use pastnet_deployment::Deployment;
 
+use crate::archive_location::find_gateway_archive;
 use crate::arguments::DeploymentArgument;
 
 /// Copy the archive's seals and registry records to the stations that lack them
@@ -22,20 +23,18 @@ use crate::arguments::DeploymentArgument;
 pub struct Arguments {
     #[command(flatten)]
     deployment: DeploymentArgument,
-    /// A directory or s3://BUCKET/PREFIX [default: the local gateway's archive directory]
+    /// A directory or s3://BUCKET/PREFIX [default: the local gateway's archive]
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let deployment = Deployment::open(&arguments.deployment.directory)?;
-    let location = arguments.archive.unwrap_or_else(|| {
-        deployment
-            .get_gateway_directory()
-            .join("archive")
-            .display()
-            .to_string()
-    });
+    let location = match arguments.archive {
+        Some(location) => location,
+        None => find_gateway_archive(&deployment)?
+            .context("the local gateway has no archive; pass --archive")?,
+    };
     let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template(
         "{human_pos} seals checked in {elapsed}",
     )?);

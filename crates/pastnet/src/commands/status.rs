@@ -79,11 +79,6 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             sample_verdicts(&client, arguments.timeout)
         )
     });
-    let progress = std::fs::read(
-        deployment
-            .get_gateway_directory()
-            .join(ArchiveProgress::FILE_NAME),
-    );
     let report = StatusReport {
         state: health.state,
         as_of_ms: health.as_of_ms,
@@ -97,10 +92,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         silent_sensors: &health.silent_sensors,
         silent_sensors_by_relay: count_by_relay(&deployment, &client.get_registry(), &health)?,
         sampled_verdicts,
-        archive: progress
-            .ok()
-            .and_then(|json| serde_json::from_slice(&json).ok())
-            .unwrap_or_default(),
+        archive: ArchiveProgress::load(&deployment.get_gateway_directory()),
     };
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&report)?);

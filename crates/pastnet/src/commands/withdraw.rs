@@ -5,11 +5,11 @@ use std::process::ExitCode;
 use anyhow::{Result, bail};
 use pastnet_evidence::{Record, RecordBody, Withdrawal};
 
-use crate::arguments::DeploymentArgument;
+use crate::arguments::{DeploymentArgument, parse_reason};
 use crate::connection::Connection;
-use crate::declaration::{describe_declaration, parse_reason, submit_records};
+use crate::declaration::{describe_declaration, submit_records};
+use crate::record_id::{has_id_prefix, parse_id_prefix};
 
-const MIN_ID_DIGITS: usize = 8;
 const EXAMPLES: &str = "\
 Examples:
   pastnet log
@@ -40,7 +40,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let records = connection.find_in_registry(&format!("record {id}"), |registry| {
         let matches = registry
             .list_records()
-            .filter(|record| hex::encode(record.id()).starts_with(id));
+            .filter(|record| has_id_prefix(record, id));
         Some(matches.cloned().collect::<Vec<Record>>()).filter(|records| !records.is_empty())
     })?;
     let [record] = &records[..] else {
@@ -76,15 +76,4 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         arguments.yes,
     )?;
     Ok(ExitCode::SUCCESS)
-}
-
-fn parse_id_prefix(text: &str) -> Result<String, String> {
-    if !(MIN_ID_DIGITS..=64).contains(&text.len())
-        || !text.bytes().all(|digit| digit.is_ascii_hexdigit())
-    {
-        return Err(format!(
-            "expected a declaration's id from `pastnet log`: {MIN_ID_DIGITS} to 64 hexadecimal digits"
-        ));
-    }
-    Ok(text.to_ascii_lowercase())
 }
