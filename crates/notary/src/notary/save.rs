@@ -16,11 +16,10 @@ use crate::shared::Shared;
 
 /// An honest sensor has one block per index, so an origin needs to supply only one.
 pub const MAX_PER_ORIGIN_AND_INDEX: usize = 1;
-/// Segment lookups per second and origin, for frames that repeat sealed indices.
-const LOOKUPS_PER_SECOND: u32 = 200;
-/// A lookup parses a segment header with one entry per sensor, so it counts once per this many
-/// sensors. Otherwise retransmissions after an overload would take all of a large cell's CPU.
-const SENSORS_PER_LOOKUP_UNIT: usize = 1000;
+/// The decoded segment bytes per second and origin, for frames that repeat sealed indices.
+const LOOKUP_BYTES_PER_SECOND: usize = 2 << 20;
+/// The least cost of one lookup, also if it fails or finds no segment.
+const MIN_LOOKUP_BYTES: usize = 512;
 /// Uncommitted log bytes at which a commit no longer waits.
 const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
 
@@ -29,7 +28,7 @@ pub struct Saver {
     last_commit_ms: u64,
     /// Encoded shares, by slot, that wait for the commit.
     held_shares: Vec<(u8, Vec<u8>)>,
-    lookup_counts: [u32; MAX_SLOTS],
+    lookup_bytes: [usize; MAX_SLOTS],
     /// The decoded blocks of the current frame.
     blocks: Vec<Row>,
 }
@@ -40,7 +39,7 @@ impl Default for Saver {
             commit_ms: u64::MAX,
             last_commit_ms: 0,
             held_shares: Vec::new(),
-            lookup_counts: [0; MAX_SLOTS],
+            lookup_bytes: [0; MAX_SLOTS],
             blocks: Vec::new(),
         }
     }
@@ -48,7 +47,7 @@ impl Default for Saver {
 
 impl Saver {
     pub fn renew_lookup_budgets(&mut self) {
-        self.lookup_counts = [0; MAX_SLOTS];
+        self.lookup_bytes = [0; MAX_SLOTS];
     }
 }
 
@@ -259,18 +258,15 @@ impl Notary {
             return true;
         };
         let timestamps = first.timestamp_ms..pruned.next_back().unwrap_or(first).timestamp_ms + 1;
-        let lookup_count = &mut self.saver.lookup_counts[usize::from(frame.origin())];
-        if is_rate_limited && *lookup_count >= LOOKUPS_PER_SECOND {
+        let spent_bytes = &mut self.saver.lookup_bytes[usize::from(frame.origin())];
+        if is_rate_limited && *spent_bytes >= LOOKUP_BYTES_PER_SECOND {
             return false;
         }
+        let (leaves, cost_bytes) = self.sealer.find_archived_leaves(frame.sensor(), timestamps);
         if is_rate_limited {
-            *lookup_count += self
-                .ledger
-                .list_series()
-                .len()
-                .div_ceil(SENSORS_PER_LOOKUP_UNIT) as u32;
+            *spent_bytes += cost_bytes.max(MIN_LOOKUP_BYTES);
         }
-        for leaf in self.sealer.find_archived_leaves(frame.sensor(), timestamps) {
+        for leaf in leaves {
             let Ok(leaf) = LeafRef::parse(&leaf) else {
                 continue;
             };

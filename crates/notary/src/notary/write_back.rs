@@ -97,9 +97,11 @@ impl Notary {
             .filter(|reading| series.closed.find(reading.index).is_some())
             .map(|reading| reading.timestamp_ms);
         let archived_leaves = match (closed.clone().min(), closed.max()) {
-            (Some(first_ms), Some(last_ms)) => self
-                .sealer
-                .find_archived_leaves(sensor, first_ms..last_ms + 1),
+            (Some(first_ms), Some(last_ms)) => {
+                self.sealer
+                    .find_archived_leaves(sensor, first_ms..last_ms + 1)
+                    .0
+            }
             _ => Vec::new(),
         };
         for (reading, sealed_s) in archived_leaves

@@ -95,19 +95,19 @@ impl Sealer {
         self.last_seal.map(|seal| seal.stored_ms)
     }
 
-    /// Returns leaves of `sensor`, from signed and unsigned segments, that overlap `timestamps`.
-    /// The list is incomplete if a segment is damaged or the range holds over a hundred leaves; the
-    /// caller then stores a reading a second time.
-    pub fn find_archived_leaves(&self, sensor: SensorId, timestamps: Range<u64>) -> Vec<Vec<u8>> {
-        let scan = self.store.begin_scan(LOOKUP_BUDGET_BYTES);
-        let page = scan
-            .and_then(|mut scan| scan.find_leaves(sensor, timestamps.start, timestamps.end))
+    /// Returns leaves of `sensor`, from signed and unsigned segments, that overlap `timestamps`,
+    /// and the cost of the lookup in decoded bytes. The list is incomplete if a segment is damaged
+    /// or the range holds over a hundred leaves; the caller then stores a reading a second time.
+    pub fn find_archived_leaves(
+        &self,
+        sensor: SensorId,
+        timestamps: Range<u64>,
+    ) -> (Vec<Vec<u8>>, usize) {
+        let (page, cost_bytes) = (self.store)
+            .find_leaves_cached(sensor, timestamps, LOOKUP_BUDGET_BYTES)
             .unwrap_or_default();
-        page.sealed
-            .into_iter()
-            .chain(page.unsigned)
-            .map(|leaf| leaf.bytes)
-            .collect()
+        let leaves = page.sealed.into_iter().chain(page.unsigned);
+        (leaves.map(|leaf| leaf.bytes).collect(), cost_bytes)
     }
 
     fn get_slot(&mut self, slot: u8) -> &mut SlotState {
@@ -167,6 +167,7 @@ impl Notary {
             .slots
             .iter_mut()
             .for_each(|state| state.served_bytes = 0);
+        self.sealer.store.release_lookup_cache();
         self.advance_rebuild()?;
         self.run_sync_maintenance(shared)?;
         self.run_proposal_maintenance(shared)?;

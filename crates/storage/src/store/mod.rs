@@ -6,13 +6,16 @@ mod scan;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use pastnet_evidence::read::SegmentId;
+use pastnet_protocol::SensorId;
 
 use crate::file_system::{File, FileSystem, create_data_error, get_parent, join_path};
 use crate::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
 pub use name::Partition;
+use scan::ScanCache;
 pub use scan::{ExcerptPage, LeafPage, SegmentScan};
 
 /// The scrub finds further damaged segments again once these are repaired.
@@ -25,6 +28,8 @@ pub struct SegmentStore {
     file_system: Arc<dyn FileSystem>,
     directory: String,
     damaged: RefCell<BTreeSet<SegmentId>>,
+    /// What [`Self::find_leaves_cached`] keeps between calls.
+    lookup_cache: RefCell<Option<ScanCache>>,
     /// The segment that the scrub checked last.
     scrub_cursor: Option<SegmentId>,
 }
@@ -36,6 +41,7 @@ impl SegmentStore {
             file_system,
             directory: directory.to_owned(),
             damaged: RefCell::default(),
+            lookup_cache: RefCell::default(),
             scrub_cursor: None,
         }
     }
@@ -43,6 +49,7 @@ impl SegmentStore {
     /// Atomically and durably stores `segment`, replacing any file with the same identifier.
     pub fn insert(&self, segment: &Segment) -> io::Result<()> {
         let id = segment.id();
+        self.release_lookup_cache();
         self.file_system
             .replace_file(&self.get_path(&id), &segment.to_bytes())?;
         self.damaged.borrow_mut().remove(&id);
@@ -150,7 +157,27 @@ impl SegmentStore {
     /// Starts the lookups of one request, which together decode about `budget_bytes`. That also
     /// bounds the size of their results; 4 MiB is a page of about 550 hourly segments.
     pub fn begin_scan(&self, budget_bytes: usize) -> io::Result<SegmentScan<'_>> {
-        SegmentScan::new(self, budget_bytes)
+        SegmentScan::new(self, budget_bytes, None)
+    }
+
+    /// Does one [`SegmentScan::find_leaves`], and also returns the part of `budget_bytes` that it
+    /// spent. Listings and segment headers stay in memory until the next insert or
+    /// [`Self::release_lookup_cache`].
+    pub fn find_leaves_cached(
+        &self,
+        sensor: SensorId,
+        timestamps: Range<u64>,
+        budget_bytes: usize,
+    ) -> io::Result<(LeafPage, usize)> {
+        let mut scan = SegmentScan::new(self, budget_bytes, self.lookup_cache.take())?;
+        let page = scan.find_leaves(sensor, timestamps.start, timestamps.end)?;
+        self.lookup_cache.replace(Some(scan.cache));
+        Ok((page, budget_bytes - scan.budget_bytes))
+    }
+
+    /// Closes the segments that [`Self::find_leaves_cached`] opened.
+    pub fn release_lookup_cache(&self) {
+        self.lookup_cache.take();
     }
 
     /// Checks the checksums of the next segment in a cycle over all of them, and returns its

@@ -50,21 +50,36 @@ struct Match<T> {
 /// corrupt segment is an error, never an omission.
 pub struct SegmentScan<'a> {
     store: &'a SegmentStore,
-    budget_bytes: usize,
+    pub(super) budget_bytes: usize,
+    pub(super) cache: ScanCache,
+}
+
+/// The directory listings and the open segments of a scan.
+pub(super) struct ScanCache {
     partitions: Vec<Partition>,
     listings: BTreeMap<Partition, Vec<SegmentId>>,
     readers: BTreeMap<SegmentId, SegmentReader<'static>>,
 }
 
 impl<'a> SegmentScan<'a> {
-    pub(super) fn new(store: &'a SegmentStore, budget_bytes: usize) -> io::Result<Self> {
-        let partitions = store.list_partitions()?;
+    /// Starts a scan, which continues with `cache` if there is one.
+    pub(super) fn new(
+        store: &'a SegmentStore,
+        budget_bytes: usize,
+        cache: Option<ScanCache>,
+    ) -> io::Result<Self> {
+        let cache = match cache {
+            Some(cache) => cache,
+            None => ScanCache {
+                partitions: store.list_partitions()?,
+                listings: BTreeMap::new(),
+                readers: BTreeMap::new(),
+            },
+        };
         Ok(Self {
             store,
             budget_bytes,
-            partitions,
-            listings: BTreeMap::new(),
-            readers: BTreeMap::new(),
+            cache,
         })
     }
 
@@ -140,7 +155,7 @@ impl<'a> SegmentScan<'a> {
         to_ms: u64,
         mut look_up: impl FnMut(&mut SegmentReader<'static>) -> io::Result<Option<Match<T>>>,
     ) -> io::Result<(Vec<T>, u64)> {
-        let mut partitions = self.partitions.clone();
+        let mut partitions = self.cache.partitions.clone();
         partitions.retain(|partition| partition.overlaps(from_ms, to_ms));
         let (mut matches, mut until_ms) = (Vec::new(), to_ms);
         'buckets: for bucket in partitions.chunk_by(|a, b| a.first_bucket == b.first_bucket) {
@@ -149,13 +164,13 @@ impl<'a> SegmentScan<'a> {
                     until_ms = id.first_ms;
                     break 'buckets;
                 }
-                let result = match self.readers.get_mut(&id) {
+                let result = match self.cache.readers.get_mut(&id) {
                     Some(reader) => self.store.record_damage(&id, look_up(reader))?,
                     None => self.store.read_segment(&id, |mut reader| {
                         self.charge(SEGMENT_COST_BYTES);
                         let result = look_up(&mut reader)?;
-                        if self.readers.len() < MAX_OPEN_SEGMENTS {
-                            self.readers.insert(id, reader);
+                        if self.cache.readers.len() < MAX_OPEN_SEGMENTS {
+                            self.cache.readers.insert(id, reader);
                         }
                         Ok(result)
                     })?,
@@ -182,7 +197,7 @@ impl<'a> SegmentScan<'a> {
     ) -> io::Result<Vec<SegmentId>> {
         let mut ids = Vec::new();
         for &partition in partitions {
-            let listing = match self.listings.entry(partition) {
+            let listing = match self.cache.listings.entry(partition) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => entry.insert(self.store.list_partition(partition)?),
             };
