@@ -20,6 +20,7 @@ pub fn get_leaf_sensor(leaf: &[u8]) -> Option<SensorId> {
 }
 
 /// Returns whether `received_s` is a time, as opposed to one of the two markers.
+#[inline]
 pub fn is_certified(received_s: u32) -> bool {
     received_s > WITNESS_MISMATCH
 }
@@ -58,7 +59,7 @@ impl LeafWriter {
 
     /// Appends a reading. Readings must be pushed in strictly ascending order of (index,
     /// timestamp, payload); otherwise [`LeafRef::parse`] rejects the result.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, reading: ReadingRef<'_>, received_s: u32) {
         let previous = self.predecessor;
         let step_ms = reading.timestamp_ms.wrapping_sub(previous.timestamp_ms);
@@ -97,6 +98,7 @@ impl LeafWriter {
     }
 
     /// Returns the encoding of the readings pushed so far.
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes
     }
@@ -199,7 +201,7 @@ pub struct LeafIterator<'a> {
 }
 
 impl LeafIterator<'_> {
-    #[inline]
+    #[inline(always)]
     fn read_fields(&mut self) -> Option<[u64; 4]> {
         let (fields, remaining) = self.remaining.split_first_chunk::<4>()?;
         if u32::from_ne_bytes(*fields) & 0x8080_8080 == 0 {
@@ -214,7 +216,7 @@ impl LeafIterator<'_> {
 impl<'a> Iterator for LeafIterator<'a> {
     type Item = (ReadingRef<'a>, u32);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let [index_delta, step_delta, received_delta, payload_length] = self.read_fields()?;
         if payload_length > MAX_PAYLOAD_BYTES as u64 {
@@ -250,10 +252,12 @@ impl<'a> Iterator for LeafIterator<'a> {
     }
 }
 
+#[inline]
 fn encode_zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)) as u64
 }
 
+#[inline]
 fn decode_zigzag(value: u64) -> i64 {
     (value >> 1) as i64 ^ -((value & 1) as i64)
 }

@@ -40,13 +40,14 @@ impl Ledger {
         max_per_index: usize,
         monotonic_ms: u64,
     ) -> Admission {
-        self.unpack_rivals(sensor, blocks);
-        let admission = match self.get_series(sensor) {
-            Some(series) => self.check_blocks(series, blocks, max_per_index),
-            None => Admission::Refused,
+        let Some(number) = self.find_number(sensor) else {
+            blocks.clear();
+            return Admission::Refused;
         };
+        let gap = self.series[number].find_gap(blocks);
+        let admission = self.check_blocks(number, blocks, gap.is_some(), max_per_index);
         if admission == Admission::Stored {
-            self.restore_blocks(sensor, blocks, max_per_index, monotonic_ms);
+            self.store_blocks(number, blocks, gap, max_per_index, monotonic_ms);
         }
         blocks.clear();
         admission
@@ -63,26 +64,65 @@ impl Ledger {
         let Some(number) = self.find_number(sensor) else {
             return blocks.clear();
         };
-        self.unpack_rivals(sensor, blocks);
-        for block in blocks.drain(..) {
-            self.store_block(number, block, max_per_index, monotonic_ms);
+        let gap = self.series[number].find_gap(blocks);
+        self.store_blocks(number, blocks, gap, max_per_index, monotonic_ms);
+    }
+
+    /// `gap` is the result of [`Series::find_gap`].
+    fn store_blocks(
+        &mut self,
+        number: usize,
+        blocks: &mut Vec<Row>,
+        gap: Option<usize>,
+        max_per_index: usize,
+        monotonic_ms: u64,
+    ) {
+        let alive_until_s =
+            self.series[number].last_witnessed_ms / 1000 + u64::from(LIVENESS_WINDOW_S);
+        for block in blocks.iter_mut() {
+            if (1..=alive_until_s).contains(&block.stored_s.into()) {
+                block.flags |= flag::STORED_WHILE_ALIVE;
+            }
+        }
+        match gap {
+            Some(position) => self.insert_blocks(number, position, blocks, monotonic_ms),
+            None => (blocks.drain(..))
+                .for_each(|block| self.store_rival(number, block, max_per_index, monotonic_ms)),
         }
         self.queue_series(number);
     }
 
-    /// Unpacks the rows at the indices of `blocks`, which ascend.
-    fn unpack_rivals(&mut self, sensor: SensorId, blocks: &[Row]) {
-        if let (Some(number), Some(first), Some(last)) =
-            (self.find_number(sensor), blocks.first(), blocks.last())
-        {
-            self.series[number].unpack_rows(first.index, last.index);
+    fn insert_blocks(
+        &mut self,
+        number: usize,
+        position: usize,
+        blocks: &mut Vec<Row>,
+        monotonic_ms: u64,
+    ) {
+        let series = &mut self.series[number];
+        for block in blocks.iter_mut() {
+            self.allowances.charge(block, &mut series.charges);
         }
+        self.row_count += blocks.len();
+        self.counters.stored_blocks += blocks.len() as u64;
+        series.insert_rows(position, blocks, self.rules.slot, monotonic_ms);
     }
 
-    fn check_blocks(&self, series: &Series, blocks: &[Row], max_per_index: usize) -> Admission {
+    fn check_blocks(
+        &self,
+        number: usize,
+        blocks: &[Row],
+        fills_gap: bool,
+        max_per_index: usize,
+    ) -> Admission {
+        let series = &self.series[number];
         let mut supplier = None;
-        for block in blocks {
-            let rivals = series.get_rows(block.index, block.index);
+        // Blocks without rivals all have the outcome of the first.
+        for block in &blocks[..if fills_gap { 1 } else { blocks.len() }] {
+            let rivals = match fills_gap {
+                true => &[],
+                false => series.get_rows(block.index, block.index),
+            };
             let has_capacity = has_index_capacity(rivals, block.supplier, max_per_index);
             match rivals.iter().find(|row| is_same_block(row, block)) {
                 Some(row) if !(has_capacity && is_upgrade(row, block)) => {}
@@ -104,7 +144,8 @@ impl Ledger {
         Admission::Stored
     }
 
-    fn store_block(
+    /// Stores a block whose index may have rows already.
+    fn store_rival(
         &mut self,
         number: usize,
         mut block: Row,
@@ -112,12 +153,6 @@ impl Ledger {
         monotonic_ms: u64,
     ) {
         let series = &mut self.series[number];
-        if block.stored_s != 0
-            && series.last_witnessed_ms / 1000 + u64::from(LIVENESS_WINDOW_S)
-                >= u64::from(block.stored_s)
-        {
-            block.flags |= flag::STORED_WHILE_ALIVE;
-        }
         let position = match series.find_reading(block.reading()) {
             Err(position) => position,
             Ok(first) => {
@@ -150,10 +185,21 @@ impl Ledger {
                 }
             }
         };
-        self.allowances.charge(&mut block, &mut series.charges);
-        series.insert_row(position, block, self.rules.slot, monotonic_ms);
-        self.row_count += 1;
-        self.counters.stored_blocks += 1;
+        self.insert_blocks(number, position, &mut vec![block], monotonic_ms);
+    }
+}
+
+impl Series {
+    /// Unpacks the rows at the indices of `blocks`, which ascend strictly. Returns the position to
+    /// insert them at, if there are any and no row lies from the first index to the last.
+    #[inline]
+    fn find_gap(&mut self, blocks: &[Row]) -> Option<usize> {
+        let (first_index, last_index) = (blocks.first()?.index, blocks.last()?.index);
+        self.unpack_rows(first_index, last_index);
+        let position = self.find_position(first_index);
+        (self.rows.get(position))
+            .is_none_or(|row| row.index > last_index)
+            .then_some(position)
     }
 }
 

@@ -60,26 +60,24 @@ impl Allowances {
         sensor_charges.open_vouches < RESERVED_PER_SENSOR || self.open_vouches < MAX_OPEN_VOUCHES
     }
 
-    /// Records whether a row was an open vouch before a change, and whether it is one after it.
+    /// Adds `delta` to the number of the sensor's vouches that are neither certified nor sealed.
     #[inline]
-    pub fn update_open_vouches(
-        &mut self,
-        was_open: bool,
-        is_open: bool,
-        sensor_charges: &mut SensorCharges,
-    ) {
+    pub fn add_open_vouches(&mut self, delta: i32, sensor_charges: &mut SensorCharges) {
         for count in [&mut self.open_vouches, &mut sensor_charges.open_vouches] {
-            *count = *count + u32::from(is_open) - u32::from(was_open);
+            *count = count.wrapping_add_signed(delta);
+            debug_assert!(count.cast_signed() >= 0);
         }
     }
 
     /// Counts `row` against its supplier.
+    #[inline]
     pub fn charge(&mut self, row: &mut Row, sensor_charges: &mut SensorCharges) {
         row.flags |= flag::CHARGED;
         self.add(row.supplier, sensor_charges, 1);
     }
 
     /// Stops counting `row`, if it was counted.
+    #[inline]
     pub fn release(&mut self, row: &mut Row, sensor_charges: &mut SensorCharges) {
         if row.has(flag::CHARGED) {
             row.flags &= !flag::CHARGED;
@@ -104,6 +102,7 @@ impl Allowances {
             .sum()
     }
 
+    #[inline]
     fn add(&mut self, supplier: Supplier, sensor_charges: &mut SensorCharges, delta: i32) {
         let add = |counts: &mut [u32; MAX_SLOTS], slot: u8| {
             counts[usize::from(slot)] = counts[usize::from(slot)].wrapping_add_signed(delta);

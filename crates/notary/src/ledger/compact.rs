@@ -5,6 +5,7 @@
 //! varints. A count of 0 ends the leaf.
 
 use pastnet_evidence::{LeafRef, is_certified};
+use pastnet_protocol::ReadingRef;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 
 use super::Ledger;
@@ -20,16 +21,20 @@ struct Run {
 
 /// Encodes `leaves`, which are ordered by sensor and do not repeat an index.
 pub fn encode_compact_leaves(leaves: &[LeafRef<'_>]) -> Vec<u8> {
+    encode_entries((leaves.iter()).map(|leaf| (leaf.sensor().number(), leaf.iter())))
+}
+
+/// Encodes each sensor number with its readings and their receive times.
+fn encode_entries<'a>(
+    leaves: impl Iterator<Item = (u32, impl Iterator<Item = (ReadingRef<'a>, u32)>)>,
+) -> Vec<u8> {
     let mut bytes = Vec::new();
     let mut previous_number = 0;
     let mut runs: Vec<Run> = Vec::new();
-    for leaf in leaves {
-        push_varint(
-            &mut bytes,
-            u64::from(leaf.sensor().number() - previous_number),
-        );
-        previous_number = leaf.sensor().number();
-        for (reading, received_s) in leaf.iter() {
+    for (number, entries) in leaves {
+        push_varint(&mut bytes, u64::from(number - previous_number));
+        previous_number = number;
+        for (reading, received_s) in entries {
             let (index, delay_s) = (
                 u64::from(reading.index),
                 i64::from(received_s) - (reading.timestamp_ms / 1000) as i64,
@@ -58,6 +63,16 @@ pub fn encode_compact_leaves(leaves: &[LeafRef<'_>]) -> Vec<u8> {
 }
 
 impl Ledger {
+    /// Returns the short form of `leaves`, which were built from the present rows.
+    pub fn encode_resolved(&self, leaves: &ResolvedLeaves) -> Vec<u8> {
+        encode_entries(leaves.list_leaves().map(|(number, entries)| {
+            let rows = &self.series[number].rows;
+            let get_reading =
+                |entry: &Entry| (rows[entry.position as usize].reading(), entry.received_s);
+            (number as u32, entries.iter().map(get_reading))
+        }))
+    }
+
     /// Rebuilds the `leaves` of a testimony from the likeliest local reading at each index, or
     /// returns `None` if a reading is missing. The caller checks the result against the signed root.
     pub fn rebuild_leaves(&self, compact: &[u8], leaves: &mut ResolvedLeaves) -> Option<()> {

@@ -6,6 +6,7 @@ mod admission;
 mod allowance;
 mod closed;
 mod compact;
+mod cursors;
 mod listing;
 mod packing;
 mod pruning;
@@ -92,6 +93,8 @@ pub(crate) struct Ledger {
     certified_count: usize,
     unsigned_vouch_count: usize,
     has_urgent_vouch: bool,
+    /// Numbers of the sensors with unsigned vouches.
+    unsigned_series: Vec<u32>,
 }
 
 impl Ledger {
@@ -107,6 +110,7 @@ impl Ledger {
             certified_count: 0,
             unsigned_vouch_count: 0,
             has_urgent_vouch: false,
+            unsigned_series: Vec::new(),
         };
         ledger.update_sensors(registry);
         ledger

@@ -61,13 +61,10 @@ impl Ledger {
                 self.certified_count -= usize::from(row.is_certified(quorum));
                 self.counters.sealed_readings += 1;
                 self.allowances.release(row, &mut series.charges);
-                self.allowances.update_open_vouches(
-                    row.is_open_vouch(quorum),
-                    false,
-                    &mut series.charges,
-                );
+                self.allowances
+                    .add_open_vouches(-i32::from(row.is_open_vouch(quorum)), &mut series.charges);
                 row.mark_sealed();
-                series.note_fixed(position);
+                series.note_fixed(reading.index, reading.timestamp_ms);
             }
         }
         if had_packed_rows {
@@ -192,9 +189,8 @@ impl Ledger {
             }
             if is_reading_removed {
                 self.allowances.release(row, &mut charges);
-                self.allowances.update_open_vouches(
-                    row.is_open_vouch(self.rules.quorum),
-                    false,
+                self.allowances.add_open_vouches(
+                    -i32::from(row.is_open_vouch(self.rules.quorum)),
                     &mut charges,
                 );
             }

@@ -55,6 +55,7 @@ const _: () = assert!(size_of::<Row>() <= 64);
 
 impl Row {
     /// Creates a row without testimony. `witnesses` is `None` if only the reading is known.
+    #[inline]
     pub fn new(
         reading: ReadingRef<'_>,
         witnesses: Option<&[u8]>,
@@ -79,10 +80,12 @@ impl Row {
     }
 
     /// Creates a row from a block.
+    #[inline]
     pub fn from_block(block: BlockRef<'_>, supplier: Supplier, stored_s: u32) -> Self {
         Self::new(block.reading, Some(block.witnesses), supplier, stored_s)
     }
 
+    #[inline]
     pub fn reading(&self) -> ReadingRef<'_> {
         ReadingRef {
             index: self.index,
@@ -91,11 +94,13 @@ impl Row {
         }
     }
 
+    #[inline]
     pub fn witnesses(&self) -> Option<&[u8]> {
         self.has(flag::HAS_WITNESSES).then(|| self.bytes.split().1)
     }
 
     /// Returns true if any of `flags` is set.
+    #[inline]
     pub fn has(&self, flags: u8) -> bool {
         self.flags & flags != 0
     }
@@ -109,17 +114,20 @@ impl Row {
     }
 
     /// Returns the earliest receive time that `slot` signed for the reading.
+    #[inline]
     pub fn get_time(&self, slot: u8) -> Option<u32> {
         (self.attested & (1 << slot) != 0).then(|| self.times.get(slot))
     }
 
     /// Returns true if testimony of `slot` with `received_s` would change the row.
+    #[inline]
     pub fn is_improved_by(&self, slot: u8, received_s: u32) -> bool {
         self.get_time(slot)
             .is_none_or(|earliest_s| received_s < earliest_s)
     }
 
     /// Records testimony of `slot`, keeping the earliest time if the slot testified before.
+    #[inline(always)]
     pub fn add_testimony(&mut self, slot: u8, received_s: u32, is_trusted: bool) {
         if self.is_improved_by(slot, received_s) {
             self.times.set(slot, received_s, self.attested);
@@ -135,22 +143,26 @@ impl Row {
     }
 
     /// Returns true if `q` slots testified for the reading.
+    #[inline]
     pub fn is_certified(&self, quorum: Quorum) -> bool {
-        self.attested.count_ones() as usize >= quorum.size()
+        count_slots(self.attested) >= quorum.size()
     }
 
     /// Returns true if the reading is certified or sealed.
+    #[inline]
     pub fn is_settled(&self, quorum: Quorum) -> bool {
         self.has(flag::SEALED) || self.is_certified(quorum)
     }
 
     /// Returns true if this station vouched for the reading, and it is neither certified nor sealed.
+    #[inline]
     pub fn is_open_vouch(&self, quorum: Quorum) -> bool {
         self.has(flag::VOUCHED) && !self.is_settled(quorum)
     }
 
     /// Returns the certificate's `received_at`: the `(k + 1)`-th smallest signed receive time, and
     /// no earlier than the earliest time of an undeclared signer.
+    #[inline]
     pub fn get_certified_time(&self, quorum: Quorum) -> Option<u32> {
         if !self.is_certified(quorum) {
             return None;
@@ -160,6 +172,10 @@ impl Row {
         {
             return Some(base_s);
         }
+        Some(self.compute_certified_time(quorum))
+    }
+
+    fn compute_certified_time(&self, quorum: Quorum) -> u32 {
         let mut times = [0; MAX_SLOTS];
         let mut time_count = 0;
         for slot in iterate_slots(self.attested) {
@@ -169,20 +185,37 @@ impl Row {
         times[..time_count].sort_unstable();
         let received_s = times[usize::from(quorum.k)];
         if self.trusted == self.attested {
-            return Some(received_s);
+            return received_s;
         }
         let earliest_trusted = iterate_slots(self.trusted)
             .map(|slot| self.times.get(slot))
             .min();
-        Some(received_s.max(earliest_trusted.unwrap_or(0)))
+        received_s.max(earliest_trusted.unwrap_or(0))
     }
 
     /// Returns the certificate's `received_at` if `k + 1` undeclared stations signed it. Sealing
     /// any other certificate would give fresh signatures to the claims of captured stations.
+    #[inline]
     pub fn get_sealable_time(&self, quorum: Quorum) -> Option<u32> {
         self.get_certified_time(quorum)
-            .filter(|_| self.trusted.count_ones() > u32::from(quorum.k))
+            .filter(|_| count_slots(self.trusted) > usize::from(quorum.k))
     }
+}
+
+/// Returns the number of slots in `bitmap`. Baseline x86-64 has no instruction for that.
+#[inline(always)]
+pub fn count_slots(bitmap: u16) -> usize {
+    const BIT_COUNTS: [u8; 256] = {
+        let mut counts = [0; 256];
+        let mut byte = 0;
+        while byte < counts.len() {
+            counts[byte] = byte.count_ones() as u8;
+            byte += 1;
+        }
+        counts
+    };
+    let [low, high] = bitmap.to_le_bytes().map(usize::from);
+    usize::from(BIT_COUNTS[low] + BIT_COUNTS[high])
 }
 
 /// Iterates over the slots in `bitmap`, in ascending order.
@@ -211,6 +244,7 @@ enum Bytes {
 }
 
 impl Bytes {
+    #[inline]
     fn new(payload: &[u8], witnesses: &[u8]) -> Self {
         let length = payload.len() + witnesses.len();
         if length > INLINE_BYTES {
@@ -229,6 +263,7 @@ impl Bytes {
         }
     }
 
+    #[inline]
     fn split(&self) -> (&[u8], &[u8]) {
         match self {
             Self::Inline {
@@ -262,6 +297,7 @@ impl ReceiveTimes {
         offsets: [0; NARROW_SLOTS],
     };
 
+    #[inline]
     fn get(&self, slot: u8) -> u32 {
         match self {
             Self::Narrow { base_s, offsets } => {
@@ -272,6 +308,7 @@ impl ReceiveTimes {
     }
 
     /// Sets the time of `slot`. `present` is the bitmap of the slots that already have one.
+    #[inline(always)]
     fn set(&mut self, slot: u8, received_s: u32, present: u16) {
         if let Self::Narrow { base_s, offsets } = self {
             if present == 0 {
@@ -282,6 +319,13 @@ impl ReceiveTimes {
                 *entry = offset;
                 return;
             }
+        }
+        self.set_wide(slot, received_s, present);
+    }
+
+    #[cold]
+    fn set_wide(&mut self, slot: u8, received_s: u32, present: u16) {
+        if let Self::Narrow { .. } = self {
             let mut times = Box::new([0; MAX_SLOTS]);
             for other in iterate_slots(present) {
                 times[usize::from(other)] = self.get(other);

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use pastnet_protocol::{LinkKey, ReadingRef, SensorId, WindowLayout, WitnessCursor};
+use pastnet_protocol::{LinkKey, ReadingRef, SensorId, WindowLayout};
 use smallvec::SmallVec;
 
 use super::allowance::SensorCharges;
 use super::closed::ClosedRanges;
+use super::cursors::Cursors;
 use super::packing::Chunk;
 use super::row::{Row, flag};
 
@@ -49,8 +50,7 @@ pub struct Series {
     pub packing_due_ms: u64,
     /// Packed rows, in ascending order.
     pub chunks: Vec<Chunk>,
-    /// The chain position after the last validated window, derived on first use.
-    pub cursor: Option<WitnessCursor>,
+    pub cursors: Cursors,
 }
 
 /// A window of this slot that awaits blocks, a matching witness or the clock.
@@ -82,13 +82,17 @@ pub struct Vouch {
 }
 
 impl OpenWindow {
+    pub fn count_indices(&self) -> usize {
+        (self.last_index - self.first_index) as usize + 1
+    }
+
     /// Returns true if `rows`, which lie in the window, include each of its indices.
     pub fn is_covered_by(&self, rows: &[Row]) -> bool {
         rows.last().is_some_and(|row| row.index == self.last_index)
             && rows
                 .chunk_by(|left, right| left.index == right.index)
                 .count()
-                == (self.last_index - self.first_index) as usize + 1
+                == self.count_indices()
     }
 }
 
@@ -100,7 +104,7 @@ impl Series {
             sample_period_ms: 0,
             is_defined: false,
             link_key,
-            cursor: None,
+            cursors: Cursors::default(),
             rows: Vec::new(),
             last_index: None,
             closed: ClosedRanges::default(),
@@ -149,16 +153,32 @@ impl Series {
         self.rows.partition_point(|row| row.index < index)
     }
 
+    /// Like [`Self::find_position`], but tries `hint` first, which must not follow a row with `index`.
+    #[inline]
+    pub fn find_position_near(&self, index: u32, hint: usize) -> usize {
+        match self.rows.get(hint) {
+            Some(row) if row.index == index => hint,
+            _ => self.find_position(index),
+        }
+    }
+
     /// Returns the positions of the rows from `first_index` to `last_index` inclusive.
     #[inline]
     pub fn find_range(&self, first_index: u32, last_index: u32) -> Range<usize> {
-        let start = self.find_position(first_index);
-        start
-            ..start
-                + self.rows[start..]
-                    .iter()
-                    .take_while(|row| row.index <= last_index)
-                    .count()
+        self.extend_range(self.find_position(first_index), last_index)
+    }
+
+    /// Returns the positions of the rows of `window`. `hint` is as in [`Self::find_position_near`].
+    #[inline]
+    pub fn find_window_range(&self, window: &OpenWindow, hint: usize) -> Range<usize> {
+        let start = self.find_position_near(window.first_index, hint);
+        self.extend_range(start, window.last_index)
+    }
+
+    #[inline]
+    fn extend_range(&self, start: usize, last_index: u32) -> Range<usize> {
+        let rows = self.rows[start..].iter();
+        start..start + rows.take_while(|row| row.index <= last_index).count()
     }
 
     /// Returns the rows from `first_index` to `last_index` inclusive.
@@ -197,15 +217,36 @@ impl Series {
     }
 
     /// Inserts `row` at `position`, and marks the window of `slot` that contains it as changed.
-    #[inline]
     pub fn insert_row(&mut self, position: usize, row: Row, slot: u8, monotonic_ms: u64) {
-        self.last_index = self.last_index.max(Some(row.index));
-        self.mark_changed(row.index, slot, monotonic_ms);
-        if self.rows.len() == self.rows.capacity() {
-            // Doubling would leave a third of the largest allocation of a station unused.
-            self.rows.reserve_exact(8 + self.rows.len() / 4);
+        self.insert_rows(position, &mut vec![row], slot, monotonic_ms);
+    }
+
+    /// Like [`Self::insert_row`] for `rows`, which ascend. Leaves `rows` empty.
+    #[inline]
+    pub fn insert_rows(
+        &mut self,
+        position: usize,
+        rows: &mut Vec<Row>,
+        slot: u8,
+        monotonic_ms: u64,
+    ) {
+        self.last_index = self.last_index.max(rows.last().map(|row| row.index));
+        let mut marked_index = None;
+        for row in rows.iter() {
+            if marked_index < Some(row.index) {
+                marked_index = self.mark_changed(row.index, slot, monotonic_ms);
+            }
         }
-        self.rows.insert(position, row);
+        if self.rows.capacity() - self.rows.len() < rows.len() {
+            // Doubling would leave a third of the largest allocation of a station unused.
+            self.rows
+                .reserve_exact(rows.len() + 7 + self.rows.len() / 4);
+        }
+        if position == self.rows.len() {
+            self.rows.append(rows);
+        } else {
+            self.rows.splice(position..position, rows.drain(..));
+        }
     }
 
     /// Returns the open window that contains `index`.
@@ -218,9 +259,9 @@ impl Series {
             .filter(|window| window.first_index <= index)
     }
 
-    /// Opens or renews the window of `slot` that contains `index`.
+    /// Opens or renews the window of `slot` that contains `index`, and returns its last index.
     #[inline]
-    pub fn mark_changed(&mut self, index: u32, slot: u8, monotonic_ms: u64) {
+    pub fn mark_changed(&mut self, index: u32, slot: u8, monotonic_ms: u64) -> Option<u32> {
         let position = match self.open_windows.last() {
             Some(last) if index < last.first_index => self
                 .open_windows
@@ -239,7 +280,9 @@ impl Series {
                 is_changed: self.last_index >= Some(window.last_index),
                 ..*window
             };
-        } else if let Some((first_index, last_index)) = self.layout.get_window(slot, index) {
+            Some(window.last_index)
+        } else {
+            let (first_index, last_index) = self.layout.get_window(slot, index)?;
             let window = OpenWindow {
                 first_index,
                 last_index,
@@ -248,13 +291,14 @@ impl Series {
                 is_changed: self.last_index >= Some(last_index),
             };
             self.open_windows.insert(position, window);
+            Some(last_index)
         }
     }
 
-    /// Records that the row at `position` is now vouched for, certified or sealed.
+    /// Records that rows up to `index` and `timestamp_ms` are now vouched for, certified or sealed.
     #[inline]
-    pub fn note_fixed(&mut self, position: usize) {
-        self.last_fixed_index = self.last_fixed_index.max(self.rows[position].index);
-        self.last_reading_ms = self.last_reading_ms.max(self.rows[position].timestamp_ms);
+    pub fn note_fixed(&mut self, index: u32, timestamp_ms: u64) {
+        self.last_fixed_index = self.last_fixed_index.max(index);
+        self.last_reading_ms = self.last_reading_ms.max(timestamp_ms);
     }
 }

@@ -1,14 +1,23 @@
 //! Turns vouches into testimony leaves, and testimony leaves into certificates.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use pastnet_evidence::LeafRef;
 
 use super::allowance::SensorCharges;
 use super::resolved::{Entry, ResolvedLeaves};
-use super::row::{Row, Supplier, flag};
-use super::series::EvidenceReference;
+use super::row::{Row, Supplier, count_slots, flag};
+use super::series::{EvidenceReference, Series};
 use super::{Arrival, Ledger};
+
+/// The size at which this notary ends a testimony. Its rows then fit a core's cache, and an
+/// excerpt, which needs the whole Merkle tree, stays cheap.
+const SIGNED_TESTIMONY_READINGS: usize = 8192;
+const SIGNED_TESTIMONY_LEAVES: usize = 2048;
+/// The mean leaf length at which the hashes per leaf no longer matter.
+const EFFICIENT_LEAF_READINGS: usize = 32;
+const MAX_UNSIGNED_VOUCHES: usize = 131_072;
 
 /// What the registry says about the signer of one testimony.
 #[derive(Clone, Debug)]
@@ -32,9 +41,9 @@ struct Effect {
 }
 
 impl Ledger {
-    /// Returns the number of vouches that no testimony carries yet.
-    pub fn unsigned_vouch_count(&self) -> usize {
-        self.unsigned_vouch_count
+    /// Returns true if there are vouches that no testimony carries yet.
+    pub fn has_unsigned_vouches(&self) -> bool {
+        self.unsigned_vouch_count > 0
     }
 
     /// Returns true if an old reading that has no certificate was vouched for since the last
@@ -43,43 +52,37 @@ impl Ledger {
         self.has_urgent_vouch
     }
 
-    /// Moves as many unsigned vouches as fit one testimony into `leaves`.
+    /// Returns true if the unsigned vouches should not wait for the testimony interval. Long leaves
+    /// are signed while their rows are still cached; short ones wait, because each costs two hashes.
+    pub fn is_testimony_full(&self) -> bool {
+        let expected_count = self.unsigned_series.len() * EFFICIENT_LEAF_READINGS;
+        self.unsigned_vouch_count
+            >= expected_count.clamp(SIGNED_TESTIMONY_READINGS, MAX_UNSIGNED_VOUCHES)
+    }
+
+    /// Moves as many unsigned vouches as one testimony should carry into `leaves`.
     pub fn take_vouches(&mut self, leaves: &mut ResolvedLeaves) {
         leaves.clear();
         self.has_urgent_vouch = false;
         let mut entries = Vec::new();
-        for series in self
-            .series
-            .iter_mut()
-            .filter(|series| !series.unsigned_vouches.is_empty())
+        self.unsigned_series
+            .sort_unstable_by_key(|number| Reverse(*number));
+        let (mut leaf_count, mut reading_count) = (0, 0);
+        while leaf_count < SIGNED_TESTIMONY_LEAVES
+            && reading_count < SIGNED_TESTIMONY_READINGS
+            && let Some(number) = self.unsigned_series.last()
         {
-            let mut vouches = std::mem::take(&mut series.unsigned_vouches);
-            self.unsigned_vouch_count -= vouches.len();
-            vouches.sort_unstable_by_key(|vouch| vouch.index);
-            vouches.dedup_by_key(|vouch| vouch.index);
-            entries.clear();
-            let mut hint = usize::MAX;
-            // A vouch whose reading has been sealed meanwhile needs no testimony.
-            vouches.retain(|vouch| {
-                let is_vouched = |position: &usize| {
-                    series.rows.get(*position).is_some_and(|row| {
-                        row.index == vouch.index
-                            && row.flags & (flag::VOUCHED | flag::SEALED) == flag::VOUCHED
-                    })
-                };
-                let position = Some(hint)
-                    .filter(is_vouched)
-                    .or_else(|| series.find_range(vouch.index, vouch.index).find(is_vouched));
-                hint = position.map_or(hint, |position| position + 1);
-                entries.extend(position.map(|position| Entry {
-                    position: position as u32,
-                    received_s: vouch.received_s,
-                }));
-                position.is_some()
-            });
-            vouches.drain(..leaves.push_leaf(series, &entries));
-            self.unsigned_vouch_count += vouches.len();
-            series.unsigned_vouches = vouches;
+            let series = &mut self.series[*number as usize];
+            self.unsigned_vouch_count -= series.unsigned_vouches.len();
+            series.resolve_vouches(&mut entries);
+            let taken_count = leaves.push_leaf(series, &entries);
+            (leaf_count, reading_count) = (leaf_count + 1, reading_count + taken_count);
+            series.unsigned_vouches.drain(..taken_count);
+            self.unsigned_vouch_count += series.unsigned_vouches.len();
+            if !series.unsigned_vouches.is_empty() {
+                return;
+            }
+            self.unsigned_series.pop();
         }
     }
 
@@ -194,18 +197,23 @@ impl Ledger {
             } if *slot == self.rules.slot => flag::INHERITED,
             _ => 0,
         };
-        let slot_bit = 1 << attester.slot;
-        let mut reference: Option<EvidenceReference> = None;
+        let (slot, is_trusted, is_own) = (attester.slot, attester.is_trusted, attester.is_own);
+        let (slot_bit, quorum_size) = (1 << slot, quorum.size());
+        // Counting in locals keeps this loop, which runs `n` times per reading, free of other stores.
+        let (mut new_count, mut certified_count, mut open_vouch_delta) = (0, 0, 0);
+        let (mut first_index, mut last_index) = (u32::MAX, None);
+        let (mut fixed_index, mut fixed_ms) = (0, 0);
+        let rows = series.rows.as_mut_slice();
         for &Entry {
             position,
             received_s,
         } in entries
         {
-            let row = &mut series.rows[position as usize];
+            let row = &mut rows[position as usize];
             let is_new = row.attested & slot_bit == 0;
             let is_informative = is_new
-                || row.is_improved_by(attester.slot, received_s)
-                || (attester.is_trusted && row.trusted & slot_bit == 0)
+                || row.is_improved_by(slot, received_s)
+                || (is_trusted && row.trusted & slot_bit == 0)
                 || row.flags & vouch_flag != vouch_flag;
             if !is_informative
                 || row.has(flag::SEALED)
@@ -213,40 +221,41 @@ impl Ledger {
             {
                 continue;
             }
-            let was_open_vouch = row.is_open_vouch(quorum);
-            row.add_testimony(attester.slot, received_s, attester.is_trusted);
+            let previous_count = count_slots(row.attested);
+            let slot_count = previous_count + usize::from(is_new);
+            open_vouch_delta -= i32::from(row.has(flag::VOUCHED) & (previous_count < quorum_size));
+            row.add_testimony(slot, received_s, is_trusted);
             row.flags |= vouch_flag;
-            self.allowances.update_open_vouches(
-                was_open_vouch,
-                row.is_open_vouch(quorum),
-                &mut series.charges,
-            );
-            let slot_count = row.attested.count_ones() as usize;
-            if attester.is_own || slot_count > usize::from(quorum.k) {
+            open_vouch_delta += i32::from(row.has(flag::VOUCHED) & (slot_count < quorum_size));
+            if row.has(flag::CHARGED) && (is_own || slot_count > usize::from(quorum.k)) {
                 self.allowances.release(row, &mut series.charges);
             }
-            reference
-                .get_or_insert(EvidenceReference {
-                    number,
-                    first_index: row.index,
-                    last_index: 0,
-                })
-                .last_index = row.index;
-            let is_newly_certified = is_new && slot_count == quorum.size();
-            effect.new_entry_count += usize::from(is_new);
-            self.counters.open_own_entries +=
-                u64::from(attester.is_own && series.closed.find(row.index).is_none());
-            self.certified_count += usize::from(is_newly_certified);
-            self.counters.certified_readings += u64::from(is_newly_certified);
-            if is_newly_certified || vouch_flag != 0 {
-                series.note_fixed(position as usize);
+            if is_own && series.closed.find(row.index).is_none() {
+                self.counters.open_own_entries += 1;
+            }
+            (first_index, last_index) = (first_index.min(row.index), Some(row.index));
+            let is_newly_certified = is_new & (slot_count == quorum_size);
+            new_count += usize::from(is_new);
+            certified_count += usize::from(is_newly_certified);
+            if is_newly_certified | (vouch_flag != 0) {
+                (fixed_index, fixed_ms) = (row.index, row.timestamp_ms.max(fixed_ms));
             }
         }
-        if let Some(reference) = reference {
+        self.allowances
+            .add_open_vouches(open_vouch_delta, &mut series.charges);
+        series.note_fixed(fixed_index, fixed_ms);
+        effect.new_entry_count += new_count;
+        self.certified_count += certified_count;
+        self.counters.certified_readings += certified_count as u64;
+        if let Some(last_index) = last_index {
             if series.evidence.len() == series.evidence.capacity() {
                 series.evidence.reserve_exact(8 + series.evidence.len() / 4);
             }
-            series.evidence.push(reference);
+            series.evidence.push(EvidenceReference {
+                number,
+                first_index,
+                last_index,
+            });
             effect.has_changed = true;
             series.pack_rows_if_due(&self.rules);
         }
@@ -275,5 +284,38 @@ impl Ledger {
             }
         }
         self.queue_series(number);
+    }
+}
+
+impl Series {
+    /// Sorts the unsigned vouches and writes the entry of each to `entries`. A vouch whose reading
+    /// has been sealed meanwhile needs no testimony, and is dropped.
+    fn resolve_vouches(&mut self, entries: &mut Vec<Entry>) {
+        let mut vouches = std::mem::take(&mut self.unsigned_vouches);
+        vouches.sort_unstable_by_key(|vouch| vouch.index);
+        vouches.dedup_by_key(|vouch| vouch.index);
+        entries.clear();
+        let mut hint = usize::MAX;
+        vouches.retain(|vouch| {
+            let is_vouched = |position: &usize| {
+                self.rows.get(*position).is_some_and(|row| {
+                    row.index == vouch.index
+                        && row.flags & (flag::VOUCHED | flag::SEALED) == flag::VOUCHED
+                })
+            };
+            let position = Some(hint)
+                .filter(is_vouched)
+                .or_else(|| self.find_range(vouch.index, vouch.index).find(is_vouched));
+            let Some(position) = position else {
+                return false;
+            };
+            hint = position + 1;
+            entries.push(Entry {
+                position: position as u32,
+                received_s: vouch.received_s,
+            });
+            true
+        });
+        self.unsigned_vouches = vouches;
     }
 }

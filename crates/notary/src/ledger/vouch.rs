@@ -1,11 +1,13 @@
 //! Vouches for the windows that match their witness and agree with everything vouched for before.
 
+use std::ops::Range;
+
 use pastnet_protocol::{Payload, get_clock_error_ms};
 
 use super::admission::LIVENESS_WINDOW_S;
 use super::row::{Row, flag};
 use super::series::{OpenWindow, Series, Vouch};
-use super::witness::{PlainRun, find_valid_window};
+use super::witness::{PlainRun, search_window};
 use super::{Ledger, Rules};
 
 /// Sensors whose tags are computed together: enough to fill the lanes, and few enough that their
@@ -20,8 +22,8 @@ enum Outcome {
     Closed,
     /// Only another block can change the result.
     AwaitingBlocks,
-    /// The window is valid, but its last timestamp has not passed on this station's clock, or too
-    /// many earlier vouches await their certificates.
+    /// The window's last timestamp has not passed on this station's clock, or too many earlier
+    /// vouches await their certificates.
     Deferred,
 }
 
@@ -34,15 +36,34 @@ impl Ledger {
     /// Evaluates every window that changed. The notary must be caught up, and `wall_ms` confirmed.
     pub fn vouch_changed_windows(&mut self, wall_ms: u64) {
         for numbers in std::mem::take(&mut self.changed_series).chunks(SENSORS_PER_PASS) {
-            let (runs, tags) = self.compute_plain_runs(numbers);
-            for (number, mut run) in numbers.iter().map(|number| *number as usize).zip(runs) {
+            let (mut runs, tags) = self.compute_plain_runs(numbers, wall_ms);
+            let mut runs = runs.as_mut_slice();
+            for number in numbers.iter().map(|number| *number as usize) {
+                let run_count = runs
+                    .iter()
+                    .take_while(|run| run.series_number == number)
+                    .count();
+                let mut own_runs = runs.split_off_mut(..run_count).unwrap_or_default();
                 self.series[number].is_queued = false;
                 let mut windows = std::mem::take(&mut self.series[number].open_windows);
+                let mut hint = usize::MAX;
                 windows.retain(|window| {
                     if !window.is_changed {
                         return true;
                     }
-                    let outcome = self.evaluate_window(number, window, (&mut run, &tags), wall_ms);
+                    let range = self.series[number].find_window_range(window, hint);
+                    hint = range.end;
+                    while own_runs
+                        .first()
+                        .is_some_and(|run| run.positions.end <= range.start)
+                    {
+                        own_runs.split_off_first_mut();
+                    }
+                    let run = own_runs
+                        .first_mut()
+                        .filter(|run| run.positions.start <= range.start && !range.is_empty());
+                    let outcome =
+                        self.evaluate_window(number, (window, range), (run, &tags), wall_ms);
                     window.is_changed = matches!(outcome, Outcome::Deferred);
                     !matches!(outcome, Outcome::Closed)
                 });
@@ -51,23 +72,37 @@ impl Ledger {
         }
     }
 
+    /// Checks `window`, whose rows are at `range`, and vouches for it if that is allowed.
     fn evaluate_window(
         &mut self,
         number: usize,
-        window: &OpenWindow,
-        run: (&mut PlainRun, &[u128]),
+        (window, range): (&OpenWindow, Range<usize>),
+        (run, tags): (Option<&mut PlainRun>, &[u128]),
         wall_ms: u64,
     ) -> Outcome {
         let (rules, series) = (&self.rules, &mut self.series[number]);
-        let range = series.find_range(window.first_index, window.last_index);
-        if series.rows[range.clone()]
-            .iter()
-            .all(|row| row.has(flag::VOUCHED | flag::SEALED))
-        {
+        let rows = &series.rows[range.clone()];
+        if rows.iter().all(|row| row.has(flag::VOUCHED | flag::SEALED)) {
             return Outcome::Closed;
         }
-        let Some(valid) = find_valid_window(series, (window, range), run, rules, &self.secret)
-        else {
+        if run.is_none() && !window.is_covered_by(rows) {
+            return Outcome::AwaitingBlocks;
+        }
+        // A deferred window is evaluated every second, so these tests precede the hashing. Rivals
+        // are searched at once, or junk with ever later timestamps could defer a genuine window.
+        let is_imminent = |row: &Row| {
+            (wall_ms + 1..=wall_ms + rules.clock_tolerance_ms).contains(&row.timestamp_ms)
+        };
+        if !self.allowances.has_vouch_capacity(&series.charges)
+            || (rows.len() == window.count_indices() && rows.last().is_some_and(is_imminent))
+        {
+            return Outcome::Deferred;
+        }
+        let valid = match run {
+            Some(run) => run.check_window(series, range, tags, rules),
+            None => search_window(series, range, rules, &self.secret),
+        };
+        let Some(valid) = valid else {
             return Outcome::AwaitingBlocks;
         };
         let now_s = (wall_ms / 1000) as u32;
@@ -90,7 +125,7 @@ impl Ledger {
             .readings
             .last()
             .map_or(0, |position| series.rows[*position].timestamp_ms);
-        if last_ms > wall_ms || !self.allowances.has_vouch_capacity(&series.charges) {
+        if last_ms > wall_ms {
             return Outcome::Deferred;
         }
         series.last_witnessed_ms = series.last_witnessed_ms.max(last_ms);
@@ -109,9 +144,8 @@ impl Ledger {
                 && is_dated_by(row, row.stored_s, rules);
             let received_s = if is_prompt { row.stored_s } else { complete_s };
             row.flags |= flag::VOUCHED;
-            self.allowances.update_open_vouches(
-                false,
-                row.is_open_vouch(rules.quorum),
+            self.allowances.add_open_vouches(
+                i32::from(row.is_open_vouch(rules.quorum)),
                 &mut series.charges,
             );
             self.allowances.release(row, &mut series.charges);
@@ -121,11 +155,12 @@ impl Ledger {
             self.unsigned_vouch_count += 1;
             self.has_urgent_vouch |=
                 row.timestamp_ms + URGENT_AGE_MS <= wall_ms && !row.is_settled(rules.quorum);
-            series.unsigned_vouches.push(Vouch {
-                index: row.index,
-                received_s,
-            });
-            series.note_fixed(position);
+            let (index, timestamp_ms) = (row.index, row.timestamp_ms);
+            if series.unsigned_vouches.is_empty() {
+                self.unsigned_series.push(number as u32);
+            }
+            series.unsigned_vouches.push(Vouch { index, received_s });
+            series.note_fixed(index, timestamp_ms);
         }
         Outcome::Closed
     }

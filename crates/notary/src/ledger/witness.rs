@@ -20,148 +20,162 @@ pub(super) struct ValidWindow {
 
 /// Consecutive windows of one sensor that have one candidate per index, which is the usual case.
 pub(super) struct PlainRun {
-    positions: Range<usize>,
+    pub series_number: usize,
+    pub positions: Range<usize>,
     /// The position of the first row's tag in the list of all runs' tags.
     first_tag: usize,
-    /// The chain position after the last row, until the series takes it.
-    cursor: Option<WitnessCursor>,
-    /// The chain position after the last window that lay behind the series' cursor. A late frame
-    /// holds many consecutive windows, and only the first then needs a seek from the seed.
-    late_cursor: Option<WitnessCursor>,
+    /// The first index after the last invalid window.
+    first_valid_index: u32,
+    /// The chain position at the last row.
+    cursor: WitnessCursor,
 }
 
 impl Ledger {
-    /// Returns the plain run of each of the sensors `numbers`, and the tags of all. Hashing many
+    /// Returns the plain runs of the sensors `numbers`, in order, and the tags of all. Hashing many
     /// sensors' readings at once fills the vector lanes.
-    pub(super) fn compute_plain_runs(&self, numbers: &[u32]) -> (Vec<PlainRun>, Vec<u128>) {
-        let list_series = || numbers.iter().map(|number| &self.series[*number as usize]);
-        let mut readings: Vec<ReadingRef<'_>> = Vec::new();
+    pub(super) fn compute_plain_runs(
+        &self,
+        numbers: &[u32],
+        wall_ms: u64,
+    ) -> (Vec<PlainRun>, Vec<u128>) {
         let mut runs: Vec<PlainRun> = Vec::with_capacity(numbers.len());
-        for series in list_series() {
-            let cursor = series
-                .cursor
-                .clone()
-                .unwrap_or_else(|| self.secret.derive_cursor(series.sensor));
-            let positions = find_plain_rows(series, &cursor);
-            let first_tag = readings.len();
-            readings.extend(series.rows[positions.clone()].iter().map(Row::reading));
-            runs.push(PlainRun {
-                positions,
-                first_tag,
-                cursor: Some(cursor),
-                late_cursor: None,
-            });
+        let mut tag_count = 0;
+        for series_number in numbers.iter().map(|number| *number as usize) {
+            let series = &self.series[series_number];
+            if !self.allowances.has_vouch_capacity(&series.charges) {
+                continue;
+            }
+            for window in series
+                .open_windows
+                .iter()
+                .filter(|window| window.is_changed)
+            {
+                let last_run = runs
+                    .last_mut()
+                    .filter(|run| run.series_number == series_number);
+                let hint = last_run
+                    .as_ref()
+                    .map_or(usize::MAX, |run| run.positions.end);
+                let Some(positions) = find_plain_rows(series, window, hint, wall_ms) else {
+                    continue;
+                };
+                let first = &series.rows[positions.start];
+                let length = positions.len();
+                match last_run {
+                    Some(run)
+                        if positions.start == hint && follows(&series.rows[hint - 1], first) =>
+                    {
+                        run.positions.end = positions.end
+                    }
+                    _ => runs.push(PlainRun {
+                        series_number,
+                        positions,
+                        first_tag: tag_count,
+                        first_valid_index: first.index,
+                        cursor: series.cursors.find_nearest(
+                            &first.reading(),
+                            &self.secret,
+                            series.sensor,
+                        ),
+                    }),
+                }
+                tag_count += length;
+            }
         }
-        let mut tags = vec![0; readings.len()];
+        let mut readings: Vec<ReadingRef<'_>> = Vec::with_capacity(tag_count);
+        for run in &runs {
+            let rows = &self.series[run.series_number].rows[run.positions.clone()];
+            readings.extend(rows.iter().map(Row::reading));
+        }
+        let mut tags = vec![0; tag_count];
         let mut unassigned = tags.as_mut_slice();
-        let jobs = runs
-            .iter_mut()
-            .zip(list_series())
-            .filter_map(|(run, series)| {
-                let tags = unassigned
-                    .split_off_mut(..run.positions.len())
-                    .filter(|tags| !tags.is_empty())?;
-                Some(TagJob {
-                    cursor: run.cursor.as_mut()?,
-                    sensor: series.sensor,
-                    readings: &readings[run.first_tag..][..tags.len()],
-                    tags,
-                })
-            });
+        let jobs = runs.iter_mut().filter_map(|run| {
+            Some(TagJob {
+                sensor: self.series[run.series_number].sensor,
+                readings: &readings[run.first_tag..][..run.positions.len()],
+                tags: unassigned.split_off_mut(..run.positions.len())?,
+                cursor: &mut run.cursor,
+            })
+        });
         if compute_tags(self.rules.slot, &mut jobs.collect::<Vec<_>>()).is_err() {
-            runs.iter_mut().for_each(|run| run.positions = 0..0);
+            runs.clear();
         }
         (runs, tags)
     }
 }
 
-/// Returns the rows of the first changed window and of those that follow it, while they are plain
-/// and within the reach of `cursor`.
-fn find_plain_rows(series: &Series, cursor: &WitnessCursor) -> Range<usize> {
-    let mut windows = series
-        .open_windows
-        .iter()
-        .skip_while(|window| !window.is_changed)
-        .peekable();
-    let start = windows
-        .peek()
-        .map_or(0, |window| series.find_position(window.first_index));
-    let (mut end, mut previous_ms) = (start, 0);
-    for window in windows.take_while(|window| window.is_changed) {
-        let length = (window.last_index - window.first_index) as usize + 1;
-        let mut is_next = |(row, index): (&Row, u32)| {
-            row.index == index
-                && std::mem::replace(&mut previous_ms, row.timestamp_ms) <= row.timestamp_ms
-                && cursor.can_reach(&row.reading())
-        };
-        let is_plain = series.rows.get(end..end + length).is_some_and(|rows| {
-            rows.iter()
-                .zip(window.first_index..=window.last_index)
-                .all(&mut is_next)
-        });
-        if !is_plain
-            || series
-                .rows
-                .get(end + length)
-                .is_some_and(|next| next.index == window.last_index)
-        {
-            break;
-        }
-        end += length;
-    }
-    start..end
+/// Returns true if the chains lead from `row` to `next` in one step of the index.
+fn follows(row: &Row, next: &Row) -> bool {
+    row.index.checked_add(1) == Some(next.index) && row.timestamp_ms <= next.timestamp_ms
 }
 
-/// Checks `window`, whose rows are at `range`, and moves the series' cursor past it if it is valid.
-pub(super) fn find_valid_window(
-    series: &mut Series,
-    (window, range): (&OpenWindow, Range<usize>),
-    (run, tags): (&mut PlainRun, &[u128]),
-    rules: &Rules,
-    secret: &SlotSecret,
-) -> Option<ValidWindow> {
-    if range.start < run.positions.start || range.end > run.positions.end {
-        return window
-            .is_covered_by(&series.rows[range.clone()])
-            .then(|| search_window(series, range, &mut run.late_cursor, rules, secret))?;
+/// Returns the positions of the rows of `window` if it has one per index, with timestamps that
+/// ascend to at most `wall_ms`. `hint` is a likely position of the first, which follows no rival.
+fn find_plain_rows(
+    series: &Series,
+    window: &OpenWindow,
+    hint: usize,
+    wall_ms: u64,
+) -> Option<Range<usize>> {
+    let start = series.find_position_near(window.first_index, hint);
+    let end = start + window.count_indices();
+    let rows = series.rows.get(start..end)?;
+    let is_plain = rows[0].index == window.first_index
+        && rows.is_sorted_by(follows)
+        && rows[rows.len() - 1].timestamp_ms <= wall_ms
+        && (series.rows.get(end)).is_none_or(|next| next.index != window.last_index);
+    is_plain.then_some(start..end)
+}
+
+impl PlainRun {
+    /// Checks the window whose rows are at `range`, which lies in this run. Call it for each of the
+    /// run's windows in turn.
+    pub fn check_window(
+        &mut self,
+        series: &mut Series,
+        range: Range<usize>,
+        tags: &[u128],
+        rules: &Rules,
+    ) -> Option<ValidWindow> {
+        let tags = &tags[self.first_tag + range.start - self.positions.start..][..range.len()];
+        let sum = series
+            .layout
+            .truncate_tag(tags.iter().fold(0, |sum, tag| sum ^ tag));
+        if get_witness(series, range.end - 1, rules) != Some(sum) {
+            self.first_valid_index = series.rows[range.end - 1].index.saturating_add(1);
+            return None;
+        }
+        if range.end == self.positions.end {
+            series
+                .cursors
+                .insert(self.first_valid_index, self.cursor.clone());
+        }
+        Some(ValidWindow {
+            witness: range.end - 1,
+            readings: range.collect(),
+        })
     }
-    let tags = &tags[run.first_tag + range.start - run.positions.start..][..range.len()];
-    let sum = series
-        .layout
-        .truncate_tag(tags.iter().fold(0, |sum, tag| sum ^ tag));
-    if get_witness(series, range.end - 1, rules) != Some(sum) {
-        return None;
-    }
-    if range.end == run.positions.end {
-        series.cursor = run.cursor.take();
-    }
-    Some(ValidWindow {
-        witness: range.end - 1,
-        readings: range.collect(),
-    })
 }
 
 /// Tries every combination of the candidates at `range`, which has at least one for each index.
-fn search_window(
+pub(super) fn search_window(
     series: &mut Series,
     range: Range<usize>,
-    late_cursor: &mut Option<WitnessCursor>,
     rules: &Rules,
     secret: &SlotSecret,
 ) -> Option<ValidWindow> {
     let (sensor, layout) = (series.sensor, series.layout);
     let compute_tag = |cursor: &mut WitnessCursor, reading: ReadingRef<'_>| {
         if !cursor.can_reach(&reading) {
-            *cursor = secret.derive_cursor(sensor);
+            *cursor = series.cursors.find_nearest(&reading, secret, sensor);
         }
         cursor
             .compute_tag(rules.slot, sensor, &reading)
             .map(|tag| layout.truncate_tag(tag))
     };
     let first_reading = series.rows.get(range.start)?.reading();
-    let mut cursor = (series.cursor.iter().chain(&*late_cursor))
-        .find(|cursor| cursor.can_reach(&first_reading))
-        .map_or_else(|| secret.derive_cursor(sensor), Clone::clone);
+    let first_index = first_reading.index;
+    let mut cursor = series.cursors.find_nearest(&first_reading, secret, sensor);
     let mut groups: Vec<Vec<(usize, u128)>> = Vec::new();
     let mut positions = range.start..range.start;
     for rivals in series.rows[range].chunk_by(|left, right| left.index == right.index) {
@@ -205,16 +219,7 @@ fn search_window(
         .collect();
     let witness = readings.pop()?;
     compute_tag(&mut cursor, series.rows[*readings.last()?].reading());
-    // A late window leaves the cursor where it is, so that the next one needs no seek from the seed.
-    if series
-        .cursor
-        .as_ref()
-        .is_none_or(|saved| cursor.index() >= saved.index())
-    {
-        series.cursor = Some(cursor);
-    } else {
-        *late_cursor = Some(cursor);
-    }
+    series.cursors.insert(first_index, cursor);
     Some(ValidWindow { readings, witness })
 }
 

@@ -2,7 +2,7 @@
 //!
 //! An exhibit can carry that testimony, so the signer's replacement must still list its roots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use pastnet_evidence::{Hash, Signature, Statement, StatementKind, get_key_period, hash_leaf};
 use pastnet_protocol::{CellId, StationId};
@@ -31,7 +31,7 @@ pub struct StatementGroup {
     period: u32,
     #[serde(with = "serde_bytes")]
     key_proof: Vec<u8>,
-    entries: Vec<SignedRoot>,
+    entries: VecDeque<SignedRoot>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,19 +118,19 @@ impl RecentStatements {
             let group = StatementGroup {
                 period: signature.period,
                 key_proof: signature.key_proof.clone(),
-                entries: Vec::new(),
+                entries: VecDeque::new(),
             };
             groups.insert(index, group);
             index
         });
-        groups[index].entries.push(SignedRoot {
+        groups[index].entries.push_back(SignedRoot {
             root: statement.root,
             leaf_count: statement.leaf_count,
             signature_bytes: signature.bytes,
         });
         let statement_count: usize = groups.iter().map(|group| group.entries.len()).sum();
         if statement_count > MAX_STATEMENTS_PER_SIGNER {
-            groups[0].entries.remove(0);
+            groups[0].entries.pop_front();
         }
         let latest_period = groups[groups.len() - 1].period.min(current_period);
         groups.retain(|group| {

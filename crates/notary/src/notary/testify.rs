@@ -9,12 +9,14 @@ use super::Notary;
 use super::evidence::build_tree;
 use crate::Result;
 use crate::ledger::{MAX_TESTIMONY_READINGS, ResolvedLeaves};
-use crate::message::{CellMessage, Evidence, EvidenceId, encode_compact_leaves};
+use crate::message::{CellMessage, Evidence, EvidenceId};
 use crate::shared::Shared;
 
 /// How long short-form testimony waits for blocks that are still in flight before it is fetched in full.
 const REBUILD_RETRY_MS: u64 = 200;
-const MAX_DEFERRED_PER_SLOT: usize = 16;
+/// The deferred testimony of one slot, in compact bytes plus [`DEFERRED_OVERHEAD_BYTES`] each.
+const MAX_DEFERRED_BYTES_PER_SLOT: usize = 2 << 20;
+const DEFERRED_OVERHEAD_BYTES: usize = 4096;
 const MAX_COMPACT_BYTES: usize = 20 * MAX_TESTIMONY_READINGS;
 
 struct CompactTestimony {
@@ -102,12 +104,8 @@ impl Notary {
         if self.ledger.has_changed_windows() {
             self.ledger.vouch_changed_windows(now.wall_ms);
         }
-        let threshold = if is_interval_over || is_urgent_testimony_due {
-            1
-        } else {
-            MAX_TESTIMONY_READINGS
-        };
-        while self.ledger.unsigned_vouch_count() >= threshold && self.prepare_signer(shared)? {
+        let is_due = is_interval_over || is_urgent_testimony_due || self.ledger.is_testimony_full();
+        while is_due && self.ledger.has_unsigned_vouches() && self.prepare_signer(shared)? {
             self.sign_vouches(shared)?;
         }
         if !self.ledger.has_urgent_vouch() {
@@ -188,14 +186,11 @@ impl Notary {
         if self.accept_compact(shared, &statement, &signature, compact_leaves)? {
             return Ok(());
         }
-        if self
-            .testifier
-            .deferred
-            .iter()
+        let deferred_bytes: usize = (self.testifier.deferred.iter())
             .filter(|(_, sender, _)| *sender == slot)
-            .count()
-            < MAX_DEFERRED_PER_SLOT
-        {
+            .map(|(.., testimony)| testimony.compact_leaves.len() + DEFERRED_OVERHEAD_BYTES)
+            .sum();
+        if deferred_bytes < MAX_DEFERRED_BYTES_PER_SLOT {
             let testimony = CompactTestimony {
                 statement,
                 signature,
@@ -228,8 +223,7 @@ impl Notary {
                 signature: signature.clone(),
                 leaves: leaves.as_bytes(),
             };
-            let compact_leaves =
-                encode_compact_leaves(&evidence.parse_leaves().unwrap_or_default());
+            let compact_leaves = self.ledger.encode_resolved(&leaves);
             self.store_evidence(shared, evidence, Some(&leaves))?;
             self.testifier.held.push(CompactTestimony {
                 statement,
