@@ -11,19 +11,16 @@ use crate::route::{Route, Router};
 const MAX_IN_FLIGHT: usize = 4;
 const INITIAL_ROUND_TRIP_MS: u16 = 400;
 const MIN_TIMEOUT_MS: u32 = 500;
-const MAX_TIMEOUT_MS: u32 = 16_000;
+const MAX_TIMEOUT_MS: u32 = 17_400;
 /// An origin waits this much longer for individual shares.
 const INDIVIDUAL_SHARES_DELAY_MS: u32 = 600;
 /// This many consecutive timeouts are treated as random loss and do not lengthen the timeout.
 const RANDOM_LOSS_FAILURES: u8 = 3;
-/// All relays but one may be dead, so each of the others adds this many, as far as they fit in
-/// [`MAX_RELAY_SEARCH_MS`]. A long round trip indicates congestion and leaves room for none.
-const FAILURES_PER_FURTHER_RELAY: u8 = 4;
+/// All relays but one may be dead, so each is allowed [`RANDOM_LOSS_FAILURES`], as far as they fit
+/// in this time. A long round trip indicates congestion and leaves no room for them.
 const MAX_RELAY_SEARCH_MS: u32 = 6_000;
 /// After this many consecutive timeouts the link is considered down.
 const OUTAGE_FAILURES: u8 = 8;
-/// The count of consecutive timeouts stops here, where the timeout has reached its maximum.
-const MAX_FAILURES: u8 = 24;
 const EXCLUSION_S: u16 = 600;
 /// How often slow relays are tried again. Each trial delays one ack.
 const RELAY_TRIAL_INTERVAL_S: u32 = 3_600;
@@ -177,14 +174,7 @@ impl Link {
     pub fn start_attempt(&mut self, attempt: Attempt, config: &SensorConfig) {
         let base_ms = (2 * u32::from(self.round_trip_ms) + 200).max(MIN_TIMEOUT_MS)
             + INDIVIDUAL_SHARES_DELAY_MS * u32::from(self.wants_individual_shares);
-        let random_loss_failures = (RANDOM_LOSS_FAILURES
-            + FAILURES_PER_FURTHER_RELAY * (config.get_used_relay_count() - 1))
-            .min((MAX_RELAY_SEARCH_MS / base_ms) as u8)
-            .max(RANDOM_LOSS_FAILURES);
-        let timeout_ms = (random_loss_failures..self.failure_count)
-            .fold(base_ms, |timeout_ms, _| {
-                (timeout_ms * 3 / 2).min(MAX_TIMEOUT_MS)
-            });
+        let timeout_ms = apply_backoff(base_ms, self.failure_count, config.get_used_relay_count());
         // The link tag is pseudorandom, which spreads the retransmissions after an outage.
         let jitter_ms = timeout_ms * u32::from(attempt.link_tag[0]) / 1024;
         let replaced = (self.attempts.iter_mut())
@@ -205,7 +195,7 @@ impl Link {
         }
         attempt.state = AttemptState::TimedOut;
         self.router.record_timeout(attempt.route);
-        self.failure_count = (self.failure_count + 1).min(MAX_FAILURES);
+        self.failure_count = self.failure_count.saturating_add(1);
         // The exclusions themselves may be what denies the quorum.
         self.wants_individual_shares |= self.excluded_slots != 0 && self.failure_count >= 2;
     }
@@ -258,4 +248,17 @@ impl Link {
         self.excluded_slots &= !(1 << slot);
         self.router.reset_slot(slot);
     }
+}
+
+/// Lengthens `base_ms` by half for each round over the relays that random loss does not explain.
+fn apply_backoff(base_ms: u32, failure_count: u8, relay_count: u8) -> u32 {
+    let random_loss_failures = (RANDOM_LOSS_FAILURES * relay_count)
+        .min((MAX_RELAY_SEARCH_MS / base_ms) as u8)
+        .max(RANDOM_LOSS_FAILURES);
+    let round_count = failure_count
+        .saturating_sub(random_loss_failures)
+        .div_ceil(relay_count);
+    (0..round_count).fold(base_ms, |timeout_ms, _| {
+        (timeout_ms * 3 / 2).min(MAX_TIMEOUT_MS)
+    })
 }

@@ -1,7 +1,8 @@
 //! Rotation over origins or relays, which avoids those that time out.
 
 const FIRST_BACKOFF_S: u32 = 10;
-const MAX_FAILURE_COUNT: u8 = 7;
+/// Consecutive timeouts are counted up to this.
+pub(crate) const MAX_PENALTY: u8 = 7;
 
 /// The consecutive timeouts and the backoff of up to `N` targets.
 #[derive(Clone, Copy)]
@@ -36,7 +37,14 @@ impl<const N: usize> Rotation<N> {
     /// if no other works.
     pub fn get_penalty(&self, target: usize, bias: u8, may_probe: bool) -> u8 {
         let is_probed = may_probe && self.backoff_s[target] == 0;
-        (self.failure_counts[target] * u8::from(!is_probed) + bias).min(MAX_FAILURE_COUNT)
+        (self.failure_counts[target] * u8::from(!is_probed) + bias).min(MAX_PENALTY)
+    }
+
+    /// Returns the bitmap of the targets with at least `min_count` consecutive timeouts.
+    pub fn list_failing_targets(&self, min_count: u8) -> u16 {
+        (0..N).fold(0, |targets, target| {
+            targets | u16::from(self.failure_counts[target] >= min_count) << target
+        })
     }
 
     pub fn record_success(&mut self, target: u8) {
@@ -47,7 +55,7 @@ impl<const N: usize> Rotation<N> {
     pub fn record_failure(&mut self, target: u8) {
         let failure_count = &mut self.failure_counts[usize::from(target)];
         self.backoff_s[usize::from(target)] = (FIRST_BACKOFF_S << *failure_count).min(255) as u8;
-        *failure_count = (*failure_count + 1).min(MAX_FAILURE_COUNT);
+        *failure_count = (*failure_count + 1).min(MAX_PENALTY);
     }
 }
 

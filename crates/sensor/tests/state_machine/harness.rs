@@ -27,6 +27,19 @@ pub fn get_value(index: u32) -> Option<Decimal> {
     Some(Decimal::new(i64::from(1_000 + index % 1_000), 2))
 }
 
+/// Creates `count` sensors with three relays, each with its own seed, cell and sampling phase.
+pub fn create_harnesses(count: u32) -> impl Iterator<Item = Harness> {
+    (0..count).map(move |seed| {
+        let config = SensorConfig {
+            sensor: SensorId::new(CellId((seed % 43) as u16), seed),
+            ..create_config()
+        };
+        let mut harness = Harness::with_config(config, 0);
+        harness.rng = SmallRng::seed_from_u64(seed.into());
+        harness
+    })
+}
+
 pub struct Harness {
     pub sensor: Sensor,
     pub cell: MockCell,

@@ -1,24 +1,9 @@
 //! The choice of relay and origin while some are dead or slow. Times are virtual.
 
-use pastnet_protocol::{CellId, Quorum, SensorId};
+use pastnet_protocol::Quorum;
 use pastnet_sensor::SensorConfig;
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 
-use crate::harness::{Harness, create_config, get_value};
-
-/// Creates `count` sensors with three relays, each with its own seed, cell and sampling phase.
-fn create_harnesses(count: u32) -> impl Iterator<Item = Harness> {
-    (0..count).map(move |seed| {
-        let config = SensorConfig {
-            sensor: SensorId::new(CellId((seed % 43) as u16), seed),
-            ..create_config()
-        };
-        let mut harness = Harness::with_config(config, 0);
-        harness.rng = SmallRng::seed_from_u64(seed.into());
-        harness
-    })
-}
+use crate::harness::{Harness, create_config, create_harnesses, get_value};
 
 #[test]
 fn the_only_live_relay_is_found_despite_loss_and_two_dead_origins() {
@@ -69,7 +54,17 @@ fn a_recovered_relay_is_used_again() {
 fn a_slow_relay_is_avoided_even_if_it_answered_before_the_fast_one() {
     for mut harness in create_harnesses(30) {
         harness.slow_relays = 0b011;
-        harness.run_for(60_000);
+        // The fast relay misses the first frames.
+        harness.dead_relays = 0b100;
+        harness.run_for(30_000);
+        harness.dead_relays = 0;
+        harness.relays.clear();
+        let has_tried_fast_relay = (0..300).any(|_| {
+            harness.run_for(1_000);
+            harness.relays.contains(&2)
+        });
+        assert!(has_tried_fast_relay);
+        harness.run_for(5_000);
         harness.relays.clear();
         harness.run_for(300_000);
         assert_eq!(harness.relays, [2; 30]);
@@ -100,4 +95,24 @@ fn only_working_relay_is_paired_with_every_origin_after_an_outage() {
             );
         }
     }
+}
+
+#[test]
+fn an_outage_keeps_the_preference_for_the_relay_that_worked() {
+    let mut frame_counts = [0; 3];
+    for mut harness in create_harnesses(30) {
+        harness.dead_relays = 0b011;
+        harness.run_for(120_000);
+        harness.dead_relays = 0b111;
+        harness.run_for(120_000);
+        harness.relays.clear();
+        harness.run_for(600_000);
+        (harness.relays.iter()).for_each(|relay| frame_counts[usize::from(*relay)] += 1);
+        // Only a relay that was dead before the outage works after it.
+        harness.dead_relays = 0b101;
+        harness.run_for(600_000);
+        harness.assert_all_verified();
+    }
+    let [first, second, third] = frame_counts;
+    assert!(third > first + second, "frames by relay: {frame_counts:?}");
 }
