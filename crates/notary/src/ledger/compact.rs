@@ -8,9 +8,9 @@ use pastnet_evidence::{LeafRef, is_certified};
 use pastnet_protocol::ReadingRef;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 
-use super::Ledger;
-use super::resolved::{Entry, ResolvedLeaves};
+use super::resolved::{Entry, MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use super::row::{Row, flag};
+use super::{Ledger, Visit};
 use crate::packed::push_varint;
 
 struct Run {
@@ -62,6 +62,43 @@ fn encode_entries<'a>(
     bytes
 }
 
+/// The rows of each leaf with its number of runs, and the runs of all leaves.
+type CompactLeaves = (Vec<(Visit, usize)>, Vec<Run>);
+
+/// Returns `None` if `compact` is malformed. Every run ends below `u32::MAX`.
+fn decode_compact_leaves(compact: &[u8]) -> Option<CompactLeaves> {
+    let mut reader = ByteReader::new(compact);
+    let (mut visits, mut runs): CompactLeaves = Default::default();
+    let mut reading_count = 0;
+    while !reader.is_empty() {
+        let previous_number = visits.last().map(|(visit, _)| visit.series_number);
+        let series_number = (previous_number.unwrap_or(0))
+            .checked_add(reader.read_varint().ok()?)
+            .filter(|number| Some(*number) != previous_number)?;
+        let (first_run, first_reading, mut next_index) = (runs.len(), reading_count, 0u32);
+        while let count @ 1.. = reader.read_varint::<u16>().ok()? {
+            let first_index = next_index.checked_add(reader.read_varint().ok()?)?;
+            next_index = first_index.checked_add(count.into())?;
+            reading_count += usize::from(count);
+            if reading_count > MAX_TESTIMONY_READINGS {
+                return None;
+            }
+            runs.push(Run {
+                first_index: first_index.into(),
+                count: count.into(),
+                delay_s: decode_zigzag(reader.read_varint().ok()?),
+            });
+        }
+        let visit = Visit {
+            series_number,
+            first_index: Some(runs.get(first_run)?.first_index as u32),
+            row_count: reading_count - first_reading,
+        };
+        visits.push((visit, runs.len() - first_run));
+    }
+    Some((visits, runs))
+}
+
 impl Ledger {
     /// Returns the short form of `leaves`, which were built from the present rows.
     pub fn encode_resolved(&self, leaves: &ResolvedLeaves) -> Vec<u8> {
@@ -77,34 +114,21 @@ impl Ledger {
     /// returns `None` if a reading is missing. The caller checks the result against the signed root.
     pub fn rebuild_leaves(&self, compact: &[u8], leaves: &mut ResolvedLeaves) -> Option<()> {
         leaves.clear();
-        let mut reader = ByteReader::new(compact);
-        let mut previous_number: Option<usize> = None;
+        let (visits, runs) = decode_compact_leaves(compact)?;
+        let mut runs = runs.as_slice();
         let mut entries = Vec::new();
-        while !reader.is_empty() {
-            let number = previous_number
-                .unwrap_or(0)
-                .checked_add(reader.read_varint().ok()?)?;
-            let series = self
-                .series
-                .get(number)
-                .filter(|_| previous_number.replace(number) != Some(number))?;
-            let (mut next_index, mut position) = (0u32, usize::MAX);
+        for (leaf_index, (visit, run_count)) in visits.iter().enumerate() {
+            self.prefetch_ahead(leaf_index, |index| Some(visits.get(index)?.0));
+            let series = self.series.get(visit.series_number)?;
+            let mut position = usize::MAX;
             entries.clear();
-            while let count @ 1.. = reader.read_varint::<u16>().ok()? {
-                let first_index = next_index.checked_add(reader.read_varint().ok()?)?;
-                let delay_s = decode_zigzag(reader.read_varint().ok()?);
-                next_index = first_index.checked_add(count.into())?;
-                if series
-                    .rows
-                    .get(position)
-                    .is_none_or(|row| row.index != first_index)
-                {
-                    position = series.find_position(first_index);
-                }
-                for index in first_index..next_index {
+            for run in runs.split_off(..*run_count)? {
+                let first_index = run.first_index as u32;
+                position = series.find_position_near(first_index, position);
+                for index in first_index..first_index + run.count as u32 {
                     let (chosen, end) = self.find_likeliest_row(&series.rows, position, index)?;
-                    let received_s =
-                        ((series.rows[chosen].timestamp_ms / 1000) as i64).checked_add(delay_s)?;
+                    let received_s = ((series.rows[chosen].timestamp_ms / 1000) as i64)
+                        .checked_add(run.delay_s)?;
                     let received_s = u32::try_from(received_s)
                         .ok()
                         .filter(|time| is_certified(*time))?;
@@ -115,7 +139,7 @@ impl Ledger {
                     position = end;
                 }
             }
-            if entries.is_empty() || leaves.push_leaf(series, &entries) < entries.len() {
+            if leaves.push_leaf(series, &entries) < entries.len() {
                 return None;
             }
         }

@@ -9,6 +9,7 @@ mod compact;
 mod cursors;
 mod listing;
 mod packing;
+mod prefetch;
 mod pruning;
 mod repair;
 mod resolved;
@@ -27,6 +28,7 @@ use pastnet_protocol::{CellId, Quorum, SensorId, SlotSecret, WindowLayout};
 pub(crate) use self::admission::Admission;
 pub use self::closed::ClosedRange;
 pub use self::compact::encode_compact_leaves;
+pub(crate) use self::prefetch::Visit;
 pub use self::repair::IndexRange;
 pub(crate) use self::resolved::{
     MAX_TESTIMONY_BYTES, MAX_TESTIMONY_LEAF_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,

@@ -8,7 +8,7 @@ use pastnet_protocol::SensorId;
 use super::Ledger;
 use super::closed::ClosedRange;
 use super::row::{Row, Supplier, flag};
-use super::series::Series;
+use super::series::{BUSY_SENSOR_ROWS, Series};
 
 impl Ledger {
     /// Records a leaf of a sealed segment that is on this station's disk. A row whose certificate
@@ -198,7 +198,13 @@ impl Ledger {
         });
         self.row_count += rows.len();
         // The next seal interval probably needs as many rows, and regrowing costs copies and page faults.
-        rows.shrink_to(row_count + row_count / 4);
+        match row_count {
+            ..BUSY_SENSOR_ROWS if rows.capacity() < 2 * BUSY_SENSOR_ROWS => {
+                rows.shrink_to(row_count + row_count / 4)
+            }
+            _ if rows.capacity() > 8 * row_count => rows.shrink_to(2 * row_count),
+            _ => {}
+        }
         series.last_index = rows.last().map(|row| row.index);
         (series.rows, series.charges) = (rows, charges);
         let mut evidence = std::mem::take(&mut series.evidence);

@@ -11,6 +11,9 @@ use super::cursors::Cursors;
 use super::packing::Chunk;
 use super::row::{Row, flag};
 
+/// More unpacked rows than a sensor with a sample period of a few seconds has.
+pub const BUSY_SENSOR_ROWS: usize = 128;
+
 /// The unsealed candidates of one sensor, and what remains of its pruned ones.
 ///
 /// The fields that every frame uses come first, so that they share few cache lines.
@@ -122,18 +125,6 @@ impl Series {
         }
     }
 
-    /// Reads each cache line that storing a block needs. A loop of these over a batch overlaps
-    /// the cache misses, which storing would take one after another.
-    #[inline]
-    pub fn prefetch(&self) {
-        std::hint::black_box((
-            self.last_index,
-            self.last_fixed_index,
-            self.open_windows.len(),
-            self.charges.origin[0],
-        ));
-    }
-
     /// Returns the position of the first row whose index is at least `index`.
     #[inline]
     pub fn find_position(&self, index: u32) -> usize {
@@ -238,12 +229,15 @@ impl Series {
             }
         }
         if self.rows.capacity() - self.rows.len() < rows.len() {
-            // Doubling would leave a third of the largest allocation of a station unused.
-            self.rows
-                .reserve_exact(rows.len() + 7 + self.rows.len() / 4);
+            // Doubling the rows of every sensor would leave a third of a station's heap unused.
+            let spare_count = match self.rows.len() {
+                length @ ..BUSY_SENSOR_ROWS => 7 + length / 4,
+                length => length,
+            };
+            self.rows.reserve_exact(rows.len() + spare_count);
         }
         if position == self.rows.len() {
-            self.rows.append(rows);
+            self.rows.extend(rows.drain(..));
         } else {
             self.rows.splice(position..position, rows.drain(..));
         }

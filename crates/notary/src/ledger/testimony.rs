@@ -9,11 +9,11 @@ use super::allowance::SensorCharges;
 use super::resolved::{Entry, ResolvedLeaves};
 use super::row::{Row, Supplier, count_slots, flag};
 use super::series::{EvidenceReference, Series};
-use super::{Arrival, Ledger};
+use super::{Arrival, Ledger, Visit};
 
 /// The size at which this notary ends a testimony. Its rows then fit a core's cache, and an
 /// excerpt, which needs the whole Merkle tree, stays cheap.
-const SIGNED_TESTIMONY_READINGS: usize = 8192;
+const SIGNED_TESTIMONY_READINGS: usize = 16_384;
 const SIGNED_TESTIMONY_LEAVES: usize = 2048;
 /// The mean leaf length at which the hashes per leaf no longer matter.
 const EFFICIENT_LEAF_READINGS: usize = 32;
@@ -72,6 +72,14 @@ impl Ledger {
             && reading_count < SIGNED_TESTIMONY_READINGS
             && let Some(number) = self.unsigned_series.last()
         {
+            self.prefetch_ahead(0, |distance| {
+                let series_number = *self.unsigned_series.iter().nth_back(distance)? as usize;
+                Some(Visit {
+                    series_number,
+                    first_index: None,
+                    row_count: 0,
+                })
+            });
             let series = &mut self.series[*number as usize];
             self.unsigned_vouch_count -= series.unsigned_vouches.len();
             series.resolve_vouches(&mut entries);
@@ -163,7 +171,9 @@ impl Ledger {
         number: u32,
     ) -> bool {
         let mut effect = Effect::default();
-        for (series_number, entries) in leaves.list_leaves() {
+        let leaves: Vec<_> = leaves.list_leaves().collect();
+        for (leaf_index, &(series_number, entries)) in leaves.iter().enumerate() {
+            self.prefetch_resolved(&leaves[leaf_index..]);
             effect.entry_count += entries.len();
             self.attest_rows(series_number, entries, attester, number, &mut effect);
         }
@@ -187,67 +197,13 @@ impl Ledger {
         number: u32,
         effect: &mut Effect,
     ) {
-        let (quorum, series) = (self.rules.quorum, &mut self.series[series_number]);
-        let vouch_flag = match attester {
-            Attester { is_own: true, .. } => flag::VOUCHED,
-            Attester {
-                slot,
-                is_trusted: true,
-                ..
-            } if *slot == self.rules.slot => flag::INHERITED,
-            _ => 0,
+        // This runs `n` times per reading, and only one of them needs the code for the own slot.
+        let changed_indices = match attester.is_own || attester.slot == self.rules.slot {
+            true => self.add_testimony::<true>(series_number, entries, attester, effect),
+            false => self.add_testimony::<false>(series_number, entries, attester, effect),
         };
-        let (slot, is_trusted, is_own) = (attester.slot, attester.is_trusted, attester.is_own);
-        let (slot_bit, quorum_size) = (1 << slot, quorum.size());
-        // Counting in locals keeps this loop, which runs `n` times per reading, free of other stores.
-        let (mut new_count, mut certified_count, mut open_vouch_delta) = (0, 0, 0);
-        let (mut first_index, mut last_index) = (u32::MAX, None);
-        let (mut fixed_index, mut fixed_ms) = (0, 0);
-        let rows = series.rows.as_mut_slice();
-        for &Entry {
-            position,
-            received_s,
-        } in entries
-        {
-            let row = &mut rows[position as usize];
-            let is_new = row.attested & slot_bit == 0;
-            let is_informative = is_new
-                || row.is_improved_by(slot, received_s)
-                || (is_trusted && row.trusted & slot_bit == 0)
-                || row.flags & vouch_flag != vouch_flag;
-            if !is_informative
-                || row.has(flag::SEALED)
-                || !attester.timestamps.contains(&row.timestamp_ms)
-            {
-                continue;
-            }
-            let previous_count = count_slots(row.attested);
-            let slot_count = previous_count + usize::from(is_new);
-            open_vouch_delta -= i32::from(row.has(flag::VOUCHED) & (previous_count < quorum_size));
-            row.add_testimony(slot, received_s, is_trusted);
-            row.flags |= vouch_flag;
-            open_vouch_delta += i32::from(row.has(flag::VOUCHED) & (slot_count < quorum_size));
-            if row.has(flag::CHARGED) && (is_own || slot_count > usize::from(quorum.k)) {
-                self.allowances.release(row, &mut series.charges);
-            }
-            if is_own && series.closed.find(row.index).is_none() {
-                self.counters.open_own_entries += 1;
-            }
-            (first_index, last_index) = (first_index.min(row.index), Some(row.index));
-            let is_newly_certified = is_new & (slot_count == quorum_size);
-            new_count += usize::from(is_new);
-            certified_count += usize::from(is_newly_certified);
-            if is_newly_certified | (vouch_flag != 0) {
-                (fixed_index, fixed_ms) = (row.index, row.timestamp_ms.max(fixed_ms));
-            }
-        }
-        self.allowances
-            .add_open_vouches(open_vouch_delta, &mut series.charges);
-        series.note_fixed(fixed_index, fixed_ms);
-        effect.new_entry_count += new_count;
-        self.certified_count += certified_count;
-        self.counters.certified_readings += certified_count as u64;
-        if let Some(last_index) = last_index {
+        let series = &mut self.series[series_number];
+        if let Some((first_index, last_index)) = changed_indices {
             if series.evidence.len() == series.evidence.capacity() {
                 series.evidence.reserve_exact(8 + series.evidence.len() / 4);
             }
@@ -259,6 +215,70 @@ impl Ledger {
             effect.has_changed = true;
             series.pack_rows_if_due(&self.rules);
         }
+    }
+
+    /// Returns the first and last index of the rows that `entries` changed.
+    #[inline(never)]
+    fn add_testimony<const IS_OWN_SLOT: bool>(
+        &mut self,
+        series_number: usize,
+        entries: &[Entry],
+        attester: &Attester,
+        effect: &mut Effect,
+    ) -> Option<(u32, u32)> {
+        let (quorum, series) = (self.rules.quorum, &mut self.series[series_number]);
+        let (slot, is_trusted, quorum_size) = (attester.slot, attester.is_trusted, quorum.size());
+        let (is_own, timestamps) = (IS_OWN_SLOT && attester.is_own, attester.timestamps.clone());
+        let vouch_flag = match (is_own, IS_OWN_SLOT && is_trusted) {
+            (true, _) => flag::VOUCHED,
+            (false, true) => flag::INHERITED,
+            (false, false) => 0,
+        };
+        let slot_bit = 1 << slot;
+        let (mut new_count, mut certified_count, mut open_vouch_delta) = (0, 0, 0);
+        let (mut first_index, mut last_index, mut fixed) = (u32::MAX, 0, (0, 0));
+        let rows = series.rows.as_mut_slice();
+        for entry in entries {
+            let row = &mut rows[entry.position as usize];
+            let is_new = row.attested & slot_bit == 0;
+            let is_informative = is_new
+                || row.is_improved_by(slot, entry.received_s)
+                || (is_trusted && row.trusted & slot_bit == 0)
+                || row.flags & vouch_flag != vouch_flag;
+            if !is_informative || row.has(flag::SEALED) || !timestamps.contains(&row.timestamp_ms) {
+                continue;
+            }
+            let previous_count = count_slots(row.attested);
+            let slot_count = previous_count + usize::from(is_new);
+            if is_own {
+                open_vouch_delta +=
+                    i32::from(!row.has(flag::VOUCHED) && previous_count < quorum_size);
+                self.counters.open_own_entries +=
+                    u64::from(series.closed.find(row.index).is_none());
+            }
+            row.add_testimony(slot, entry.received_s, is_trusted);
+            row.flags |= vouch_flag;
+            if row.has(flag::CHARGED) && (is_own || slot_count > usize::from(quorum.k)) {
+                self.allowances.release(row, &mut series.charges);
+            }
+            (first_index, last_index) = (first_index.min(row.index), row.index);
+            new_count += usize::from(is_new);
+            let is_newly_certified = is_new && slot_count == quorum_size;
+            if is_newly_certified {
+                certified_count += 1;
+                open_vouch_delta -= i32::from(row.has(flag::VOUCHED));
+            }
+            if is_newly_certified || vouch_flag != 0 {
+                fixed = (row.index, row.timestamp_ms.max(fixed.1));
+            }
+        }
+        self.allowances
+            .add_open_vouches(open_vouch_delta, &mut series.charges);
+        series.note_fixed(fixed.0, fixed.1);
+        effect.new_entry_count += new_count;
+        self.certified_count += certified_count;
+        self.counters.certified_readings += certified_count as u64;
+        (first_index <= last_index).then_some((first_index, last_index))
     }
 
     /// Gives each reading of `leaf` an unsealed row, free of any allowance, because its certificate follows.

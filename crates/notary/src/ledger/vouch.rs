@@ -36,6 +36,7 @@ impl Ledger {
     /// Evaluates every window that changed. The notary must be caught up, and `wall_ms` confirmed.
     pub fn vouch_changed_windows(&mut self, wall_ms: u64) {
         for numbers in std::mem::take(&mut self.changed_series).chunks(SENSORS_PER_PASS) {
+            self.prefetch_changed_windows(numbers);
             let (mut runs, tags) = self.compute_plain_runs(numbers, wall_ms);
             let mut runs = runs.as_mut_slice();
             for number in numbers.iter().map(|number| *number as usize) {

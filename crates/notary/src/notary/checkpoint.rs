@@ -11,6 +11,10 @@ use crate::shared::Shared;
 
 /// The log size that one row and its testimony take, roughly, when a checkpoint copies them.
 const CHECKPOINT_BYTES_PER_ROW: u64 = 100;
+/// The log is compacted at this multiple of its live size, which keeps copying under 15% of its writes.
+const GARBAGE_RATIO: u64 = 8;
+/// A checkpoint commits at this size, so that it needs no buffer for the whole state.
+const CHECKPOINT_COMMIT_BYTES: usize = 1 << 20;
 /// A testimony is copied whole if at least one in this many of its leaves is still needed.
 const MAX_LEAVES_PER_NEEDED_LEAF: usize = 16;
 
@@ -23,7 +27,8 @@ impl Notary {
             .compacted_log_bytes
             .min(CHECKPOINT_BYTES_PER_ROW * self.ledger.row_count() as u64);
         if self.log.size_bytes()
-            > 3 * live_bytes.max(CHECKPOINT_BYTES_PER_ROW * self.ledger.certified_count() as u64)
+            > GARBAGE_RATIO
+                * live_bytes.max(CHECKPOINT_BYTES_PER_ROW * self.ledger.certified_count() as u64)
         {
             self.write_checkpoint(shared)?;
         }
@@ -44,6 +49,7 @@ impl Notary {
         let file_number = self.log.rotate()?;
         self.append_fence_checkpoint();
         for number in 0..self.ledger.list_series().len() {
+            self.limit_checkpoint_buffer()?;
             let series = self.ledger.list_series()[number].view_all_rows();
             let (sensor, ranges) = (series.sensor, series.closed.as_slice().to_vec());
             let mut blocks = Vec::new();
@@ -67,6 +73,7 @@ impl Notary {
             }
         }
         for (number, sensors) in self.ledger.list_needed_evidence() {
+            self.limit_checkpoint_buffer()?;
             let Some(bytes) = self.read_evidence(number) else {
                 return Ok(());
             };
@@ -94,6 +101,14 @@ impl Notary {
         self.log.remove_files_before(file_number)?;
         self.ledger.reset_repetitions();
         self.compacted_log_bytes = self.log.size_bytes();
+        Ok(())
+    }
+
+    /// A partial checkpoint is harmless after a crash, because it repeats what the older files hold.
+    fn limit_checkpoint_buffer(&mut self) -> Result<()> {
+        if self.log.uncommitted_bytes() >= CHECKPOINT_COMMIT_BYTES {
+            self.log.commit()?;
+        }
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use pastnet_protocol::{
 use super::origin::MAX_BATCH_FRAMES;
 use super::{LogRecord, Notary};
 use crate::Result;
-use crate::ledger::{Admission, Arrival, Row, Series, Supplier};
+use crate::ledger::{Admission, Arrival, Row, Supplier, Visit};
 use crate::message::{CellMessage, PeerMessage};
 use crate::packed::{iterate_items, push_item};
 use crate::shared::Shared;
@@ -73,17 +73,20 @@ impl Notary {
             })
         };
         let parsed: Vec<Option<Frame<'_>>> = iterate_items(frames).map(parse_frame).collect();
-        parsed
-            .iter()
-            .flatten()
-            .filter_map(|frame| self.ledger.get_series(frame.sensor()))
-            .for_each(Series::prefetch);
-        let (mut confirmed, mut refused) = (Vec::with_capacity(parsed.len()), Vec::new());
+        let get_visit = |position: usize| {
+            Some(Visit {
+                series_number: parsed.get(position)?.as_ref()?.sensor().number() as usize,
+                first_index: None,
+                row_count: 1,
+            })
+        };
+        let (mut confirmed, mut refused) = (Vec::with_capacity(parsed.len()), Vec::<u16>::new());
         let (mut stored_frames, mut window_lengths) = (
             Vec::with_capacity(frames.len()),
             Vec::with_capacity(parsed.len()),
         );
-        for (frame, position) in parsed.into_iter().zip(0..) {
+        for (frame, position) in parsed.iter().copied().zip(0..) {
+            self.ledger.prefetch_ahead(usize::from(position), get_visit);
             let admission = frame
                 .as_ref()
                 .map_or(Admission::Refused, |frame| self.admit_frame(frame, arrival));
