@@ -63,6 +63,16 @@ pub trait StationLogic {
     fn poll_output(&mut self) -> Option<Output>;
     /// Returns the monotonic time in milliseconds at which [`Input::Timeout`] is due. It may be in the past.
     fn get_next_timeout(&self) -> u64;
+    /// Returns true if the messages of deferrable peers can wait until just before the next
+    /// [`Input::Timeout`], which saves the driver a wake-up for each.
+    fn is_collecting_batch(&self) -> bool {
+        false
+    }
+    /// Returns true if `station` is expected to send only frames for a batch. The answer turns to
+    /// false only together with an [`Output::Peer`] for `station`.
+    fn is_peer_deferrable(&self, _station: StationId) -> bool {
+        false
+    }
     /// Returns the registry records that this station holds.
     fn get_registry(&self) -> &Registry;
     /// Returns health figures and counters.

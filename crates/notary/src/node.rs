@@ -308,6 +308,17 @@ impl StationLogic for Node {
         )
     }
 
+    fn is_collecting_batch(&self) -> bool {
+        // A frame for another cell would miss the end of that cell's window.
+        self.notaries.len() == 1
+            && (self.notaries.values()).all(|notary| notary.is_collecting_batch(&self.shared))
+    }
+
+    fn is_peer_deferrable(&self, station: StationId) -> bool {
+        let is_member = |notary: &Notary| notary.members.contains(&station);
+        !self.notaries.values().any(is_member) && !self.relay.may_await_reply(station)
+    }
+
     fn get_registry(&self) -> &Registry {
         self.shared.registry()
     }

@@ -14,7 +14,7 @@ pub struct Tuning {
     pub early_batch_bytes: usize,
     /// The least time between two early batches.
     pub early_batch_interval_ms: u64,
-    /// How long a commit waits for the batches of other origins.
+    /// How long a commit waits for the batches of other origins, if several have sent any lately.
     pub commit_delay_ms: u64,
     /// The least time between two commits.
     pub commit_interval_ms: u64,

@@ -49,6 +49,8 @@ pub struct Runtime<L, C> {
     backhaul: Backhaul,
     http: HttpServer,
     huge_pages: HugePageSwitch,
+    /// Whether deferrable peers are read only before a timeout of the logic.
+    is_deferring: bool,
     /// The registry's size when the backhaul's directory was built.
     directory_record_count: Option<usize>,
     /// While ingest has a backlog, readers wait until this time.
@@ -80,6 +82,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             backhaul,
             http,
             huge_pages: HugePageSwitch::default(),
+            is_deferring: false,
             directory_record_count: None,
             readers_resume_at: Instant::now(),
             started_at: Instant::now(),
@@ -98,6 +101,10 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             self.radio.flush_datagrams();
             let now = Instant::now();
             self.backhaul.flush_output(now);
+            self.is_deferring = self.logic.is_collecting_batch();
+            self.backhaul
+                .set_deferring(self.is_deferring)
+                .context("cannot configure the event queue")?;
             self.huge_pages.check_memory(now);
             let mut timeout = self.get_poll_timeout(now);
             if is_stopping.load(Ordering::Relaxed) {
@@ -140,8 +147,25 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     /// Gives each peer, the radio and the readers one quantum. The clock is read after the bytes,
     /// so that a pause of the process cannot make a receive time too early.
     fn process_inputs(&mut self) -> Result<(), FatalError> {
-        let mut result = Ok(());
+        self.process_messages()?;
+        self.process_datagrams()?;
+        if self.clock.get_now().monotonic_ms >= self.logic.get_next_timeout() {
+            if self.is_deferring {
+                self.backhaul.poll_deferred_peers();
+                self.process_messages()?;
+            }
+            self.logic
+                .handle_input(self.clock.get_now(), Input::Timeout)?;
+        }
+        self.process_requests()
+    }
+
+    fn process_messages(&mut self) -> Result<(), FatalError> {
+        let (mut result, mut senders) = (Ok(()), Vec::new());
         self.backhaul.receive_messages(|peer, message| {
+            if self.is_deferring && senders.last() != Some(&peer) {
+                senders.push(peer);
+            }
             if result.is_ok() {
                 let input = Input::Peer {
                     station: StationId(peer),
@@ -150,13 +174,11 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
                 result = self.logic.handle_input(self.clock.get_now(), input);
             }
         });
-        result?;
-        self.process_datagrams()?;
-        let now = self.clock.get_now();
-        if now.monotonic_ms >= self.logic.get_next_timeout() {
-            self.logic.handle_input(now, Input::Timeout)?;
+        for peer in senders {
+            let is_deferrable = self.logic.is_peer_deferrable(StationId(peer));
+            self.backhaul.set_deferrable(peer, is_deferrable);
         }
-        self.process_requests()
+        result
     }
 
     fn process_datagrams(&mut self) -> Result<(), FatalError> {
@@ -211,6 +233,11 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
                     datagram,
                 } => self.radio.socket.queue_datagram(destination, &datagram),
                 Output::Peer { station, message } => {
+                    if self.backhaul.is_deferrable(station.0)
+                        && !self.logic.is_peer_deferrable(station)
+                    {
+                        self.backhaul.set_deferrable(station.0, false);
+                    }
                     self.backhaul.send_message(station.0, &message)
                 }
                 Output::Response {

@@ -47,11 +47,7 @@ impl TransportKey {
         Self {
             public_key: parse_public_key(&encoded_key).expect("the key is an Ed25519 key"),
             certified_key: Arc::new(CertifiedKey::new(vec![encoded_key.into()], signing_key)),
-            #[allow(
-                deprecated,
-                reason = "deprecated only for lacking a post-quantum key exchange"
-            )]
-            provider: Arc::new(ring::default_provider()),
+            provider: Arc::new(create_provider()),
         }
     }
 
@@ -109,6 +105,20 @@ impl fmt::Debug for TransportKey {
             .field("public_key", &self.public_key)
             .finish_non_exhaustive()
     }
+}
+
+/// Returns the default algorithms with X25519 first. The default order starts with P-384, whose
+/// handshakes take several times as long.
+fn create_provider() -> CryptoProvider {
+    #[allow(
+        deprecated,
+        reason = "deprecated only for lacking a post-quantum key exchange"
+    )]
+    let mut provider = ring::default_provider();
+    provider
+        .kx_groups
+        .sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    provider
 }
 
 /// Extracts the key from an Ed25519 SubjectPublicKeyInfo.

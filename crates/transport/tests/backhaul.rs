@@ -327,3 +327,35 @@ fn wire_bytes_include_the_headers_of_every_segment() {
         100 + 1 + 22 + 52 * segment_count
     );
 }
+
+#[test]
+fn deferred_input_arrives_when_polled_or_when_the_deferral_ends() {
+    let mut stations = create_stations(3);
+    let exchange_messages = |stations: &mut [TestStation], value: u8| {
+        stations[0].received.clear();
+        for sender in [1, 2] {
+            stations[sender].backhaul.send_message(0, &[value]);
+            stations[sender].backhaul.flush_output(Instant::now());
+        }
+        run_until(stations, |all| all[0].received.contains(&(2, vec![value])));
+    };
+    let has_both_messages = |all: &mut [TestStation]| all[0].received.len() == 2;
+    exchange_messages(&mut stations, 0);
+    run_until(&mut stations, has_both_messages);
+
+    let resume_actions: [fn(&mut Backhaul); 3] = [
+        Backhaul::poll_deferred_peers,
+        |backhaul| backhaul.set_deferring(false).unwrap(),
+        |backhaul| backhaul.set_deferrable(1, false),
+    ];
+    for (resume_input, value) in resume_actions.into_iter().zip(1..) {
+        stations[0].backhaul.set_deferrable(1, true);
+        stations[0].backhaul.set_deferring(true).unwrap();
+        exchange_messages(&mut stations, value);
+        assert_eq!(stations[0].received, [(2, vec![value])]);
+        run_until(&mut stations, |all| {
+            resume_input(&mut all[0].backhaul);
+            has_both_messages(all)
+        });
+    }
+}

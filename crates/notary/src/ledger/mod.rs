@@ -11,6 +11,7 @@ mod listing;
 mod packing;
 mod prefetch;
 mod pruning;
+mod references;
 mod repair;
 mod resolved;
 mod row;

@@ -49,7 +49,7 @@ impl Ledger {
         }
         if let Some((number, entries)) = leaves.get(ROW_DISTANCE) {
             let series = &self.series[*number];
-            prefetch_index(&series.evidence, series.evidence.len());
+            series.evidence.prefetch_end();
             for entry in entries.iter().take(MAX_ROWS) {
                 prefetch_index(&series.rows, entry.position as usize);
             }

@@ -146,7 +146,7 @@ impl Ledger {
     pub fn list_needed_evidence(&self) -> BTreeMap<u32, Vec<SensorId>> {
         let mut needed = BTreeMap::<u32, Vec<SensorId>>::new();
         for series in &self.series {
-            for reference in &series.evidence {
+            for reference in series.evidence.iter() {
                 needed
                     .entry(reference.number)
                     .or_default()
@@ -161,13 +161,13 @@ impl Ledger {
         let Some(number) = self.find_number(sensor) else {
             return;
         };
-        for reference in self.series[number]
-            .evidence
-            .iter_mut()
-            .filter(|reference| reference.number == old_number)
-        {
-            reference.number = new_number;
-        }
+        let references = self.series[number].evidence.iter().map(|mut reference| {
+            if reference.number == old_number {
+                reference.number = new_number;
+            }
+            reference
+        });
+        self.series[number].evidence = references.collect();
     }
 
     /// Renews each slot's allowance for repeated testimony, once the log has been compacted.
@@ -181,7 +181,7 @@ impl Ledger {
         let mut rows = std::mem::take(&mut series.rows);
         let mut is_reading_removed = false;
         let mut charges = series.charges;
-        let (row_count, reference_count) = (rows.len(), series.evidence.len());
+        let row_count = rows.len();
         self.row_count -= row_count;
         rows.retain_mut(|row| {
             if !row.has(flag::VARIANT) {
@@ -207,16 +207,14 @@ impl Ledger {
         }
         series.last_index = rows.last().map(|row| row.index);
         (series.rows, series.charges) = (rows, charges);
-        let mut evidence = std::mem::take(&mut series.evidence);
-        evidence.retain(|reference| {
+        let references = series.evidence.iter().filter(|reference| {
             series.has_packed_rows(reference.first_index, reference.last_index)
                 || series
                     .get_rows(reference.first_index, reference.last_index)
                     .iter()
                     .any(|row| row.attested != 0)
         });
-        evidence.shrink_to(reference_count + reference_count / 4);
-        series.evidence = evidence;
+        series.evidence = references.collect();
         // A notary that is catching up evaluates no window, so each seal would leave some behind.
         let mut windows = std::mem::take(&mut series.open_windows);
         windows.retain(|window| {

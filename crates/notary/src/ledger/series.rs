@@ -9,6 +9,7 @@ use super::allowance::SensorCharges;
 use super::closed::ClosedRanges;
 use super::cursors::Cursors;
 use super::packing::Chunk;
+use super::references::ReferenceList;
 use super::row::{Row, flag};
 
 /// More unpacked rows than a sensor with a sample period of a few seconds has.
@@ -45,7 +46,7 @@ pub struct Series {
     pub open_windows: SmallVec<[OpenWindow; 2]>,
     pub charges: SensorCharges,
     /// The stored testimony that covers the rows.
-    pub evidence: Vec<EvidenceReference>,
+    pub evidence: ReferenceList,
     /// Vouches that the next testimony will carry.
     pub unsigned_vouches: Vec<Vouch>,
     pub sample_period_ms: u64,
@@ -67,14 +68,6 @@ pub struct OpenWindow {
     pub repair_count: u8,
     /// True if the window may be complete and has changed since it was last evaluated.
     pub is_changed: bool,
-}
-
-/// A stored testimony with a leaf for this sensor, and the leaf's index range.
-#[derive(Clone, Copy, Debug)]
-pub struct EvidenceReference {
-    pub number: u32,
-    pub first_index: u32,
-    pub last_index: u32,
 }
 
 /// A reading that this notary vouched for, and its receive time.
@@ -112,7 +105,7 @@ impl Series {
             last_index: None,
             closed: ClosedRanges::default(),
             open_windows: SmallVec::new(),
-            evidence: Vec::new(),
+            evidence: ReferenceList::default(),
             unsigned_vouches: Vec::new(),
             charges: SensorCharges::default(),
             last_fixed_index: 0,

@@ -6,9 +6,10 @@ use std::ops::Range;
 use pastnet_evidence::LeafRef;
 
 use super::allowance::SensorCharges;
+use super::references::EvidenceReference;
 use super::resolved::{Entry, ResolvedLeaves};
 use super::row::{Row, Supplier, count_slots, flag};
-use super::series::{EvidenceReference, Series};
+use super::series::Series;
 use super::{Arrival, Ledger, Visit};
 
 /// The size at which this notary ends a testimony. Its rows then fit a core's cache, and an
@@ -204,9 +205,6 @@ impl Ledger {
         };
         let series = &mut self.series[series_number];
         if let Some((first_index, last_index)) = changed_indices {
-            if series.evidence.len() == series.evidence.capacity() {
-                series.evidence.reserve_exact(8 + series.evidence.len() / 4);
-            }
             series.evidence.push(EvidenceReference {
                 number,
                 first_index,

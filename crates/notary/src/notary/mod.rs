@@ -7,6 +7,7 @@ mod evidence;
 mod exchange;
 mod fence;
 mod origin;
+mod pacing;
 mod read;
 mod recent_statements;
 mod record;
@@ -29,6 +30,7 @@ use self::evidence::EvidenceTable;
 use self::exchange::Exchange;
 use self::fence::Fence;
 use self::origin::Origin;
+use self::pacing::Pacing;
 use self::recent_statements::RecentStatements;
 pub use self::recent_statements::StatementGroup;
 pub(crate) use self::record::LogRecord;
@@ -84,6 +86,7 @@ pub(crate) struct Notary {
     pub clock: ClockSamples,
     origin: Origin,
     saver: Saver,
+    pacing: Pacing,
     testifier: Testifier,
     exchange: Exchange,
     pub catch_up: CatchUp,
@@ -157,6 +160,7 @@ impl Notary {
             ),
             origin: Origin::new(incarnation as u16),
             saver: Saver::default(),
+            pacing: Pacing::default(),
             testifier: Testifier::default(),
             exchange: Exchange::new(incarnation, members.len()),
             catch_up: CatchUp::new(shared.now, members.len()),
@@ -263,7 +267,9 @@ impl Notary {
         if now_ms >= self.saver.commit_ms {
             self.commit_log(shared)?;
             // The shares go out before any further work, which the next timeout does.
-            self.testifier.schedule_vouching(now_ms);
+            if self.pacing.poll_vouching() {
+                self.testifier.schedule_vouching(now_ms);
+            }
         } else if now_ms >= self.testifier.get_next_timeout() {
             self.run_testifier(shared)?;
         }

@@ -27,6 +27,8 @@ const CONGESTION_DELAY_MS: u64 = 700;
 /// How long a frame that asks for individual shares, or excludes slots, waits for more than `q`.
 const EXTRA_SHARE_WAIT_MS: u64 = 500;
 const BATCH_TIMEOUT_MS: u64 = 5000;
+/// Both clocks are rounded down, so a window's timer can expire this long before its end.
+const CLOCK_ROUNDING_MS: u64 = 2;
 
 /// Where the reply to a frame goes.
 #[derive(Clone, Copy)]
@@ -50,6 +52,8 @@ pub struct Origin {
     routes: Vec<Option<Route>>,
     flush_ms: u64,
     last_flush_ms: u64,
+    /// True if the last window had a small batch, so that this one probably has too.
+    expects_small_batch: bool,
     /// Indexed by batch number minus `first_batch`. Finished batches are `None`.
     batches: VecDeque<Option<Batch>>,
     first_batch: u16,
@@ -65,6 +69,7 @@ impl Origin {
             routes: Vec::new(),
             flush_ms: u64::MAX,
             last_flush_ms: 0,
+            expects_small_batch: false,
             batches: VecDeque::new(),
             first_batch,
             pending_bytes: 0,
@@ -145,8 +150,8 @@ impl Notary {
         }
         let (origin, tuning, now) = (&mut self.origin, &shared.tuning, shared.now);
         if origin.routes.is_empty() {
-            origin.flush_ms =
-                now.monotonic_ms + tuning.compute_window_delay_ms(self.cell, now.wall_ms);
+            let delay_ms = tuning.compute_window_delay_ms(self.cell, now.wall_ms);
+            origin.flush_ms = origin.flush_ms.min(now.monotonic_ms + delay_ms);
         }
         push_item(&mut origin.frames, frame.as_bytes());
         origin.routes.push(Some(Route { relay, token }));
@@ -157,6 +162,12 @@ impl Notary {
                 .flush_ms
                 .min(origin.last_flush_ms + tuning.early_batch_interval_ms);
         }
+    }
+
+    /// Returns true if a timer ends the present window, and no frame is likely to be sent sooner.
+    pub fn is_collecting_batch(&self, shared: &Shared) -> bool {
+        self.origin.expects_small_batch
+            && self.origin.frames.len() < shared.tuning.early_batch_bytes
     }
 
     pub(super) fn run_origin_timers(&mut self, shared: &mut Shared) {
@@ -213,16 +224,28 @@ impl Notary {
         self.origin.trim_batches();
     }
 
-    /// Sends the batch to every slot, this one included.
+    /// Sends the batch to every slot, this one included. A small batch starts the next window.
     fn flush_batch(&mut self, shared: &mut Shared) {
-        let (origin, now) = (&mut self.origin, shared.now);
+        let (origin, tuning, now) = (&mut self.origin, &shared.tuning, shared.now);
+        origin.expects_small_batch = (1..tuning.early_batch_bytes).contains(&origin.frames.len());
+        origin.flush_ms = if origin.expects_small_batch {
+            let wall_ms = now.wall_ms.saturating_add(CLOCK_ROUNDING_MS);
+            now.monotonic_ms
+                + CLOCK_ROUNDING_MS
+                + tuning.compute_window_delay_ms(self.cell, wall_ms)
+        } else {
+            u64::MAX
+        };
+        if origin.routes.is_empty() {
+            return;
+        }
         let (frames, routes) = (
             std::mem::take(&mut origin.frames),
             std::mem::take(&mut origin.routes),
         );
         let number = origin.first_batch.wrapping_add(origin.batches.len() as u16);
         let stated_time_ms = now.wall_ms - now.wall_ms % STATED_TIME_UNIT_MS;
-        (origin.flush_ms, origin.last_flush_ms) = (u64::MAX, now.monotonic_ms);
+        origin.last_flush_ms = now.monotonic_ms;
         origin.review_ms = origin.review_ms.min(now.monotonic_ms + EXTRA_SHARE_WAIT_MS);
         origin.pending_bytes += frames.len();
         let message = CellMessage::Save {

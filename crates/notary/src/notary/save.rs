@@ -133,7 +133,10 @@ impl Notary {
             return Ok(());
         }
         self.saver.held_shares.push((origin, message));
-        self.schedule_commit(shared);
+        self.pacing.note_batch(origin, frames.len());
+        let delay_ms =
+            shared.tuning.commit_delay_ms * u64::from(self.pacing.expects_other_origins());
+        self.schedule_commit_after(shared, delay_ms);
         if self.log.uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES {
             self.commit_log(shared)?;
         }
@@ -177,11 +180,15 @@ impl Notary {
     }
 
     pub(super) fn schedule_commit(&mut self, shared: &Shared) {
+        self.schedule_commit_after(shared, shared.tuning.commit_delay_ms);
+    }
+
+    fn schedule_commit_after(&mut self, shared: &Shared, delay_ms: u64) {
         let earliest_ms = self.saver.last_commit_ms + shared.tuning.commit_interval_ms;
         self.saver.commit_ms = self
             .saver
             .commit_ms
-            .min(earliest_ms.max(shared.now.monotonic_ms + shared.tuning.commit_delay_ms));
+            .min(earliest_ms.max(shared.now.monotonic_ms + delay_ms));
     }
 
     /// Replays a logged frame. Returns false if its sensor is unknown.

@@ -21,6 +21,7 @@ use crate::{RelayStatus, Result};
 /// Frames that may await a reply. Half the token space, so that a late reply matches no new frame.
 const MAX_PENDING_FRAMES: usize = 32_768;
 const MAX_PENDING_BYTES: usize = 8 << 20;
+const MAX_SEARCHED_FRAMES: usize = 128;
 const REPLY_TIMEOUT_MS: u64 = 4000;
 /// A cell that has saved nothing for this long after a frame was sent counts as unreachable.
 const UNREACHABLE_AFTER_MS: u64 = 5000;
@@ -79,6 +80,12 @@ impl Relay {
 
     pub fn get_next_timeout(&self) -> u64 {
         self.commit_ms
+    }
+
+    /// Returns false if no frame awaits a reply from `origin`. A long list is not searched.
+    pub fn may_await_reply(&self, origin: StationId) -> bool {
+        self.pending.len() > MAX_SEARCHED_FRAMES
+            || (self.pending.iter().flatten()).any(|pending| pending.origin == origin)
     }
 
     pub fn handle_datagram(&mut self, shared: &mut Shared, address: SocketAddr, datagram: &[u8]) {

@@ -162,6 +162,14 @@ impl StationLogic for FaultyStation {
             .min(self.delayed_effects.get_next_due_ms())
     }
 
+    fn is_collecting_batch(&self) -> bool {
+        self.node.is_collecting_batch()
+    }
+
+    fn is_peer_deferrable(&self, station: StationId) -> bool {
+        self.node.is_peer_deferrable(station)
+    }
+
     fn get_registry(&self) -> &Registry {
         self.node.get_registry()
     }

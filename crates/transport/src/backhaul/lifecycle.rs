@@ -5,10 +5,9 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
-use mio::{Interest, Token};
 use rustls::{ClientConnection, ServerConnection};
 
-use super::{Backhaul, ConnectionId, FIRST_BACKHAUL_TOKEN, Link, LinkState, lock_directory};
+use super::{Backhaul, ConnectionId, DEFERRED_QUEUE_TOKEN, Link, LinkState, lock_directory};
 use crate::connection::Connection;
 use crate::framing::{FrameBuffer, build_data_error};
 use crate::{Directory, Endpoint, Identity, PeerId};
@@ -65,6 +64,7 @@ impl Backhaul {
                 // Maintenance retries, so that a lack of file descriptors causes no busy loop.
                 self.is_listener_ready = false;
                 if error.kind() != ErrorKind::WouldBlock {
+                    self.has_accept_failed = true;
                     tracing::warn!(%error, "cannot accept a backhaul connection");
                 }
             }
@@ -159,7 +159,7 @@ impl Backhaul {
     }
 
     pub(super) fn run_maintenance(&mut self, now: Instant) {
-        self.is_listener_ready = true;
+        self.is_listener_ready |= std::mem::take(&mut self.has_accept_failed);
         for link in self.links.values_mut() {
             link.idle_round_count += 1;
             link.connection.input.release_memory();
@@ -252,18 +252,14 @@ impl Backhaul {
         tls: rustls::Connection,
         state: LinkState,
     ) -> io::Result<ConnectionId> {
-        let first_id = FIRST_BACKHAUL_TOKEN.0 as ConnectionId + 1;
+        let first_id = DEFERRED_QUEUE_TOKEN.0 as ConnectionId + 1;
         let mut id = self.last_connection_id;
         while id == self.last_connection_id || self.links.contains_key(&id) {
             id = id.wrapping_add(1).max(first_id);
         }
         self.last_connection_id = id;
-        let mut connection = Connection::new(socket, tls)?;
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll_registry
-            .register(&mut connection.socket, Token(id as usize), interest)?;
-        let link = Link {
-            connection,
+        let mut link = Link {
+            connection: Connection::new(socket, tls)?,
             state,
             state_since: Instant::now(),
             remote_key: None,
@@ -271,7 +267,9 @@ impl Backhaul {
             has_buffered_messages: false,
             is_in_read_queue: false,
             is_in_write_queue: false,
+            is_deferrable: false,
         };
+        link.register_socket(id, &self.poll_registry)?;
         self.links.insert(id, link);
         Ok(id)
     }

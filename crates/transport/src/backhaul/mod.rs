@@ -1,5 +1,6 @@
 //! A station's connections to its peers and readers, driven by a `mio` event loop.
 
+mod deferral;
 mod lifecycle;
 
 use std::collections::VecDeque;
@@ -12,12 +13,15 @@ use mio::net::TcpListener;
 use mio::{Interest, Token};
 use rustc_hash::FxHashMap;
 
+use self::deferral::DeferredQueue;
 use crate::connection::Connection;
 use crate::framing::FrameBuffer;
 use crate::{Directory, MAX_MESSAGE_BYTES, PeerId, PublicKey, TransportKey, bind_listener};
 
 /// The backhaul uses this `mio` token and all higher ones.
 pub const FIRST_BACKHAUL_TOKEN: Token = Token(1024);
+/// The tokens of the connections follow this one.
+const DEFERRED_QUEUE_TOKEN: Token = Token(FIRST_BACKHAUL_TOKEN.0 + 1);
 
 /// One connection's share of a round of [`Backhaul::receive_messages`].
 const READ_QUANTUM_BYTES: usize = 64 << 10;
@@ -98,6 +102,8 @@ struct Link {
     has_buffered_messages: bool,
     is_in_read_queue: bool,
     is_in_write_queue: bool,
+    /// Whether the socket is registered with the [`DeferredQueue`].
+    is_deferrable: bool,
 }
 
 #[derive(Default)]
@@ -121,8 +127,11 @@ pub struct Backhaul {
     server_config: Arc<rustls::ServerConfig>,
     directory: Arc<RwLock<Directory>>,
     poll_registry: mio::Registry,
+    deferred_queue: DeferredQueue,
     listener: TcpListener,
     is_listener_ready: bool,
+    /// Whether connections may be waiting that no further event will announce.
+    has_accept_failed: bool,
     links: FxHashMap<ConnectionId, Link>,
     last_connection_id: ConnectionId,
     peers: FxHashMap<PeerId, Peer>,
@@ -160,8 +169,10 @@ impl Backhaul {
             server_config,
             directory,
             poll_registry: poll_registry.try_clone()?,
+            deferred_queue: DeferredQueue::new(poll_registry)?,
             listener,
             is_listener_ready: false,
+            has_accept_failed: false,
             links: FxHashMap::default(),
             last_connection_id: 0,
             peers: FxHashMap::default(),
@@ -185,6 +196,9 @@ impl Backhaul {
         if event.token() == FIRST_BACKHAUL_TOKEN {
             self.is_listener_ready = true;
             return;
+        }
+        if event.token() == DEFERRED_QUEUE_TOKEN {
+            return self.poll_deferred_peers();
         }
         let id = event.token().0 as ConnectionId;
         if let Some(link) = self.links.get_mut(&id) {
@@ -397,6 +411,11 @@ impl Backhaul {
 }
 
 impl Link {
+    fn register_socket(&mut self, id: ConnectionId, registry: &mio::Registry) -> io::Result<()> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        registry.register(&mut self.connection.socket, Token(id as usize), interest)
+    }
+
     fn count_queued_bytes(&self) -> usize {
         self.connection.input.len() + self.connection.output.len()
     }
