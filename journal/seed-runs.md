@@ -46,6 +46,22 @@ A kept certificate that falls below `q` signatures is not covered. It blocks no 
 |---|---|---|
 | b866b3a | 201,500 to 210,499 | 0 |
 | ba4f003, with `is_sealed` in every scenario that allows it instead of a quarter | 210,500 to 220,499 | 0 |
+| 11902f3 | 220,500 to 240,499 | 0 |
+| 2b4f6fb | 240,500 to 255,499 | 1: seed 246926 |
+
+## Open: a withdrawal does not restore a sealed receive time
+
+In seed 246926, four of six stations were declared and withdrawn 77 s later. A reading verified before that had its `received_at` from
+those four alone. While they were declared, its time was that of the first undeclared signer, 29 s later, and the cell sealed it so.
+After the withdrawal the testimony was gone. A sensor declaration dated within those seconds would taint a reading that had been
+verified before. The error can only add a taint, and needs more than `k` declared stations, which the promise excepts while they are
+declared. `docs/threat-model.md` states it as a limit, and the checker still reports it under `stability`.
+
+| Option, none built | Cost |
+|---|---|
+| Do not seal a time that a declaration has raised | After a real capture, which is never withdrawn, those readings stay in memory and out of the archive for good |
+| Seal it, and keep the certificate too | The same memory, and a further state of a row |
+| Delay such seals by some days | The same limit for a later withdrawal, and no simulated run would show it |
 
 # Overload
 
