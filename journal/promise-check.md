@@ -74,7 +74,7 @@ violation. `.ci/checks/promises.sh` runs 21 stations, and took 85 s on 2 cores.
 Three of the checker's first rules were stricter than any promise, and were replaced after they failed. `received_at` had to
 be monotonic; it must now stay before the first `verified` answer, and before any T under which the row was verified. No two rows
 could be equal and no genuine values could be a `conflict`; that now holds unless a certified row stands beside the copy. Every
-reading had to be acked; that still holds for `record.py`, but a scenario may evict.
+reading had to be acked; that still holds for `record.py`, but a scenario may evict. [checker-review.md](checker-review.md) narrowed all three.
 
 ## As a new user
 

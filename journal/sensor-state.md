@@ -42,6 +42,10 @@ A `sensor` process had 4.2 MB of private memory in a deployment of 10,000, of wh
 mostly the freed registry. One `malloc_trim` brought it to 1.07 MB. Of the rest 0.6 MB is the
 executable's relocated data.
 
+The later change to mimalloc made `malloc_trim` a call without effect, and nobody measured again: the process had 7.4 MB.
+`mi_collect` alone gained 0.1 MB, because mimalloc releases only whole huge pages while it allows them. With that option
+off it has 2.7 to 3.0 MB.
+
 ## Acks collected in advance
 
 The first clock took both bounds from every valid ack, on the reasoning that a frame never repeats.

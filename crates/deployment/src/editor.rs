@@ -131,12 +131,12 @@ impl DeploymentEditor {
         restrict_directory(output.path())?;
         copy_directory(source.path(), output.path())?;
         // After this rename a crash cannot leave a damaged station that a rerun would export.
-        let leftover = self.transaction.open_staging()?;
-        rename_durably(source.path(), &leftover.path().join("exported"))?;
-        for name in leftover.list("exported/keys")? {
-            leftover.replace_secret_file(&format!("exported/keys/{name}"), &[])?;
+        let staging = self.transaction.open_staging()?;
+        rename_durably(source.path(), &staging.path().join("exported"))?;
+        for name in staging.list("exported/keys")? {
+            staging.replace_secret_file(&format!("exported/keys/{name}"), &[])?;
         }
-        Ok(fs::remove_dir_all(leftover.path())?)
+        Ok(fs::remove_dir_all(staging.path())?)
     }
 }
 

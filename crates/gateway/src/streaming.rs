@@ -26,7 +26,7 @@ enum Message {
     End(ApiResult<()>),
 }
 
-/// The producer's end of a response body. Writes fail once the client has gone or stalls.
+/// The producer's end of a response body. Writes fail once the client disconnects or stalls.
 #[derive(Clone)]
 pub struct BodyWriter(mpsc::Sender<Message>);
 

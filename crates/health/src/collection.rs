@@ -22,7 +22,7 @@ pub async fn collect_health(client: &Client, timeout: Duration) -> Health {
     let deadline = Instant::now() + timeout;
     let stations = registry
         .list_stations()
-        .filter(|station| !registry.is_key_revoked(&station.transport_key));
+        .filter(|station| !registry.is_station_revoked(station.id));
     let requests = stations.map(|station| async move {
         let result = timeout_at(deadline, observe_station(client, station.id)).await;
         (

@@ -44,7 +44,7 @@ pub enum Event {
     /// A sensor stopped for good without closing its windows.
     Destroyed { sensor: String, at_ms: u64 },
     /// A thief copied a sensor's state. `last_sample_ms` is the latest sampling time that the sensor
-    /// had processed, by its own clock: the keys of all earlier key periods must be gone.
+    /// had processed, by its own clock: the keys of all earlier key periods must be erased.
     Stolen {
         sensor: String,
         last_sample_ms: u64,

@@ -30,7 +30,7 @@ const SHORT_PAGE_READINGS: usize = 256;
 const MAX_SHORT_PAGES: u32 = 8;
 /// Without a quorum nothing bounds a hostile station's page count, so the read ends after these.
 const MAX_PAGES_WITHOUT_QUORUM: u32 = 256;
-/// The number of times that one page's registry records are checked again before it is given up.
+/// The number of times that one page's registry records are checked again before it fails.
 const MAX_REGISTRY_CHECKS: u32 = 5;
 
 /// The state that the fetches of one reader share.

@@ -24,7 +24,7 @@ pub enum Behavior {
     Down,
     Silent,
     CatchingUp,
-    Garbage,
+    MalformedResponse,
     /// Signs a summary with another nonce.
     StaleNonce,
     /// Lists no reading and no record, and acknowledges writes without storing them.
@@ -53,7 +53,7 @@ pub const FAULTY_BEHAVIORS: [Behavior; 14] = {
         Down,
         Silent,
         CatchingUp,
-        Garbage,
+        MalformedResponse,
         StaleNonce,
         Omit,
         PhantomSeal,
@@ -244,7 +244,7 @@ impl MockCell {
         let behavior = self.stations[station].behavior;
         let response = match (behavior, Request::decode(message).unwrap()) {
             (Behavior::Down, _) => return Some(None),
-            (Behavior::Garbage, _) => return Some(Some(vec![1, 0, 0xff, 0xff])),
+            (Behavior::MalformedResponse, _) => return Some(Some(vec![1, 0, 0xff, 0xff])),
             (Behavior::Silent, _)
             | (
                 Behavior::WithholdEvidence | Behavior::OversizedSummaries,

@@ -64,7 +64,7 @@ pub struct Topology<'a> {
 impl<'a> Topology<'a> {
     /// Derives the topology of an existing deployment.
     pub fn new(registry: &'a Registry, coverage: &Coverage) -> Self {
-        let is_in_service = |station: &&Station| !registry.is_key_revoked(&station.transport_key);
+        let is_in_service = |station: &&Station| !registry.is_station_revoked(station.id);
         let stations: Vec<&Station> = registry.list_stations().filter(is_in_service).collect();
         let indices: BTreeMap<StationId, usize> =
             stations.iter().map(|station| station.id).zip(0..).collect();

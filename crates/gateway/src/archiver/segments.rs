@@ -193,7 +193,7 @@ impl Archiver {
     }
 }
 
-/// Returns whether a slot of `cell` changed hands so close to `time_ms` that signatures of that time
+/// Returns whether a slot of `cell` got a new holder so close to `time_ms` that signatures of that time
 /// by the previous holder may no longer count.
 pub(super) fn is_near_replacement(registry: &Registry, cell: CellId, time_ms: u64) -> bool {
     let margin_ms = pastnet_evidence::KEY_PERIOD_MS + 3 * registry.parameters().seal_interval_ms;

@@ -38,6 +38,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    disable_huge_page_alignment();
     // Thousands of these processes share a machine, so none may start a thread per core.
     rayon::ThreadPoolBuilder::new()
         .num_threads(1)
@@ -68,18 +69,17 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Returns the pages of the dropped registry to the system. glibc would keep them, and they are
-/// most of the process's private memory.
-#[allow(
-    unsafe_code,
-    reason = "no safe wrapper of `malloc_trim` is among the dependencies"
-)]
+/// Returns the free pages to the system. The allocator would keep those of the dropped registry,
+/// which are most of the process's private memory.
+#[allow(unsafe_code, reason = "`mimalloc` has no safe wrapper of `mi_collect`")]
 fn release_free_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    {
-        unsafe extern "C" {
-            safe fn malloc_trim(padding_bytes: usize) -> std::ffi::c_int;
-        }
-        malloc_trim(0);
-    }
+    // SAFETY: the function takes no pointer and releases only memory that is free.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
+/// Makes the allocator release single pages. By default it releases only whole huge pages.
+#[allow(unsafe_code, reason = "`mimalloc` has no safe wrapper of its options")]
+fn disable_huge_page_alignment() {
+    // SAFETY: no other thread has started that could read the option.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_allow_thp, 0) }
 }

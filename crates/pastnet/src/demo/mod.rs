@@ -135,11 +135,11 @@ impl Demo {
 
     fn show_station_failures(&mut self) -> Result<()> {
         print_heading("3. Kill two stations and keep streaming");
-        let victims = &self.cluster.stations[self.cluster.stations.len() - 2..];
-        victims.iter().try_for_each(kill_service)?;
+        let killed_stations = &self.cluster.stations[self.cluster.stations.len() - 2..];
+        killed_stations.iter().try_for_each(kill_service)?;
         print_text(&format!(
             "Sent SIGKILL to {} and {}.",
-            victims[0].name, victims[1].name
+            killed_stations[0].name, killed_stations[1].name
         ));
         self.stream_rows()?;
         print_text(&format!(

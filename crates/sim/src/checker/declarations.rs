@@ -81,7 +81,7 @@ impl Declarations {
 
     pub fn get_compromise_bounds(&self, query: &Query) -> CompromiseBounds {
         let find_earliest = |predicate: fn(&Declaration, &Query) -> bool| {
-            self.select(self.by_sensor.get(&query.sensor))
+            self.list_entries(self.by_sensor.get(&query.sensor))
                 .filter(|declaration| predicate(declaration, query))
                 .map(|declaration| declaration.compromise_ms)
                 .min()
@@ -97,13 +97,13 @@ impl Declarations {
         stations
             .iter()
             .filter(|station| {
-                self.select(self.by_station.get(*station))
+                self.list_entries(self.by_station.get(*station))
                     .any(|declaration| declaration.is_possible(query))
             })
             .count()
     }
 
-    fn select<'a>(
+    fn list_entries<'a>(
         &'a self,
         positions: Option<&'a Vec<usize>>,
     ) -> impl Iterator<Item = &'a Declaration> {

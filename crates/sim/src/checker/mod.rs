@@ -147,7 +147,7 @@ impl Checker {
         self.sensors.get(sensor).is_none_or(|log| {
             (0..log.taken.len())
                 .rev()
-                .all(|position| log.taken[position].has_verdict || log.is_stranded(position))
+                .all(|position| log.taken[position].has_verdict || log.may_lack_verdict(position))
         })
     }
 

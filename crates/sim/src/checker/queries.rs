@@ -414,7 +414,7 @@ impl QueryCheck<'_> {
         for position in 0..self.log.taken.len() {
             let key = self.log.taken[position].key;
             let problem = match find_row(rows, key) {
-                _ if self.log.is_stranded(position) => continue,
+                _ if self.log.may_lack_verdict(position) => continue,
                 Some(row) if row.verdict == Verdict::Pending => {
                     format!("is still pending ({})", row.reason)
                 }

@@ -182,7 +182,7 @@ impl SensorLog {
     /// series that starts above index 0 has incomplete first windows, and a thief can fork windows. After a
     /// recovery, too few notaries remain for the windows that a sensor opened with its previous keys.
     /// A window that spans `witness_retention` loses its first blocks to expiry.
-    pub fn is_stranded(&self, position: usize) -> bool {
+    pub fn may_lack_verdict(&self, position: usize) -> bool {
         let reach = self.facts.window_length.saturating_sub(1);
         let last_needed = position + reach as usize;
         let neighbours =

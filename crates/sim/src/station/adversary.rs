@@ -71,7 +71,7 @@ impl Adversary {
         self.behaviours.extend(behaviours);
     }
 
-    pub fn has(&self, behaviour: Behaviour) -> bool {
+    pub fn has_behaviour(&self, behaviour: Behaviour) -> bool {
         self.behaviours.contains(&behaviour)
     }
 
@@ -93,7 +93,7 @@ impl Adversary {
                 if let Some(message) = PeerMessage::decode(message) {
                     self.observe_message(registry, now_ms, &message);
                     if let (true, PeerMessage::Cell { cell, message }) =
-                        (self.has(Behaviour::ReplayTestimony), &message)
+                        (self.has_behaviour(Behaviour::ReplayTestimony), &message)
                     {
                         self.replay_evidence(station, *cell, message);
                     }
@@ -141,7 +141,7 @@ impl Adversary {
     /// Sends `message` to `station`, with corrupted and replayed copies if that is a behaviour.
     pub fn send_message(&mut self, delay_ms: u64, station: StationId, message: &PeerMessage<'_>) {
         let message = message.encode();
-        if self.has(Behaviour::CorruptMessages) && self.random.random_ratio(1, 3) {
+        if self.has_behaviour(Behaviour::CorruptMessages) && self.random.random_ratio(1, 3) {
             let corrupted = self.corrupt_bytes(message.clone());
             self.add_effect(
                 delay_ms,

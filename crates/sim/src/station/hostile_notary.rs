@@ -46,7 +46,7 @@ impl Adversary {
         let sensor = frame.sensor();
         let readings: Vec<OwnedReading> = blocks.into_iter().map(|block| block.reading).collect();
         // Only a new genuine reading counts, or two captured origins would answer each other without end.
-        if self.has(Behaviour::InjectCandidates)
+        if self.has_behaviour(Behaviour::InjectCandidates)
             && let Some(last) = readings.last().filter(|reading| !reading.is_forged())
             && self
                 .injected_indices
@@ -105,7 +105,7 @@ impl Adversary {
         let Some(mut message) = PeerMessage::decode(bytes) else {
             return;
         };
-        let garbage: Vec<u8>;
+        let invalid_shares: Vec<u8>;
         let mut late_delay_ms = LATE_MESSAGE_DELAY_MS;
         match &mut message {
             PeerMessage::Saved { ack: shares, .. }
@@ -113,12 +113,12 @@ impl Adversary {
                 message: CellMessage::Shares { shares, .. },
                 ..
             } => {
-                if self.has(Behaviour::Withhold) {
+                if self.has_behaviour(Behaviour::Withhold) {
                     return;
                 }
-                if self.has(Behaviour::InvalidShares) {
-                    garbage = invert_share_bits(shares);
-                    *shares = &garbage;
+                if self.has_behaviour(Behaviour::InvalidShares) {
+                    invalid_shares = invert_share_bits(shares);
+                    *shares = &invalid_shares;
                 }
                 late_delay_ms = LATE_SHARE_DELAY_MS;
             }
@@ -135,7 +135,7 @@ impl Adversary {
                 if !self.rewrite_cell_message(message) {
                     return;
                 }
-                if self.has(Behaviour::ReplayTestimony) {
+                if self.has_behaviour(Behaviour::ReplayTestimony) {
                     self.announce_retained_evidence(*cell, message);
                 }
             }
@@ -147,7 +147,7 @@ impl Adversary {
             }
             _ => {}
         }
-        let delay_ms = if self.has(Behaviour::AnswerLate) {
+        let delay_ms = if self.has_behaviour(Behaviour::AnswerLate) {
             self.random.random_range(late_delay_ms)
         } else {
             0
@@ -157,20 +157,20 @@ impl Adversary {
 
     /// Returns whether the message is sent.
     fn rewrite_cell_message(&mut self, message: &mut CellMessage<'_>) -> bool {
-        let is_withholding = self.has(Behaviour::Withhold);
-        let hides_blocks = self.has(Behaviour::OmitRows);
+        let is_withholding = self.has_behaviour(Behaviour::Withhold);
+        let hides_blocks = self.has_behaviour(Behaviour::OmitRows);
         let hides_testimony = is_withholding
-            || self.has(Behaviour::SelectiveTestimony)
-            || self.has(Behaviour::LieAboutTimes);
+            || self.has_behaviour(Behaviour::SelectiveTestimony)
+            || self.has_behaviour(Behaviour::LieAboutTimes);
         match message {
             CellMessage::Save { stated_time_ms, .. } => {
-                if self.has(Behaviour::LieAboutTimes) {
+                if self.has_behaviour(Behaviour::LieAboutTimes) {
                     *stated_time_ms = self.falsify_time_ms(*stated_time_ms);
                 }
-                return !self.has(Behaviour::Equivocate) || self.random.random();
+                return !self.has_behaviour(Behaviour::Equivocate) || self.random.random();
             }
             CellMessage::Heartbeat(heartbeat) => {
-                if self.has(Behaviour::LieAboutTimes) {
+                if self.has_behaviour(Behaviour::LieAboutTimes) {
                     heartbeat.wall_ms = self.falsify_time_ms(heartbeat.wall_ms);
                 }
                 if hides_testimony || hides_blocks {
@@ -217,7 +217,7 @@ impl Adversary {
     }
 
     pub(super) fn is_hidden(&self, registry: &Registry, id: &Hash) -> bool {
-        self.has(Behaviour::HideDeclarations)
+        self.has_behaviour(Behaviour::HideDeclarations)
             && registry.get_record(id).is_some_and(|record| {
                 matches!(
                     record.get_body(),

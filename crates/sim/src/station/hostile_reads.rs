@@ -26,11 +26,11 @@ impl Adversary {
                 .encode(),
             Err(_) => message,
         };
-        if self.has(Behaviour::CorruptMessages) && self.random.random() {
+        if self.has_behaviour(Behaviour::CorruptMessages) && self.random.random() {
             message = self.corrupt_bytes(message);
         }
         let timeout_ms = pastnet_client::ReaderOptions::default().request_timeout_ms;
-        let delay_ms = if self.has(Behaviour::AnswerLate) && self.random.random() {
+        let delay_ms = if self.has_behaviour(Behaviour::AnswerLate) && self.random.random() {
             timeout_ms * 19 / 20
         } else {
             0
@@ -52,7 +52,9 @@ impl Adversary {
         selection: Option<Selection>,
     ) -> Response {
         match response {
-            Response::Evidence { .. } | Response::Records(_) if self.has(Behaviour::Withhold) => {
+            Response::Evidence { .. } | Response::Records(_)
+                if self.has_behaviour(Behaviour::Withhold) =>
+            {
                 Response::Refused(Refusal::Overloaded)
             }
             Response::Summary(summary) => {
@@ -65,10 +67,12 @@ impl Adversary {
                     complete,
                 }
             }
-            Response::Statements { .. } if self.has(Behaviour::OmitRows) => Response::Statements {
-                statements: Vec::new(),
-                has_more: false,
-            },
+            Response::Statements { .. } if self.has_behaviour(Behaviour::OmitRows) => {
+                Response::Statements {
+                    statements: Vec::new(),
+                    has_more: false,
+                }
+            }
             Response::RecordIds(mut ids) => {
                 self.hide_declarations(registry, &mut ids);
                 Response::RecordIds(ids)
@@ -91,7 +95,7 @@ impl Adversary {
         }: Summary,
     ) -> Summary {
         self.hide_declarations(registry, &mut body.record_ids);
-        if self.has(Behaviour::LieAboutTimes) {
+        if self.has_behaviour(Behaviour::LieAboutTimes) {
             body.as_of_ms = self.falsify_time_ms(body.as_of_ms);
         }
         for (range, listing) in body
@@ -115,21 +119,21 @@ impl Adversary {
             .iter()
             .map(|(reading, received_s)| (reading.into(), received_s))
             .collect();
-        if self.has(Behaviour::OmitRows) {
+        if self.has_behaviour(Behaviour::OmitRows) {
             let kept_share = [0.0, 0.0, 0.7][self.random.random_range(0..3)];
             readings.retain(|_, _| self.random.random_bool(kept_share));
             listing
                 .sealed
                 .retain(|_| self.random.random_bool(kept_share));
         }
-        if self.has(Behaviour::LieAboutTimes) {
+        if self.has_behaviour(Behaviour::LieAboutTimes) {
             let offset_s = [0, 1, 3_600][self.random.random_range(0..3)];
             readings
                 .values_mut()
                 .filter(|received_s| is_certified(**received_s))
                 .for_each(|received_s| *received_s -= offset_s);
         }
-        if self.has(Behaviour::ForgeRows) || self.has(Behaviour::Equivocate) {
+        if self.has_behaviour(Behaviour::ForgeRows) || self.has_behaviour(Behaviour::Equivocate) {
             let claims_certificates = self.random.random_ratio(1, 3);
             for leaf in self
                 .testimony
@@ -162,10 +166,10 @@ impl Adversary {
         mut excerpts: Vec<Excerpt>,
         selection: Option<Selection>,
     ) -> Vec<Excerpt> {
-        if self.has(Behaviour::OmitRows) {
+        if self.has_behaviour(Behaviour::OmitRows) {
             excerpts.retain(|_| self.random.random());
         }
-        if self.has(Behaviour::SelectiveTestimony) && self.random.random_ratio(2, 3) {
+        if self.has_behaviour(Behaviour::SelectiveTestimony) && self.random.random_ratio(2, 3) {
             let station = self.station;
             excerpts.retain(|excerpt| !matches!(&excerpt.signatures[..], [signature] if signature.station == station));
         } else {

@@ -28,11 +28,11 @@ impl Adversary {
             source,
             datagram: datagram.to_vec(),
         };
-        if self.has(Behaviour::ReplayFrames) {
+        if self.has_behaviour(Behaviour::ReplayFrames) {
             let delay_ms = self.random.random_range(0..MAX_REPLAY_DELAY_MS);
             self.add_effect(delay_ms, receive());
         }
-        if self.has(Behaviour::FakeAcks) {
+        if self.has_behaviour(Behaviour::FakeAcks) {
             if let Ok(frame) = Frame::parse(datagram) {
                 let datagram = self.create_fake_reply(registry, now_ms, &frame);
                 self.add_effect(
@@ -45,12 +45,12 @@ impl Adversary {
             }
             return false;
         }
-        if self.has(Behaviour::DelayFrames) {
+        if self.has_behaviour(Behaviour::DelayFrames) {
             let delay_ms = self.random.random_range(0..MAX_HOLD_MS);
             self.add_effect(delay_ms, receive());
             return false;
         }
-        !self.has(Behaviour::DropFrames)
+        !self.has_behaviour(Behaviour::DropFrames)
     }
 
     pub(super) fn intercept_reply(&mut self, destination: SocketAddr, datagram: Vec<u8>) {
@@ -60,11 +60,11 @@ impl Adversary {
                 datagram: datagram.clone(),
             })
         };
-        if self.has(Behaviour::ReplayFrames) {
+        if self.has_behaviour(Behaviour::ReplayFrames) {
             let delay_ms = self.random.random_range(0..MAX_REPLAY_DELAY_MS);
             self.add_effect(delay_ms, send());
         }
-        let delay_ms = if self.has(Behaviour::DelayFrames) {
+        let delay_ms = if self.has_behaviour(Behaviour::DelayFrames) {
             self.random.random_range(0..MAX_HOLD_MS)
         } else {
             0

@@ -34,7 +34,7 @@ impl Adversary {
         cell: CellId,
         bytes: &[u8],
     ) {
-        if self.has(Behaviour::HostileSeals)
+        if self.has_behaviour(Behaviour::HostileSeals)
             && let Ok((segment, _)) = Segment::parse(bytes)
         {
             for peer in self.list_peers(registry, cell) {
@@ -53,15 +53,15 @@ impl Adversary {
         peer: StationId,
         message: &mut SealMessage,
     ) -> bool {
-        if self.has(Behaviour::Withhold) {
+        if self.has_behaviour(Behaviour::Withhold) {
             return false;
         }
         if let (true, SealMessage::Segments { ids, .. }) =
-            (self.has(Behaviour::OmitRows), &mut *message)
+            (self.has_behaviour(Behaviour::OmitRows), &mut *message)
         {
             *ids = self.random.random::<bool>().then(Vec::new);
         }
-        if !self.has(Behaviour::HostileSeals) {
+        if !self.has_behaviour(Behaviour::HostileSeals) {
             return true;
         }
         match message {
@@ -125,7 +125,7 @@ impl Adversary {
     /// change at one time, unless the station also equivocates.
     fn tamper_with_segment(&mut self, now_ms: u64, bytes: &[u8]) -> Option<Segment> {
         let variants = <Tampering as strum::VariantArray>::VARIANTS;
-        let choice = if self.has(Behaviour::Equivocate) {
+        let choice = if self.has_behaviour(Behaviour::Equivocate) {
             self.random.random()
         } else {
             now_ms

@@ -45,7 +45,7 @@ impl FalseTestimony {
 impl Adversary {
     /// Queues `readings` for the next round. Colluding stations forge the same rivals.
     pub(super) fn note_readings(&mut self, sensor: SensorId, mut readings: Vec<OwnedReading>) {
-        if self.has(Behaviour::ForgeRows) {
+        if self.has_behaviour(Behaviour::ForgeRows) {
             let rivals: Vec<_> = readings
                 .iter()
                 .map(|reading| OwnedReading::forge(reading.index, reading.timestamp_ms, 0))
@@ -76,7 +76,7 @@ impl Adversary {
         self.testimony.next_round_ms = now_ms + registry.parameters().testimony_interval_ms;
         for (cell, mut sensors) in std::mem::take(&mut self.testimony.unsigned) {
             for _ in 0..MAX_VERSIONS {
-                let received_ms = if self.has(Behaviour::LieAboutTimes) {
+                let received_ms = if self.has_behaviour(Behaviour::LieAboutTimes) {
                     self.falsify_time_ms(now_ms)
                 } else {
                     now_ms
@@ -113,8 +113,8 @@ impl Adversary {
             .collect();
         let compact_leaves = encode_compact_leaves(&parsed);
         for peer in self.list_peers(registry, cell) {
-            if !self.has(Behaviour::SelectiveTestimony)
-                && (!self.has(Behaviour::Equivocate) || self.random.random())
+            if !self.has_behaviour(Behaviour::SelectiveTestimony)
+                && (!self.has_behaviour(Behaviour::Equivocate) || self.random.random())
             {
                 let message = CellMessage::Testimony {
                     statement,

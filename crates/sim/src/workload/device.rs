@@ -17,7 +17,7 @@ const BOOT_CLOCK_UNCERTAINTY_MS: u32 = 500;
 const MAX_KEY_ERASURE_DELAY_MS: u64 = 1_100;
 
 /// The means by which a device acts on the world.
-pub struct Surroundings<'a> {
+pub struct Environment<'a> {
     pub recorder: &'a Recorder,
     pub random: &'a mut ChaCha8Rng,
     /// The frames to transmit, with their relays.
@@ -116,7 +116,7 @@ impl Device {
         timeout_ms.min(sample_ms).min(self.end_ms)
     }
 
-    pub fn handle_timeout(&mut self, now_ms: u64, surroundings: &mut Surroundings<'_>) {
+    pub fn handle_timeout(&mut self, now_ms: u64, environment: &mut Environment<'_>) {
         let local_ms = self.to_local_time(now_ms);
         let is_sample_due = |sensor: &Sensor| {
             sensor
@@ -124,7 +124,7 @@ impl Device {
                 .is_some_and(|due_ms| due_ms <= local_ms)
         };
         if now_ms < self.end_ms && self.sensor.as_deref().is_some_and(is_sample_due) {
-            self.measure(now_ms, Sensor::take_sample, surroundings);
+            self.take_measurement(now_ms, Sensor::take_sample, environment);
         }
         let Some(sensor) = &mut self.sensor else {
             return;
@@ -134,7 +134,7 @@ impl Device {
         }
         sensor.handle_timeout(local_ms);
         let clock_ms = sensor.get_wall_ms(local_ms).unwrap_or(0);
-        self.flush(now_ms, surroundings);
+        self.flush(now_ms, environment);
         if self.sensor.is_some() {
             self.erased_until_ms = self
                 .erased_until_ms
@@ -146,24 +146,24 @@ impl Device {
         &mut self,
         now_ms: u64,
         datagram: &[u8],
-        surroundings: &mut Surroundings<'_>,
+        environment: &mut Environment<'_>,
     ) {
         let local_ms = self.to_local_time(now_ms);
         let Some(sensor) = &mut self.sensor else {
             return;
         };
         sensor.handle_datagram(local_ms, datagram, |index| {
-            surroundings.recorder.record_event(Event::Acked {
+            environment.recorder.record_event(Event::Acked {
                 sensor: self.plan.name.clone(),
                 index,
                 at_ms: now_ms,
             });
         });
-        self.flush(now_ms, surroundings);
+        self.flush(now_ms, environment);
     }
 
     /// Takes up to `count` readings off the grid, as many as the buffer holds.
-    pub fn take_burst(&mut self, now_ms: u64, count: u32, surroundings: &mut Surroundings<'_>) {
+    pub fn take_burst(&mut self, now_ms: u64, count: u32, environment: &mut Environment<'_>) {
         for _ in 0..count {
             if !self.is_closed
                 && self
@@ -171,19 +171,19 @@ impl Device {
                     .as_ref()
                     .is_some_and(|sensor| sensor.can_take_reading(self.plan.class.channels))
             {
-                self.measure(now_ms, Sensor::take_reading, surroundings);
+                self.take_measurement(now_ms, Sensor::take_reading, environment);
             }
         }
-        self.flush(now_ms, surroundings);
+        self.flush(now_ms, environment);
     }
 
-    fn measure(
+    fn take_measurement(
         &mut self,
         now_ms: u64,
         take: impl FnOnce(&mut Sensor, u64, &[Option<Decimal>]) -> Result<TakenReading, Error>,
-        Surroundings {
+        Environment {
             recorder, random, ..
-        }: &mut Surroundings<'_>,
+        }: &mut Environment<'_>,
     ) {
         let local_ms = self.to_local_time(now_ms);
         let Some(sensor) = &mut self.sensor else {
@@ -235,7 +235,7 @@ impl Device {
     }
 
     /// Persists and transmits until the sensor is idle or its power fails.
-    fn flush(&mut self, now_ms: u64, surroundings: &mut Surroundings<'_>) {
+    fn flush(&mut self, now_ms: u64, environment: &mut Environment<'_>) {
         let local_ms = self.to_local_time(now_ms);
         let mut frame = [0; MAX_FRAME_BYTES];
         while let Some(sensor) = &mut self.sensor {
@@ -250,7 +250,7 @@ impl Device {
             }
             if let Some(transmission) = transmission {
                 let relay = self.plan.audible_stations[usize::from(transmission.relay)];
-                surroundings
+                environment
                     .frames
                     .push((relay, frame[..transmission.length].to_vec()));
                 continue;
@@ -258,7 +258,7 @@ impl Device {
             self.flash = save_state(sensor);
             for reading in self.unpersisted.drain(..) {
                 self.last_timestamp_ms = reading.timestamp_ms;
-                surroundings.recorder.record_event(Event::Taken(reading));
+                environment.recorder.record_event(Event::Taken(reading));
             }
         }
     }

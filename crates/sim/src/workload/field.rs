@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use super::RunContext;
-use super::device::{Device, Surroundings};
+use super::device::{Device, Environment};
 use super::radio::{RadioChannel, Transmission};
 use super::thief::{Strategy, Thief};
 use crate::history::Event;
@@ -107,20 +107,20 @@ impl Field {
         }
         while let Some(mut thief) = self.thieves.pop_due(now_ms) {
             let mut frames = Vec::new();
-            let mut surroundings = Surroundings {
+            let mut environment = Environment {
                 recorder: &self.context.recorder,
                 random: &mut self.random,
                 frames: &mut frames,
             };
-            if let Some(due_ms) = thief.attack(now_ms, &mut surroundings) {
+            if let Some(due_ms) = thief.run_attack(now_ms, &mut environment) {
                 self.thieves.push(due_ms, thief);
             }
             self.delivered_frames.extend(frames);
         }
         while let Some(&(_, position)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms)
         {
-            self.drive_device(now_ms, position, |device, surroundings| {
-                device.handle_timeout(now_ms, surroundings)
+            self.drive_device(now_ms, position, |device, environment| {
+                device.handle_timeout(now_ms, environment)
             });
         }
         while let Some(Transmission {
@@ -132,8 +132,8 @@ impl Field {
             if let Some(station) = receiver {
                 self.delivered_frames.push_back((station, datagram));
             } else if let Some(position) = self.context.topology.find_sensor(sensor) {
-                self.drive_device(now_ms, position, |device, surroundings| {
-                    device.handle_reply(now_ms, &datagram, surroundings)
+                self.drive_device(now_ms, position, |device, environment| {
+                    device.handle_reply(now_ms, &datagram, environment)
                 });
             }
         }
@@ -180,13 +180,13 @@ impl Field {
         &mut self,
         now_ms: u64,
         position: usize,
-        drive: impl FnOnce(&mut Device, &mut Surroundings<'_>),
+        drive: impl FnOnce(&mut Device, &mut Environment<'_>),
     ) {
         let device = &mut self.devices[position];
         let mut frames = Vec::new();
         drive(
             device,
-            &mut Surroundings {
+            &mut Environment {
                 recorder: &self.context.recorder,
                 random: &mut self.random,
                 frames: &mut frames,
@@ -252,13 +252,13 @@ impl Field {
             }
             FaultKind::Destroy {} => self.destroy_device(now_ms, position),
             FaultKind::Burst { count } => {
-                self.drive_device(now_ms, position, |device, surroundings| {
-                    device.take_burst(now_ms, count, surroundings)
+                self.drive_device(now_ms, position, |device, environment| {
+                    device.take_burst(now_ms, count, environment)
                 });
             }
             FaultKind::Steal { attack } => {
-                self.drive_device(now_ms, position, |device, surroundings| {
-                    device.handle_timeout(now_ms, surroundings)
+                self.drive_device(now_ms, position, |device, environment| {
+                    device.handle_timeout(now_ms, environment)
                 });
                 self.record_theft(now_ms, position);
                 self.start_thief(now_ms, position, Strategy::Attack(attack), fault)?;
@@ -299,8 +299,8 @@ impl Field {
                     .any(is_power_loss)
                 {
                     device.power_on(now_ms, !resets_clock)?;
-                    self.drive_device(now_ms, position, |device, surroundings| {
-                        device.handle_timeout(now_ms, surroundings)
+                    self.drive_device(now_ms, position, |device, environment| {
+                        device.handle_timeout(now_ms, environment)
                     });
                 }
             }

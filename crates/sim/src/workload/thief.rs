@@ -8,7 +8,7 @@ use pastnet_protocol::{
 use pastnet_sensor::Sensor;
 use rand::Rng;
 
-use super::device::{Device, Surroundings};
+use super::device::{Device, Environment};
 use super::queries::format_values;
 use crate::forgery::{OwnedBlock, OwnedReading, encode_frames};
 use crate::history::{Event, Reading};
@@ -46,7 +46,7 @@ impl Branch {
 
     /// Appends `count` blocks. Where the stolen keys are past a reading's position, it uses them as if
     /// they were not, which succeeds exactly if the sensor failed to erase a key.
-    fn extend(&mut self, count: u32, timestamp_ms: u64) -> Vec<OwnedBlock> {
+    fn forge_next_blocks(&mut self, count: u32, timestamp_ms: u64) -> Vec<OwnedBlock> {
         let layout = self.stolen.config().layout();
         let indices = self.next_index..self.next_index.saturating_add(count);
         self.next_index = indices.end;
@@ -133,13 +133,13 @@ impl Thief {
     }
 
     /// Performs one round of the attack, and returns the time of the next round, if there is one.
-    pub fn attack(&mut self, now_ms: u64, surroundings: &mut Surroundings<'_>) -> Option<u64> {
+    pub fn run_attack(&mut self, now_ms: u64, environment: &mut Environment<'_>) -> Option<u64> {
         self.round = self.round.wrapping_add(1);
         let interval_ms = match self.strategy {
             Strategy::Attack(attack) => {
-                for blocks in self.forge_series(attack, now_ms, surroundings) {
-                    self.record_forgeries(now_ms, &blocks, surroundings);
-                    self.transmit(None, &blocks, surroundings);
+                for blocks in self.forge_series(attack, now_ms, environment) {
+                    self.record_forgeries(now_ms, &blocks, environment);
+                    self.transmit_blocks(None, &blocks, environment);
                 }
                 if attack == Attack::Flood {
                     FLOOD_INTERVAL_MS
@@ -148,18 +148,18 @@ impl Thief {
                 }
             }
             Strategy::Plant { origin } if now_ms < self.end_ms => {
-                let mut blocks = self.branches[0].extend(1, now_ms);
+                let mut blocks = self.branches[0].forge_next_blocks(1, now_ms);
                 self.planted.extend(blocks.clone());
                 blocks
                     .iter_mut()
-                    .for_each(|block| surroundings.random.fill(&mut block.witnesses[..]));
-                self.record_forgeries(now_ms, &blocks, surroundings);
-                self.transmit(Some(origin), &blocks, surroundings);
+                    .for_each(|block| environment.random.fill(&mut block.witnesses[..]));
+                self.record_forgeries(now_ms, &blocks, environment);
+                self.transmit_blocks(Some(origin), &blocks, environment);
                 self.stolen.config().sample_period_ms
             }
             Strategy::Plant { origin } => {
-                self.transmit(Some(origin), &self.planted, surroundings);
-                self.transmit(None, &self.planted, surroundings);
+                self.transmit_blocks(Some(origin), &self.planted, environment);
+                self.transmit_blocks(None, &self.planted, environment);
                 0
             }
         };
@@ -171,9 +171,9 @@ impl Thief {
         &mut self,
         attack: Attack,
         now_ms: u64,
-        surroundings: &mut Surroundings<'_>,
+        environment: &mut Environment<'_>,
     ) -> Vec<Vec<OwnedBlock>> {
-        let random = &mut *surroundings.random;
+        let random = &mut *environment.random;
         let run_length = 2 * u32::from(self.stolen.config().window_length);
         let next_index = self.stolen.next_index();
         let start_branch = |index| Branch::new(self.stolen.clone(), index, self.round);
@@ -185,21 +185,21 @@ impl Thief {
                         .saturating_sub(random.random_range(0..3_600_000)),
                     _ => self.last_genuine_ms + 1,
                 };
-                vec![self.branches[0].extend(run_length, timestamp_ms)]
+                vec![self.branches[0].forge_next_blocks(run_length, timestamp_ms)]
             }
             Attack::Rewrite => {
                 let used_count =
                     random.random_range(1..=self.stolen.buffered_block_count().max(run_length));
                 vec![
                     start_branch(next_index.saturating_sub(used_count))
-                        .extend(used_count + run_length, self.last_genuine_ms),
+                        .forge_next_blocks(used_count + run_length, self.last_genuine_ms),
                 ]
             }
             Attack::Fork => {
                 let count = random.random_range(1..=run_length);
                 self.branches
                     .iter_mut()
-                    .map(|branch| branch.extend(count, now_ms))
+                    .map(|branch| branch.forge_next_blocks(count, now_ms))
                     .collect()
             }
             Attack::Jump => {
@@ -208,22 +208,17 @@ impl Thief {
                     .random_range(next_index..=far_index.min(next_index.saturating_add(1000)));
                 let later_ms = now_ms + [0, 1, 1_500, 3_600_000][random.random_range(0..4)];
                 vec![
-                    start_branch(far_index).extend(run_length, now_ms - 1),
-                    start_branch(near_index).extend(run_length, later_ms),
+                    start_branch(far_index).forge_next_blocks(run_length, now_ms - 1),
+                    start_branch(near_index).forge_next_blocks(run_length, later_ms),
                 ]
             }
-            Attack::Flood => vec![self.branches[0].extend(FLOOD_BLOCK_COUNT, now_ms)],
+            Attack::Flood => vec![self.branches[0].forge_next_blocks(FLOOD_BLOCK_COUNT, now_ms)],
         }
     }
 
-    fn record_forgeries(
-        &self,
-        now_ms: u64,
-        blocks: &[OwnedBlock],
-        surroundings: &Surroundings<'_>,
-    ) {
+    fn record_forgeries(&self, now_ms: u64, blocks: &[OwnedBlock], environment: &Environment<'_>) {
         for OwnedBlock { reading, .. } in blocks {
-            surroundings.recorder.record_event(Event::Forged(Reading {
+            environment.recorder.record_event(Event::Forged(Reading {
                 sensor: self.name.clone(),
                 index: reading.index,
                 timestamp_ms: reading.timestamp_ms,
@@ -234,17 +229,14 @@ impl Thief {
     }
 
     /// Sends `blocks` straight to the slot `origin`, or to a random one.
-    fn transmit(
+    fn transmit_blocks(
         &self,
         origin: Option<u8>,
         blocks: &[OwnedBlock],
-        surroundings: &mut Surroundings<'_>,
+        environment: &mut Environment<'_>,
     ) {
-        let origin = origin.unwrap_or_else(|| {
-            surroundings
-                .random
-                .random_range(0..self.members.len() as u8)
-        });
+        let origin =
+            origin.unwrap_or_else(|| environment.random.random_range(0..self.members.len() as u8));
         let link_key = LinkKey(self.stolen.get_slot_keys(origin).link_key);
         let frames = encode_frames(
             self.stolen.config().sensor,
@@ -253,7 +245,7 @@ impl Thief {
             &link_key,
             blocks,
         );
-        surroundings.frames.extend(
+        environment.frames.extend(
             frames
                 .into_iter()
                 .map(|frame| (self.members[usize::from(origin)], frame)),

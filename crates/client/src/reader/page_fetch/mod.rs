@@ -125,7 +125,7 @@ impl PageFetch {
         self.error.as_ref()
     }
 
-    /// Gives up the quorum: the page will show what has been reached as pending.
+    /// Marks the page as lacking a quorum: it will show what has been reached as pending.
     pub(super) fn set_error(&mut self, error: ClientError) {
         self.error = Some(error);
     }
@@ -206,7 +206,7 @@ impl PageFetch {
             .as_ref()
             .is_some_and(|evaluation| evaluation.has_quorum);
         if !has_quorum && self.is_quorum_lost(session) {
-            return self.give_up_quorum(session);
+            return self.fail_without_quorum(session);
         }
         let remainder = if has_quorum {
             None
@@ -224,7 +224,7 @@ impl PageFetch {
             if self.is_write_back_open() {
                 // The next call continues, because one call can return only one remainder.
                 self.is_due(session, session.now_ms + 1);
-                return remainder.or_else(|| self.narrow_or_give_up(session));
+                return remainder.or_else(|| self.narrow_or_fail(session));
             }
         }
         self.mark_complete(session);
@@ -395,7 +395,7 @@ impl PageFetch {
         let Some(write_back) = evaluation.and(self.write_back.as_ref()) else {
             return false;
         };
-        // Giving up a write-back loses the page's quorum, so it gets the time for its two
+        // A failed write-back loses the page's quorum, so it gets the time for its two
         // requests. Undeclared signers are only awaited from stations that keep up.
         let wait_ms = if self.is_write_back_open() {
             2 * session.options.request_timeout_ms

@@ -49,13 +49,13 @@ impl PageFetch {
     /// Handles a write-back that the counted slots cannot complete. Honest slots whose summaries end
     /// before the page does may be the missing listers, so the page shrinks to the longest of those.
     /// Without any, the page has no quorum: a complete page never shows a verified reading as pending.
-    pub(super) fn narrow_or_give_up(&mut self, session: &mut Session) -> Option<Selection> {
+    pub(super) fn narrow_or_fail(&mut self, session: &mut Session) -> Option<Selection> {
         let cursors = self.list_cursors(|_| true);
         let Some(&cursor) = cursors
             .iter()
             .find(|&&cursor| cursor < self.selection.get_end_cursor())
         else {
-            return self.give_up_quorum(session);
+            return self.fail_without_quorum(session);
         };
         let shorter_count = cursors.iter().filter(|&&other| other <= cursor).count();
         self.has_uncorroborated_end =

@@ -36,7 +36,7 @@ impl PageFetch {
     }
 
     /// Narrows the page to what the reachable slots list, and asks them all for the evidence.
-    pub(super) fn give_up_quorum(&mut self, session: &mut Session) -> Option<Selection> {
+    pub(super) fn fail_without_quorum(&mut self, session: &mut Session) -> Option<Selection> {
         self.error = Some(self.create_error(session, "no response"));
         (
             session.has_lost_quorum,

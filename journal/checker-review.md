@@ -1,0 +1,60 @@
+# Review of the checkers' exemptions
+
+**Problem.** Several rules of the fault tests were relaxed after they failed, each by the author of the test. A model instance that wrote
+none of the system compared every exemption with the promises and with the limits in `docs/threat-model.md`.
+
+**Result.** No exemption hid a violation in the runs below, but several were wider than the limit behind them and are now narrower.
+
+## The simulator's checker
+
+| Exemption | Verdict | Change |
+|---|---|---|
+| An unacked block with 12 later readings counted as evicted, which excused its loss and its windows' verdicts | **Too wide.** A buffer holds about ten times that, so a sensor that dropped any unacked block passed | The device records an `evicted` event, and only that excuses a block |
+| Any `conflict` of a stolen sensor had a cause | **Too wide** | A forgery must share the index or reverse the order of timestamps |
+| A `pending` row was never tested against a declaration | **Too wide.** The promise is `tainted`, not just "not verified" | Tested in every complete answer |
+| A declaration or withdrawal applied from 5 s after its ack | Within the promise, but `docs/querying.md` says at once | At once |
+| Stability was tested only for the compromise times that a run declared | **Too wide.** The promise covers any time | `received_at` must stay before the first `verified` answer, and before every time under which the row was verified |
+| Of rows with one index, timestamp and values, only the best verdict was checked | Justified for uncertified copies, which a captured station can add | The certified row is checked, and a second certified one is a violation |
+| With more than `k` declared stations, a verified row could become `unverifiable` for any reason | **Too wide** | Only `notaries_compromised` |
+| No verdict is required near the end of a destroyed or isolated sensor, or from a theft on | Justified: stated limits. Durability and stability still apply | |
+| None for windows that were open at a recovery, or span `witness_retention` | Justified. The second was missing from the stated limits | Stated |
+| None for the first windows of a series that starts above index 0 | Justified: only tests issue such a sensor | |
+| A planted reading may have a `received_at` up to 60 s before the theft, if the sensor lived within 2 minutes | Justified: a stated limit | |
+| Clock slack of twice the tolerance; keys erased within 60 s; secrecy only without captures | Justified. A captor may disclose what it knows | |
+| The generator counts a captor that signs as a lost disk | Justified for liveness. Durability with `k` signing captors and `f - 1` lost disks stays untested | |
+
+## The black-box checker
+
+| Relaxed rule | Verdict | Change |
+|---|---|---|
+| `received_at` may rise, up to the first `verified` answer and any time under which the row was verified | Justified: no promise makes it monotonic. **The code was weaker than this text:** it used only the declarations in force at the first answer | Every later `verified` answer lowers the bound |
+| An uncertified copy may stand beside a certified row | Justified with a captured station or a thief. **Too wide:** it also applied to `record.py`, which captures no station, and any `conflict` of a stolen sensor passed | Copies need a scenario or a theft; a conflict needs a copy or a contradicting forgery |
+| In a scenario, a reading need not be acked | Justified for evictions. **Too wide:** every unacked reading could be lost, and excused 6 neighbours on each side | It needs an `evicted` event, and excuses `window_length - 1` neighbours |
+
+A scenario history without `evicted` events, from release 0.1.0, can therefore fail `liveness` in both checkers.
+
+## Other changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `power_loss_at_each_disk_call_of_a_seal_loses_nothing` | Its window grew by one batch window | **At least as strict.** The seal makes 45 disk calls in one 100 ms step, and the window has those and the calls after them. The test fails without the file's fsync, the directory's fsync, or the log commit before the segment |
+| `is_sealed`, while a stolen sensor's device still delivers | Judged after the radio stops | Justified. A thief may delay its own sensor, and the required count is still zero on every station |
+| `unsealed_storage_is_flat_over_sixty_intervals…` | Omits the `statements` file | Justified. The file fills for two key periods, which that test does not reach; two other tests bound it by time and by count |
+
+The power loss test passes without the `sync_entry` call in `apply_stored_seal`, with torn and with wholly dropped writes. The log still holds
+the rows unless a checkpoint falls between the restart and the power loss, and no test builds that case.
+
+## Runs under the narrower rules
+
+| Run | Result |
+|---|---|
+| Simulator seeds 0 to 11,999, on release 0.1.0 | Only 9938 and 11737 failed, as under the old rules; see [seed-runs.md](seed-runs.md) |
+| `basin-everything.toml --simulate`, both checkers | No violation in 8,078,574 rows. 37 evicted readings arrived without an ack |
+| `.ci/checks/promises.sh` | No violation; all 21 mutations detected |
+
+## What no checker could see
+
+Both checkers read with the operator's current registry. Reading the code showed that `query --all` and the gateway asked only the cells in the
+*local* registry for their sensors. With a copy from before `add --stations`, the command printed 8 of 16 sensors and exited with 0, a silently
+incomplete answer. `Client::refresh_all_scopes` now repeats until it learns no further cell, and
+`added_cell_and_sensors_deliver_verified_readings` queries with the old copy. The simulator's readers name their sensors, so it still has no such case.
