@@ -10,6 +10,8 @@ use crate::route::{Route, Router};
 
 const MAX_IN_FLIGHT: usize = 4;
 const INITIAL_ROUND_TRIP_MS: u16 = 400;
+/// Limits what a station gains by delaying acks.
+const MAX_ROUND_TRIP_MS: u16 = 4_000;
 const MIN_TIMEOUT_MS: u32 = 500;
 const MAX_TIMEOUT_MS: u32 = 17_400;
 /// An origin waits this much longer for individual shares.
@@ -205,9 +207,14 @@ impl Link {
         let attempt = &mut self.attempts[position];
         attempt.state = AttemptState::Unused;
         (self.router).record_ack(attempt.route, round_trip_ms, valid_slots);
-        // The cap limits what a station gains by delaying acks.
-        let sample_ms = round_trip_ms.min(4_000) as u32;
-        self.round_trip_ms = ((3 * u32::from(self.round_trip_ms) + sample_ms) / 4) as u16;
+        let sample_ms = round_trip_ms.min(MAX_ROUND_TRIP_MS.into()) as u32;
+        // If every route timed out and the ack took this long, starting the backoff again from a
+        // short timeout would displace the next frames before their acks arrive.
+        self.round_trip_ms = if self.is_down() && sample_ms == u32::from(MAX_ROUND_TRIP_MS) {
+            MAX_ROUND_TRIP_MS
+        } else {
+            ((3 * u32::from(self.round_trip_ms) + sample_ms) / 4) as u16
+        };
         self.wants_individual_shares = false;
         self.resume();
     }

@@ -40,13 +40,6 @@ impl<const N: usize> Rotation<N> {
         (self.failure_counts[target] * u8::from(!is_probed) + bias).min(MAX_PENALTY)
     }
 
-    /// Returns the bitmap of the targets with at least `min_count` consecutive timeouts.
-    pub fn list_failing_targets(&self, min_count: u8) -> u16 {
-        (0..N).fold(0, |targets, target| {
-            targets | u16::from(self.failure_counts[target] >= min_count) << target
-        })
-    }
-
     pub fn record_success(&mut self, target: u8) {
         self.failure_counts[usize::from(target)] = 0;
         self.backoff_s[usize::from(target)] = 0;

@@ -15,10 +15,6 @@ const SWEEP_FAILURES: u8 = 4;
 const UNRESPONSIVE_SLOT_BIAS: u8 = 4;
 /// A slow relay ranks as a fast one with this many timeouts.
 const SLOW_RELAY_BIAS: u8 = 1;
-/// A relay that has this many consecutive timeouts when another delivers an ack is a suspect.
-const SUSPECT_FAILURES: u8 = 2;
-/// During an outage, one round over the relays in this many includes the suspects.
-const SUSPECT_TRIAL_ROUNDS: u64 = 4;
 /// The unit of `fastest_round_trip`.
 const ROUND_TRIP_UNIT_MS: u64 = 100;
 /// An ack is slow if its round trip exceeds twice the fastest by this many units.
@@ -39,9 +35,6 @@ pub(crate) struct Router {
     relays: Rotation<MAX_RELAYS>,
     /// The slots of the last three valid acks. A dead or slow slot is in none.
     recent_slots: [u16; 3],
-    /// The bitmap of the relays that were failing at the last ack. An outage makes the timeouts of
-    /// all relays equal, and this remembers which one worked before it.
-    suspect_relays: u8,
     /// The bitmap of the relays whose last ack was slow.
     slow_relays: u8,
     /// The bitmap of the relays with an ack since [`Self::forget_slow_relays`].
@@ -56,7 +49,6 @@ impl Router {
             origins: Rotation::new(),
             relays: Rotation::new(),
             recent_slots: [u16::MAX; 3],
-            suspect_relays: 0,
             slow_relays: 0,
             measured_relays: 0,
             fastest_round_trip: u8::MAX,
@@ -86,7 +78,7 @@ impl Router {
     ) -> Route {
         // A retransmission takes the most promising route instead of probing.
         let may_probe = failure_count == 0;
-        let relay = self.find_relay(wall_ms, may_probe, config);
+        let relay = self.find_relay(may_probe, config);
         let slot_count = config.quorum.slot_count();
         let is_repeated = |slot| slot == usize::from(self.origins.previous);
         let origin = if failure_count >= SWEEP_FAILURES {
@@ -111,21 +103,16 @@ impl Router {
         Route { origin, relay }
     }
 
-    fn find_relay(&self, wall_ms: u64, may_probe: bool, config: &SensorConfig) -> u8 {
+    fn find_relay(&self, may_probe: bool, config: &SensorConfig) -> u8 {
         let start = match self.relays.previous {
             u8::MAX => config.sensor.number() as usize,
             previous => usize::from(previous) + 1,
         };
-        let is_suspect = |relay| u32::from(self.suspect_relays).unbounded_shr(relay) & 1 != 0;
-        // Jitter makes the time of a retransmission pseudorandom. A trial goes on to the next suspect.
-        let has_trial = is_suspect(self.relays.previous.into())
-            || (wall_ms / 1000).is_multiple_of(SUSPECT_TRIAL_ROUNDS);
         find_best_target(config.get_used_relay_count().into(), start, |relay| {
             let bias = SLOW_RELAY_BIAS * (self.slow_relays >> relay & 1);
             let penalty = self.relays.get_penalty(relay, bias, may_probe);
-            let is_skipped = !may_probe && !has_trial && is_suspect(relay as u32);
             // A slow relay loses a tie, but is not left out of an outage's rounds.
-            (penalty, is_skipped, bias > 0 && penalty < MAX_PENALTY)
+            (penalty, bias > 0 && penalty < MAX_PENALTY)
         })
     }
 
@@ -138,7 +125,6 @@ impl Router {
     pub fn record_ack(&mut self, route: Route, round_trip_ms: u64, valid_slots: u16) {
         self.origins.record_success(route.origin);
         self.relays.record_success(route.relay);
-        self.suspect_relays = self.relays.list_failing_targets(SUSPECT_FAILURES) as u8;
         self.classify_relay(route.relay, round_trip_ms);
         self.recent_slots = [valid_slots, self.recent_slots[0], self.recent_slots[1]];
     }

@@ -9,17 +9,26 @@ mod harness;
 
 use harness::{Harness, create_harnesses};
 
-const SENSOR_COUNT: u32 = 3_000;
+const SENSOR_COUNT: u32 = 6_000;
 const TWO_RELAYS: u8 = 0b011;
 const TWO_SLOTS: u16 = 0b10010;
 
 /// Starts the faults of one case, after a minute without any but 10% loss each way.
 type StartFaults = fn(&mut Harness);
 
-const CASES: [(&str, StartFaults); 7] = [
+const CASES: [(&str, StartFaults); 8] = [
     ("Loss only", |_| {}),
     ("Two relays die", |harness| harness.dead_relays = TWO_RELAYS),
     ("Two relays and two slots die", kill_relays_and_slots),
+    ("The same, sampling every 0.5 s", |harness| {
+        let mut config = *harness.sensor.config();
+        config.sample_period_ms = 500;
+        harness.sensor.reconfigure(config).unwrap();
+        harness.run_for(75_000);
+        harness.ack_delays_ms.clear();
+        harness.frames.clear();
+        kill_relays_and_slots(harness);
+    }),
     ("The same after a 10 s stall", |harness| {
         stall_cell(harness);
         kill_relays_and_slots(harness);

@@ -98,21 +98,15 @@ fn only_working_relay_is_paired_with_every_origin_after_an_outage() {
 }
 
 #[test]
-fn an_outage_keeps_the_preference_for_the_relay_that_worked() {
-    let mut frame_counts = [0; 3];
+fn a_relay_that_failed_before_the_others_died_is_found_within_seconds() {
     for mut harness in create_harnesses(30) {
-        harness.dead_relays = 0b011;
-        harness.run_for(120_000);
-        harness.dead_relays = 0b111;
-        harness.run_for(120_000);
-        harness.relays.clear();
+        harness.dead_relays = 0b100;
         harness.run_for(600_000);
-        (harness.relays.iter()).for_each(|relay| frame_counts[usize::from(*relay)] += 1);
-        // Only a relay that was dead before the outage works after it.
-        harness.dead_relays = 0b101;
-        harness.run_for(600_000);
-        harness.assert_all_verified();
+        harness.is_sampling = false;
+        harness.run_for(5_000);
+        (harness.dead_relays, harness.cell.dead_slots) = (0b011, 0b10010);
+        harness.take_reading(&[get_value(0)]).unwrap();
+        harness.run_for(20_000);
+        assert_eq!(harness.sensor.buffered_block_count(), 0);
     }
-    let [first, second, third] = frame_counts;
-    assert!(third > first + second, "frames by relay: {frame_counts:?}");
 }
