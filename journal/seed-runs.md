@@ -48,6 +48,7 @@ A kept certificate that falls below `q` signatures is not covered. It blocks no 
 | ba4f003, with `is_sealed` in every scenario that allows it instead of a quarter | 210,500 to 220,499 | 0 |
 | 11902f3 | 220,500 to 240,499 | 0 |
 | 2b4f6fb | 240,500 to 255,499 | 1: seed 246926 |
+| fd3afc5 | 255,500 to 263,499 | 0 |
 
 ## Open: a withdrawal does not restore a sealed receive time
 
