@@ -50,21 +50,16 @@ A kept certificate that falls below `q` signatures is not covered. It blocks no 
 | 2b4f6fb | 240,500 to 255,499 | 1: seed 246926 |
 | fd3afc5 | 255,500 to 263,499 | 0 |
 
-## Open: a withdrawal does not restore a sealed receive time
+## A withdrawal did not restore a sealed receive time
 
 In seed 246926, four of six stations were declared and withdrawn 77 s later. A reading verified before that had its `received_at` from
 those four alone. While they were declared, its time was that of the first undeclared signer, 29 s later, and the cell sealed it so.
 After the withdrawal the testimony was gone. A sensor declaration dated within those seconds would taint a reading that had been
-verified before. The error can only add a taint, and needs more than `k` declared stations, which the promise excepts while they are
-declared. `docs/threat-model.md` states it as a limit, and the checker still reports it under `stability`.
+verified before, against I6.
 
-| Option, none built | Cost |
+| Option | Outcome |
 |---|---|
-| Do not seal a time that a declaration has raised | After a real capture, which is never withdrawn, those readings stay in memory and out of the archive for good |
-| Seal it, and keep the certificate too | The same memory, and a further state of a row |
-| Delay such seals by some days | The same limit for a later withdrawal, and no simulated run would show it |
-
-# Overload
-
-Dividing the segment lookup budget by the cell's size was meant to end the collapse in `docs/performance.md`. One run afterwards, on
-a machine busy with seeds, had not finished after 100 s, so the gain is unproven.
+| State it as a limit, and exempt it in the checker | Rejected in review: the checker would be weaker |
+| Do not seal a time that a declaration has raised | After a real capture, which is never withdrawn, those readings would stay out of the archive for good |
+| Delay such seals by some days | The same fault for a later withdrawal, and no simulated run would show it |
+| Seal it, and keep the certificate too | Chosen. It first seemed to need a further state of a row and unbounded memory. A raised certificate at a closed index is that state already, and only stations that go on lying after their declaration reach the cap of 100,000 |

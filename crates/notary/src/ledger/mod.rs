@@ -11,6 +11,7 @@ mod listing;
 mod packing;
 mod prefetch;
 mod pruning;
+mod raised;
 mod references;
 mod repair;
 mod resolved;
@@ -94,6 +95,7 @@ pub(crate) struct Ledger {
     row_count: usize,
     /// Rows with a certificate and no seal.
     certified_count: usize,
+    raised_allowance: usize,
     unsigned_vouch_count: usize,
     has_urgent_vouch: bool,
     /// Numbers of the sensors with unsigned vouches.
@@ -111,6 +113,7 @@ impl Ledger {
             changed_series: Vec::new(),
             row_count: 0,
             certified_count: 0,
+            raised_allowance: 0,
             unsigned_vouch_count: 0,
             has_urgent_vouch: false,
             unsigned_series: Vec::new(),

@@ -12,13 +12,15 @@ use super::series::{BUSY_SENSOR_ROWS, Series};
 
 impl Ledger {
     /// Records a leaf of a sealed segment that is on this station's disk. A row whose certificate
-    /// has an earlier `received_at` stays unsealed, and so goes into a later segment too.
+    /// has an earlier `received_at` stays unsealed, and so goes into a later segment too. One that
+    /// would be earlier without a declaration stays until that is withdrawn.
     pub fn mark_sealed(&mut self, leaf: &LeafRef<'_>) {
         let Some(number) = self.find_number(leaf.sensor()) else {
             return;
         };
         let (quorum, series) = (self.rules.quorum, &mut self.series[number]);
         let had_packed_rows = series.unpack_rows(0, u32::MAX);
+        let previously_closed = series.closed.clone();
         let entries: Vec<_> = leaf.iter().collect();
         for run in
             entries.chunk_by(|(left, _), (right, _)| left.index.checked_add(1) == Some(right.index))
@@ -51,12 +53,16 @@ impl Ledger {
                 };
                 next_position = position + 1;
                 let row = &mut series.rows[position];
-                if row.has(flag::SEALED)
-                    || row
-                        .get_sealable_time(quorum)
-                        .is_some_and(|received_s| received_s < sealed_s)
-                {
+                let is_earlier = |time: Option<u32>| time.is_some_and(|time| time < sealed_s);
+                if row.has(flag::SEALED) || is_earlier(row.get_sealable_time(quorum)) {
                     continue;
+                }
+                if row.trusted != row.attested && is_earlier(row.get_signed_time(quorum)) {
+                    let is_new = previously_closed.find(reading.index).is_none();
+                    if let Some(allowance) = self.raised_allowance.checked_sub(is_new.into()) {
+                        self.raised_allowance = allowance;
+                        continue;
+                    }
                 }
                 self.certified_count -= usize::from(row.is_certified(quorum));
                 self.counters.sealed_readings += 1;

@@ -160,10 +160,23 @@ impl Row {
         self.has(flag::VOUCHED) && !self.is_settled(quorum)
     }
 
-    /// Returns the certificate's `received_at`: the `(k + 1)`-th smallest signed receive time, and
-    /// no earlier than the earliest time of an undeclared signer.
+    /// Returns the certificate's `received_at`: its [signed time](Self::get_signed_time), and no
+    /// earlier than the earliest time of an undeclared signer.
     #[inline]
     pub fn get_certified_time(&self, quorum: Quorum) -> Option<u32> {
+        let signed_s = self.get_signed_time(quorum)?;
+        if self.trusted == self.attested {
+            return Some(signed_s);
+        }
+        let earliest_trusted = iterate_slots(self.trusted)
+            .map(|slot| self.times.get(slot))
+            .min();
+        Some(signed_s.max(earliest_trusted.unwrap_or(0)))
+    }
+
+    /// Returns the `(k + 1)`-th smallest receive time of the certificate, whoever signed it.
+    #[inline]
+    pub fn get_signed_time(&self, quorum: Quorum) -> Option<u32> {
         if !self.is_certified(quorum) {
             return None;
         }
@@ -172,10 +185,10 @@ impl Row {
         {
             return Some(base_s);
         }
-        Some(self.compute_certified_time(quorum))
+        Some(self.compute_signed_time(quorum))
     }
 
-    fn compute_certified_time(&self, quorum: Quorum) -> u32 {
+    fn compute_signed_time(&self, quorum: Quorum) -> u32 {
         let mut times = [0; MAX_SLOTS];
         let mut time_count = 0;
         for slot in iterate_slots(self.attested) {
@@ -183,14 +196,7 @@ impl Row {
             time_count += 1;
         }
         times[..time_count].sort_unstable();
-        let received_s = times[usize::from(quorum.k)];
-        if self.trusted == self.attested {
-            return received_s;
-        }
-        let earliest_trusted = iterate_slots(self.trusted)
-            .map(|slot| self.times.get(slot))
-            .min();
-        received_s.max(earliest_trusted.unwrap_or(0))
+        times[usize::from(quorum.k)]
     }
 
     /// Returns the certificate's `received_at` if `k + 1` undeclared stations signed it. Sealing

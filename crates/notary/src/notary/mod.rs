@@ -65,10 +65,6 @@ impl RegistryView {
             capture_periods,
         }
     }
-
-    fn has_captures(&self) -> bool {
-        self.capture_periods.iter().any(Option::is_some)
-    }
 }
 
 pub(crate) struct Notary {
@@ -301,6 +297,11 @@ impl Notary {
     /// Returns true if the notary may vouch and sign: it is caught up, and a quorum confirms its clock.
     pub fn is_ready(&self, now: Now) -> bool {
         self.is_caught_up() && self.clock.is_confirmed(now)
+    }
+
+    /// Returns true if a present or former holder of a slot is declared captured.
+    pub fn has_declared_members(&self) -> bool {
+        self.view.capture_periods.iter().any(Option::is_some)
     }
 
     pub fn note_invalid_message(&mut self, peer: StationId) {

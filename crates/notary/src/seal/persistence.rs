@@ -226,6 +226,9 @@ impl Notary {
     }
 
     pub(super) fn mark_leaves_sealed(&mut self, leaves: &[Vec<u8>]) {
+        if self.has_declared_members() && !leaves.is_empty() {
+            self.ledger.renew_raised_allowance();
+        }
         for leaf in leaves.iter().filter_map(|leaf| LeafRef::parse(leaf).ok()) {
             self.ledger.mark_sealed(&leaf);
         }

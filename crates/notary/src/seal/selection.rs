@@ -5,7 +5,7 @@ use pastnet_evidence::{LeafRef, LeafWriter};
 use pastnet_protocol::{MAX_PAYLOAD_BYTES, Quorum};
 use pastnet_storage::{MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES};
 
-use crate::ledger::{Ledger, Row, flag};
+use crate::ledger::{Ledger, Row, Series, flag};
 
 /// The canonical size to which a segment is cut: about 850,000 single-channel readings.
 pub(super) const TARGET_SEGMENT_BYTES: usize = 6 << 20;
@@ -31,10 +31,10 @@ pub(super) struct Selection {
 
 impl Selection {
     /// Returns the `received_at` of `row` if it belongs in the next seal.
-    pub fn select_row(&self, row: &Row) -> Option<u32> {
-        let received_s = row
-            .get_sealable_time(self.quorum)
-            .filter(|_| row.timestamp_ms >= self.earliest_ms)?;
+    pub fn select_row(&self, series: &Series, row: &Row) -> Option<u32> {
+        let received_s = row.get_sealable_time(self.quorum).filter(|_| {
+            row.timestamp_ms >= self.earliest_ms && !series.is_awaiting_withdrawal(row, self.quorum)
+        })?;
         (row.attested & self.live_slots == self.live_slots || received_s <= self.aged_until_s)
             .then_some(received_s)
     }
@@ -46,7 +46,7 @@ impl Selection {
                 .view_all_rows()
                 .rows
                 .iter()
-                .filter_map(|row| self.select_row(row))
+                .filter_map(|row| self.select_row(series, row))
                 .collect::<Vec<_>>()
         })
     }
@@ -54,15 +54,19 @@ impl Selection {
     /// Returns one leaf per sensor with the selected readings, their count and their earliest `received_at`.
     pub fn collect_leaves(&self, ledger: &Ledger) -> (Leaves, usize, u32) {
         let (mut reading_count, mut earliest_s) = (0, u32::MAX);
-        let mut select = |row: &Row| {
-            let received_s = self.select_row(row)?;
+        let mut select = |series: &Series, row: &Row| {
+            let received_s = self.select_row(series, row)?;
             (reading_count, earliest_s) = (reading_count + 1, earliest_s.min(received_s));
             Some(received_s)
         };
         let leaves = ledger
             .list_series()
             .iter()
-            .filter_map(|series| series.view_all_rows().encode_leaf(&mut select))
+            .filter_map(|series| {
+                series
+                    .view_all_rows()
+                    .encode_leaf(|row| select(series, row))
+            })
             // A station's memory peaks here, when it holds a whole interval of rows.
             .map(|leaf| leaf.into_boxed_slice().into_vec())
             .collect();

@@ -1,7 +1,10 @@
-//! Certificates that are no earlier than a stored seal of the same reading.
+//! Certificates of readings that are also in a stored seal.
 
 use pastnet_evidence::read::{Request, Response, SegmentId};
-use pastnet_evidence::{LeafRef, LeafWriter};
+use pastnet_evidence::{
+    Declaration, LeafRef, LeafWriter, RecordBody, RecordKey, Subject, Withdrawal,
+};
+use pastnet_notary::message::{CellMessage, SealMessage};
 use pastnet_protocol::{SensorId, StationId};
 
 use crate::cell::{CELL, STATION_COUNT, TestCell};
@@ -72,4 +75,57 @@ fn earlier_certificate_that_a_replacement_makes_later_is_pruned() {
 
     assert_all_sealed(&mut cell, members);
     assert_eq!(cell.list_segments(0), ids);
+}
+
+#[test]
+fn withdrawal_restores_the_time_that_a_declaration_raised_before_the_seal() {
+    // The cell is deterministic, so its twin shows the readings and their receive times.
+    let (twin, ids) = create_sealed_cell();
+    let write_back = create_write_back(&twin, &ids[..1], &[-20, -20, -20, 0, 0, 0]);
+    let first_reading = (SensorId::new(CELL, 0), 0);
+    let raised_s = twin.read_segments(0, true)[&first_reading][0];
+    let send_to_all = |cell: &mut TestCell, request: &Request| {
+        for position in 0..STATION_COUNT {
+            assert_eq!(cell.send_request(position, request), Response::Stored);
+        }
+    };
+    let mut cell = start_cell();
+    cell.filter = Box::new(|_, _, message| {
+        !matches!(message, CellMessage::Seal(SealMessage::Propose { .. }))
+    });
+    cell.run_for(3 * INTERVAL_MS);
+    cell.is_sampling = false;
+    send_to_all(&mut cell, &write_back);
+
+    let root_key = RecordKey::from_seed(&cell.provisioned.root_key.to_seed());
+    let (fingerprint, now_ms) = (cell.provisioned.registry.fingerprint(), cell.now_ms);
+    let sign_record = |body| root_key.sign_record(&fingerprint, now_ms, body).unwrap();
+    let create_declaration = |id| {
+        sign_record(RecordBody::Declaration(Declaration {
+            subject: Subject::Station {
+                station: StationId(id),
+                last_proven_period: None,
+            },
+            at_ms: now_ms - 3 * INTERVAL_MS,
+            reason: "test".to_owned(),
+        }))
+    };
+    let records: Vec<_> = (1..=3).map(create_declaration).collect();
+    let withdrawal = sign_record(RecordBody::Withdrawal(Withdrawal {
+        declaration: records[0].id(),
+        scope: records[0].scope(),
+        reason: "test".to_owned(),
+    }));
+    send_to_all(&mut cell, &Request::PutRecords { records });
+    cell.filter = Box::new(|_, _, _| true);
+    cell.run_for(12 * INTERVAL_MS);
+    assert_eq!(cell.read_segments(0, true)[&first_reading], [raised_s]);
+
+    (0..STATION_COUNT).for_each(|position| cell.restart(position));
+    let records = vec![withdrawal];
+    send_to_all(&mut cell, &Request::PutRecords { records });
+    assert_all_sealed(&mut cell, 0..STATION_COUNT);
+    let mut sealed_times = cell.read_segments(0, true)[&first_reading].clone();
+    sealed_times.sort_unstable();
+    assert_eq!(sealed_times, [raised_s - 20, raised_s]);
 }
