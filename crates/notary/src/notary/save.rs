@@ -183,7 +183,7 @@ impl Notary {
         self.schedule_commit_after(shared, shared.tuning.commit_delay_ms);
     }
 
-    fn schedule_commit_after(&mut self, shared: &Shared, delay_ms: u64) {
+    pub(super) fn schedule_commit_after(&mut self, shared: &Shared, delay_ms: u64) {
         let earliest_ms = self.saver.last_commit_ms + shared.tuning.commit_interval_ms;
         self.saver.commit_ms = self
             .saver

@@ -230,7 +230,8 @@ impl Notary {
                 signature,
                 compact_leaves,
             });
-            self.schedule_commit(shared);
+            // Testimony between the intervals shares the commit of the next batch.
+            self.schedule_commit_after(shared, shared.tuning.batch_window_ms);
         }
         self.testifier.leaves = leaves;
         Ok(())
