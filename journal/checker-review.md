@@ -4,7 +4,7 @@
 none of the system compared every exemption with the promises and with the limits in `docs/threat-model.md`.
 
 **Result.** Several exemptions were wider than the limit behind them and are now narrower. One of them hid a real defect: the new bound on
-`received_at` fails seed 246926, which [seed-runs.md](seed-runs.md) describes.
+`received_at` failed seed 246926. [seed-runs.md](seed-runs.md) has its cause and its fix.
 
 ## The simulator's checker
 
@@ -41,7 +41,7 @@ A scenario history without `evicted` events, from release 0.1.0, can therefore f
 | `power_loss_at_each_disk_call_of_a_seal_loses_nothing` | Its window grew by one batch window | **At least as strict.** The seal makes 45 disk calls in one 100 ms step, and the window has those and the calls after them. The test fails without the file's fsync, the directory's fsync, or the log commit before the segment |
 | `is_sealed`, while a stolen sensor's device still delivers | Judged after the radio stops | Justified. A thief may delay its own sensor, and the required count is still zero on every station |
 | `unsealed_storage_is_flat_over_sixty_intervals…` | Omits the `statements` file | Justified. The file fills for two key periods, which that test does not reach; two other tests bound it by time and by count |
-| `stability`, after more than `k` declared stations are withdrawn | Proposed: let `received_at` rise as far as the withdrawal, so that seed 246926 passes | **Rejected.** A seal must not let any compromise time taint a reading that was verified before it. The defect is a stated limit, and the checker keeps reporting it |
+| `stability`, after more than `k` declared stations are withdrawn | Proposed: let `received_at` rise as far as the withdrawal, so that seed 246926 passes | **Rejected.** A seal must not let any compromise time taint a reading that was verified before it. The notary was fixed instead |
 
 The power loss test passes without the `sync_entry` call in `apply_stored_seal`, with torn and with wholly dropped writes. The log still holds
 the rows unless a checkpoint falls between the restart and the power loss, and no test builds that case.
@@ -51,6 +51,7 @@ the rows unless a checkpoint falls between the restart and the power loss, and n
 | Run | Result |
 |---|---|
 | Simulator seeds 0 to 11,999, on release 0.1.0 | Only 9938 and 11737 failed, as under the old rules; see [seed-runs.md](seed-runs.md) |
+| Seeds 500,000 to 507,999, on `c7603cf` | None failed |
 | `basin-everything.toml --simulate`, both checkers | No violation in 8,078,574 rows. 37 evicted readings arrived without an ack |
 | `.ci/checks/promises.sh` | No violation; all 21 mutations detected |
 | `scripts/check-mutations.sh` | All 6 caught within 150 seeds |
