@@ -75,7 +75,4 @@ at saturation, and lossy links were not tested. **Choice:** TCP.
   timed out in the peers' queues and heartbeats starved behind them. It now keeps 1 MiB, or 64 KiB once
   a batch is 700 ms old. On the shared machine, a closed loop with a million readings in flight rose
   from 43,000 to 53,000 readings/s (with other changes in between).
-- **That run still collapses.** 65% of the CPU then goes to `drop_archived_blocks`: readings whose ack was
-  lost have been sealed and pruned, and each retransmission re-reads the headers of segments with 40,000
-  sensors, 200 times a second per origin. A cache of parsed headers, or a time budget for the lookups,
-  is the next step.
+- That run still collapsed; `overload.md` has the further causes.

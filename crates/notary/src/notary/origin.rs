@@ -19,11 +19,13 @@ const MAX_BATCH_BYTES: usize = 256 << 10;
 /// Frame bytes that may await a quorum. Further frames are dropped, and their sensors retry.
 const MAX_PENDING_BYTES: usize = 8 << 20;
 /// Of those, the bytes in batches that fewer than `q` slots have answered. More would only lengthen
-/// the peers' queues, until batches time out and heartbeats starve. See `journal/runtime.md`.
+/// the peers' queues, until batches time out and heartbeats starve. See `journal/overload.md`.
 const MAX_UNANSWERED_BYTES: usize = 1 << 20;
-/// The limit while the oldest of those batches is older than [`CONGESTION_DELAY_MS`].
+/// The limit once one of those batches is [`CONGESTION_DELAY_MS`] old.
 const MAX_CONGESTED_BYTES: usize = 64 << 10;
 const CONGESTION_DELAY_MS: u64 = 700;
+/// The limit then grows again by a quarter of each batch that a quorum answers within this time.
+const PROMPT_DELAY_MS: u64 = 100;
 /// How long a frame that asks for individual shares, or excludes slots, waits for more than `q`.
 const EXTRA_SHARE_WAIT_MS: u64 = 500;
 const BATCH_TIMEOUT_MS: u64 = 5000;
@@ -58,6 +60,7 @@ pub struct Origin {
     batches: VecDeque<Option<Batch>>,
     first_batch: u16,
     pending_bytes: usize,
+    unanswered_limit_bytes: usize,
     /// When to stop waiting for extra shares or to drop a batch.
     review_ms: u64,
 }
@@ -73,6 +76,7 @@ impl Origin {
             batches: VecDeque::new(),
             first_batch,
             pending_bytes: 0,
+            unanswered_limit_bytes: MAX_UNANSWERED_BYTES,
             review_ms: u64::MAX,
         }
     }
@@ -82,7 +86,7 @@ impl Origin {
     }
 
     /// Returns false while the cell is so far behind that a further frame must be dropped.
-    fn has_capacity(&self, quorum_size: usize, now_ms: u64) -> bool {
+    fn has_capacity(&mut self, quorum_size: usize, now_ms: u64) -> bool {
         if self.pending_bytes < MAX_CONGESTED_BYTES {
             return true;
         }
@@ -90,12 +94,13 @@ impl Origin {
         let mut unanswered = batches
             .filter(|batch| batch.responses.len() < quorum_size)
             .peekable();
-        let limit = match unanswered.peek() {
-            Some(oldest) if now_ms - oldest.sent_ms >= CONGESTION_DELAY_MS => MAX_CONGESTED_BYTES,
-            _ => MAX_UNANSWERED_BYTES,
-        };
+        if (unanswered.peek()).is_some_and(|oldest| now_ms - oldest.sent_ms >= CONGESTION_DELAY_MS)
+        {
+            self.unanswered_limit_bytes = MAX_CONGESTED_BYTES;
+        }
         self.pending_bytes < MAX_PENDING_BYTES
-            && unanswered.map(|batch| batch.frames.len()).sum::<usize>() < limit
+            && unanswered.map(|batch| batch.frames.len()).sum::<usize>()
+                < self.unanswered_limit_bytes
     }
 
     fn finish_batch(&mut self, position: usize) {
@@ -220,6 +225,12 @@ impl Notary {
                 None => shares.next(),
             });
         batch.responses.push((slot, by_position.collect()));
+        if batch.responses.len() == self.ledger.rules.quorum.size()
+            && shared.now.monotonic_ms - batch.sent_ms <= PROMPT_DELAY_MS
+        {
+            let limit_bytes = self.origin.unanswered_limit_bytes + batch.frames.len() / 4;
+            self.origin.unanswered_limit_bytes = limit_bytes.min(MAX_UNANSWERED_BYTES);
+        }
         self.send_acks(shared, position);
         self.origin.trim_batches();
     }
