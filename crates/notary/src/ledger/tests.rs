@@ -456,3 +456,16 @@ fn vouches_that_never_certify_stop_below_the_signer_allowance_and_spare_other_se
     assert!((196_608..196_612).contains(&ledger.counters.vouched_readings));
     assert!(ledger.allowances.has_vouch_capacity(&Default::default()));
 }
+
+/// Testimony can create a row before the sensor's definition gives the window length.
+#[test]
+fn window_that_overlaps_a_shorter_one_is_checked_with_its_own_tags() {
+    let mut ledger = create_started_ledger();
+    let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
+    let bare_row = Row::new(blocks[0].reading(), None, Supplier::Repair(1), 0);
+    ledger.series[0].layout.window_length = 1;
+    deliver(&mut ledger, &[bare_row], blocks[0].timestamp_ms);
+    ledger.series[0].layout = LAYOUT;
+    deliver(&mut ledger, &blocks, blocks[2].timestamp_ms);
+    assert_eq!(take_vouches(&mut ledger), [(1, 30), (2, 30), (3, 30)]);
+}

@@ -54,15 +54,16 @@ impl Ledger {
                     }
                     let range = self.series[number].find_window_range(window, hint);
                     hint = range.end;
+                    // Windows overlap if a row preceded the definition of its sensor.
                     while own_runs
                         .first()
-                        .is_some_and(|run| run.positions.end <= range.start)
+                        .is_some_and(|run| run.positions.end < range.end)
                     {
                         own_runs.split_off_first_mut();
                     }
-                    let run = own_runs
-                        .first_mut()
-                        .filter(|run| run.positions.start <= range.start && !range.is_empty());
+                    let run = own_runs.first_mut().filter(|run| {
+                        run.positions.start <= range.start && range.len() == window.count_indices()
+                    });
                     let outcome =
                         self.evaluate_window(number, (window, range), (run, &tags), wall_ms);
                     window.is_changed = matches!(outcome, Outcome::Deferred);

@@ -13,8 +13,8 @@ use crate::Result;
 use crate::message::{CellMessage, decode_versioned, encode_versioned};
 use crate::shared::Shared;
 
-/// Two key periods at a testimony interval of 1.8 s, in about 400 KB.
-const MAX_STATEMENTS_PER_SIGNER: usize = 4096;
+/// Two key periods of urgent testimony every second and regular testimony every 5 s, in about 900 KB.
+const MAX_STATEMENTS_PER_SIGNER: usize = 8704;
 const FILE_VERSION: u8 = 1;
 
 /// Each list is in ascending order of period.
@@ -257,6 +257,18 @@ mod tests {
         assert_eq!(list_numbers(&table), [0, 1]);
         insert_statement(&mut table, 2, 900, 12);
         assert_eq!(list_numbers(&table), [1, 2]);
+    }
+
+    #[test]
+    fn two_key_periods_of_urgent_testimony_are_retained() {
+        let mut table = RecentStatements::default();
+        let urgent_count = 3_600_000 / crate::Tuning::default().urgent_testimony_interval_ms as u32;
+        let count_per_period = urgent_count + 3600 / 5;
+        for number in 0..2 * count_per_period {
+            let period = 10 + number / count_per_period;
+            insert_statement(&mut table, number, period, period);
+        }
+        assert_eq!(list_numbers(&table).len(), 2 * count_per_period as usize);
     }
 
     #[test]
