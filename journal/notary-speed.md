@@ -15,8 +15,51 @@ The changes within a row were not timed separately. The last figure fell althoug
 **Wrong guess.** Hashing was expected to dominate. It was 14% at first. Cache misses on rows were about a quarter, because each
 reading is visited for seven testimonies at seven notaries, and each visit searched for it three times.
 
-**What remains.** Rebuilding and applying testimony is about 20% with large frames, at roughly 65 ns per visit of a 64-byte row. Two
-untried options: process all peers' testimony for a sensor in one pass, or record attestations per run instead of per row.
+## Second pass
+
+Large frames are `--sensors 2000 --blocks-per-frame 100 --max-unacked 25000`. Each pair alternated on one VM, or on the shared
+machine for the first two rows, where repeated runs differ by 20%. A share of the profile is the more reliable figure.
+
+| Change | Share of the profile, large frames | One reading per frame | Large frames |
+|---|---|---|---|
+| A cursor before each hole; several plain runs per sensor | BLAKE3 16% to 3.4% | | 60,000 to 80,000 |
+| Blocks without rivals inserted together; testimony of 8,192 readings; own short form from the rows | Admission 8.7% to 5.3%, attesting 13% to 8%, signatures 1% to 5% | | 80,000 to 98,000 |
+| Software prefetching; testimony of 16,384; checkpoints at 8 times the live size, not 3; hysteresis in row capacity | Pruning and checkpoints 10% to 4.7%, page faults 12% to 6% | 28,300 and 32,800 to 33,000 and 35,300 | 89,000 and 102,000 to 126,000 and 117,000 |
+| The attesting loop specialized for other slots, and prefetched | Attesting 10% to 4.8% | Within the noise | 127,000 and 103,000 to 130,000 and 105,000 |
+
+All four together, in three alternating runs on an idle machine: 36,800 to 42,100 became 48,700 to 59,700, and 77,700 to 87,300 became
+121,300 to 142,200.
+
+**Wrong guesses.**
+- Small testimonies were meant to keep the rows in the L2 cache for all seven visits. They do not: 70% of the rebuilding still waits
+  for the row. They stay because they end the stalls in `overload.md`.
+- Page faults suggested a longer purge delay in the allocator. It gave 6% in two runs, and nothing in three later ones (122,000 to
+  131,000), once checkpoints had no large buffer and rows kept their capacity. Not adopted.
+- Prefetching the next rows of a batch still stalls, at the prefetch instruction: the misses are in the TLB, under nested paging.
+
+## Roofline and the remaining gap
+
+A reading with large frames costs 7.8 µs, or 1,100 ns at each of seven notaries; the target allows 950 ns. The profile, and what each
+part would cost with warm caches at the measured unit costs:
+
+| Part | Share | ns | Estimated floor |
+|---|---|---|---|
+| Seven testimonies: rebuild, SHA-256, Ed25519, attest | 28% | 310 | 110: 56 bytes hashed and 14 row visits |
+| Seal: decode, encode again, compare, prune | 22% | 240 | 120 |
+| Kernel: log writes, fsync, sockets, page faults | 18% | 200 | 80: 70 bytes through the page cache |
+| Tags and vouching | 13% | 145 | 70: two BLAKE3 blocks in lanes |
+| Decoding and storing blocks | 9% | 100 | 40 |
+| Other | 10% | 110 | |
+
+The floor is about 420 ns, or 340,000 readings per CPU-second. No part is above 28%, and the largest single function is 5%. Two changes
+together might close the gap to 150,000, and neither is built. Storing the proposer's encoding of a seal saves 6%, but lets a captured proposer
+pad a seventh of all segments for ten years. Attestations per run instead of per row would save up to 10%, but duplicate the rules for
+rivals, repeated testimony and declared signers, which decide verdicts. Twice PostgreSQL's rate, about 260,000, needs 550 ns, which is
+near the floor: seven machines notarize where three append.
+
+With one reading per frame a reading costs 17.6 µs. The difference is two datagrams, the relay's and origin's messages, a digest and a
+share at each notary, and a cache and TLB miss for each visit of a sensor. The design's estimate for that work is 13 µs, so
+ten times the best peer, 73,000 or 13.7 µs, is at the roofline.
 
 ## Memory
 
