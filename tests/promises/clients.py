@@ -18,7 +18,8 @@ class Clients:
         self.cluster = cluster
         self.gateway_url = gateway_url
         self.root_fingerprint = root_fingerprint
-        self.exhibits: list[Path] = []
+        self.sensors_by_exhibit: dict[Path, list[str]] = {}
+        self.declared_names: set[str] = set()
 
     def read_rows(
         self,
@@ -42,7 +43,7 @@ class Clients:
         if interface == "gateway":
             is_complete = self.fetch_readings(parameters, path)
         elif interface == "exhibit":
-            is_complete = self.create_exhibit(flags, path)
+            is_complete = self.create_exhibit(sensors, flags, path)
         else:
             with path.open("wb") as output:
                 result = self.cluster.run_command("query", *flags, output=output)
@@ -78,17 +79,25 @@ class Clients:
             pass
         return False
 
-    def create_exhibit(self, flags: list[str], path: Path) -> bool:
+    def create_exhibit(self, sensors: list[str], flags: list[str], path: Path) -> bool:
         directory = path.with_suffix("")
         path.touch()
         if self.cluster.run_command("exhibit", *flags, "--output", directory).returncode:
             return False
         shutil.copyfile(directory / "readings.csv", path)
-        self.exhibits.append(directory)
+        self.sensors_by_exhibit[directory] = sensors
         return True
 
-    def verify_exhibit(self, directory: Path) -> None:
-        result = self.cluster.run_command("verify", directory, "--root", self.root_fingerprint)
+    def verify_exhibits_again(self) -> None:
+        """Only the declaration of one of its sensors may fail an exhibit under the last records."""
+        records_flag = f"--records={self.cluster.deployment / 'registry'}"
+        for directory, sensors in self.sensors_by_exhibit.items():
+            flags = [records_flag] if self.declared_names.isdisjoint(sensors) else []
+            self.verify_exhibit(directory, *flags)
+
+    def verify_exhibit(self, directory: Path, *flags: str) -> None:
+        root_flag = f"--root={self.root_fingerprint}"
+        result = self.cluster.run_command("verify", *flags, directory, root_flag)
         if result.returncode:
             detail = f"{directory}: exit code {result.returncode}: {result.stdout}{result.stderr}"
             self.cluster.record_violation("exhibit", detail)
@@ -98,6 +107,7 @@ class Clients:
     ) -> tuple[str, str] | None:
         """Returns the event id and the record id, or None if the write is not acknowledged."""
         event_id = str(next(self.cluster.numbers))
+        self.declared_names.add(name)
         self.cluster.record_event(
             "declaring", id=event_id, subject={kind: name}, compromise_ms=compromise_ms
         )
@@ -107,6 +117,19 @@ class Clients:
             return None
         self.cluster.record_event("declared", id=event_id)
         return event_id, result.stdout.split()[-1]
+
+    def replace_station(self, retired: str, sensors: list[str], *flags: str) -> bool:
+        """Replaces `retired` by `{retired}b`, between reads of some `sensors` of its cell."""
+        sample = random.sample(sensors, min(len(sensors), 50))
+        self.read_rows("exhibit", sample)
+        flags += f"--id={retired}", f"--new-id={retired}b", "--reason=test", "--yes"
+        for _ in range(ATTEMPT_COUNT):
+            if self.cluster.run_command("replace-station", *flags).returncode == 0:
+                self.read_rows("query", sample)
+                return True
+            time.sleep(1)
+        self.cluster.record_violation("liveness", f"cannot replace {retired}")
+        return False
 
     def withdraw_declaration(self, event_id: str, record_id: str) -> None:
         self.cluster.record_event("withdrawing", id=event_id)

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from clients import ATTEMPT_COUNT, Clients
+from clients import Clients
 from recorded_cluster import Cluster, get_time_ms
 
 # With f = 3 a cell tolerates two faulty stations, and a third ends its quorum.
@@ -184,11 +184,18 @@ class FaultInjector:
         self.cluster.record_event("fault", kind="replace", cell=cell, stations=[retired, killed])
         clients.declare_compromise("station", retired, get_time_ms() - 20_000)
         self.signal_stations([killed], signal.SIGKILL)
-        for _ in range(ATTEMPT_COUNT):
-            flags = f"--id={retired}", f"--new-id={retired}b", "--reason=test", "--yes"
-            if self.cluster.run_command("replace-station", *flags).returncode == 0:
-                break
-            time.sleep(1)
-        else:
-            self.cluster.record_violation("liveness", f"cannot replace {retired}")
+        clients.replace_station(retired, self.sensors_by_cell.get(cell, []))
         self.start_stations()
+
+    def replace_remote_station(self, clients: Clients, cell: int, host: str) -> None:
+        """Declares a member of `cell` captured and starts its successor here, at `host`.
+
+        The retired station keeps running.
+        """
+        retired = random.choice(self.cells[cell])
+        self.cluster.record_event("fault", kind="replace", cell=cell, stations=[retired])
+        clients.declare_compromise("station", retired, get_time_ms() - 20_000)
+        if clients.replace_station(retired, self.sensors_by_cell.get(cell, []), f"--host={host}"):
+            directory = self.cluster.deployment / "bundles" / f"{retired}b"
+            log_path = self.cluster.deployment / "run" / f"{retired}b.log"
+            self.cluster.start_process(log_path, "station", f"--directory={directory}")

@@ -42,8 +42,15 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--external",
-        action="store_true",
-        help="record against the running stations of --provision, and inject no station fault",
+        metavar="IP",
+        help="record against the running stations of --provision, and inject no station fault; "
+        "the successors of replaced stations listen on this address of this machine",
+    )
+    parser.add_argument(
+        "--final-delay",
+        type=float,
+        default=0,
+        help="seconds between the load and the final query, for a last fault from outside",
     )
     return parser.parse_args()
 
@@ -161,9 +168,18 @@ class Workload:
                 sensors = self.stolen_sensors[number::3]
                 self.clients.steal_sensors(sensors, FAST_PERIOD_MS, self.arguments.duration / 8)
 
-    def run_faults(self) -> None:
+    def choose_replaced_cells(self) -> list[int]:
         cells = list(self.injector.cells)
-        replaced_cells = random.sample(cells, min(2, len(cells) - 1) or 1)
+        return random.sample(cells, min(2, len(cells) - 1) or 1)
+
+    def run_remote_replacements(self) -> None:
+        for number, cell in enumerate(self.choose_replaced_cells()):
+            if self.wait_for_progress(0.15 + 0.45 * number):
+                host = f"{self.arguments.external}:{FIRST_PORT + 2 * number}"
+                self.injector.replace_remote_station(self.clients, cell, host)
+
+    def run_faults(self) -> None:
+        replaced_cells = self.choose_replaced_cells()
         blackout_progress = [0.4]
         while self.get_progress() < 0.95 and not self.is_stopping.is_set():
             is_blackout = bool(blackout_progress) and self.get_progress() > blackout_progress[0]
@@ -183,21 +199,21 @@ class Workload:
     def record_run(self) -> None:
         activities = [self.run_fleet, self.run_cell_reader, self.run_operator, self.run_thief]
         activities += [self.run_reader] * self.arguments.readers
-        if not self.arguments.external:
-            activities.append(self.run_faults)
+        is_external = bool(self.arguments.external)
+        activities.append(self.run_remote_replacements if is_external else self.run_faults)
         with ThreadPoolExecutor(len(activities)) as executor:
             try:
                 list(executor.map(self.run_activity, activities))
             finally:
                 self.is_stopping.set()
         self.injector.check_processes()
+        time.sleep(self.arguments.final_delay)
         self.wait_for_verdicts()
-        if not self.arguments.external:
+        if not is_external:
             # The final answer then comes from what the stations recover from their disks.
             self.injector.run_round(1, is_blackout=True)
         self.clients.read_rows("query", [], is_final=True)
-        for exhibit in self.clients.exhibits[:20]:
-            self.clients.verify_exhibit(exhibit)
+        self.clients.verify_exhibits_again()
         for path in (self.cluster.deployment / "run").rglob("*.log"):
             if "panicked" in path.read_text():
                 self.cluster.record_violation("crash", f"{path} has a panic")

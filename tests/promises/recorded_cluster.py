@@ -78,9 +78,13 @@ class Cluster:
     ) -> subprocess.Popen[bytes]:
         """Starts `fleet` or `sensor`, which appends its history to `NAME.jsonl` in the record."""
         history_path = self.record_directory / f"{name}.jsonl"
-        command = [self.binary, *arguments, "--deployment", deployment, "--history", history_path]
-        with history_path.with_suffix(".log").open("ab") as log:
-            process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+        flags = f"--deployment={deployment}", f"--history={history_path}"
+        return self.start_process(history_path.with_suffix(".log"), *arguments, *flags)
+
+    def start_process(self, log_path: Path, *arguments: str) -> subprocess.Popen[bytes]:
+        """Starts `pastnet ARGUMENTS`, which is killed at the end of the run."""
+        with log_path.open("ab") as log:
+            process = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
         self.children.append(process)
         return process
 
