@@ -29,7 +29,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            batch_window_ms: 135,
+            batch_window_ms: 140,
             early_batch_bytes: 1000,
             early_batch_interval_ms: 10,
             commit_delay_ms: 2,

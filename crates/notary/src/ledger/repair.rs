@@ -40,20 +40,28 @@ impl Ledger {
             let series = &mut self.series[number];
             let mut windows = std::mem::take(&mut series.open_windows);
             let mut needs_evaluation = false;
+            let tail_delay_ms =
+                (series.sample_period_ms + NEXT_BLOCK_GRACE_MS).min(MAX_REPAIR_INTERVAL_MS);
             windows.retain_mut(|window| {
                 needs_evaluation |= window.is_changed;
                 let idle_ms = monotonic_ms.saturating_sub(window.updated_ms);
-                if window.is_changed || idle_ms < REPAIR_DELAY_MS || ranges.len() >= limit {
+                // Most windows await the sensor's next block, and their rows are not cached.
+                let is_too_early =
+                    match window.has_unsent_tail && series.last_index < Some(window.last_index) {
+                        true => idle_ms < tail_delay_ms,
+                        false => idle_ms < REPAIR_DELAY_MS,
+                    };
+                if window.is_changed || is_too_early || ranges.len() >= limit {
                     return true;
                 }
                 let rows = series.get_rows(window.first_index, window.last_index);
                 if is_settled(rows, &self.rules) {
                     return false;
                 }
-                let (first_index, delay_ms) = match find_unsent_tail(series, window, rows) {
-                    Some(first_index) => {
-                        (first_index, series.sample_period_ms + NEXT_BLOCK_GRACE_MS)
-                    }
+                let unsent_index = find_unsent_tail(series, window, rows);
+                window.has_unsent_tail = unsent_index.is_some();
+                let (first_index, delay_ms) = match unsent_index {
+                    Some(first_index) => (first_index, tail_delay_ms),
                     None => (window.first_index, REPAIR_DELAY_MS),
                 };
                 if idle_ms >= (delay_ms << window.repair_count.min(16)).min(MAX_REPAIR_INTERVAL_MS)

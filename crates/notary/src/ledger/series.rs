@@ -68,6 +68,8 @@ pub struct OpenWindow {
     pub repair_count: u8,
     /// True if the window may be complete and has changed since it was last evaluated.
     pub is_changed: bool,
+    /// True if the window was last found to lack only blocks that the sensor has not sent yet.
+    pub has_unsent_tail: bool,
 }
 
 /// A reading that this notary vouched for, and its receive time.
@@ -264,6 +266,7 @@ impl Series {
             *window = OpenWindow {
                 updated_ms: monotonic_ms,
                 repair_count: 0,
+                has_unsent_tail: false,
                 is_changed: self.last_index >= Some(window.last_index),
                 ..*window
             };
@@ -275,6 +278,7 @@ impl Series {
                 last_index,
                 updated_ms: monotonic_ms,
                 repair_count: 0,
+                has_unsent_tail: false,
                 is_changed: self.last_index >= Some(last_index),
             };
             self.open_windows.insert(position, window);
