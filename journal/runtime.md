@@ -48,8 +48,8 @@ Readings per CPU-second, 7 stations saturated, three runs, three variants at a t
 | glibc, huge pages | 33,440, 41,298, 41,884 | 15% | |
 | mimalloc, huge pages | 39,168, 45,685, 46,762 | 28% | 32.6 MB |
 
-**Choice:** mimalloc, with huge pages allowed only above 64 MB resident. LTO is not worth a release
-build that takes several times as long.
+**Choice:** mimalloc, with huge pages allowed only above 64 MB resident. LTO seemed not worth a release
+build that takes several times as long; [later runs](real-load-cost.md) reversed that.
 
 ## TLS over TCP against QUIC
 

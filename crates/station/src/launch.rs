@@ -11,7 +11,6 @@ use pastnet_storage::{FileSystem, OsFileSystem};
 use pastnet_transport::TransportKey;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::executable_pages::release_executable_pages;
 use crate::lock::ProcessLock;
 use crate::process::{get_station_lock_path, raise_descriptor_limit};
 use crate::{Clock, Runtime, RuntimeConfig, SystemClock};
@@ -99,7 +98,6 @@ pub fn run_station_with<L: StationLogic>(
         metrics = %config.metrics_address,
         "listening"
     );
-    release_executable_pages();
     runtime.run(&is_stopping)?;
     tracing::info!(station = directory.name, "stopped");
     Ok(())

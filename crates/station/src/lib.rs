@@ -3,7 +3,6 @@
 
 mod clock;
 mod event_loop;
-mod executable_pages;
 mod http;
 mod huge_pages;
 mod launch;

@@ -344,11 +344,21 @@ fn announced_segment_without_a_quorum_of_signatures_is_not_stored() {
         .into();
     signatures[5].bytes[0] ^= 1;
     segment.set_signatures(signatures);
-    cell.filter = Box::new(|sender, _, message| {
+    let is_requested = Rc::new(RefCell::new(false));
+    let (request_flag, segment_id) = (is_requested.clone(), segment.id());
+    cell.filter = Box::new(move |sender, _, message| {
+        *request_flag.borrow_mut() |= sender == 0
+            && matches!(message, CellMessage::Seal(SealMessage::GetSegment { id }) if *id == segment_id);
         sender != 2 || !matches!(message, CellMessage::Seal(SealMessage::Segment { .. }))
     });
     cell.inject(2, 0, SealMessage::Announce { id: segment.id() });
-    cell.run_for(2000);
+    // The request is sent by the first maintenance, which runs each second, after 1.5 s.
+    for _ in 0..27 {
+        if !*is_requested.borrow() {
+            cell.run_for(100);
+        }
+    }
+    assert!(*is_requested.borrow(), "the segment was not requested");
     cell.inject(
         2,
         0,
