@@ -41,6 +41,8 @@ A scenario history without `evicted` events, from release 0.1.0, can therefore f
 | `power_loss_at_each_disk_call_of_a_seal_loses_nothing` | Its window grew by one batch window | **At least as strict.** The seal makes 45 disk calls in one 100 ms step, and the window has those and the calls after them. The test fails without the file's fsync, the directory's fsync, or the log commit before the segment |
 | `is_sealed`, while a stolen sensor's device still delivers | Judged after the radio stops | Justified. A thief may delay its own sensor, and the required count is still zero on every station |
 | `unsealed_storage_is_flat_over_sixty_intervals…` | Omits the `statements` file | Justified. The file fills for two key periods, which that test does not reach; two other tests bound it by time and by count |
+| `announced_segment_without_a_quorum_of_signatures_is_not_stored` | Waits up to 2.7 s for the request instead of a fixed 2 s | Justified. The request is due after 1.5 s and the next maintenance; it is now asserted, and the final assertions are the same |
+| `tests/promises/record.py` | Verifies exhibits again under the final registry, and reads around each replacement | Stricter |
 | `stability`, after more than `k` declared stations are withdrawn | Proposed: let `received_at` rise as far as the withdrawal, so that seed 246926 passes | **Rejected.** A seal must not let any compromise time taint a reading that was verified before it. The notary was fixed instead |
 
 The power loss test passes without the `sync_entry` call in `apply_stored_seal`, with torn and with wholly dropped writes. The log still holds
