@@ -46,8 +46,15 @@ impl Session {
     /// Fetches and stores the records of `scopes` that other operators have published. Without a
     /// quorum it stores what it could reach and fails.
     pub fn refresh_registry(&self, scopes: &[Scope]) -> Result<()> {
+        self.run_refresh(self.client.refresh_registry(scopes))
+    }
+
+    fn run_refresh<T>(
+        &self,
+        refresh: impl Future<Output = Result<T, pastnet_client::ClientError>>,
+    ) -> Result<()> {
         let previous = self.get_registry();
-        let result = self.runtime.block_on(self.client.refresh_registry(scopes));
+        let result = self.runtime.block_on(refresh);
         self.save_new_records(&previous)?;
         result.context("cannot fetch the current registry")?;
         Ok(())
@@ -68,15 +75,7 @@ impl Session {
 
     /// Calls [`Self::refresh_registry`] for the global records and those of every cell.
     pub fn refresh_all_scopes(&self) -> Result<()> {
-        self.refresh_registry(&[Scope::Global])?;
-        self.refresh_registry(
-            &self
-                .get_registry()
-                .list_cells()
-                .into_iter()
-                .map(Scope::Cell)
-                .collect::<Vec<_>>(),
-        )
+        self.run_refresh(self.client.refresh_all_scopes())
     }
 
     /// Returns the definition of the station called `name`.

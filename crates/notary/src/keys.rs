@@ -23,12 +23,7 @@ pub fn get_slot_file_name(cell: CellId, slot: u8, generation: u16) -> String {
     format!("slot-{}-{slot}-{generation}", cell.0)
 }
 
-/// Returns the content of a slot secret file.
-pub fn encode_slot_secret(secret: &SlotSecret) -> Zeroizing<Vec<u8>> {
-    Zeroizing::new([&[SLOT_SECRET_VERSION][..], &secret.0].concat())
-}
-
-/// Parses the result of [`encode_slot_secret`].
+/// Parses a slot secret file: the version byte, then the secret.
 pub fn decode_slot_secret(bytes: &[u8]) -> Option<SlotSecret> {
     Some(SlotSecret(
         bytes

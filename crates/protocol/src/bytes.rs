@@ -117,12 +117,6 @@ impl<'a> ByteWriter<'a> {
         self.length
     }
 
-    /// The number of bytes that still fit.
-    #[inline]
-    pub fn spare_capacity(&self) -> usize {
-        self.bytes.len() - self.length
-    }
-
     #[inline]
     pub fn write_bytes(&mut self, bytes: &[u8]) {
         self.bytes[self.length..self.length + bytes.len()].copy_from_slice(bytes);

@@ -232,7 +232,7 @@ impl Series {
             self.rows.reserve_exact(rows.len() + spare_count);
         }
         if position == self.rows.len() {
-            self.rows.extend(rows.drain(..));
+            self.rows.append(rows);
         } else {
             self.rows.splice(position..position, rows.drain(..));
         }

@@ -107,7 +107,6 @@ struct State {
     /// Incremented to invalidate all open handles.
     epoch: u64,
     call_count: u64,
-    sync_count: u64,
 }
 
 impl State {
@@ -125,7 +124,6 @@ impl State {
     }
 
     fn begin_sync(&mut self) -> io::Result<()> {
-        self.sync_count += 1;
         self.begin_call()?;
         if std::mem::take(&mut self.faults.fails_next_sync) {
             return Err(io::Error::other("injected fsync failure"));
@@ -166,7 +164,6 @@ impl MemoryFileSystem {
             handle_counts: BTreeMap::new(),
             epoch: 0,
             call_count: 0,
-            sync_count: 0,
         };
         Self {
             state: Arc::new(Mutex::new(state)),
@@ -323,11 +320,6 @@ impl MemoryFileSystem {
     /// Returns the number of calls so far that can be made to fail.
     pub fn get_call_count(&self) -> u64 {
         self.lock().call_count
-    }
-
-    /// Returns the number of file and directory syncs so far.
-    pub fn get_sync_count(&self) -> u64 {
-        self.lock().sync_count
     }
 }
 
