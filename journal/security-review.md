@@ -78,3 +78,32 @@ shows only that `node` works, and a real search needs many minutes.
 [The threat model](../docs/threat-model.md#limits) states these. A thief can fake the latest signature of a station that was
 off. A stolen operator key can exhaust stations with records, and voided ones are still replicated, because a station that
 refused them would never match its peers' lists. Decoding can multiply a message's size in memory.
+
+## Second review: the changes after 0.1.0
+
+Another model instance that wrote none of them read the source changes since `56d91fa` in the notary, evidence, admin, client,
+sensor, transport, station and storage crates, about 5,800 lines of diff. It read them; it ran no fuzzer.
+
+| | Finding | Fix | Test |
+|---|---|---|---|
+| V1 | A window was matched to a plain run by its first row alone. Testimony for a sensor whose definition has not arrived opens a window of length 1, which the real window then overlaps. That one was checked against tags beyond the run, so it was not vouched for, or the slice was out of bounds. No wrong sum can be chosen without the keys. | The run must contain the whole window | `window_that_overlaps_a_shorter_one_is_checked_with_its_own_tags` |
+| V2 | Two changes that were each right. A notary retained 4,096 statements per signer, sized for two key periods at the regular interval. Urgent testimony, every second while a slot is down, fills that in about an hour, and a replacement would then not list roots that exhibits carry. | 8,704 | `two_key_periods_of_urgent_testimony_are_retained` |
+| V3 | A stale disk and `replace-station` use requests that 0.1.0 does not answer, so both wait in a half-upgraded cell. | Stated in the changelog | |
+
+Both tests failed before their fixes. Checked without a finding:
+
+- A window is vouched for only after `check_window` or `search_window` has matched its witness. A cursor is only a chain
+  position, so a wrong one costs hashes and cannot change a tag.
+- Bulk admission needs strictly ascending indices. Frames have consecutive ones, and repair and replay pass single blocks.
+- A share leaves at once only if the log is clean, and otherwise after the commit. Pacing only moves that commit. A deferred
+  peer's bytes are read before the clock, so deferral can only make a receive time later.
+- A partial checkpoint repeats what the older files hold, and those are removed after its last commit.
+- Short-form testimony is bounded at 65,536 readings before any row is read, and its index arithmetic is checked.
+- The fence is durable before its answer, is copied by each checkpoint, and needs a revocation by the root key.
+- Raised certificates need more than `k` declared stations and are bounded at 100,000. A redundant certificate is dropped only
+  by `mark_sealed`, which keeps an earlier one.
+- The TLS change only reorders the key exchange groups.
+- Old data: a cell written by the old binary, with seals, a declaration, a replacement and an unsealed log, was killed and started
+  with the new one. `query --all` gave the same 7,800 rows, byte for byte, its exhibit verified, and new readings verified.
+
+A captured signer can still displace its own retained statements by signing more. It is then one of the `k`.
