@@ -18,8 +18,7 @@ therefore lists the roots that stay valid, and the list must be complete.
 
 The obvious order is to list and then publish. A live station signs in between, a reading verifies on
 that signature, and the replacement then takes its verdict away. So the transport key is revoked
-first, and the list is collected 3 s after a quorum acknowledged that. A remaining race needs a member
-that is cut off from the revocation and from the collection, and that alone holds the testimony.
+first. The first version then waited 3 s and collected the list, which was wrong: see the next section.
 
 Rekeyed sensors are not enough to allow the next replacement. A window that was open during one
 replacement lacks that slot's witness, and `f` quick replacements would leave its readings without a
@@ -37,11 +36,54 @@ quorum for ever. The command also waits for two windows of the cell's slowest se
 - `move-station` treated the moved station as new, and waited 60 s for it at an address that it did
   not know yet. The record now goes to the old address first.
 
-## Known gap
+## Making the list final
 
-Members list only statements that they still hold. In a run that replaced all 7 stations, an exhibit
-of 6 verified rows from just before the first replacement passed `verify`, but `verify --records` with
-the later registry reported one row as changed to `pending`: its testimony had been sealed and pruned
-before some of its signers retired. Keeping the signatures of pruned testimony until their key period
-ends would close this for live stations, at up to 4,320 entries per notary. It is not built, because
-the stations' own verdict never changed and a new exhibit carries the seal.
+Seven of 100,100 simulator seeds took a `verified` away. All seven were traced at 56d91fa, with a log line for each stored testimony
+and each list. In each, a reader wrote back the retiring station's testimony 0.1 to 1.4 s after the members had answered, and before
+the record arrived. No member had missed the revocation, which had been the only race that we expected. The testimony had two sources:
+
+| Seeds | Source |
+|---|---|
+| 9938, 27044, 46415, 65406 | The honest retiring station signed after its revocation, and still answered readers |
+| 39412, 58064, 86371 | The retiring station was captured, and none of its peers had stored this testimony before |
+
+No wait closes this, so the members must promise something. `docs/protocol.md` has the result.
+
+| Option | Result |
+|---|---|
+| Refuse the signer's testimony from the revocation on | Testimony that only `f - 1` honest members held could no longer be written back, so reads of verified readings would fail until the replacement, also after an aborted one. Not built |
+| Refuse it from the first answer on, and nothing else | Enough for the seven seeds, but not by quorum intersection. Of the two honest members that listed a reading, one can answer with a certificate that lacks the signer, and the other, which needs the signer, can be the member that is not asked. A later quorum can omit the first one and the successor |
+| The same, after copying from `q - 1` peers that hold the revocation; readers ignore a revoked station's summary | Chosen. The copy covers reads that did not know the revocation, and the reader's rule the others |
+| Reopen the notary at the revocation, and use its catch-up as the copy | Less code, but all members would replay their logs and stop answering at once. Not built |
+| Refuse seals with the signer's unlisted signature too | A refused seal blocks the catch-up from its holder. Such a seal cannot give a wrong verdict: its holders do not count until they have signed it again, and the others keep their certificates. Not built; the second round of lists covers seals in progress |
+
+Removing the wait exposed that it had a second job. Testimony counts only for timestamps before the end of the tenure, which comes from
+the operator's clock, so the collection now pauses for `2 * clock_tolerance`. The old request was also answered by a member whose empty
+disk was still catching up. The simulator had its own copy of the collection; both now run `StatementCollector`.
+
+| Runs that replace a station | Failed at 56d91fa | Failed with the fence |
+|---|---|---|
+| `write-back-during-replacement.toml` | 32 of 100 | 0 of 100 |
+| Six schedules with captures, outages, power loss or an empty disk around the replacement | 21 of 300 | 0 of 3,000 |
+| Random seeds 0 to 5,999, with `point_rate = 2` and a sweep every 3 s | 5 of 826, four of them for stability | 0 of 826 |
+| The same for seeds 6,000 to 35,999 | Not run | 0 of 4,357 |
+
+## Exhibits with pruned testimony
+
+Members used to list only testimony that they still held. In a run that replaced all 7 stations, `verify --records` reported a row of
+an earlier exhibit as changed to `pending`: its testimony had been sealed and pruned before some of its signers retired.
+
+| Option | Result |
+|---|---|
+| Trust the exhibit's summaries | Retired keys can forge those too. Not built |
+| Keep the signatures in the log's checkpoints | The log of a 10-minute test grew from 261 KB to 631 KB, because the signatures accumulate for two hours |
+| Keep them in a file of their own, which a stale disk copies from its peers | Chosen. About 100 bytes each, or 1 MB for a cell's two hours at 5 s. Without the copy, the last station of a cell would be replaced by members that never saw its earlier testimony |
+
+## Known gaps
+
+For `f` above 3, the `f - 2` members that give no final list can be most of the honest ones that listed a reading. Requiring `n - 2`
+lists would close this, but a cell with exactly `q` working members could then be neither repaired nor recovered.
+
+A seal that needs the retiring station's signature, and is completed after the last list, is signed again by its holders. If fewer than
+`q` members stored it before the record arrived, and all of them had signed it already, it stays invalid, and those members' summaries
+do not count for its range.

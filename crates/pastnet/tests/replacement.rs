@@ -148,6 +148,16 @@ fn every_station_of_a_cell_is_replaced_in_turn_under_load() {
     stop_fleet(fleet);
     cluster.assert_all_verified(&cluster.read_history());
     cluster.run_ok(&["verify", "before", "--root", &root]);
+    // The exit code is 3, because the keys that signed the exhibit's summaries are retired now.
+    let records = ["--records", "deployment/registry", "--json"];
+    let output =
+        cluster.run_command(&[&["verify", "before", "--root", &root], &records[..]].concat());
+    let findings: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(
+        findings["sensors"][0]["changes"],
+        serde_json::json!([]),
+        "{findings}"
+    );
     cluster.run_ok(&["exhibit", "--sensor", "sensor-0", "--output", "after"]);
     cluster.run_ok(&["verify", "after", "--root", &root]);
 

@@ -163,7 +163,8 @@ fn empty_disk_gives_no_final_list_until_it_has_its_certificates_back() {
     cell.filter = Box::new(|_, receiver, _| receiver != 0);
     cell.stations[0].data = MemoryFileSystem::new(0);
     cell.restart(0);
-    assert!(list_final_roots(&mut cell, 0).is_err());
+    revoke_retiring_station(&mut cell);
+    assert_eq!(list_final_roots(&mut cell, 0), Err(Refusal::CatchingUp));
     cell.filter = Box::new(|_, _, _| true);
     cell.run_for(4000);
     assert_eq!(list_final_roots(&mut cell, 0), Ok(expected));
