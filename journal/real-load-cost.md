@@ -7,7 +7,8 @@ Two targets were missed at 4,000 readings/s on 300 stations: 1.7 cores, and 24 M
 
 ### Profile and roofline
 
-Shares of the stations' CPU time before, from `perf record -g` over 15 s. The first row overlaps the next two.
+Shares of the stations' CPU time before, from `perf record -g` over 15 s. The first row overlaps the next two, and
+perf's own work at each context switch inflates it.
 
 | Share | Work |
 |---|---|
@@ -73,23 +74,27 @@ of 1.7 cores is met only with it, and then narrowly. Thin LTO was not timed.
 ### Method
 
 The earlier stand-in, 6 minutes at ten times the rate, kept the 5 s testimony interval and so held a tenth of an hour's
-testimony. It showed 37 MB where a scaled clock shows 38 to 43. With libfaketime every interval scales, and an hour takes 5 minutes:
+testimony. With libfaketime every interval scales, and an hour takes 5 minutes:
 
 ```sh
 FAKETIME_DONT_RESET=1 faketime -f '@2027-01-08 05:00:00 x12' pastnet bench --stations 7 --sensors 950 --rate 95 \
   --observed-sensors 3 --seal-interval 1h --duration 3700s --directory /dev/shm
 ```
 
-It magnifies every stall of a shared machine, which can cause a second proposal and so a higher peak.
+It magnifies every stall of a shared machine, which can cause a second proposal and so a higher peak. It reads about
+2 MB above a real hour.
 
 ### Result: the target is missed
 
 | Build | Peak resident MB of the largest station | Speed of the clock |
 |---|---|---|
-| Before | 42.9; 38.4, 38.9 | 20; 12 |
+| Before | 36.6 | 1 |
+| Before | 38.4, 38.9, of which 26.4 anonymous | 12 |
+| Before | 42.9 | 20 |
 | Before, with glibc's allocator | 34.8 | 20 |
+| References to testimony delta-coded, from 12 bytes to 2 (without LTO) | 34.4, 34.6, 35.2, of which 22 anonymous | 12 |
 
-References to testimony are now delta-coded, from 12 bytes to 2.
+The last row also holds the recent statements, 0.7 MB that the code before did not keep.
 
 A sampling allocator gave these live bytes at the peak of a seal, after that change:
 
