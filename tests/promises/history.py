@@ -17,6 +17,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 RECORD_VERSION = 1
+# The default for the sensors that `record.py` steals, which take one reading a second.
+STOLEN_WINDOW_LENGTH = 7
 Event = dict[str, Any]
 
 
@@ -81,6 +83,8 @@ class SensorHistory:
     outages: list[tuple[int, int]] = field(default_factory=list)
     # The time of the theft, and the latest sampling time that the sensor had processed by then.
     theft: tuple[int, int] | None = None
+    # The indices of the closing blocks that a thief emitted at its shutdown. They have no rows.
+    forged_closing_indices: range = range(0)
     can_finish: bool = True
 
 
@@ -212,6 +216,10 @@ def load_record(directory: Path) -> History:
     load_events(read_events(directory / "fleet.jsonl"), history)
     for path in directory.glob("thief-*.jsonl"):
         load_events(read_events(path), history, is_thief=True)
+        sensor = history.sensors[path.stem.removeprefix("thief-")]
+        if sensor.forged:
+            last_index = max(sensor.forged).sensor_index
+            sensor.forged_closing_indices = range(last_index + 1, last_index + STOLEN_WINDOW_LENGTH)
     return history
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from history import Answer, Declaration, History, Reading, SensorHistory
+from history import STOLEN_WINDOW_LENGTH, Answer, Declaration, History, Reading, SensorHistory
 from rules import KEY_PERIOD_MS, check_history
 
 # A mutation alters one intact sensor's history and its final answer, whose rows are all verified.
@@ -32,6 +32,12 @@ def invent_conflict(_: SensorHistory, answer: Answer) -> None:
 def invent_conflict_after_theft(sensor: SensorHistory, answer: Answer) -> None:
     sensor.theft = (answer.end_ms, answer.end_ms)
     invent_conflict(sensor, answer)
+
+
+def invent_conflict_before_closing(sensor: SensorHistory, answer: Answer) -> None:
+    index = answer.rows[0].reading.sensor_index
+    sensor.forged_closing_indices = range(index + 1, index + STOLEN_WINDOW_LENGTH)
+    invent_conflict_after_theft(sensor, answer)
 
 
 def add_copy(_: SensorHistory, answer: Answer) -> None:
@@ -71,6 +77,7 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("soundness", "taint without cause", lambda _, a: replace_first_row(a, verdict="tainted")),
     ("soundness", "invent a conflict", invent_conflict),
     ("soundness", "invent a conflict without a fork", invent_conflict_after_theft),
+    ("soundness", "invent a conflict beside closing blocks", invent_conflict_before_closing),
     ("quorum", "answer without a quorum", lambda _, a: setattr(a, "is_cut_off", True)),
     ("quorum", "ack without a quorum", lambda s, a: s.outages.append((0, a.end_ms))),
     ("time_bounds", "backdate received_at", lambda _, a: replace_first_row(a, received_at_ms=1)),

@@ -80,8 +80,9 @@ class Checker:
         is_copy = row.received_at_ms is None and any(
             other.reading == row.reading and other.received_at_ms for other in answer.rows
         )
-        is_forked = sensor.theft is not None and any(
-            is_contradiction(row.reading, forged) for forged in sensor.forged
+        is_forked = sensor.theft is not None and (
+            row.reading.sensor_index in sensor.forged_closing_indices
+            or any(is_contradiction(row.reading, forged) for forged in sensor.forged)
         )
         is_conflict = row.reason == "conflict" and (is_copy or is_forked)
         is_unclocked = row.reason == "clock_unknown" and row.clock_error_ms is None
