@@ -63,3 +63,15 @@ verified before, against I6.
 | Do not seal a time that a declaration has raised | After a real capture, which is never withdrawn, those readings would stay out of the archive for good |
 | Delay such seals by some days | The same fault for a later withdrawal, and no simulated run would show it |
 | Seal it, and keep the certificate too | Chosen. It first seemed to need a further state of a row and unbounded memory. A raised certificate at a closed index is that state already, and only stations that go on lying after their declaration reach the cap of 100,000 |
+
+# 102,400 seeds after the fixes and the speed work
+
+`simulate --seed 1000000 --count 102400` at commit 27d16be, split over 32 machines: 279 simulated days, 9.9 million honest readings.
+One seed failed: in 1049128, two readings taken 20 s after a cell recovery stayed `pending`.
+
+The checker was wrong. A reading verifies after a recovery only if its windows opened under the new keys, and the checker took the first
+ack as proof of them. That ack had been sent before the recovery and was delayed on the radio; the sensor was rekeyed 8 s later. Sensors
+now record each rekey, and only an ack after one counts. For any other history the rule is the same.
+
+**Wrong guess.** Valid windows failed at exactly the two restarted slots, so I suspected the new chain cursors. They were not restarted
+stations, but the recovery's new ones, with other secrets.

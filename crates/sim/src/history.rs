@@ -41,6 +41,8 @@ pub enum Event {
         index: u32,
         at_ms: u64,
     },
+    /// A sensor applied a rekey message.
+    Rekeyed { sensor: String, at_ms: u64 },
     /// A sensor stopped for good without closing its windows.
     Destroyed { sensor: String, at_ms: u64 },
     /// A thief copied a sensor's state. `last_sample_ms` is the latest sampling time that the sensor
@@ -225,6 +227,7 @@ impl Event {
             | Self::Acked { at_ms, .. }
             | Self::Skipped { at_ms, .. }
             | Self::Evicted { at_ms, .. }
+            | Self::Rekeyed { at_ms, .. }
             | Self::Destroyed { at_ms, .. }
             | Self::Stolen { at_ms, .. }
             | Self::Declaring { at_ms, .. }

@@ -85,6 +85,7 @@ impl Checker {
             } => self.get_log(sensor)?.record_ack(*index, *at_ms)?,
             Event::Skipped { sensor, .. } => self.get_log(sensor)?.skipped_count += 1,
             Event::Evicted { sensor, index, .. } => self.get_log(sensor)?.record_eviction(*index),
+            Event::Rekeyed { sensor, .. } => self.get_log(sensor)?.has_stale_keys = false,
             Event::Destroyed { sensor, .. } => self.get_log(sensor)?.is_destroyed = true,
             Event::Stolen {
                 sensor,
@@ -130,7 +131,7 @@ impl Checker {
                 self.sensors
                     .values_mut()
                     .filter(|log| log.facts.cell == *cell)
-                    .for_each(|log| log.rekeyed_ms = Some(u64::MAX));
+                    .for_each(|log| (log.rekeyed_ms, log.has_stale_keys) = (Some(u64::MAX), true));
             }
             Event::Fault { .. } => {}
             Event::Violation {

@@ -85,8 +85,10 @@ pub(super) struct SensorLog {
     /// Ascending by index.
     pub verified: Vec<VerifiedReading>,
     pub theft: Option<Theft>,
-    /// After a recovery of the cell: the time of the first ack since, or `u64::MAX` until then.
+    /// After a recovery of the cell: the time of the first ack after a rekey, or `u64::MAX` until then.
     pub rekeyed_ms: Option<u64>,
+    /// True from a recovery to the next rekey. An ack in between was sent before the recovery.
+    pub has_stale_keys: bool,
     pub skipped_count: u64,
     pub is_destroyed: bool,
     pub has_final_query: bool,
@@ -104,6 +106,7 @@ impl SensorLog {
             verified: Vec::new(),
             theft: None,
             rekeyed_ms: None,
+            has_stale_keys: false,
             skipped_count: 0,
             is_destroyed: false,
             has_final_query: false,
@@ -138,7 +141,9 @@ impl SensorLog {
             format!("{} index {index} is acked but not taken", self.facts.sensor)
         })?;
         self.taken[position].acked_ms.get_or_insert(at_ms);
-        self.rekeyed_ms = self.rekeyed_ms.map(|time_ms| time_ms.min(at_ms));
+        if !self.has_stale_keys {
+            self.rekeyed_ms = self.rekeyed_ms.map(|time_ms| time_ms.min(at_ms));
+        }
         Ok(())
     }
 

@@ -403,3 +403,37 @@ fn unacked_reading_may_be_lost_only_by_eviction_from_a_full_buffer() {
         assert_rules(events, [Event::Query(query)], expected);
     }
 }
+
+#[test]
+fn reading_after_a_recovery_needs_a_verdict_once_its_sensor_is_rekeyed_and_acked() {
+    for (is_rekeyed, expected) in [(false, &[][..]), (true, &[Rule::Liveness])] {
+        let create_ack = |index, at_ms| Event::Acked {
+            sensor: SENSOR.to_owned(),
+            index,
+            at_ms,
+        };
+        let mut events = vec![Event::Recovered {
+            cell: 0,
+            at_ms: 105_000,
+        }];
+        events.extend(is_rekeyed.then(|| Event::Rekeyed {
+            sensor: SENSOR.to_owned(),
+            at_ms: 106_000,
+        }));
+        events.push(create_ack(5, 107_000));
+        let mut readings = vec![create_genuine()];
+        for index in 6..20 {
+            readings.push(create_reading(index, 110, "2", 110));
+            events.extend(readings.last().cloned().map(Event::Taken));
+            events.push(create_ack(index, 110_000));
+        }
+        let rows = readings
+            .iter()
+            .map(|reading| create_row(reading, Verdict::Pending));
+        let query = Query {
+            is_final: true,
+            ..create_query(500, rows.collect())
+        };
+        assert_rules(events, [Event::Query(query)], expected);
+    }
+}

@@ -152,6 +152,7 @@ impl Device {
         let Some(sensor) = &mut self.sensor else {
             return;
         };
+        let key_epoch = sensor.key_epoch();
         sensor.handle_datagram(local_ms, datagram, |index| {
             environment.recorder.record_event(Event::Acked {
                 sensor: self.plan.name.clone(),
@@ -159,6 +160,12 @@ impl Device {
                 at_ms: now_ms,
             });
         });
+        if sensor.key_epoch() > key_epoch {
+            environment.recorder.record_event(Event::Rekeyed {
+                sensor: self.plan.name.clone(),
+                at_ms: now_ms,
+            });
+        }
         self.flush(now_ms, environment);
     }
 
