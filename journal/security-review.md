@@ -22,7 +22,7 @@ can be made to mean.
 | S1 | One captured notary could backdate genuine readings. A clock synchronization frame was predictable, and only the origin checks link tags, so the origin could collect real shares while the sensor was off and answer its next start with that old time. The readings then verified with a clock error of 4 s. | Only the ack of a frame with an unpredictable challenge sets or upper-bounds the clock | `acks_collected_in_advance_do_not_move_the_clock_back` |
 | T1 | Any captured station could stall another or exhaust its memory. A peer's share of the event loop was 64 KiB of input, which holds 2,000 requests for 4 MiB each. | The share is 2 ms | `expensive_messages_of_one_peer_are_taken_one_per_round` |
 | N1 | One notary could keep chosen readings from ever verifying. Testimony created candidates with no limit per index, and 41 for each of three indices exceeded the window search. | The search ignores the bare testimony of a signer that equivocates | `equivocating_testimony_does_not_exhaust_the_window_search` |
-| N1b | Two notaries could do the same for `window_length` 6 and 7, within their allowances: 19^4 exceeds 2^16. | The limit is 2^17 | `searches_the_longest_window_with_the_junk_of_two_notaries` |
+| N1b | Two notaries could do the same for `window_length` 6 and 7, within their allowances: 19^4 exceeds 2^16. | The limit is 2^17 | `searches_the_longest_window_with_the_forgeries_of_two_notaries` |
 | N2 | One notary could fill every member's disk with excerpts that each lowered its own receive time by a second. Excerpts bypassed the allowance. | Only a write-back that improves a certificate bypasses it | `excerpts_beyond_the_signers_allowance_are_not_logged` |
 | N3 | One excerpt that readers accept and notaries do not voided a whole write-back, and the reader counted the honest stations as failed. | Such an excerpt is skipped | `unusable_excerpt_does_not_void_a_write_back` |
 | N4 | A station stored a revoked operator's record and then refused it. | It is not stored | `record_of_a_revoked_operator_is_not_stored` |

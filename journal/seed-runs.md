@@ -35,7 +35,7 @@ A kept certificate that falls below `q` signatures is not covered. It blocks no 
 
 - **The common factors were no cause.** All four sealing failures have a capture and a declaration, but no declaration mattered, and
   the four had three causes. Printing each ledger's rows once a second separated them in one run.
-- **`witness_mismatch` suggested the window search or repair.** The captured origin's junk only supplied the reason. The radio trace
+- **`witness_mismatch` suggested the window search or repair.** The captured origin's forged blocks only supplied the reason. The radio trace
   showed that the genuine blocks never reached a working origin.
 - **Scenario files made poor regression tests.** Those of 11737 and 74845 passed without their fix as soon as the sensor's routing
   changed. Each cause has a directed test instead, which fails without its fix.

@@ -8,9 +8,9 @@ another power loss. The hosts ran at 96 to 100% CPU.
 **First run: failed.** Four readings of one sensor had been verified and came back `pending (awaiting_witnesses)` from the final
 query, which claimed to be complete. They verified again minutes later, after a seal.
 
-**Cause** (inferred from the code, then reproduced against mock stations). The cell had two captured stations that injected junk
+**Cause** (inferred from the code, then reproduced against mock stations). The cell had two captured stations that injected forged blocks
 and omitted rows. Three honest notaries listed the certificate. With the two hostile summaries they formed a quorum for the page,
-so the reader did not shorten it. The other two honest notaries held more junk, had ended their summaries earlier, and so never
+so the reader did not shorten it. The other two honest notaries held more of them, had ended their summaries earlier, and so never
 counted and never got the write-back. The reader then gave up silently.
 
 **Why no test had seen it.** The checker counted a verified reading that turned pending in a complete query, 45 times in this run,

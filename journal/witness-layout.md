@@ -68,5 +68,5 @@ need a limit on online guessing.
 
 `L = 4` with 6 bytes beats the default on every measured sensor figure and has 10 s of margin to the
 latency target, where the default has 0.6 s. It pays with 16 bits of witness. A notary that is fed
-junk candidates tries many combinations per window, and each one is a guess at the witness, so we
+forged candidates tries many combinations per window, and each one is a guess at the witness, so we
 kept 64 bits. A deployment that needs the margin can choose it.

@@ -199,7 +199,7 @@ impl Fixture {
         let leaf = reading.encode_leaf(self.cell.now_ms);
         let tree = MerkleTree::from_leaf_hashes(vec![hash_leaf(&leaf)]);
         let statement = Statement::from_tree(StatementKind::Testimony, CELL, &tree);
-        let signatures = vec![self.cell.sign(CAPTURED, &statement)];
+        let signatures = vec![self.cell.sign_statement(CAPTURED, &statement)];
         Excerpt {
             statement,
             signatures,
@@ -258,7 +258,7 @@ impl Fixture {
             origin,
             attempt: 0,
             excluded_slots: 0,
-            wants_individual_shares: false,
+            requests_individual_shares: false,
             key_epoch: 0,
         };
         let (mut frame, mut frames) = ([0; MAX_FRAME_BYTES], Vec::new());

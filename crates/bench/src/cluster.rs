@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Deployment, DeploymentSpec};
 use pastnet_evidence::Registry;
 use pastnet_protocol::StationId;
@@ -16,7 +17,7 @@ use pastnet_station::report::StationReport;
 use rayon::prelude::*;
 use tempfile::TempDir;
 
-use crate::{BenchOptions, get_wall_time_ms};
+use crate::BenchOptions;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(30);

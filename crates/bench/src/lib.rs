@@ -11,10 +11,11 @@ mod traffic;
 
 use std::path::Path;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use pastnet_client::Client;
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_fleet::{Fleet, RunOptions, RunReport};
 use pastnet_station::report::ProcessUsage;
 
@@ -130,11 +131,4 @@ fn run_load(
             finished,
         })
     })
-}
-
-fn get_wall_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_millis() as u64
 }

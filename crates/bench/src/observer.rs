@@ -6,15 +6,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use pastnet_client::{Client, Query};
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Verdict;
 use pastnet_protocol::{CellId, SensorId};
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
+use crate::BenchOptions;
 use crate::latency::LatencyHistogram;
 use crate::traffic::Recorder;
-use crate::{BenchOptions, get_wall_time_ms};
 
 /// The verification deadline of the main job.
 const DEADLINE_MS: u64 = 60_000;

@@ -4,6 +4,7 @@ use anyhow::Result;
 use pastnet_evidence::{Registry, Scope, Signer, encode_records};
 use pastnet_protocol::StationId;
 use pastnet_storage::FileSystem;
+use pastnet_storage::key_files::{REGISTRY_FILE, SIGNER_FILE, get_slot_file_name};
 
 use crate::files::{Seed, encode_key};
 use crate::issuer::SensorIssuer;
@@ -26,12 +27,12 @@ impl StationKeys {
         issuer: &SensorIssuer,
         keys: &dyn FileSystem,
     ) -> Result<()> {
-        keys.replace_file("signer", &self.signer.to_bytes())?;
+        keys.replace_file(SIGNER_FILE, &self.signer.to_bytes())?;
         let mut scopes = vec![Scope::Global];
         for cell in registry.list_cells() {
             if let Some(tenure) = registry.get_tenure(cell, self.station) {
                 let secret = issuer.derive_slot_secret(registry, cell, tenure.slot)?;
-                let name = format!("slot-{cell}-{}-{}", tenure.slot, tenure.generation);
+                let name = get_slot_file_name(cell, tenure.slot, tenure.generation);
                 keys.replace_file(&name, &encode_key(&secret.0))?;
                 scopes.push(Scope::Cell(cell));
             }
@@ -39,7 +40,7 @@ impl StationKeys {
         let records = scopes
             .into_iter()
             .flat_map(|scope| registry.list_scope_records(scope));
-        Ok(keys.replace_file("registry", &encode_records(records))?)
+        Ok(keys.replace_file(REGISTRY_FILE, &encode_records(records))?)
     }
 }
 

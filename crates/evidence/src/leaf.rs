@@ -4,6 +4,7 @@
 //! integers `index delta`, `zigzag(timestamp delta of delta)`, `zigzag(received_s delta)` and
 //! `payload length`, and then the payload.
 
+use pastnet_protocol::bytes::{decode_zigzag, encode_zigzag};
 use pastnet_protocol::{MAX_PAYLOAD_BYTES, ReadingRef, SensorId};
 
 use crate::{Error, Result};
@@ -75,7 +76,7 @@ impl LeafWriter {
         } else {
             fields
                 .into_iter()
-                .for_each(|field| write_varint(&mut self.bytes, field));
+                .for_each(|field| push_varint(&mut self.bytes, field));
         }
         // A call to `memcpy` costs more than the rest of this function, and most payloads are short.
         match *reading.payload {
@@ -252,17 +253,9 @@ impl<'a> Iterator for LeafIterator<'a> {
     }
 }
 
+/// Appends `value` as an unsigned LEB128 varint.
 #[inline]
-fn encode_zigzag(value: i64) -> u64 {
-    ((value << 1) ^ (value >> 63)) as u64
-}
-
-#[inline]
-fn decode_zigzag(value: u64) -> i64 {
-    (value >> 1) as i64 ^ -((value & 1) as i64)
-}
-
-fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+pub fn push_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;

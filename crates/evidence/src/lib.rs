@@ -1,4 +1,4 @@
-//! What a reader needs to judge a reading, without IO: the registry, Merkle leaves, forward-secure
+//! What a reader needs to verify a reading, without IO: the registry, Merkle leaves, forward-secure
 //! signatures, testimony and seals, the read protocol and the verdict function.
 //!
 //! `docs/evidence-format.md` specifies the bytes.
@@ -24,7 +24,8 @@ pub use evaluate::{Evaluation, Reading, SlotListing, evaluate_sensor, reevaluate
 pub use excerpt::{Excerpt, Statement, StatementKind};
 pub use hash::{Hash, RootFingerprint};
 pub use leaf::{
-    LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, get_leaf_sensor, is_certified,
+    LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, get_leaf_sensor,
+    is_certified, push_varint,
 };
 pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
 pub use record::*;

@@ -1,12 +1,7 @@
-//! The machine's clocks, in milliseconds.
+//! The machine's monotonic clock, in milliseconds.
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
-
-/// The Unix time.
-pub(crate) fn get_wall_ms() -> u64 {
-    u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap_or(0)
-}
 
 /// The monotonic clock of all sensors in this process. It continues across runs.
 pub(crate) fn get_now() -> u64 {

@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Coverage, Deployment, create_sensor_config};
 use pastnet_evidence::Registry;
 use pastnet_protocol::SensorId;
 use pastnet_sensor::{MAX_RELAYS, Sensor, SensorConfig};
 use rayon::prelude::*;
 
-use crate::clock::get_wall_ms;
 use crate::device::Device;
 use crate::store::{StateWriter, States, Store};
 use crate::worker::{RunContext, Worker};
@@ -242,7 +242,7 @@ fn load_devices(
         .filter(|&sensor| !states.contains_key(&sensor) && !is_retired(sensor))
         .collect();
     if !new_sensors.is_empty() {
-        let (issuer, wall_ms) = (deployment.load_issuer()?, get_wall_ms());
+        let (issuer, wall_ms) = (deployment.load_issuer()?, get_wall_time_ms());
         let issue_state = |sensor| {
             Ok((
                 sensor,

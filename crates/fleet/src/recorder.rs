@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Result;
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_protocol::{Decimal, Payload};
 use pastnet_sensor::TakenReading;
 
-use crate::clock::get_wall_ms;
 use crate::device::Device;
 use crate::history::History;
 use crate::{SensorInfo, Workload};
@@ -103,7 +103,7 @@ fn record_buffered_readings(history: &mut History, device: &Device) {
             timestamp_ms: block.reading.timestamp_ms,
         };
         if !values.is_empty() {
-            history.record_taken(&device.info.name, reading, &values, get_wall_ms());
+            history.record_taken(&device.info.name, reading, &values, get_wall_time_ms());
         }
     });
 }

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, Reply, SensorId};
 use pastnet_sensor::{Error, ReplyOutcome};
 
-use crate::clock::{add_duration, get_now, get_wall_ms};
+use crate::clock::{add_duration, get_now};
 use crate::device::Device;
 use crate::radio::Radio;
 use crate::recorder::Recorder;
@@ -74,7 +75,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         context: &'a RunContext<'a>,
     ) -> Result<Self> {
         let options = context.options;
-        let (now, wall_ms) = (get_now(), get_wall_ms());
+        let (now, wall_ms) = (get_now(), get_wall_time_ms());
         let start_device = |device: &mut Device| {
             let tolerance_ms = device.sensor.config().clock_tolerance_ms;
             device.sensor.set_clock(now, wall_ms, tolerance_ms);
@@ -124,9 +125,9 @@ impl<'a, W: Workload> Worker<'a, W> {
                 let last_closing_at = self.stop_all(now)?;
                 drain_deadline = add_duration(last_closing_at, self.context.options.drain_timeout);
             }
-            self.give_turns(now)?;
-            self.persist()?;
-            self.transmit(&mut radio);
+            self.run_saturation_turns(now)?;
+            self.persist_states()?;
+            self.transmit_frames(&mut radio);
             if now >= drain_deadline {
                 break;
             }
@@ -160,7 +161,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         Duration::from_millis(wait_ms)
     }
 
-    fn touch(&mut self, position: usize) {
+    fn mark_touched(&mut self, position: usize) {
         if !std::mem::replace(&mut self.schedules[position].is_touched, true) {
             self.touched.push(position);
         }
@@ -172,7 +173,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         else {
             return;
         };
-        let (device, at_ms) = (&mut self.devices[position], get_wall_ms());
+        let (device, at_ms) = (&mut self.devices[position], get_wall_time_ms());
         let outcome = device.sensor.handle_datagram(get_now(), datagram, |index| {
             self.report.acked_count += 1;
             self.recorder.report_ack(&device.info, index, at_ms);
@@ -186,7 +187,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             ReplyOutcome::Acked | ReplyOutcome::Ignored => {}
         }
         self.update_block_count(position);
-        self.touch(position);
+        self.mark_touched(position);
     }
 
     fn update_block_count(&mut self, position: usize) {
@@ -210,7 +211,7 @@ impl<'a, W: Workload> Worker<'a, W> {
                 self.schedules[position].timer_at = u64::MAX;
                 self.perform_due_actions(position, now)?;
                 self.devices[position].sensor.handle_timeout(now);
-                self.touch(position);
+                self.mark_touched(position);
             }
         }
         Ok(())
@@ -233,10 +234,10 @@ impl<'a, W: Workload> Worker<'a, W> {
                 ) => {
                     schedule.next_action_at += interval_ms.max(1);
                     for _ in 0..reading_count {
-                        self.measure(position, now)?;
+                        self.take_reading(position, now)?;
                     }
                 }
-                _ => self.measure(position, now)?,
+                _ => self.take_reading(position, now)?,
             }
         }
         Ok(())
@@ -247,7 +248,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         !self.turns.is_empty() && self.unacked_block_count < max_block_count.max(1)
     }
 
-    fn give_turns(&mut self, now: u64) -> Result<()> {
+    fn run_saturation_turns(&mut self, now: u64) -> Result<()> {
         for _ in 0..MAX_SATURATION_BATCH {
             let Some(position) = self.has_turn().then(|| self.turns.pop_front()).flatten() else {
                 break;
@@ -258,17 +259,17 @@ impl<'a, W: Workload> Worker<'a, W> {
                     if !self.schedules[position].can_saturate(&self.devices[position]) {
                         break;
                     }
-                    self.measure(position, now)?;
+                    self.take_reading(position, now)?;
                 }
             }
             self.update_block_count(position);
-            self.touch(position);
+            self.mark_touched(position);
         }
         Ok(())
     }
 
     /// Takes one reading of the device at `position`, unless its source has ended.
-    fn measure(&mut self, position: usize, now: u64) -> Result<()> {
+    fn take_reading(&mut self, position: usize, now: u64) -> Result<()> {
         let (schedule, device) = (&self.schedules[position], &mut self.devices[position]);
         if schedule.phase != Phase::Measuring {
             return Ok(());
@@ -316,7 +317,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         if schedule.phase == Phase::Measuring {
             (schedule.phase, schedule.next_action_at) = (Phase::Stopping, closing_at);
             self.measuring_count -= 1;
-            self.touch(position);
+            self.mark_touched(position);
         }
     }
 
@@ -329,15 +330,15 @@ impl<'a, W: Workload> Worker<'a, W> {
             // A sample before the end may still wait for its tick.
             self.perform_due_actions(position, now)?;
             self.stop_device(position, now + spread_ms * position as u64 / device_count);
-            self.touch(position);
+            self.mark_touched(position);
         }
         Ok(now + spread_ms)
     }
 
-    fn persist(&mut self) -> Result<()> {
+    fn persist_states(&mut self) -> Result<()> {
         // The new states lack the acked readings, so a later run could not repeat their events.
         self.recorder.flush_history()?;
-        let at_ms = get_wall_ms();
+        let at_ms = get_wall_time_ms();
         for &position in &self.touched {
             let sensor = &mut self.devices[position].sensor;
             if sensor.needs_persist() {
@@ -348,7 +349,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         self.recorder.report_persisted(self.devices, at_ms)
     }
 
-    fn transmit(&mut self, radio: &mut Radio) {
+    fn transmit_frames(&mut self, radio: &mut Radio) {
         let mut touched = std::mem::take(&mut self.touched);
         let mut frame = [0; MAX_FRAME_BYTES];
         for position in touched.drain(..) {
@@ -363,7 +364,7 @@ impl<'a, W: Workload> Worker<'a, W> {
                 self.report.retransmission_count += u64::from(transmission.is_retransmission);
             }
             self.schedules[position].is_touched = false;
-            self.reschedule(position, now);
+            self.reschedule_device(position, now);
         }
         if self.touched.is_empty() {
             self.touched = touched;
@@ -371,7 +372,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         radio.flush_frames();
     }
 
-    fn reschedule(&mut self, position: usize, now: u64) {
+    fn reschedule_device(&mut self, position: usize, now: u64) {
         self.update_block_count(position);
         let sensor = &self.devices[position].sensor;
         let (needs_persist, is_exhausted) = (sensor.needs_persist(), sensor.is_exhausted());
@@ -384,7 +385,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             self.stop_device(position, now);
         }
         if needs_persist {
-            self.touch(position);
+            self.mark_touched(position);
         }
         if !self.schedules[position].is_waiting_for_turn
             && self.schedules[position].can_saturate(&self.devices[position])

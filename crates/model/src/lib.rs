@@ -151,8 +151,9 @@ impl CellModel {
         let is_caught_up = |slot: usize| slot != 0 || state.copied_peers.is_none();
         match action {
             Action::Vouch { slot, reading } => {
-                let rival = state.disks[slot].testimony[1 - reading];
-                let has_conflict = rival & (1 << slot) != 0 || self.is_quorum(rival);
+                let conflicting_signers = state.disks[slot].testimony[1 - reading];
+                let has_conflict =
+                    conflicting_signers & (1 << slot) != 0 || self.is_quorum(conflicting_signers);
                 require(is_caught_up(slot) && !(self.checks_conflicts && has_conflict))?;
                 state.disks[slot].testimony[reading] |= 1 << slot;
                 state.signed[reading] |= 1 << slot;

@@ -7,21 +7,13 @@ use std::sync::Arc;
 use pastnet_evidence::{Record, Signer, decode_records, get_key_period, get_period_start_ms};
 use pastnet_protocol::{CellId, SlotSecret};
 use pastnet_storage::FileSystem;
+use pastnet_storage::key_files::{REGISTRY_FILE, SIGNER_FILE, get_slot_file_name};
 use zeroize::Zeroizing;
 
 use crate::marks::{MarkFiles, Marks};
 use crate::{FatalError, Now, Result};
 
-/// The file with [`Signer::to_bytes`].
-pub const SIGNER_FILE: &str = "signer";
-/// The file with the registry records that the station was provisioned with.
-pub const REGISTRY_FILE: &str = "registry";
 const SLOT_SECRET_VERSION: u8 = 1;
-
-/// Returns the name of the file with the secret of one slot and generation.
-pub fn get_slot_file_name(cell: CellId, slot: u8, generation: u16) -> String {
-    format!("slot-{}-{slot}-{generation}", cell.0)
-}
 
 /// Parses a slot secret file: the version byte, then the secret.
 pub fn decode_slot_secret(bytes: &[u8]) -> Option<SlotSecret> {

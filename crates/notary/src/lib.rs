@@ -19,7 +19,7 @@ mod shared;
 mod status;
 mod tuning;
 
-pub use keys::{REGISTRY_FILE, SIGNER_FILE, decode_slot_secret, get_slot_file_name};
+pub use keys::decode_slot_secret;
 pub use logic::{FatalError, Input, Now, Output, StationLogic};
 pub use node::{Node, NodeConfig};
 pub use seal::get_segment_directory;

@@ -1,15 +1,7 @@
 //! Lists of byte strings that are read in place, so that a hostile list allocates nothing.
 
+use pastnet_evidence::push_varint;
 use pastnet_protocol::bytes::ByteReader;
-
-/// Appends `value` as an unsigned LEB128 varint.
-pub fn push_varint(list: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        list.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    list.push(value as u8);
-}
 
 /// Appends `item` to `list`, preceded by its length.
 pub fn push_item(list: &mut Vec<u8>, item: &[u8]) {

@@ -8,6 +8,7 @@ use pastnet_evidence::{
     Hash, Record, Registry, RootFingerprint, Scope, decode_records, encode_records,
 };
 use pastnet_protocol::{CellId, StationId};
+use pastnet_storage::key_files::REGISTRY_FILE;
 use pastnet_storage::{FileSystem, Log};
 
 use crate::keys::KeyStore;
@@ -58,7 +59,7 @@ impl Replica {
         if registry.list_cells().is_empty() {
             let reason = error.map_or("it defines no cell".to_owned(), |error| error.to_string());
             return Err(FatalError::KeyFile {
-                name: crate::REGISTRY_FILE.to_owned(),
+                name: REGISTRY_FILE.to_owned(),
                 reason,
             });
         }

@@ -14,8 +14,9 @@ use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Deployment, DeploymentSpec, SensorClass};
 use pastnet_evidence::{KEY_PERIOD_MS, LeafWriter, Signer, get_key_period, get_period_start_ms};
 use pastnet_fleet::generate_value;
-use pastnet_notary::{SIGNER_FILE, get_segment_directory};
+use pastnet_notary::get_segment_directory;
 use pastnet_protocol::{CellId, ClockError, Payload, ReadingRef, SensorId};
+use pastnet_storage::key_files::SIGNER_FILE;
 use pastnet_storage::{FileSystem, OsFileSystem, Segment, SegmentStore};
 use rayon::prelude::*;
 

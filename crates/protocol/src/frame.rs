@@ -61,7 +61,7 @@ pub struct FrameHeader {
     pub attempt: u64,
     /// Bitmap of the slots whose shares the origin must leave out.
     pub excluded_slots: u16,
-    pub wants_individual_shares: bool,
+    pub requests_individual_shares: bool,
     /// The number of rekey messages that the sensor has applied.
     pub key_epoch: u16,
 }
@@ -135,8 +135,8 @@ impl<'a> Frame<'a> {
         self.header.excluded_slots
     }
 
-    pub fn wants_individual_shares(&self) -> bool {
-        self.header.wants_individual_shares
+    pub fn requests_individual_shares(&self) -> bool {
+        self.header.requests_individual_shares
     }
 
     pub fn key_epoch(&self) -> u16 {
@@ -234,7 +234,7 @@ fn read_general_header(reader: &mut ByteReader<'_>, header: &mut FrameHeader) ->
     if flags >= wire::FLAG_ATTEMPT << 1 {
         return Err(Error::Malformed);
     }
-    header.wants_individual_shares = flags & wire::FLAG_INDIVIDUAL_SHARES != 0;
+    header.requests_individual_shares = flags & wire::FLAG_INDIVIDUAL_SHARES != 0;
     if flags & wire::FLAG_EXCLUDED_SLOTS != 0 {
         header.excluded_slots = reader.read_varint()?;
     }

@@ -35,7 +35,7 @@ impl<'a> FrameWriter<'a> {
             (wire::FLAG_ATTEMPT, header.attempt),
         ];
         let present_fields = || optional_fields.iter().filter(|(_, value)| *value != 0);
-        let mode = wire::FLAG_INDIVIDUAL_SHARES * u8::from(header.wants_individual_shares);
+        let mode = wire::FLAG_INDIVIDUAL_SHARES * u8::from(header.requests_individual_shares);
         let mut writer = ByteWriter::new(output);
         writer.write_u8(wire::encode_first_byte(Kind::GeneralFrame, header.origin));
         writer.write_bytes(&header.sensor.0.to_le_bytes());
@@ -121,7 +121,8 @@ impl<'a> FrameWriter<'a> {
     /// always the shorter one: the general header has at least 14 bytes for such a timestamp.
     fn convert_to_compact(&mut self) {
         let header = &self.header;
-        if self.block_count != 1 || header.excluded_slots != 0 || header.wants_individual_shares {
+        if self.block_count != 1 || header.excluded_slots != 0 || header.requests_individual_shares
+        {
             return;
         }
         let Some(packed) = compact::pack(&compact::Fields {

@@ -78,7 +78,7 @@ pub fn encode_ack(
         slots |= 1 << slot;
     }
     let ordered_shares = shares_by_slot.into_iter().flatten();
-    let is_individual = frame.wants_individual_shares();
+    let is_individual = frame.requests_individual_shares();
     let reply_type = if is_individual {
         TYPE_INDIVIDUAL_ACK
     } else {

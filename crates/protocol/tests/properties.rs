@@ -61,7 +61,7 @@ fn create_header_strategy() -> impl Strategy<Value = FrameHeader> {
         origin: 0,
         attempt: fields.1,
         excluded_slots: fields.2,
-        wants_individual_shares: fields.3,
+        requests_individual_shares: fields.3,
         key_epoch: fields.4,
     });
     prop_oneof![plain, general]
@@ -286,10 +286,10 @@ proptest! {
     }
 
     #[test]
-    fn acks_prove_exactly_the_valid_shares(slots: u16, corrupt_slots in prop_oneof![Just(0), any::<u16>()], wants_individual_shares: bool) {
+    fn acks_prove_exactly_the_valid_shares(slots: u16, corrupt_slots in prop_oneof![Just(0), any::<u16>()], requests_individual_shares: bool) {
         let link_keys: Vec<Key> = (0..16).map(|slot| [slot; 16]).collect();
         let mut output = [0; MAX_FRAME_BYTES];
-        let header = FrameHeader { wants_individual_shares, ..FrameHeader::default() };
+        let header = FrameHeader { requests_individual_shares, ..FrameHeader::default() };
         let encoded = FrameWriter::new(&mut output, header).finish(&LinkKey(link_keys[0]));
         let create_share = |slot: u8| {
             let stated_ms = 1_000 + u64::from(corrupt_slots >> slot & 1);
@@ -299,7 +299,7 @@ proptest! {
         let mut reply = [0; MAX_REPLY_BYTES];
         let length = encode_ack(&Frame::parse(&output[..encoded.length]).unwrap(), 1_000, &shares, &mut reply);
         let ReplyBody::Ack(ack) = Reply::parse(&reply[..length]).unwrap().body else { panic!("expected an ack") };
-        let is_provable = wants_individual_shares || slots & corrupt_slots == 0;
+        let is_provable = requests_individual_shares || slots & corrupt_slots == 0;
         let expected = if is_provable { slots & !corrupt_slots } else { 0 };
         prop_assert_eq!(ack.get_valid_slots(&link_keys, &encoded.digest), expected);
     }

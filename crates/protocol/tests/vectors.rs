@@ -103,7 +103,7 @@ fn documented_vectors_match_the_implementation() {
     let compact_frame = encode_frame(header, 1..2, &payload);
     let general_header = FrameHeader {
         attempt: 5,
-        wants_individual_shares: true,
+        requests_individual_shares: true,
         ..header
     };
     let general_frame = encode_frame(general_header, 0..2, &payload);
@@ -167,7 +167,7 @@ fn documented_vectors_match_the_implementation() {
     );
 }
 
-fn hash(secret: &[u8], purpose: u8, data: &[&[u8]]) -> [u8; 32] {
+fn hash_fields(secret: &[u8], purpose: u8, data: &[&[u8]]) -> [u8; 32] {
     let mut message = [secret, &[0; 32][secret.len()..], &[purpose], &data.concat()].concat();
     message.resize(message.len().max(64), 0);
     blake3::keyed_hash(b"pastnet radio protocol version 1", &message).into()
@@ -177,7 +177,7 @@ fn derive_chain_key(seed: &[u8], position: u32) -> Vec<u8> {
     let mut key = seed.to_vec();
     for level in (0..4u8).rev() {
         let ancestor = position >> (8 * level);
-        let step = |key: &[u8], node: u32| hash(key, 1, &[&[level], &node.to_le_bytes()]);
+        let step = |key: &[u8], node: u32| hash_fields(key, 1, &[&[level], &node.to_le_bytes()]);
         for node in ancestor & !0xff..ancestor {
             key = step(&key, node)[..16].to_vec();
         }
@@ -191,7 +191,7 @@ fn derive_chain_key(seed: &[u8], position: u32) -> Vec<u8> {
 #[test]
 fn tags_and_shares_follow_the_documented_formulas() {
     let (slot, sensor_bytes) = (5, SENSOR.0.to_le_bytes());
-    let seeds = hash(&get_secret(slot).0, 5, &[&sensor_bytes]);
+    let seeds = hash_fields(&get_secret(slot).0, 5, &[&sensor_bytes]);
     for (index, payload_length) in [
         (0, 1),
         (255, 13),
@@ -217,11 +217,11 @@ fn tags_and_shares_follow_the_documented_formulas() {
         ];
         assert_eq!(
             compute_tag(slot, &reading).to_le_bytes(),
-            hash(&keys.concat(), 2, &data)[..16]
+            hash_fields(&keys.concat(), 2, &data)[..16]
         );
     }
 
-    let link_key = &hash(&get_secret(slot).0, 6, &[&sensor_bytes])[..16];
+    let link_key = &hash_fields(&get_secret(slot).0, 6, &[&sensor_bytes])[..16];
     let frame = encode_frame(
         FrameHeader {
             sensor: SENSOR,
@@ -239,10 +239,10 @@ fn tags_and_shares_follow_the_documented_formulas() {
             .first_chunk()
             .unwrap(),
     );
-    assert_eq!(link_tag, &hash(link_key, 3, &[&digest.0])[..4]);
+    assert_eq!(link_tag, &hash_fields(link_key, 3, &[&digest.0])[..4]);
     let share = compute_share(&get_secret(slot).derive_link_key(SENSOR), &digest, 1_200);
     assert_eq!(
         share,
-        hash(link_key, 4, &[&digest.0, &1_200u64.to_le_bytes()])[..8]
+        hash_fields(link_key, 4, &[&digest.0, &1_200u64.to_le_bytes()])[..8]
     );
 }

@@ -90,7 +90,7 @@ pub(crate) struct Link {
     excluded_slots: u16,
     exclusion_s: u16,
     failure_count: u8,
-    pub wants_individual_shares: bool,
+    pub requests_individual_shares: bool,
 }
 
 impl Link {
@@ -103,7 +103,7 @@ impl Link {
             excluded_slots: 0,
             exclusion_s: 0,
             failure_count: 0,
-            wants_individual_shares: false,
+            requests_individual_shares: false,
         }
     }
 
@@ -114,7 +114,7 @@ impl Link {
     /// The slots that the next frame excludes. Individual shares are requested from all slots,
     /// because a captured relay can get honest ones excluded by corrupting their shares.
     pub fn get_excluded_slots(&self) -> u16 {
-        if self.wants_individual_shares {
+        if self.requests_individual_shares {
             0
         } else {
             self.excluded_slots
@@ -175,7 +175,7 @@ impl Link {
     /// Records a transmitted frame and sets its timeout, replacing the least useful attempt.
     pub fn start_attempt(&mut self, attempt: Attempt, config: &SensorConfig) {
         let base_ms = (2 * u32::from(self.round_trip_ms) + 200).max(MIN_TIMEOUT_MS)
-            + INDIVIDUAL_SHARES_DELAY_MS * u32::from(self.wants_individual_shares);
+            + INDIVIDUAL_SHARES_DELAY_MS * u32::from(self.requests_individual_shares);
         let timeout_ms = apply_backoff(base_ms, self.failure_count, config.get_used_relay_count());
         // The link tag is pseudorandom, which spreads the retransmissions after an outage.
         let jitter_ms = timeout_ms * u32::from(attempt.link_tag[0]) / 1024;
@@ -199,7 +199,7 @@ impl Link {
         self.router.record_timeout(attempt.route);
         self.failure_count = self.failure_count.saturating_add(1);
         // The exclusions themselves may be what denies the quorum.
-        self.wants_individual_shares |= self.excluded_slots != 0 && self.failure_count >= 2;
+        self.requests_individual_shares |= self.excluded_slots != 0 && self.failure_count >= 2;
     }
 
     /// Records the valid ack of an attempt.
@@ -215,7 +215,7 @@ impl Link {
         } else {
             ((3 * u32::from(self.round_trip_ms) + sample_ms) / 4) as u16
         };
-        self.wants_individual_shares = false;
+        self.requests_individual_shares = false;
         self.resume();
     }
 

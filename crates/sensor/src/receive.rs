@@ -61,7 +61,7 @@ impl Sensor {
         let regions = self.memory.split_mut(&layout);
         let valid_slots = ack.get_valid_slots(regions.link_keys, &attempt.digest);
         if (valid_slots.count_ones() as usize) < quorum.size() {
-            self.link.wants_individual_shares = true;
+            self.link.requests_individual_shares = true;
             // During an outage the backoff stays, or forged acks could drain the battery.
             if !self.link.is_down() {
                 self.link.fail_attempt(position);

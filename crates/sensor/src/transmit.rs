@@ -58,7 +58,7 @@ impl Sensor {
                 (false, false) => 0,
             },
             excluded_slots: self.link.get_excluded_slots(),
-            wants_individual_shares: self.link.wants_individual_shares,
+            requests_individual_shares: self.link.requests_individual_shares,
             key_epoch: self.rekey_chain.key_epoch,
         };
         let mut writer = FrameWriter::new(output, header);

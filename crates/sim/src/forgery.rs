@@ -87,7 +87,7 @@ pub fn encode_frames(
         origin,
         attempt: 0,
         excluded_slots: 0,
-        wants_individual_shares: false,
+        requests_individual_shares: false,
         key_epoch,
     };
     let mut frames = Vec::new();

@@ -1,7 +1,8 @@
 //! Uses transparent huge pages only once a station's heap is large.
 //!
-//! The allocator asks for them from the start, so the binary disallows them first of all. They add 12 MB to a station at the normal load, and
-//! save a tenth of the CPU time at saturation. See `journal/runtime.md`.
+//! The allocator requests them from its first allocation, so the binary disables them at start-up.
+//! They add 12 MB to a station at the normal load, and save a tenth of the CPU time at saturation.
+//! See `journal/runtime.md`.
 
 use std::time::{Duration, Instant};
 

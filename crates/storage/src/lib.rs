@@ -4,6 +4,7 @@
 //! on the fault-injecting [`MemoryFileSystem`]. `docs/storage.md` specifies the formats.
 
 mod file_system;
+pub mod key_files;
 mod log;
 mod segment;
 mod store;

@@ -85,7 +85,7 @@ pub fn evaluate_sensor(
 ) -> Evaluation {
     let claims = Claims::collect(registry, range, listings, excerpts);
     let undelivered_slots = find_undelivered_slots(&claims, excerpts);
-    judge_claims(registry, range, &claims, undelivered_slots)
+    evaluate_claims(registry, range, &claims, undelivered_slots)
 }
 
 /// Evaluates under a newer `registry` the listings that all counted under an older one. Evidence
@@ -96,7 +96,7 @@ pub fn reevaluate_sensor(
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
-    judge_claims(
+    evaluate_claims(
         registry,
         range,
         &Claims::collect(registry, range, listings, excerpts),
@@ -133,7 +133,7 @@ fn find_undelivered_slots(claims: &Claims<'_>, excerpts: &[&VerifiedExcerpt]) ->
     slots.into_iter().collect()
 }
 
-fn judge_claims(
+fn evaluate_claims(
     registry: &Registry,
     range: SensorRange,
     claims: &Claims<'_>,
@@ -161,7 +161,7 @@ fn judge_claims(
     let list_facts = || {
         claims
             .list_groups()
-            .filter_map(|group| Some((group, gather_facts(claims, group, ignored_slots)?)))
+            .filter_map(|group| Some((group, collect_facts(claims, group, ignored_slots)?)))
     };
 
     let mut readings = Vec::with_capacity(claims.list_groups().count());
@@ -206,7 +206,7 @@ fn judge_claims(
 /// Returns the facts about the reading that all of `group` claim, or `None` if no seal,
 /// certificate or listing outside `ignored_slots` holds it.
 #[inline]
-fn gather_facts(claims: &Claims<'_>, group: &[Claim<'_>], ignored_slots: &[u8]) -> Option<Facts> {
+fn collect_facts(claims: &Claims<'_>, group: &[Claim<'_>], ignored_slots: &[u8]) -> Option<Facts> {
     let proof = Proof::assess(claims, group);
     let mut facts = Facts {
         timestamp_ms: group[0].reading.timestamp_ms,

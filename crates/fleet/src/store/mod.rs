@@ -52,7 +52,7 @@ pub(crate) struct StateWriter<'a> {
 }
 
 enum Destination<'a> {
-    Nowhere,
+    Discard,
     Log(StateLog),
     /// One file for each of the worker's devices, in their order.
     Files(Vec<&'a mut StateFile>),
@@ -260,13 +260,13 @@ impl<'a> StateWriter<'a> {
 
     /// A writer that discards the states.
     pub fn new_volatile() -> Self {
-        Self::new(Destination::Nowhere)
+        Self::new(Destination::Discard)
     }
 
     /// Writes the state of the worker's device at `position`. It is durable after [`Self::commit`].
     pub fn save(&mut self, position: usize, sensor: &mut Sensor) -> Result<()> {
         match &mut self.destination {
-            Destination::Nowhere => {
+            Destination::Discard => {
                 sensor.skip_persist();
                 Ok(())
             }
@@ -285,7 +285,7 @@ impl<'a> StateWriter<'a> {
     pub fn commit(&mut self) -> Result<()> {
         match &mut self.destination {
             Destination::Log(log) => log.commit(),
-            Destination::Nowhere | Destination::Files(_) => Ok(()),
+            Destination::Discard | Destination::Files(_) => Ok(()),
         }
     }
 
@@ -313,7 +313,7 @@ impl<'a> StateWriter<'a> {
     fn rotate(&mut self) -> Result<()> {
         match &mut self.destination {
             Destination::Log(log) => log.rotate(),
-            Destination::Nowhere | Destination::Files(_) => Ok(()),
+            Destination::Discard | Destination::Files(_) => Ok(()),
         }
     }
 
@@ -325,7 +325,7 @@ impl<'a> StateWriter<'a> {
         self.save_all(devices)?;
         match &mut self.destination {
             Destination::Log(log) => log.remove_older_files(),
-            Destination::Nowhere | Destination::Files(_) => Ok(()),
+            Destination::Discard | Destination::Files(_) => Ok(()),
         }
     }
 }

@@ -86,8 +86,9 @@ impl Ledger {
         }
         match gap {
             Some(position) => self.insert_blocks(number, position, blocks, monotonic_ms),
-            None => (blocks.drain(..))
-                .for_each(|block| self.store_rival(number, block, max_per_index, monotonic_ms)),
+            None => (blocks.drain(..)).for_each(|block| {
+                self.store_alternative(number, block, max_per_index, monotonic_ms)
+            }),
         }
         self.queue_series(number);
     }
@@ -117,14 +118,14 @@ impl Ledger {
     ) -> Admission {
         let series = &self.series[number];
         let mut supplier = None;
-        // Blocks without rivals all have the outcome of the first.
+        // Blocks at unused indices all have the outcome of the first.
         for block in &blocks[..if fills_gap { 1 } else { blocks.len() }] {
-            let rivals = match fills_gap {
+            let index_rows = match fills_gap {
                 true => &[],
                 false => series.get_rows(block.index, block.index),
             };
-            let has_capacity = has_index_capacity(rivals, block.supplier, max_per_index);
-            match rivals.iter().find(|row| is_same_block(row, block)) {
+            let has_capacity = has_index_capacity(index_rows, block.supplier, max_per_index);
+            match index_rows.iter().find(|row| is_same_block(row, block)) {
                 Some(row) if !(has_capacity && is_upgrade(row, block)) => {}
                 None if !has_capacity => return Admission::Refused,
                 _ => supplier = Some(block.supplier),
@@ -145,7 +146,7 @@ impl Ledger {
     }
 
     /// Stores a block whose index may have rows already.
-    fn store_rival(
+    fn store_alternative(
         &mut self,
         number: usize,
         mut block: Row,
@@ -156,10 +157,13 @@ impl Ledger {
         let position = match series.find_reading(block.reading()) {
             Err(position) => position,
             Ok(first) => {
-                let rivals = series.find_range(block.index, block.index);
-                let has_capacity =
-                    has_index_capacity(&series.rows[rivals.clone()], block.supplier, max_per_index);
-                let same_block = rivals
+                let positions = series.find_range(block.index, block.index);
+                let has_capacity = has_index_capacity(
+                    &series.rows[positions.clone()],
+                    block.supplier,
+                    max_per_index,
+                );
+                let same_block = positions
                     .into_iter()
                     .find(|position| is_same_block(&series.rows[*position], &block));
                 if same_block.is_none() && series.rows[first].has(flag::HAS_WITNESSES) {
@@ -203,8 +207,12 @@ impl Series {
     }
 }
 
-fn has_index_capacity(rivals: &[Row], supplier: Supplier, max_per_index: usize) -> bool {
-    rivals.iter().filter(|row| row.supplier == supplier).count() < max_per_index
+fn has_index_capacity(index_rows: &[Row], supplier: Supplier, max_per_index: usize) -> bool {
+    index_rows
+        .iter()
+        .filter(|row| row.supplier == supplier)
+        .count()
+        < max_per_index
 }
 
 /// Returns true if `row` holds all that `block` does. A reading without witnesses matches any.

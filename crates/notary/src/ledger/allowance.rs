@@ -1,4 +1,4 @@
-//! Bounds the unsupported candidates of each supplier, so that one peer's junk displaces no other's block.
+//! Bounds the unsupported candidates of each supplier, so that one peer's forgeries displace no other's block.
 
 use pastnet_protocol::MAX_SLOTS;
 
@@ -10,7 +10,7 @@ const RESERVED_PER_SENSOR: u32 = 32;
 const MAX_PER_SENSOR: u32 = 1024;
 /// Candidates per origin beyond which only the reserved allowance remains.
 const MAX_PER_ORIGIN: u32 = 32_768;
-/// Candidates per peer from repair. An honest peer may pass on the junk of several origins.
+/// Candidates per peer from repair. An honest peer may pass on the forged blocks of several origins.
 const MAX_PER_REPAIR_PEER: u32 = 8 * MAX_PER_ORIGIN;
 /// Readings per signer that fewer than `k + 1` slots attest, plus its repeated testimony.
 const MAX_PER_SIGNER: u32 = 8 * MAX_PER_ORIGIN;

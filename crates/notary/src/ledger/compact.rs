@@ -4,14 +4,13 @@
 //! indices with one delay: `count, index gap, zigzag(received_s - timestamp_ms / 1000)`, all
 //! varints. A count of 0 ends the leaf.
 
-use pastnet_evidence::{LeafRef, is_certified};
+use pastnet_evidence::{LeafRef, is_certified, push_varint};
 use pastnet_protocol::ReadingRef;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 
 use super::resolved::{Entry, MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use super::row::{Row, flag};
 use super::{Ledger, Visit};
-use crate::packed::push_varint;
 
 struct Run {
     first_index: u64,

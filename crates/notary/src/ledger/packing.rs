@@ -6,21 +6,21 @@
 
 use std::borrow::Cow;
 
-use pastnet_evidence::{LeafRef, LeafWriter};
+use pastnet_evidence::{LeafRef, LeafWriter, push_varint};
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 use pastnet_protocol::{Quorum, SensorId};
 
 use super::Rules;
 use super::row::{Row, Supplier, flag, iterate_slots};
 use super::series::Series;
-use crate::packed::{iterate_items, push_item, push_varint};
+use crate::packed::{iterate_items, push_item};
 
 /// The span of timestamps between two attempts to pack one sensor's rows, in packing ages.
 const PACKING_INTERVAL_AGES: u64 = 3;
 const MIN_CHUNK_ROWS: usize = 4;
 const MAX_CHUNK_ROWS: usize = 256;
 
-/// Certified rows with consecutive indices and no rivals.
+/// Certified rows with consecutive indices and one candidate per index.
 #[derive(Clone)]
 pub struct Chunk {
     first_index: u32,
@@ -158,24 +158,24 @@ impl Series {
     }
 
     fn pack_rows(&mut self, quorum: Quorum, aged_until_ms: u64) {
-        let is_packable = |rivals: &[Row]| matches!(rivals, [row] if row.is_certified(quorum) && !row.has(flag::CHARGED) && row.timestamp_ms <= aged_until_ms);
+        let is_packable = |index_rows: &[Row]| matches!(index_rows, [row] if row.is_certified(quorum) && !row.has(flag::CHARGED) && row.timestamp_ms <= aged_until_ms);
         // These rows at each end of a run complete the windows, and bound the timestamps, of its neighbours.
         let edge_length = usize::from(self.layout.window_length - 1).max(1);
         let mut runs: Vec<std::ops::Range<usize>> = Vec::new();
         let mut position = 0;
-        for rivals in self.rows.chunk_by(|left, right| left.index == right.index) {
-            if is_packable(rivals) {
+        for index_rows in self.rows.chunk_by(|left, right| left.index == right.index) {
+            if is_packable(index_rows) {
                 match runs.last_mut() {
                     Some(run)
                         if run.end == position
-                            && self.rows[position - 1].index + 1 == rivals[0].index =>
+                            && self.rows[position - 1].index + 1 == index_rows[0].index =>
                     {
                         run.end += 1
                     }
                     _ => runs.push(position..position + 1),
                 }
             }
-            position += rivals.len();
+            position += index_rows.len();
         }
         let chunk_count = self.chunks.len();
         let mut new_chunks = Vec::new();

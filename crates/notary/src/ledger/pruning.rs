@@ -255,7 +255,7 @@ fn is_prunable(series: &Series, row: &Row) -> bool {
             .is_some_and(|range| !range.is_near_edge(row.index, series.layout.window_length))
 }
 
-/// Junk can carry any timestamp, so a row without a vouch also expires by its storage time.
+/// A forged block can carry any timestamp, so a row without a vouch also expires by its storage time.
 /// The rows of a sensor's last windows stay, because it may resume and complete them.
 fn is_expired(
     series: &Series,

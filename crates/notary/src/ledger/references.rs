@@ -2,9 +2,8 @@
 //!
 //! An hour adds about 840 references per sensor, so they are delta-coded, to 2 bytes each.
 
+use pastnet_evidence::push_varint;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
-
-use crate::packed::push_varint;
 
 /// An index span below this value shares a varint with the first index.
 const INLINE_SPAN_LIMIT: u64 = 7;

@@ -91,19 +91,19 @@ impl Ledger {
     }
 
     /// Returns the rows in `range` that came from an origin or are vouched for, certified or
-    /// sealed. Passing on what other peers offered would multiply their junk.
+    /// sealed. Passing on what other peers offered would multiply their forged blocks.
     pub fn list_offers(&self, range: IndexRange) -> Vec<&Row> {
         let Some(series) = self.get_series(range.sensor) else {
             return Vec::new();
         };
         let mut offers = Vec::new();
-        for rivals in series
+        for index_rows in series
             .get_rows(range.first_index, range.last_index)
             .chunk_by(|left, right| left.index == right.index)
         {
-            let fixed = rivals.iter().find(|row| self.rules.is_fixed(row));
+            let fixed = index_rows.iter().find(|row| self.rules.is_fixed(row));
             let start = offers.len();
-            offers.extend(rivals.iter().filter(|row| {
+            offers.extend(index_rows.iter().filter(|row| {
                 matches!(row.supplier, Supplier::Origin(_))
                     && fixed.is_none_or(|fixed| fixed.reading() == row.reading())
             }));
@@ -137,7 +137,7 @@ impl Ledger {
 /// Returns true if every index in `rows` has a certified or sealed reading.
 fn is_settled(rows: &[Row], rules: &Rules) -> bool {
     rows.chunk_by(|left, right| left.index == right.index)
-        .all(|rivals| rivals.iter().any(|row| row.is_settled(rules.quorum)))
+        .all(|index_rows| index_rows.iter().any(|row| row.is_settled(rules.quorum)))
 }
 
 /// Returns the first missing index if the window lacks only blocks that the sensor has apparently not sent yet.

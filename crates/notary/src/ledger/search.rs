@@ -61,7 +61,7 @@ mod tests {
     }
 
     #[test]
-    fn searches_the_longest_window_with_the_junk_of_two_notaries() {
+    fn searches_the_longest_window_with_the_forgeries_of_two_notaries() {
         assert!(find_zero_sum(&vec![vec![0; 19]; 8]).is_some());
     }
 

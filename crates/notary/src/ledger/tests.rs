@@ -216,9 +216,9 @@ fn window_waits_for_the_clock_but_not_for_a_far_future_timestamp() {
 }
 
 #[test]
-fn junk_exhausts_only_its_own_origins_allowance() {
+fn forged_blocks_exhaust_only_their_origins_allowance() {
     let mut ledger = create_started_ledger();
-    let mut admit_junk = |index: u32| {
+    let mut admit_forged_block = |index: u32| {
         let reading = ReadingRef {
             index: 1000 + 3 * index,
             timestamp_ms: START_MS,
@@ -232,11 +232,11 @@ fn junk_exhausts_only_its_own_origins_allowance() {
     };
     assert_eq!(
         (0..2000)
-            .filter(|index| admit_junk(*index) == Admission::Stored)
+            .filter(|index| admit_forged_block(*index) == Admission::Stored)
             .count(),
         1024
     );
-    assert_eq!(admit_junk(0), Admission::Duplicate);
+    assert_eq!(admit_forged_block(0), Admission::Duplicate);
     deliver_promptly(&mut ledger, 1..=3);
     assert_eq!(take_vouches(&mut ledger).len(), 3);
 }
@@ -255,8 +255,8 @@ fn equivocating_testimony_does_not_exhaust_the_window_search() {
         stored_s: 0,
     };
     for number in 0..300 {
-        let junk = [1, 2, 3].map(|index| (index, get_sample(index).1, 2 + i64::from(number)));
-        let testimony = encode_leaf(&create_window(&junk, 6), 100);
+        let forged = [1, 2, 3].map(|index| (index, get_sample(index).1, 2 + i64::from(number)));
+        let testimony = encode_leaf(&create_window(&forged, 6), 100);
         ledger.apply_leaves(
             &[LeafRef::parse(&testimony).unwrap()],
             &attester,

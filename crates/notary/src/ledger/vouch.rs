@@ -90,8 +90,9 @@ impl Ledger {
         if run.is_none() && !window.is_covered_by(rows) {
             return Outcome::AwaitingBlocks;
         }
-        // A deferred window is evaluated every second, so these tests precede the hashing. Rivals
-        // are searched at once, or junk with ever later timestamps could defer a genuine window.
+        // A deferred window is evaluated every second, so these tests precede the hashing. An
+        // index with several candidates is searched at once, or forged blocks with ever later
+        // timestamps could defer a genuine window.
         let is_imminent = |row: &Row| {
             (wall_ms + 1..=wall_ms + rules.clock_tolerance_ms).contains(&row.timestamp_ms)
         };
@@ -177,7 +178,7 @@ fn is_dated_by(row: &Row, received_s: u32, rules: &Rules) -> bool {
 }
 
 /// Returns true if the readings at `positions` keep one reading per index and ordered timestamps,
-/// together with every fixed row and closed range. Rivals at their own indices are not fixed.
+/// together with every fixed row and closed range. Other candidates at their indices are not fixed.
 fn is_consistent(series: &Series, positions: &[usize], rules: &Rules) -> bool {
     let (Some(&first), Some(&last)) = (positions.first(), positions.last()) else {
         return false;

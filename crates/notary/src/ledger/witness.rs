@@ -110,7 +110,7 @@ fn follows(row: &Row, next: &Row) -> bool {
 }
 
 /// Returns the positions of the rows of `window` if it has one per index, with timestamps that
-/// ascend to at most `wall_ms`. `hint` is a likely position of the first, which follows no rival.
+/// ascend to at most `wall_ms`. `hint` is a likely position of the first, which follows no row of its index.
 fn find_plain_rows(
     series: &Series,
     window: &OpenWindow,
@@ -178,12 +178,12 @@ pub(super) fn search_window(
     let mut cursor = series.cursors.find_nearest(&first_reading, secret, sensor);
     let mut groups: Vec<Vec<(usize, u128)>> = Vec::new();
     let mut positions = range.start..range.start;
-    for rivals in series.rows[range].chunk_by(|left, right| left.index == right.index) {
-        positions = positions.end..positions.end + rivals.len();
-        let has_fixed = rivals.iter().any(|row| rules.is_fixed(row));
+    for index_rows in series.rows[range].chunk_by(|left, right| left.index == right.index) {
+        positions = positions.end..positions.end + index_rows.len();
+        let has_fixed = index_rows.iter().any(|row| rules.is_fixed(row));
         // Testimony has no limit per index, so a signer that equivocates could exhaust the search.
         let mut testimony_counts = [0_usize; MAX_SLOTS];
-        rivals
+        index_rows
             .iter()
             .filter_map(get_sole_signer)
             .for_each(|slot| testimony_counts[slot] += 1);
@@ -191,7 +191,7 @@ pub(super) fn search_window(
             true => rules.is_fixed(row),
             false => get_sole_signer(row).is_none_or(|slot| testimony_counts[slot] == 1),
         };
-        let candidates = rivals
+        let candidates = index_rows
             .iter()
             .zip(positions.clone())
             .filter(|(row, _)| !row.has(flag::VARIANT) && is_candidate(row));

@@ -4,6 +4,7 @@ mod catch_up;
 mod checkpoint;
 mod clock;
 mod evidence;
+mod evidence_table;
 mod exchange;
 mod fence;
 mod origin;
@@ -26,7 +27,7 @@ use pastnet_storage::Log;
 
 use self::catch_up::CatchUp;
 use self::clock::ClockSamples;
-use self::evidence::EvidenceTable;
+use self::evidence_table::EvidenceTable;
 use self::exchange::Exchange;
 use self::fence::Fence;
 use self::origin::Origin;

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use pastnet_protocol::{
-    Frame, MAX_FRAME_BYTES, MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share,
-    StationId, encode_ack,
+    Frame, MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, StationId,
+    encode_ack,
 };
 use smallvec::SmallVec;
 
@@ -147,10 +147,7 @@ impl Notary {
         if !self.rekeys.has_own_keys(frame) {
             return;
         }
-        if frame.origin() != self.slot
-            || frame.as_bytes().len() > MAX_FRAME_BYTES
-            || !frame.verify_link_tag(&series.link_key)
-        {
+        if frame.origin() != self.slot || !frame.verify_link_tag(&series.link_key) {
             return shared.outbox.send(relay, &PeerMessage::Rejected { token });
         }
         let (origin, tuning, now) = (&mut self.origin, &shared.tuning, shared.now);
@@ -302,7 +299,7 @@ impl Notary {
                 .filter_map(|(slot, shares)| Some((*slot, shares[frame_position]?)))
                 .collect();
             let is_included = |(slot, _): &(u8, Share)| frame.excluded_slots() & (1 << slot) == 0;
-            if frame.wants_individual_shares() {
+            if frame.requests_individual_shares() {
                 if !is_wait_over {
                     continue;
                 }

@@ -2,8 +2,7 @@
 
 use pastnet_evidence::LeafRef;
 use pastnet_protocol::{
-    Frame, FrameDigest, MAX_FRAME_BYTES, MAX_SLOTS, Share, WindowLayout, compute_digests,
-    compute_shares,
+    Frame, FrameDigest, MAX_SLOTS, Share, WindowLayout, compute_digests, compute_shares,
 };
 
 use super::origin::MAX_BATCH_FRAMES;
@@ -68,9 +67,9 @@ impl Notary {
         let agrees_on_time =
             stated_time_ms.abs_diff(shared.now.wall_ms) <= self.ledger.rules.clock_tolerance_ms;
         let parse_frame = |bytes| {
-            Frame::parse(bytes).ok().filter(|frame| {
-                frame.as_bytes().len() <= MAX_FRAME_BYTES && frame.origin() == origin
-            })
+            Frame::parse(bytes)
+                .ok()
+                .filter(|frame| frame.origin() == origin)
         };
         let parsed: Vec<Option<Frame<'_>>> = iterate_items(frames).map(parse_frame).collect();
         let get_visit = |position: usize| {

@@ -1,6 +1,6 @@
 //! Forwards radio frames to their origins and replies back, and spools what no quorum can save.
 //!
-//! A relay holds no key of a sensor, so it cannot tell genuine frames from junk.
+//! A relay holds no key of a sensor, so it cannot tell genuine frames from forged ones.
 
 mod spool;
 
@@ -89,9 +89,7 @@ impl Relay {
     }
 
     pub fn handle_datagram(&mut self, shared: &mut Shared, address: SocketAddr, datagram: &[u8]) {
-        let frame = Some(datagram)
-            .filter(|datagram| datagram.len() <= MAX_FRAME_BYTES)
-            .and_then(|datagram| Frame::parse(datagram).ok());
+        let frame = Frame::parse(datagram).ok();
         let Some((frame, origin)) = frame.and_then(|frame| {
             find_origin(shared, get_destination(&frame)).map(|origin| (frame, origin))
         }) else {

@@ -138,12 +138,12 @@ impl Spool {
     /// Rewrites the log without the settled frames if they dominate it and none is in flight.
     pub fn compact(&mut self) -> Result<()> {
         let live_bytes = self.frame_bytes + 16 * self.frame_count as u64;
-        let garbage_limit = if self.frame_count == 0 {
+        let max_log_bytes = if self.frame_count == 0 {
             4096
         } else {
             2 * live_bytes + MAX_GARBAGE_BYTES
         };
-        if self.log.size_bytes() <= garbage_limit
+        if self.log.size_bytes() <= max_log_bytes
             || self.queues.values().any(|queue| queue.in_flight_count > 0)
         {
             return Ok(());

@@ -57,7 +57,7 @@ impl Notary {
         signature
     }
 
-    pub(super) fn endorse(&self, shared: &mut Shared, proposal: &mut Proposal) {
+    pub(super) fn endorse_proposal(&self, shared: &mut Shared, proposal: &mut Proposal) {
         proposal
             .signatures
             .push(self.sign_seal(shared, &proposal.statement));

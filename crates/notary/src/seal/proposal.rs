@@ -167,7 +167,7 @@ impl Notary {
         );
         proposal.is_sufficient = is_sufficient;
         self.broadcast_seal_message(shared, SealMessage::Propose { segment: bytes });
-        self.endorse(shared, &mut proposal);
+        self.endorse_proposal(shared, &mut proposal);
         self.sealer.get_slot(self.slot).proposal = Some(proposal);
         Ok(())
     }
@@ -242,8 +242,8 @@ impl Notary {
         let is_due =
             |proposal: &mut Proposal| proposal.check_ms.is_some_and(|check_ms| check_ms <= now_ms);
         if let Some(mut proposal) = self.sealer.get_slot(slot).proposal.take_if(is_due) {
-            match self.judge_proposal(shared, slot, &mut proposal)? {
-                Decision::Sign => self.endorse(shared, &mut proposal),
+            match self.evaluate_proposal(shared, slot, &mut proposal)? {
+                Decision::Sign => self.endorse_proposal(shared, &mut proposal),
                 Decision::Retry => {
                     proposal.check_ms = Some(now_ms + (now_ms - proposal.received_ms) / 4)
                 }
@@ -254,7 +254,7 @@ impl Notary {
         self.complete_if_fully_signed(shared, slot)
     }
 
-    fn judge_proposal(
+    fn evaluate_proposal(
         &mut self,
         shared: &mut Shared,
         slot: u8,

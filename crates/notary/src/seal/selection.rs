@@ -1,4 +1,4 @@
-//! Which readings go into a segment, and how a signer judges another notary's choice.
+//! Which readings go into a segment, and how a signer checks another notary's choice.
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{LeafRef, LeafWriter};

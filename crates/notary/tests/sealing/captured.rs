@@ -18,7 +18,7 @@ const CAPTURED: usize = 6;
 pub const MISSING_VALUE: &[u8] = &[0x5c];
 
 /// Returns testimony of the station at `signer` for readings that the sensor never took.
-pub fn sign_junk(
+pub fn sign_forged_readings(
     cell: &TestCell,
     signer: usize,
     indices: Range<u32>,
@@ -70,7 +70,7 @@ fn excerpts_beyond_the_signers_allowance_are_not_logged() {
     // Each excerpt lowers the signer's time for the same rows, so each changes the ledger.
     let offer_lower_time = |cell: &mut TestCell, step: u32| {
         let now_ms = std::mem::replace(&mut cell.now_ms, signed_at_ms);
-        let excerpt = sign_junk(cell, CAPTURED, 1000..4000, MISSING_VALUE, 1000 - step);
+        let excerpt = sign_forged_readings(cell, CAPTURED, 1000..4000, MISSING_VALUE, 1000 - step);
         cell.now_ms = now_ms;
         offer_excerpt(cell, excerpt);
         cell.run_for(100);
@@ -90,9 +90,16 @@ fn unusable_excerpt_does_not_void_a_write_back() {
     cell.is_sampling = false;
     cell.run_for(3000);
     let received_s = (cell.now_ms / 1000) as u32;
-    let mut excerpts = vec![sign_junk(&cell, CAPTURED, 9..10, &[0xff], received_s)];
-    excerpts
-        .extend((1..=5).map(|signer| sign_junk(&cell, signer, 9..10, MISSING_VALUE, received_s)));
+    let mut excerpts = vec![sign_forged_readings(
+        &cell,
+        CAPTURED,
+        9..10,
+        &[0xff],
+        received_s,
+    )];
+    excerpts.extend(
+        (1..=5).map(|signer| sign_forged_readings(&cell, signer, 9..10, MISSING_VALUE, received_s)),
+    );
     assert_eq!(
         cell.send_request(
             HONEST,

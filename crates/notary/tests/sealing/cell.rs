@@ -12,11 +12,11 @@ use pastnet_evidence::{
 };
 use pastnet_notary::message::{CellMessage, PeerMessage, SealMessage};
 use pastnet_notary::{
-    Input, Node, NodeConfig, Now, Output, SIGNER_FILE, SlotStatus, StationLogic, Tuning,
-    get_segment_directory,
+    Input, Node, NodeConfig, Now, Output, SlotStatus, StationLogic, Tuning, get_segment_directory,
 };
 use pastnet_protocol::{CellId, Decimal, MAX_FRAME_BYTES, SensorId, StationId};
 use pastnet_sensor::Sensor;
+use pastnet_storage::key_files::SIGNER_FILE;
 use pastnet_storage::{FileSystem, MemoryFileSystem, SegmentStore};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -144,7 +144,7 @@ impl TestCell {
     }
 
     /// Delivers `message` as if the station at `sender` had sent it.
-    pub fn inject(&mut self, sender: usize, receiver: usize, message: SealMessage) {
+    pub fn inject_message(&mut self, sender: usize, receiver: usize, message: SealMessage) {
         self.inject_cell_message(sender, receiver, CellMessage::Seal(message));
     }
 
@@ -187,7 +187,7 @@ impl TestCell {
     }
 
     /// Signs with the present key of a station, as its captor could.
-    pub fn sign(&self, position: usize, statement: &Statement) -> Signature {
+    pub fn sign_statement(&self, position: usize, statement: &Statement) -> Signature {
         let signer = Signer::from_bytes(
             &self.stations[position]
                 .keys
@@ -205,7 +205,7 @@ impl TestCell {
         let statement = Statement::from_tree(StatementKind::Testimony, CELL, &tree);
         Excerpt {
             statement,
-            signatures: vec![self.sign(signer, &statement)],
+            signatures: vec![self.sign_statement(signer, &statement)],
             leaf_index: 0,
             leaf,
             proof: Vec::new(),

@@ -82,10 +82,10 @@ fn intercept_proposal(cell: &mut TestCell, proposer: usize) -> Vec<Vec<u8>> {
 }
 
 /// Proposes `leaves` to all from the stations at `hostile`, who also sign them.
-fn propose(cell: &mut TestCell, hostile: &[usize], leaves: &[Vec<u8>]) -> SegmentId {
+fn propose_seal(cell: &mut TestCell, hostile: &[usize], leaves: &[Vec<u8>]) -> SegmentId {
     let segment = Segment::build(CELL, leaves).unwrap();
     for receiver in (0..STATION_COUNT).filter(|position| !hostile.contains(position)) {
-        cell.inject(
+        cell.inject_message(
             hostile[0],
             receiver,
             SealMessage::Propose {
@@ -93,8 +93,8 @@ fn propose(cell: &mut TestCell, hostile: &[usize], leaves: &[Vec<u8>]) -> Segmen
             },
         );
         for &signer in hostile {
-            let signature = cell.sign(signer, &segment.statement());
-            cell.inject(
+            let signature = cell.sign_statement(signer, &segment.statement());
+            cell.inject_message(
                 signer,
                 receiver,
                 SealMessage::Endorse {
@@ -268,7 +268,7 @@ fn false_backdated_and_fragmentary_proposals_are_refused() {
         let mut cell = start_cell();
         let mut leaves = intercept_proposal(&mut cell, 2);
         forge.inspect(|forge| forge(&mut leaves));
-        let id = propose(&mut cell, &[2, 5], &leaves);
+        let id = propose_seal(&mut cell, &[2, 5], &leaves);
         assert_all_sealed(&mut cell, [0, 1, 3, 4, 6]);
         assert_eq!(
             cell.list_segments(0).contains(&id),
@@ -291,7 +291,7 @@ fn reading_sealed_with_a_late_time_is_sealed_again_with_the_earliest() {
     edit_first_leaf(&mut leaves, |position, _, received_s| {
         *received_s += 500 * u32::from(position == 0)
     });
-    propose(&mut cell, &[2, 5], &leaves);
+    propose_seal(&mut cell, &[2, 5], &leaves);
     // A notary that knows the reading only from the first seal must get the certificate to sign.
     cell.run_for(1000);
     cell.stations[0].data.erase();
@@ -340,7 +340,7 @@ fn announced_segment_without_a_quorum_of_signatures_is_not_stored() {
     let mut cell = start_cell();
     let mut segment = Segment::build(CELL, &intercept_proposal(&mut cell, 2)[..1]).unwrap();
     let mut signatures: Vec<_> = [0, 1, 2, 3, 3, 4]
-        .map(|position| cell.sign(position, &segment.statement()))
+        .map(|position| cell.sign_statement(position, &segment.statement()))
         .into();
     signatures[5].bytes[0] ^= 1;
     segment.set_signatures(signatures);
@@ -351,7 +351,7 @@ fn announced_segment_without_a_quorum_of_signatures_is_not_stored() {
             && matches!(message, CellMessage::Seal(SealMessage::GetSegment { id }) if *id == segment_id);
         sender != 2 || !matches!(message, CellMessage::Seal(SealMessage::Segment { .. }))
     });
-    cell.inject(2, 0, SealMessage::Announce { id: segment.id() });
+    cell.inject_message(2, 0, SealMessage::Announce { id: segment.id() });
     // The request is sent by the first maintenance, which runs each second, after 1.5 s.
     for _ in 0..27 {
         if !*is_requested.borrow() {
@@ -359,7 +359,7 @@ fn announced_segment_without_a_quorum_of_signatures_is_not_stored() {
         }
     }
     assert!(*is_requested.borrow(), "the segment was not requested");
-    cell.inject(
+    cell.inject_message(
         2,
         0,
         SealMessage::Segment {

@@ -11,7 +11,7 @@ use pastnet_notary::message::CellMessage;
 use pastnet_protocol::StationId;
 use pastnet_storage::{FileSystem, MemoryFileSystem};
 
-use crate::captured::{MISSING_VALUE, SENSOR, sign_junk};
+use crate::captured::{MISSING_VALUE, SENSOR, sign_forged_readings};
 use crate::cell::{CELL, STATION_COUNT, TestCell};
 use crate::{INTERVAL_MS, STATEMENTS_FILE, start_cell};
 
@@ -57,7 +57,9 @@ fn list_final_roots(cell: &mut TestCell, position: usize) -> Result<BTreeSet<Has
 fn create_certificate(cell: &TestCell, index: u32) -> Vec<Excerpt> {
     let received_s = (cell.now_ms / 1000) as u32;
     (2..=RETIRING)
-        .map(|signer| sign_junk(cell, signer, index..index + 1, MISSING_VALUE, received_s))
+        .map(|signer| {
+            sign_forged_readings(cell, signer, index..index + 1, MISSING_VALUE, received_s)
+        })
         .collect()
 }
 

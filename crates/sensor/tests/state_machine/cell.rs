@@ -100,7 +100,7 @@ impl MockCell {
         if shares.len() < self.config.quorum.size() {
             return None;
         }
-        if !frame.wants_individual_shares() {
+        if !frame.requests_individual_shares() {
             shares[1..].sort_by_key(|(slot, _)| self.slow_slots >> slot & 1);
             shares.truncate(self.config.quorum.size());
         }

@@ -135,7 +135,7 @@ fn acks_collected_in_advance_do_not_move_the_clock_back() {
         let ack = harness
             .cell
             .handle_frame(harness.wall_ms - age_ms, harness.frames.last().unwrap());
-        assert_eq!(harness.deliver(&ack.unwrap()), ReplyOutcome::Acked);
+        assert_eq!(harness.deliver_datagram(&ack.unwrap()), ReplyOutcome::Acked);
         assert_eq!(get_clock_offset_ms(&harness), offset_ms);
     }
 }

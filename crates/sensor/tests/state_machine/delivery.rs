@@ -125,7 +125,7 @@ fn an_ack_needs_a_quorum_of_shares_for_that_frame_and_time() {
         let shares: Vec<_> = slots.iter().copied().map(compute).collect();
         let mut ack = [0; MAX_REPLY_BYTES];
         let length = encode_ack(&frame, stated_ms, &shares, &mut ack);
-        harness.deliver(&ack[..length])
+        harness.deliver_datagram(&ack[..length])
     };
     for slots in [&[][..], &[0, 1, 2, 3], &[0, 1, 2, 3, 3], &[0, 1, 2, 3, 7]] {
         assert_eq!(
@@ -244,8 +244,8 @@ proptest! {
         harness.run_for(0);
         let mut ack = harness.cell.handle_frame(harness.wall_ms, &harness.frames[0]).unwrap();
         ack[position] ^= mask;
-        prop_assert_ne!(harness.deliver(&ack), ReplyOutcome::Acked);
+        prop_assert_ne!(harness.deliver_datagram(&ack), ReplyOutcome::Acked);
         ack[position] ^= mask;
-        prop_assert_eq!(harness.deliver(&ack), ReplyOutcome::Acked);
+        prop_assert_eq!(harness.deliver_datagram(&ack), ReplyOutcome::Acked);
     }
 }

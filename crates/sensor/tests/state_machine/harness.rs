@@ -107,7 +107,7 @@ impl Harness {
             unpersisted: Vec::new(),
             replies: BTreeSet::new(),
         };
-        harness.persist();
+        harness.persist_state();
         harness
     }
 
@@ -131,14 +131,14 @@ impl Harness {
         self.boot_ms = self.wall_ms;
     }
 
-    fn maybe_lose_power(&mut self) {
+    fn inject_random_power_loss(&mut self) {
         if self.rng.random_bool(self.power_loss) {
             let downtime_ms = self.rng.random_range(0..30_000);
             self.restart(downtime_ms);
         }
     }
 
-    fn persist(&mut self) {
+    fn persist_state(&mut self) {
         let mut bytes = [0; MAX_STATE_BYTES];
         let length = self.sensor.save_state(&mut bytes);
         self.flash = bytes[..length].to_vec();
@@ -156,7 +156,7 @@ impl Harness {
         Ok(reading)
     }
 
-    pub fn deliver(&mut self, datagram: &[u8]) -> pastnet_sensor::ReplyOutcome {
+    pub fn deliver_datagram(&mut self, datagram: &[u8]) -> pastnet_sensor::ReplyOutcome {
         self.sensor
             .handle_datagram(self.get_now(), datagram, |index| {
                 assert!(
@@ -171,13 +171,13 @@ impl Harness {
     }
 
     /// Persists and transmits all that is due.
-    fn flush(&mut self) {
+    fn flush_frames(&mut self) {
         let mut frame = [0; MAX_FRAME_BYTES];
         loop {
             if self.sensor.needs_persist() {
-                self.maybe_lose_power();
-                self.persist();
-                self.maybe_lose_power();
+                self.inject_random_power_loss();
+                self.persist_state();
+                self.inject_random_power_loss();
                 continue;
             }
             let Some(transmission) = self.sensor.poll_transmit(self.get_now(), &mut frame) else {
@@ -197,7 +197,7 @@ impl Harness {
                 let delay_ms = self.reply_delay_ms + slow_count * SLOW_STATION_DELAY_MS;
                 self.replies.insert((self.wall_ms + delay_ms, reply));
             }
-            self.maybe_lose_power();
+            self.inject_random_power_loss();
         }
     }
 
@@ -205,7 +205,7 @@ impl Harness {
         let end_ms = self.wall_ms + duration_ms;
         let mut steps_at_this_time = 0;
         loop {
-            self.flush();
+            self.flush_frames();
             let sample_time = self
                 .sensor
                 .get_next_sample_time()
@@ -232,7 +232,7 @@ impl Harness {
             self.wall_ms = next_ms;
             if reply_ms <= next_ms {
                 let (_, reply) = self.replies.pop_first().unwrap();
-                self.deliver(&reply);
+                self.deliver_datagram(&reply);
                 continue;
             }
             let now = self.get_now();

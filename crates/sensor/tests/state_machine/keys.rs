@@ -104,8 +104,8 @@ fn every_slot_can_be_rekeyed_in_turn() {
         let since_ms = harness.wall_ms;
         let message = replace_slot(&mut harness, slot, slot.into(), since_ms);
         harness.run_for(30_000);
-        assert_eq!(harness.deliver(&message), ReplyOutcome::Rekeyed);
-        assert_eq!(harness.deliver(&message), ReplyOutcome::Ignored);
+        assert_eq!(harness.deliver_datagram(&message), ReplyOutcome::Rekeyed);
+        assert_eq!(harness.deliver_datagram(&message), ReplyOutcome::Ignored);
         let index = harness.sensor.next_index();
         harness.run_for(100_000);
         harness.restart(0);
@@ -126,14 +126,17 @@ fn rekey_messages_apply_only_in_order_and_intact() {
     let mut harness = Harness::new();
     harness.run_for(5_000);
     let messages = [0, 1].map(|slot| replace_slot(&mut harness, slot, slot.into(), START_MS));
-    assert_eq!(harness.deliver(&messages[1]), ReplyOutcome::Ignored);
+    assert_eq!(
+        harness.deliver_datagram(&messages[1]),
+        ReplyOutcome::Ignored
+    );
     for position in 0..messages[0].len() {
         let mut corrupted = messages[0].clone();
         corrupted[position] ^= 1;
-        assert_eq!(harness.deliver(&corrupted), ReplyOutcome::Ignored);
+        assert_eq!(harness.deliver_datagram(&corrupted), ReplyOutcome::Ignored);
     }
     assert_eq!(
-        messages.map(|message| harness.deliver(&message)),
+        messages.map(|message| harness.deliver_datagram(&message)),
         [ReplyOutcome::Rekeyed; 2]
     );
 }
@@ -148,7 +151,7 @@ fn a_restarted_sensor_without_a_quorum_of_keys_is_rekeyed() {
     harness.run_for(60_000);
     assert_eq!(harness.sensor.get_wall_ms(0), None);
     assert_eq!(
-        messages.map(|message| harness.deliver(&message)),
+        messages.map(|message| harness.deliver_datagram(&message)),
         [ReplyOutcome::Rekeyed; 4]
     );
     harness.is_sampling = true;

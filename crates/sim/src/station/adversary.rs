@@ -8,9 +8,10 @@ use std::sync::Arc;
 use pastnet_evidence::read::{Request, Selection};
 use pastnet_evidence::{Hash, Registry, Signature, Signer, get_key_period};
 use pastnet_notary::message::{CellMessage, PeerMessage};
-use pastnet_notary::{Input, Output, SIGNER_FILE, get_slot_file_name};
-use pastnet_protocol::{CellId, LinkKey, SensorId, SlotSecret, StationId};
+use pastnet_notary::{Input, Output, decode_slot_secret};
+use pastnet_protocol::{CellId, LinkKey, SensorId, StationId};
 use pastnet_storage::FileSystem;
+use pastnet_storage::key_files::{SIGNER_FILE, get_slot_file_name};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -43,7 +44,7 @@ pub(super) struct Adversary {
     effects: VecDeque<(u64, Effect)>,
     /// The selections of the evidence requests that the node has not answered yet.
     pub evidence_selections: BTreeMap<u64, Selection>,
-    /// The last index of each sensor that has been given rivals.
+    /// The last index of each sensor that has been given conflicting readings.
     pub injected_indices: BTreeMap<SensorId, u32>,
     pub testimony: FalseTestimony,
     pub retained_evidence: RetainedEvidence,
@@ -208,14 +209,7 @@ impl Adversary {
     pub fn derive_link_key(&self, registry: &Registry, sensor: SensorId) -> Option<(u8, LinkKey)> {
         let tenure = registry.get_tenure(sensor.cell(), self.station)?;
         let name = get_slot_file_name(sensor.cell(), tenure.slot, tenure.generation);
-        let secret = SlotSecret(
-            self.keys
-                .read_file(&name)
-                .ok()??
-                .get(1..)?
-                .try_into()
-                .ok()?,
-        );
+        let secret = decode_slot_secret(&self.keys.read_file(&name).ok()??)?;
         Some((tenure.slot, secret.derive_link_key(sensor)))
     }
 }

@@ -38,7 +38,7 @@ impl Adversary {
         }
     }
 
-    /// Notes the readings of a frame for false testimony, and injects rivals of them.
+    /// Notes the readings of a frame for false testimony, and injects conflicting ones.
     pub(super) fn observe_frame(&mut self, registry: &Registry, datagram: &[u8]) {
         let Some((frame, layout, blocks)) = decode_frame(registry, datagram) else {
             return;
@@ -59,7 +59,7 @@ impl Adversary {
         self.note_readings(sensor, readings);
     }
 
-    /// Has the node originate the genuine reading with wrong witnesses, and rivals of it and of the
+    /// Has the node originate the genuine reading with wrong witnesses, and forgeries of it and of the
     /// readings to come.
     fn inject_candidates(
         &mut self,
@@ -74,9 +74,10 @@ impl Adversary {
         let first_index = genuine.index.saturating_sub(self.random.random_range(0..3));
         let indices = first_index..first_index.saturating_add(self.random.random_range(1..12));
         let variant = self.random.random();
-        let rivals = indices.map(|index| OwnedReading::forge(index, genuine.timestamp_ms, variant));
+        let forgeries =
+            indices.map(|index| OwnedReading::forge(index, genuine.timestamp_ms, variant));
         let copy = self.random.random_ratio(1, 3).then(|| genuine.clone());
-        let blocks: Vec<_> = (copy.into_iter().chain(rivals))
+        let blocks: Vec<_> = (copy.into_iter().chain(forgeries))
             .map(|reading| {
                 let witnesses = (0..layout.get_witness_bytes(reading.index))
                     .map(|_| self.random.random())

@@ -43,14 +43,14 @@ impl FalseTestimony {
 }
 
 impl Adversary {
-    /// Queues `readings` for the next round. Colluding stations forge the same rivals.
+    /// Queues `readings` for the next round. Colluding stations forge the same readings.
     pub(super) fn note_readings(&mut self, sensor: SensorId, mut readings: Vec<OwnedReading>) {
         if self.has_behaviour(Behaviour::ForgeRows) {
-            let rivals: Vec<_> = readings
+            let forgeries: Vec<_> = readings
                 .iter()
                 .map(|reading| OwnedReading::forge(reading.index, reading.timestamp_ms, 0))
                 .collect();
-            readings.extend(rivals);
+            readings.extend(forgeries);
         }
         if !readings.is_empty()
             && self

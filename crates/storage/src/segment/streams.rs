@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::io;
 
+use pastnet_evidence::push_varint;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 use pastnet_protocol::{Error, Result};
 use zstd::bulk::{Compressor, Decompressor};
@@ -19,14 +20,6 @@ thread_local! {
     // Creating a context costs more than coding a group.
     static COMPRESSOR: RefCell<Option<Compressor<'static>>> = const { RefCell::new(None) };
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
-
-fn write_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
 }
 
 /// Returns the element that is in the majority, if there is one (Boyer-Moore vote).
@@ -57,7 +50,7 @@ pub(super) struct StreamWriter {
 
 impl StreamWriter {
     pub fn write_unsigned(&mut self, value: u64) {
-        write_varint(&mut self.structure, value);
+        push_varint(&mut self.structure, value);
     }
 
     pub fn write_signed(&mut self, value: i64) {
@@ -123,7 +116,7 @@ impl StreamWriter {
             })?;
             let is_compressed = frame.len() < stream.len();
             let stored = if is_compressed { &frame } else { stream };
-            write_varint(
+            push_varint(
                 output,
                 (stored.len() as u64) << 1 | u64::from(is_compressed),
             );

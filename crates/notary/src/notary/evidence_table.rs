@@ -1,0 +1,133 @@
+//! The index of the stored testimony. The bytes stay in the log, and memory holds their locations.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use pastnet_storage::Location;
+
+use crate::message::EvidenceId;
+
+/// Ids of testimony that added nothing, remembered so that each peer's copy is not fetched in turn.
+const MAX_REDUNDANT_IDS: usize = 8192;
+/// How long the first peer to be asked for a testimony is the only one.
+const CLAIM_MS: u64 = 2000;
+const CLAIM_MEMORY_MS: u64 = 60_000;
+
+/// The stored testimony, numbered in order of arrival.
+#[derive(Default)]
+pub struct EvidenceTable {
+    entries: BTreeMap<u32, (EvidenceId, Location)>,
+    numbers: BTreeMap<EvidenceId, u32>,
+    next_number: u32,
+    /// Testimony from this number on may not be durable, and is shown to nobody.
+    committed_count: u32,
+    redundant_ids: BTreeSet<EvidenceId>,
+    redundant_order: VecDeque<EvidenceId>,
+    /// When each testimony was first requested from a peer.
+    claims: BTreeMap<EvidenceId, u64>,
+}
+
+impl EvidenceTable {
+    /// Returns the number after the last durable testimony.
+    pub fn committed_count(&self) -> u32 {
+        self.committed_count
+    }
+
+    pub fn has_uncommitted(&self) -> bool {
+        self.committed_count != self.next_number
+    }
+
+    pub fn note_committed(&mut self) {
+        self.committed_count = self.next_number;
+    }
+
+    pub fn insert(&mut self, id: EvidenceId, location: Location) -> u32 {
+        let number = self.next_number;
+        self.next_number += 1;
+        self.entries.insert(number, (id, location));
+        self.numbers.insert(id, number);
+        number
+    }
+
+    pub fn relocate(&mut self, number: u32, location: Location) {
+        self.entries
+            .entry(number)
+            .and_modify(|entry| entry.1 = location);
+    }
+
+    pub fn remove(&mut self, number: u32) {
+        if let Some((id, _)) = self.entries.remove(&number) {
+            self.numbers.remove(&id);
+        }
+    }
+
+    pub fn retain_needed<T>(&mut self, needed: &BTreeMap<u32, T>) {
+        self.entries.retain(|number, _| needed.contains_key(number));
+        self.numbers.retain(|_, number| needed.contains_key(number));
+    }
+
+    /// Returns the number of the durable testimony `id`.
+    pub fn find_number(&self, id: &EvidenceId) -> Option<u32> {
+        self.numbers
+            .get(id)
+            .copied()
+            .filter(|number| *number < self.committed_count)
+    }
+
+    /// Iterates over the durable testimony from the number `from` on.
+    pub fn list_ids(&self, from: u32) -> impl Iterator<Item = (u32, EvidenceId)> {
+        self.entries
+            .range(from.min(self.committed_count)..self.committed_count)
+            .map(|(number, (id, _))| (*number, *id))
+    }
+
+    /// Returns true if fetching `id` would add nothing.
+    pub fn is_known(&self, id: &EvidenceId) -> bool {
+        self.numbers.contains_key(id)
+            || self.numbers.contains_key(&EvidenceId {
+                leaf_index: None,
+                ..*id
+            })
+            || self.redundant_ids.contains(id)
+    }
+
+    /// Returns true if `id` may be requested from a peer now. Only the first request excludes
+    /// others, and briefly, so a peer that announces testimony and withholds it delays it once.
+    pub fn try_claim(&mut self, id: EvidenceId, monotonic_ms: u64) -> bool {
+        match self.claims.entry(id) {
+            Entry::Occupied(claim) => monotonic_ms - claim.get() >= CLAIM_MS,
+            Entry::Vacant(claim) => {
+                claim.insert(monotonic_ms);
+                true
+            }
+        }
+    }
+
+    pub fn forget_claims(&mut self, monotonic_ms: u64) {
+        self.claims.retain(|id, claimed_ms| {
+            monotonic_ms - *claimed_ms < CLAIM_MEMORY_MS && !self.numbers.contains_key(id)
+        });
+    }
+
+    /// Returns the number that the next [`Self::insert`] assigns.
+    pub fn next_number(&self) -> u32 {
+        self.next_number
+    }
+
+    /// Returns the log location of the testimony `number`.
+    pub fn get_location(&self, number: u32) -> Option<Location> {
+        self.entries.get(&number).map(|(_, location)| *location)
+    }
+
+    /// Records that the testimony `id` changed no row.
+    pub fn note_redundant(&mut self, id: EvidenceId) {
+        if self.redundant_ids.insert(id) {
+            self.redundant_order.push_back(id);
+        }
+        if self.redundant_order.len() > MAX_REDUNDANT_IDS
+            && let Some(oldest) = self.redundant_order.pop_front()
+        {
+            self.redundant_ids.remove(&oldest);
+        }
+    }
+}
