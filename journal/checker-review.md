@@ -43,6 +43,8 @@ A scenario history without `evicted` events, from release 0.1.0, can therefore f
 | `unsealed_storage_is_flat_over_sixty_intervals…` | Omits the `statements` file | Justified. The file fills for two key periods, which that test does not reach; two other tests bound it by time and by count |
 | `announced_segment_without_a_quorum_of_signatures_is_not_stored` | Waits up to 2.7 s for the request instead of a fixed 2 s | Justified. The request is due after 1.5 s and the next maintenance; it is now asserted, and the final assertions are the same |
 | `tests/promises/record.py` | Verifies exhibits again under the final registry, and reads around each replacement | Stricter |
+| `liveness` after a recovery, seed 1049128 | Only an ack after a rekey ends the exemption | Justified: the earlier ack proves no new keys, and a sensor that is never rekeyed still fails for its unacked readings. **One gap:** on processes the `recovered` event followed the command, so a rekey during the command exempted its sensor for good; in `recovery.toml` the first comes after 8.1 s of a 9 s command. The event now precedes the command. A history from before this change has no `rekeyed` events, so `--check` exempts everything after its recovery |
+| `soundness` in `tests/promises/` | A thief's closing blocks can cause a conflict | Justified, and accepted by a second reader; see [promise-check.md](promise-check.md) |
 | `stability`, after more than `k` declared stations are withdrawn | Proposed: let `received_at` rise as far as the withdrawal, so that seed 246926 passes | **Rejected.** A seal must not let any compromise time taint a reading that was verified before it. The notary was fixed instead |
 
 The power loss test passes without the `sync_entry` call in `apply_stored_seal`, with torn and with wholly dropped writes. The log still holds

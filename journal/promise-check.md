@@ -32,7 +32,7 @@ corrupted, or three are stopped. Once all stations are killed before the faulty 
 Two stations are declared and replaced while another member is dead. 48 sensors are copied and run beside the original.
 Later runs also roll back `keys/` with `data/`, kill stations during catch-up, and restart all before the final query.
 
-`check.py --mutations` alters a passing record in 18 ways, and requires the matching rule to report each.
+`check.py --mutations` alters a passing record in 22 ways, and requires the matching rule to report each.
 
 ## Runs
 
@@ -75,6 +75,44 @@ Three of the checker's first rules were stricter than any promise, and were repl
 be monotonic; it must now stay before the first `verified` answer, and before any T under which the row was verified. No two rows
 could be equal and no genuine values could be a `conflict`; that now holds unless a certified row stands beside the copy. Every
 reading had to be acked; that still holds for `record.py`, but a scenario may evict. [checker-review.md](checker-review.md) narrowed all three.
+
+## Repeat after the replacement fence and the speed work
+
+A further model instance that wrote none of the system listed the promises again, and found every one that a client can observe
+covered by the rules above, except one: an exhibit still verifies under later records. Every exhibit is now verified a second time
+at the end, with the final registry unless one of its sensors was declared, and 50 sensors are read around each replacement.
+
+One run each, with the release binary of `27d16be`. The local ones were pinned to 16 cores of the shared machine; the others are
+described in [separate-machines.md](separate-machines.md). Both hostile runs also passed the scenario's own checker.
+
+| | `record.py` | Hostile | `record.py`, 8 machines | Hostile, 8 machines |
+|---|---|---|---|---|
+| Faults | 504 in cells, 2 blackouts | scenario | 4 power losses, 3 partitions | scenario, 2 power losses, 3 partitions |
+| Stations replaced | 2 | 1 | 2 | 0 |
+| Readings taken | 944,672 | 968,368 | 947,031 | 972,721 |
+| Readings acked | 944,672 | 968,297 | 947,031 | 972,693 |
+| Rows checked | 4,115,661 | 8,797,976 | 4,337,925 | 8,612,104 |
+| Lookups of acked readings | 4,047,855 | 6,176,592 | 4,276,026 | 5,835,691 |
+| Lookups of verified readings | 2,664,876 | 3,565,710 | 2,819,354 | 3,435,228 |
+| Of those, with a later `received_at` than at first | 0 | 3,540 | 15 | 4,767 |
+| Answers for one sensor, without a quorum | 5,948 | 13,456 | 1,806 | 17,239 |
+| Sensor declarations | 93 | 106 | 99 | 106 |
+| Tainted rows | 153,871 | 70,520 | 253,509 | 78,923 |
+| Forged readings | 4,609 | 7,313 | 5,716 | 7,298 |
+| Of those, verified while undeclared | 2,868 | 4,786 | 3,775 | 4,696 |
+| Exhibits; of those, verified under the final registry | 333; 237 | none | 578; 412 | none |
+| Violations | 295 `soundness`, then 0 under the corrected rule | 0 | 0 | 0 |
+
+**The 295 reports were the checker's fault.** They were `conflict` rows of genuine readings of 11 stolen sensors, each one or two
+indices after the last reading of its thief. A thief that shuts down emits closing blocks, which verify but have no row and no history
+event. The second verifier, run on an exhibit of that record, showed verified closing blocks at exactly the two indices. The rule had
+been narrowed since the last full run, and the small run in CI did not meet the case. It now accepts a conflict at the six closing
+indices of that sensor's thief, and a new mutation puts one just before them. The same record was checked again; no run was repeated.
+A rehearsal on separate machines, with an earlier binary, had 365 `soundness` reports under the old rule and none under the new.
+
+Each hostile run lost 18 unacked readings, none of a sensor that could finish. In the local one they were inspected, and all belong
+to destroyed sensors. `received_at` also rose in 15 rows of a run without a captured station, within the
+documented bound.
 
 ## As a new user
 

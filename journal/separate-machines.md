@@ -24,3 +24,30 @@ omits a certificate after the write-back, and a reading that was tainted or comp
 
 **Second run (957919c): passed.** The same workload and faults, but on 4-core hosts, so it had more CPU than the first. 1,195,373
 readings were taken and all verified, with 0 violations in 7.3 million rows; 93.6% verified within 60 s, the outages included.
+
+## Repeat at `27d16be`
+
+Seven 4-core hosts with 42 or 43 stations each, and one 8-core client. A cell had up to four members on one host. Power loss dropped
+the unsynced writes of the stations' directories. [promise-check.md](promise-check.md) has the counts; no promise was violated.
+
+**`record.py --external`, its first use.** It lacked station replacement, so the successors now run on the client machine while the
+retired stations keep running. `--final-delay` leaves time for a last fault before the final query. The two outages of all hosts were
+appended to the record as `outage` events, so the `quorum` rule covers those and not the partitions.
+
+| From (s) | For (s) | Fault |
+|---|---|---|
+| 25 | 20 | Power loss of one host, during the first replacement |
+| 60 | 25 | Partition 3:4 |
+| 100 | 15 | Power loss of all hosts |
+| 138 | 22 | Power loss of one host, during the second replacement; 25 of its stations return with empty disks |
+| 175 | 20 | One-way partition 2:5 |
+| 205 | 20 | The client is cut off from four hosts |
+| 275 | 5 | Power loss of all hosts, after the load and before the final query |
+
+**`basin-everything.toml`,** without its `replace` fault, which needs one machine. On top of its 12 captured stations and its own faults came
+a 3:4 partition for 20 s, power loss of one host and later of all, a one-way partition and a cut-off client. Both checkers passed it.
+94.8% of honest readings verified within 60 s, the jams and outages included; on one machine it was 94.6%.
+
+**Mistakes in the rehearsal.** Four stations could not bind their ports, because these hosts' ephemeral range includes 20000 and up;
+the ports were then reserved. The first plan would have emptied every disk of a host, which held three members of three cells. That is
+beyond the fault budget, so one station per cell was emptied instead.

@@ -64,7 +64,7 @@ fn perform_succession(
     };
     let successors: Vec<_> = fault.stations.iter().map(describe_successor).collect();
     if fault.kind == (FaultKind::Recover {}) {
-        session.recover_cell(&successors, "scenario", None)?;
+        // The survivors deliver rekeys before the command returns, and the checker needs this event first.
         for cell in fault
             .stations
             .iter()
@@ -76,6 +76,7 @@ fn perform_succession(
                 at_ms: get_wall_time_ms(),
             });
         }
+        session.recover_cell(&successors, "scenario", None)?;
     } else {
         let options = ReplacementOptions {
             timeout: REPLACEMENT_TIMEOUT,
