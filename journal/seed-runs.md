@@ -71,7 +71,8 @@ One seed failed: in 1049128, two readings taken 20 s after a cell recovery staye
 
 The checker was wrong. A reading verifies after a recovery only if its windows opened under the new keys, and the checker took the first
 ack as proof of them. That ack had been sent before the recovery and was delayed on the radio; the sensor was rekeyed 8 s later. Sensors
-now record each rekey, and only an ack after one counts. For any other history the rule is the same.
+now record each rekey, and only an ack after one counts. For any other history the rule is the same. With that rule (be71ff3) the same 102,400
+seeds all pass.
 
 **Wrong guess.** Valid windows failed at exactly the two restarted slots, so I suspected the new chain cursors. They were not restarted
 stations, but the recovery's new ones, with other secrets.
