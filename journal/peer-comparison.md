@@ -18,6 +18,22 @@ start-up cost in a short run. A profile showed 50% in BLAKE3. Frames go to diffe
 a late frame lay behind the sensor's cursor and sought its keys from the seed again. One extra cursor for each pass over a sensor's windows
 raised that workload from 18,586 to 50,298 (one run each).
 
-Both ratio targets are still missed. At 100 rows per request PostgreSQL appends a row on three servers for 8 µs in total. pastnet spends
-17 µs on seven, each of which checks a witness, records seven testimonies and seals the reading. After the fix the profile is flat: BLAKE3
+At 100 rows per request PostgreSQL then appended a row on three servers for 8 µs in total. pastnet spent
+17 µs on seven, each of which checks a witness, records seven testimonies and seals the reading. After the fix the profile was flat: BLAKE3
 11%, recording testimony 8%, rebuilding its leaves 5%.
+
+## After the work on speed
+
+Medians of three alternating 15 s runs, in readings per CPU-second. [docs/performance.md](../docs/performance.md) has the latest ranges.
+
+| Workload | fc23452, shared machine: pastnet, PostgreSQL, etcd 3.4.23 | Ratio to the best | 27d16be, idle machine: pastnet, PostgreSQL, etcd 3.4.16 | Ratio to the best |
+|---|---|---|---|---|
+| 4,000 readings/s | 6,134; 2,944; 2,879 | 2.1 | 9,124; 5,172; 2,588 | 1.8 |
+| Saturated, one reading per request | 41,149; 4,594; 7,323 | 5.6 | 55,197; 5,379; 7,375 | 7.5 |
+| Saturated, 100 per request | 59,057; 129,377; 12,378 | 0.46 | 116,740; 157,404; 15,516 | 0.74 |
+
+PostgreSQL's figures are 17 to 76% higher on the idle machine, so the two sets do not isolate pastnet's gain, and the paced ratio fell.
+PostgreSQL chose 256 connections with a 20 ms `commit_delay` when paced and 32 with 2 ms when saturated; etcd chose one Go thread.
+
+Both ratio targets, 10 and 2, are still missed. A row at 100 per request now costs 6.4 µs in PostgreSQL and 8.6 µs in pastnet.
+[notary-speed.md](notary-speed.md) has the roofline.
