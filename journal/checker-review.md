@@ -66,3 +66,12 @@ Both checkers read with the operator's current registry. Reading the code showed
 *local* registry for their sensors. With a copy from before `add --stations`, the command printed 8 of 16 sensors and exited with 0, a silently
 incomplete answer. `Client::refresh_all_scopes` now repeats until it learns no further cell, and
 `added_cell_and_sensors_deliver_verified_readings` queries with the old copy. The simulator's readers name their sensors, so it still has no such case.
+
+## Later changes
+
+Each was read by somebody who had not written it, and accepted.
+
+| Change | Why it is as strict |
+|---|---|
+| 36c843f: a thief's closing blocks can cause a `conflict` | Only at the six indices after that thief's last reading; a new mutation checks the index before them |
+| 359f9f5: the `recovered` event precedes the command | Otherwise a rekey during the command exempted its sensor for good |
