@@ -74,4 +74,5 @@ Each was read by somebody who had not written it, and accepted.
 | Change | Why it is as strict |
 |---|---|
 | 36c843f: a thief's closing blocks can cause a `conflict` | Only at the six indices after that thief's last reading; a new mutation checks the index before them |
+| be71ff3: only an ack after a rekey ends a recovery | It differs only for an ack that was sent before the recovery |
 | 359f9f5: the `recovered` event precedes the command | Otherwise a rekey during the command exempted its sensor for good |

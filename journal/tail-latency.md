@@ -108,3 +108,20 @@ cost backhaul bytes, so it was not built.
 The sensors that hear only slow stations (0.5 to 3%, by the plan) take 4.5 s, which is the p99 over all sensors whenever
 they exceed 1%. Such
 a relay delays the frame and the ack by 2 s each, so no policy can improve on 4.4 s.
+
+## Ack p99 in the 10 s after a kill
+
+`bench --stations 300 --kill 1` gave 711 ms in one idle run, against a floor of 250 ms, and 140 ms for the previous release. It is no
+regression. A frame sent to the dead station waits for a timeout of at least 500 ms, and about 1% of the readings in those 10 s are,
+so the p99 falls on either side.
+
+| `--duration 24s --observed-sensors 0`, nearly idle machine | p99 in those 10 s |
+|---|---|
+| 56d91fa | 141, 917 ms |
+| 27d16be | 154, 182 ms |
+| 27d16be with an origin's turn of 1 s instead of 3 s | 145, 167, 147, 174 ms |
+
+By calculation, the dead origin's turn costs 0.7% of the readings if it falls in those 10 s and nothing otherwise, on top of the frames
+sent to the dead relay. A turn of 1 s makes that 0.25 to 0.5% every time. **It is not adopted yet.** Four runs do not separate it from
+the present code, its CPU cost is not measured, and it changes the number of segments in
+`unsealed_storage_is_flat_over_sixty_intervals_with_and_without_an_absent_notary`, which is not diagnosed. 6,000 seeds pass with it.
