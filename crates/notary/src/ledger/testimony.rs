@@ -12,8 +12,8 @@ use super::row::{Row, Supplier, count_slots, flag};
 use super::series::Series;
 use super::{Arrival, Ledger, Visit};
 
-/// The size at which this notary ends a testimony. Its rows then fit a core's cache, and an
-/// excerpt, which needs the whole Merkle tree, stays cheap.
+/// The size at which this notary ends a testimony, so that an excerpt, which needs the whole
+/// Merkle tree, stays cheap. See `journal/overload.md`.
 const SIGNED_TESTIMONY_READINGS: usize = 16_384;
 const SIGNED_TESTIMONY_LEAVES: usize = 2048;
 /// The mean leaf length at which the hashes per leaf no longer matter.
@@ -53,8 +53,8 @@ impl Ledger {
         self.has_urgent_vouch
     }
 
-    /// Returns true if the unsigned vouches should not wait for the testimony interval. Long leaves
-    /// are signed while their rows are still cached; short ones wait, because each costs two hashes.
+    /// Returns true if the unsigned vouches should not wait for the testimony interval. Short leaves
+    /// wait longer, because each costs two hashes.
     pub fn is_testimony_full(&self) -> bool {
         let expected_count = self.unsigned_series.len() * EFFICIENT_LEAF_READINGS;
         self.unsigned_vouch_count

@@ -300,9 +300,9 @@ impl Notary {
         self.is_caught_up() && self.clock.is_confirmed(now)
     }
 
-    /// Returns true if a present or former holder of a slot is declared captured.
-    pub fn has_declared_members(&self) -> bool {
-        self.view.capture_periods.iter().any(Option::is_some)
+    /// Returns the number of present and former slot holders that are declared captured.
+    pub fn count_declared_members(&self) -> usize {
+        self.view.capture_periods.iter().flatten().count()
     }
 
     pub fn note_invalid_message(&mut self, peer: StationId) {

@@ -251,7 +251,7 @@ impl Notary {
                 continue;
             };
             // Once a station is declared, a later time that was signed before its capture matters too.
-            let is_always_needed = attester.is_trusted && self.has_declared_members();
+            let is_always_needed = attester.is_trusted && self.count_declared_members() > 0;
             let is_needed = |excerpt: &Excerpt| {
                 let has_earliest_time = |leaf: LeafRef<'_>| {
                     views

@@ -226,7 +226,8 @@ impl Notary {
     }
 
     pub(super) fn mark_leaves_sealed(&mut self, leaves: &[Vec<u8>]) {
-        if self.has_declared_members() && !leaves.is_empty() {
+        // With at most `k` declared stations no certificate is raised, so the scan would find none.
+        if self.count_declared_members() > self.ledger.rules.quorum.k.into() && !leaves.is_empty() {
             self.ledger.renew_raised_allowance();
         }
         for leaf in leaves.iter().filter_map(|leaf| LeafRef::parse(leaf).ok()) {
