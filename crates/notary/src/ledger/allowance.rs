@@ -102,8 +102,9 @@ impl Allowances {
             .sum()
     }
 
+    /// Adds `delta` to the number of the sensor's blocks that count against `supplier`.
     #[inline]
-    fn add(&mut self, supplier: Supplier, sensor_charges: &mut SensorCharges, delta: i32) {
+    pub fn add(&mut self, supplier: Supplier, sensor_charges: &mut SensorCharges, delta: i32) {
         let add = |counts: &mut [u32; MAX_SLOTS], slot: u8| {
             counts[usize::from(slot)] = counts[usize::from(slot)].wrapping_add_signed(delta);
         };

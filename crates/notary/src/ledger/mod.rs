@@ -6,6 +6,7 @@ mod admission;
 mod allowance;
 mod closed;
 mod compact;
+mod conflicts;
 mod cursors;
 mod listing;
 mod packing;
@@ -30,6 +31,7 @@ use pastnet_protocol::{CellId, Quorum, SensorId, SlotSecret, WindowLayout};
 pub(crate) use self::admission::Admission;
 pub use self::closed::ClosedRange;
 pub use self::compact::encode_compact_leaves;
+pub use self::conflicts::ArchivedCharges;
 pub(crate) use self::prefetch::Visit;
 pub use self::repair::IndexRange;
 pub(crate) use self::resolved::{
@@ -90,6 +92,7 @@ pub(crate) struct Ledger {
     /// Indexed by sensor number.
     series: Vec<Series>,
     allowances: Allowances,
+    archived_charges: ArchivedCharges,
     /// Numbers of the sensors with changed windows.
     changed_series: Vec<u32>,
     row_count: usize,
@@ -110,6 +113,7 @@ impl Ledger {
             secret,
             series: Vec::new(),
             allowances: Allowances::default(),
+            archived_charges: ArchivedCharges::default(),
             changed_series: Vec::new(),
             row_count: 0,
             certified_count: 0,
@@ -165,7 +169,7 @@ impl Ledger {
         self.certified_count
     }
 
-    /// Returns the number of candidates from `slot` that nothing supports yet.
+    /// Returns the number of candidates from `slot` that nothing supports, archived conflicts included.
     pub fn count_unsupported(&self, slot: u8) -> u64 {
         self.allowances.count_charged(slot)
     }

@@ -7,6 +7,7 @@ use pastnet_protocol::SensorId;
 
 use super::Ledger;
 use super::closed::ClosedRange;
+use super::conflicts::is_conflicting_testimony;
 use super::row::{Row, Supplier, flag};
 use super::series::{BUSY_SENSOR_ROWS, Series};
 
@@ -101,10 +102,13 @@ impl Ledger {
         }
     }
 
-    /// Drops the sealed rows that no open window needs, and the references to their testimony.
+    /// Drops the sealed rows that no open window needs, the rows that only contradict them, and the
+    /// references to their testimony.
     pub fn prune_sealed(&mut self) {
         for number in 0..self.series.len() {
-            self.remove_rows(number, is_prunable);
+            self.remove_rows(number, |series, row| {
+                is_prunable(series, row) || is_conflicting_testimony(series, row)
+            });
         }
     }
 
@@ -182,7 +186,11 @@ impl Ledger {
     }
 
     /// Removes the rows for which `is_removed` holds, with their variants.
-    fn remove_rows(&mut self, number: usize, is_removed: impl Fn(&Series, &Row) -> bool) {
+    pub(super) fn remove_rows(
+        &mut self,
+        number: usize,
+        is_removed: impl Fn(&Series, &Row) -> bool,
+    ) {
         let series = &mut self.series[number];
         let mut rows = std::mem::take(&mut series.rows);
         let mut is_reading_removed = false;

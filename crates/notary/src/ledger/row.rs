@@ -6,7 +6,7 @@ use pastnet_protocol::{BlockRef, MAX_SLOTS, Quorum, ReadingRef};
 use serde::{Deserialize, Serialize};
 
 /// The peer and the path by which a candidate arrived. Each has its own allowance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Supplier {
     /// The slot forwarded the sensor's frame as its origin.
     Origin(u8),
@@ -14,6 +14,14 @@ pub enum Supplier {
     Repair(u8),
     /// The slot's testimony or seal named the reading.
     Testimony(u8),
+}
+
+impl Supplier {
+    /// Returns the peer's slot.
+    pub fn get_slot(self) -> u8 {
+        let (Self::Origin(slot) | Self::Repair(slot) | Self::Testimony(slot)) = self;
+        slot
+    }
 }
 
 /// Bits of [`Row::flags`].

@@ -97,6 +97,7 @@ impl Notary {
                     .renumber_evidence(sensor, number, self.evidence.insert(id, location));
             }
         }
+        self.append_charge_checkpoint();
         self.append_seal_checkpoint();
         self.log.remove_files_before(file_number)?;
         self.ledger.reset_repetitions();

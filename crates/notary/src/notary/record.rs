@@ -6,7 +6,7 @@ use pastnet_storage::Location;
 use serde::{Deserialize, Serialize};
 
 use super::Notary;
-use crate::ledger::{Arrival, ClosedRange, Row, Supplier};
+use crate::ledger::{ArchivedCharges, Arrival, ClosedRange, Row, Supplier};
 use crate::message::{
     Block, Evidence, decode_value, decode_versioned, encode_value, encode_versioned,
 };
@@ -44,6 +44,12 @@ pub enum LogRecord<'a> {
     Seal(#[serde(with = "serde_bytes")] &'a [u8]),
     /// This notary has given a final list of what the revoked station signed.
     Fence(StationId),
+    /// A checkpoint of the charges for conflicting blocks in unsigned segments, and the stations
+    /// that held the slots then.
+    ArchivedCharges {
+        members: Vec<StationId>,
+        charges: ArchivedCharges,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -175,10 +181,31 @@ impl Notary {
                 } => self.ledger.restore_closed(sensor, &ranges, sealed_readings),
                 LogRecord::Seal(bytes) => is_complete &= self.replay_seal_record(bytes)?,
                 LogRecord::Fence(signer) => self.restore_fence(signer),
+                LogRecord::ArchivedCharges { members, charges } => {
+                    self.restore_archived_charges(&members, charges)
+                }
             }
         }
         self.evidence.note_committed();
         self.ledger.counters = Default::default();
         Ok(is_complete)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The stored station directories of the tests have no such record.
+    #[test]
+    fn version_1_archived_charges_decode() {
+        let bytes = [1, 7, 2, 4, 5, 0xe8, 0x07, 1, 3, 1, 1, 20];
+        let Some(LogRecord::ArchivedCharges { members, charges }) = LogRecord::decode(&bytes)
+        else {
+            panic!("the bytes are not a record of archived charges");
+        };
+        assert_eq!(members, [StationId(4), StationId(5)]);
+        assert_eq!(charges.since_ms, 1000);
+        assert_eq!(charges.counts, [((SensorId(3), Supplier::Repair(1)), 20)]);
     }
 }

@@ -12,7 +12,7 @@ use crate::shared::Shared;
 
 /// Time beyond `witness_retention` for the last testimony to be signed and to arrive.
 const EXPIRY_MARGIN_MS: u64 = 60_000;
-/// Timestamps this far from the expiry time, which a wrong clock causes, get separate segments.
+/// Timestamps this far from the expected ones, which a wrong clock causes, get separate segments.
 /// They would otherwise widen a segment's range, and every lookup in that range would open it.
 const OUTLIER_DISTANCE_MS: u64 = 7 * 86_400_000;
 
@@ -49,13 +49,29 @@ impl Notary {
                 .witness_retention_ms
                 .saturating_add(EXPIRY_MARGIN_MS),
         );
+        self.ledger.expire_archived_charges(shared.now.wall_ms);
         let expired = self.ledger.collect_expired(expiry_ms);
+        if !self.store_unsigned(&expired, expiry_ms)? {
+            return Ok(());
+        }
+        self.ledger.remove_expired(expiry_ms);
+        if !expired.is_empty() {
+            // A log record of the expiry could remove other rows when replayed under a later registry.
+            self.prune_memory();
+            self.write_checkpoint(shared)?;
+        }
+        Ok(())
+    }
+
+    /// Durably stores `leaves`, whose timestamps are normally near `expected_ms`, in unsigned
+    /// segments. Returns false if one could not be built.
+    pub(super) fn store_unsigned(&mut self, leaves: &[Vec<u8>], expected_ms: u64) -> Result<bool> {
         let (low_ms, high_ms) = (
-            expiry_ms.saturating_sub(OUTLIER_DISTANCE_MS).into(),
-            (expiry_ms + OUTLIER_DISTANCE_MS).into(),
+            expected_ms.saturating_sub(OUTLIER_DISTANCE_MS).into(),
+            expected_ms.saturating_add(OUTLIER_DISTANCE_MS).into(),
         );
         let filter_leaves = |timestamps| {
-            expired
+            leaves
                 .iter()
                 .filter_map(|leaf| filter_leaf(leaf, &timestamps))
                 .collect()
@@ -66,17 +82,11 @@ impl Notary {
         while let Some(leaves) = batches.pop() {
             if !leaves.is_empty() {
                 let Some((segment, _)) = self.build_segment(leaves, &mut batches) else {
-                    return Ok(());
+                    return Ok(false);
                 };
                 self.sealer.store.insert(&segment)?;
             }
         }
-        self.ledger.remove_expired(expiry_ms);
-        if !expired.is_empty() {
-            // A log record of the expiry could remove other rows when replayed under a later registry.
-            self.prune_memory();
-            self.write_checkpoint(shared)?;
-        }
-        Ok(())
+        Ok(true)
     }
 }

@@ -2,6 +2,7 @@
 //! signatures, and keeps its copies of those segments complete. See `docs/sealing.md`.
 
 mod certificates;
+mod conflicts;
 mod endorsement;
 mod expiry;
 mod message;

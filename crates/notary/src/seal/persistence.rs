@@ -121,6 +121,7 @@ impl Notary {
         let sealed_count = previous_count.saturating_sub(self.ledger.certified_count());
         if is_logged {
             self.prune(shared)?;
+            self.archive_conflicts(shared, &id)?;
         } else {
             self.prune_memory();
         }

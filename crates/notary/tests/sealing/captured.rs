@@ -39,8 +39,8 @@ pub fn sign_forged_readings(
     cell.sign_testimony(signer, leaf.finish())
 }
 
-/// Announces `excerpt` to the honest station and answers its request.
-fn offer_excerpt(cell: &mut TestCell, excerpt: Excerpt) {
+/// Announces `excerpt` from `sender` to `receiver`, and answers its request.
+pub fn offer_excerpt(cell: &mut TestCell, sender: usize, receiver: usize, excerpt: Excerpt) {
     let evidence = Evidence::Excerpt(excerpt);
     let inventory = Inventory {
         incarnation: 0,
@@ -49,7 +49,7 @@ fn offer_excerpt(cell: &mut TestCell, excerpt: Excerpt) {
         is_complete: true,
         ids: vec![evidence.get_id()],
     };
-    cell.inject_cell_message(CAPTURED, HONEST, CellMessage::Inventory(inventory));
+    cell.inject_cell_message(sender, receiver, CellMessage::Inventory(inventory));
     cell.run_for(2000);
     let mut objects = Vec::new();
     push_item(&mut objects, &encode_value(&evidence));
@@ -57,7 +57,7 @@ fn offer_excerpt(cell: &mut TestCell, excerpt: Excerpt) {
         absent: Vec::new(),
         objects: &objects,
     };
-    cell.inject_cell_message(CAPTURED, HONEST, answer);
+    cell.inject_cell_message(sender, receiver, answer);
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn excerpts_beyond_the_signers_allowance_are_not_logged() {
         let now_ms = std::mem::replace(&mut cell.now_ms, signed_at_ms);
         let excerpt = sign_forged_readings(cell, CAPTURED, 1000..4000, MISSING_VALUE, 1000 - step);
         cell.now_ms = now_ms;
-        offer_excerpt(cell, excerpt);
+        offer_excerpt(cell, CAPTURED, HONEST, excerpt);
         cell.run_for(100);
         cell.get_status(HONEST).log_bytes
     };

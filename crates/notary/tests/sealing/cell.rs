@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pastnet_deployment::{DeploymentSpec, Provisioned, SensorClass, provision};
-use pastnet_evidence::read::{Request, Response, SegmentId};
+use pastnet_evidence::read::{Request, Response, SegmentId, Selection, SensorRange};
 use pastnet_evidence::{
     Excerpt, LeafRef, MerkleTree, Parameters, Signature, Signer, Statement, StatementKind,
     hash_leaf,
@@ -46,6 +46,8 @@ pub struct TestCell {
     pub stations: Vec<Station>,
     pub now_ms: u64,
     pub filter: Filter,
+    /// Applies from a station's next restart.
+    pub tuning: Tuning,
     /// Whether each sensor takes a reading every second.
     pub is_sampling: bool,
     pub acked_count: usize,
@@ -91,6 +93,7 @@ impl TestCell {
             provisioned,
             now_ms: START_MS,
             filter: Box::new(|_, _, _| true),
+            tuning: Tuning::default(),
             is_sampling: true,
             acked_count: 0,
             queue: VecDeque::new(),
@@ -106,7 +109,7 @@ impl TestCell {
         let config = NodeConfig {
             station: StationId(position as u16),
             root,
-            tuning: Tuning::default(),
+            tuning: self.tuning,
             seed: self.now_ms,
         };
         let (now, station) = (self.get_now(), &mut self.stations[position]);
@@ -184,6 +187,26 @@ impl TestCell {
         });
         self.deliver_outputs();
         response.unwrap()
+    }
+
+    /// Returns the leaf of the unsealed readings of `sensor` in a summary of the station at `position`.
+    pub fn list_unsealed(&mut self, position: usize, sensor: SensorId) -> Vec<u8> {
+        let sensors = vec![SensorRange {
+            sensor,
+            from_ms: 0,
+            to_ms: u64::MAX,
+        }];
+        let request = Request::Summary {
+            nonce: [0; 16],
+            selection: Selection {
+                cell: CELL,
+                sensors,
+            },
+        };
+        let Response::Summary(mut summary) = self.send_request(position, &request) else {
+            panic!("station {position} gave no summary");
+        };
+        summary.body.listings.remove(0).unsealed
     }
 
     /// Signs with the present key of a station, as its captor could.

@@ -2,6 +2,7 @@
 
 mod captured;
 mod cell;
+mod conflicts;
 mod golden;
 mod redundancy;
 mod replacement;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use pastnet_deployment::ChangeBuilder;
-use pastnet_evidence::read::{Refusal, Request, Response, Selection, SensorRange};
+use pastnet_evidence::read::{Refusal, Request, Response};
 use pastnet_evidence::{
     Excerpt, Hash, KEY_PERIOD_MS, LeafRef, Parameters, RecordKey, is_certified,
 };
@@ -72,22 +72,8 @@ fn write_back(cell: &mut TestCell, position: usize, excerpts: &[Excerpt]) {
 }
 
 fn is_listed_as_certified(cell: &mut TestCell, position: usize, index: u32) -> bool {
-    let sensors = vec![SensorRange {
-        sensor: SENSOR,
-        from_ms: 0,
-        to_ms: u64::MAX,
-    }];
-    let request = Request::Summary {
-        nonce: [0; 16],
-        selection: Selection {
-            cell: CELL,
-            sensors,
-        },
-    };
-    let Response::Summary(summary) = cell.send_request(position, &request) else {
-        panic!("station {position} gave no summary");
-    };
-    let leaf = LeafRef::parse(&summary.body.listings[0].unsealed).unwrap();
+    let listing = cell.list_unsealed(position, SENSOR);
+    let leaf = LeafRef::parse(&listing).unwrap();
     leaf.iter()
         .any(|(reading, received_s)| reading.index == index && is_certified(received_s))
 }
