@@ -11,7 +11,7 @@ use crate::coverage::Coverage;
 use crate::files::{Seed, generate_seed};
 use crate::issuer::SensorIssuer;
 use crate::planner::PlanReport;
-use crate::spec::{DeploymentSpec, check_parameters};
+use crate::spec::DeploymentSpec;
 use crate::station_keys::{StationKeys, derive_public_key};
 use crate::time::get_wall_time_ms;
 
@@ -33,7 +33,7 @@ pub fn provision(
     rng: &mut impl CryptoRng,
     now_ms: u64,
 ) -> Result<Provisioned> {
-    check_parameters(&spec.parameters)?;
+    spec.parameters.validate().map_err(anyhow::Error::msg)?;
     let quorum = spec.parameters.quorum;
     ensure!(
         spec.stations.len() >= quorum.slot_count(),

@@ -7,9 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 pub use pastnet_evidence::{Coordinates, Variable};
 use pastnet_evidence::{Parameters, Registry};
-use pastnet_protocol::{
-    MAX_CHANNELS, MAX_WITNESS_LENGTH, MIN_WITNESS_LENGTH, Quorum, WindowLayout,
-};
+use pastnet_protocol::{MAX_CHANNELS, WindowLayout};
 use pastnet_sensor::MAX_RELAYS;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -223,17 +221,6 @@ fn spread_point(corner: Coordinates, side_degrees: f64, number: usize) -> Coordi
             180.0,
         ),
     }
-}
-
-pub(crate) fn check_parameters(parameters: &Parameters) -> Result<()> {
-    let Quorum { f, k } = parameters.quorum;
-    Quorum::new(f, k).map_err(|error| anyhow!("f is {f} and k is {k}: {error}"))?;
-    ensure!(
-        (MIN_WITNESS_LENGTH..=MAX_WITNESS_LENGTH).contains(&parameters.witness_length.into()),
-        "witness_length is {}; expected {MIN_WITNESS_LENGTH} to {MAX_WITNESS_LENGTH}",
-        parameters.witness_length
-    );
-    Ok(())
 }
 
 /// Checks new stations, whose names must differ from `existing_names` in more than letter case,

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, SensorId, StationId};
+use pastnet_protocol::{
+    CellId, MAX_SLOTS, MAX_WITNESS_LENGTH, MIN_WITNESS_LENGTH, Quorum, SensorId, StationId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Scope, SensorBatch, hex_list};
@@ -42,6 +44,24 @@ pub struct Parameters {
     pub testimony_interval_ms: u64,
     pub seal_interval_ms: u64,
     pub witness_retention_ms: u64,
+}
+
+impl Parameters {
+    /// Returns a message that names the first parameter with an unusable value.
+    pub fn validate(&self) -> Result<(), String> {
+        let Quorum { f, k } = self.quorum;
+        Quorum::new(f, k).map_err(|error| format!("f is {f} and k is {k}: {error}"))?;
+        if !(MIN_WITNESS_LENGTH..=MAX_WITNESS_LENGTH).contains(&self.witness_length.into()) {
+            return Err(format!(
+                "witness_length is {}; expected {MIN_WITNESS_LENGTH} to {MAX_WITNESS_LENGTH}",
+                self.witness_length
+            ));
+        }
+        if self.testimony_interval_ms == 0 || self.seal_interval_ms == 0 {
+            return Err("testimony_interval_ms and seal_interval_ms must be above 0".to_owned());
+        }
+        Ok(())
+    }
 }
 
 impl Default for Parameters {
@@ -264,7 +284,7 @@ impl RecordBody {
     pub(super) fn validate(&self) -> Result<(), String> {
         match self {
             Self::Sensors(batch) => batch.validate(),
-            Self::Parameters(parameters) => validate_parameters(parameters),
+            Self::Parameters(parameters) => parameters.validate(),
             Self::Stations(stations) => {
                 require_distinct("station ids", stations.iter().map(|station| station.id))
             }
@@ -294,20 +314,6 @@ impl RecordBody {
             _ => Ok(()),
         }
     }
-}
-
-fn validate_parameters(parameters: &Parameters) -> Result<(), String> {
-    Quorum::new(parameters.quorum.f, parameters.quorum.k).map_err(|error| error.to_string())?;
-    if !(1..=16).contains(&parameters.witness_length) {
-        return Err(format!(
-            "witness_length is {}; expected 1 to 16",
-            parameters.witness_length
-        ));
-    }
-    if parameters.testimony_interval_ms == 0 || parameters.seal_interval_ms == 0 {
-        return Err("testimony_interval_ms and seal_interval_ms must be above 0".to_owned());
-    }
-    Ok(())
 }
 
 fn require_distinct<T: Ord>(name: &str, mut items: impl Iterator<Item = T>) -> Result<(), String> {

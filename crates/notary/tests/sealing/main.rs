@@ -225,8 +225,11 @@ fn power_loss_at_each_disk_call_of_a_seal_loses_nothing() {
         // The process restarts first, on whatever the page cache holds, and loses power after that.
         cell.filter = Box::new(|sender, receiver, _| sender != 3 && receiver != 3);
         cell.restart(3);
+        let applied_ids = cell.list_segments(3);
         data.lose_power(PowerLoss::Tear);
         cell.restart(3);
+        // Replay pruned the rows of these seals, so a checkpoint could have dropped them from the log.
+        assert_eq!(cell.list_segments(3), applied_ids, "call {call}");
         let status = cell.get_status(3);
         assert!(status.is_disk_intact, "call {call}");
         assert!(
