@@ -33,6 +33,11 @@ impl LatencyHistogram {
         self.0.add(&other.0).expect("the bounds are equal");
     }
 
+    /// Returns the share of the latencies above `limit_ms`, or `None` if nothing was recorded.
+    pub fn compute_share_above(&self, limit_ms: u64) -> Option<f64> {
+        (!self.0.is_empty()).then(|| 1.0 - self.0.quantile_below(limit_ms))
+    }
+
     /// Returns `None` if nothing was recorded.
     pub fn compute_percentiles(&self) -> Option<Percentiles> {
         (!self.0.is_empty()).then(|| Percentiles {

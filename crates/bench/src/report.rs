@@ -34,6 +34,8 @@ pub struct BenchReport {
     pub quiet_ack_latency_ms: Option<Percentiles>,
     /// Of the readings in progress at the kill, or taken in the 10 s after it.
     pub ack_latency_after_kill_ms: Option<Percentiles>,
+    /// Of the same readings. Their p99 jumps to a retransmission timeout when this reaches 0.01.
+    pub share_acked_later_than_250ms_after_kill: Option<f64>,
     /// UDP payload, retransmissions and closing blocks included.
     pub radio_uplink_bytes_per_reading: f64,
     pub radio_downlink_bytes_per_reading: f64,
@@ -143,6 +145,10 @@ impl BenchReport {
                 .ack_latency_after_kill
                 .compute_percentiles()
                 .filter(|_| options.killed_station_count > 0),
+            share_acked_later_than_250ms_after_kill: recorder
+                .ack_latency_after_kill
+                .compute_share_above(250)
+                .filter(|_| options.killed_station_count > 0),
             radio_uplink_bytes_per_reading: fleet.frame_bytes as f64 / fleet.taken_count as f64,
             radio_downlink_bytes_per_reading: fleet.reply_bytes as f64 / fleet.taken_count as f64,
             max_resident_mb: peaks_mb.clone().fold(0.0, f64::max),
@@ -172,6 +178,9 @@ impl fmt::Display for BenchReport {
             ("Ack latency after the kill, ms", self.ack_latency_after_kill_ms),
         ] {
             percentiles.map_or(Ok(()), |percentiles| write_line(label, percentiles.to_string()))?;
+        }
+        if let Some(share) = self.share_acked_later_than_250ms_after_kill {
+            write_line("Acks over 250 ms after the kill", format!("{:.2}%", share * 100.0))?;
         }
         write_line("Readings/s", format!("{:.0}", self.readings_per_second))?;
         write_line("Readings per station CPU-second", format!("{:.0} ({:.0}% sealed)", self.readings_per_station_cpu_second, self.sealed_share * 100.0))?;

@@ -72,6 +72,7 @@ define_report! {
     reply_count,
     reply_bytes,
     invalid_ack_count,
+    negative_ack_count,
     custody_receipt_count,
     rekey_count,
     /// Sensors that ended with unacked blocks or open windows.

@@ -184,6 +184,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             ReplyOutcome::InvalidAck => self.report.invalid_ack_count += 1,
             ReplyOutcome::CustodyReceipt => self.report.custody_receipt_count += 1,
             ReplyOutcome::Rekeyed => self.report.rekey_count += 1,
+            ReplyOutcome::NegativeAck => self.report.negative_ack_count += 1,
             ReplyOutcome::Acked | ReplyOutcome::Ignored => {}
         }
         self.update_block_count(position);

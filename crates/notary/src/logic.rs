@@ -29,6 +29,9 @@ pub enum Input<'a> {
         station: StationId,
         message: &'a [u8],
     },
+    /// A hint that the recent messages for `station` are lost or late, because it has no connection.
+    /// They may still arrive, and messages may be lost without this input.
+    Unreachable { station: StationId },
     /// A request from an authenticated reader. It gets exactly one [`Output::Response`].
     Request { request_id: u64, message: &'a [u8] },
     /// The time from [`StationLogic::get_next_timeout`] has been reached.

@@ -271,6 +271,9 @@ impl StationLogic for Node {
                     .handle_datagram(&mut self.shared, source, datagram)
             }
             Input::Peer { station, message } => self.handle_peer_message(station, message)?,
+            Input::Unreachable { station } => self
+                .relay
+                .handle_unreachable_origin(&mut self.shared, station),
             Input::Request {
                 request_id,
                 message,

@@ -46,6 +46,19 @@ fn acks_and_verdicts_continue_after_two_stations_are_killed() {
 }
 
 #[test]
+fn relays_send_negative_acks_for_a_killed_origin() {
+    let cluster = Cluster::start(7, 10, FAST_SAMPLING);
+    cluster.kill_station("station-1");
+    // Each slot is the preferred origin for 3 s in every 21 s.
+    wait_until("a negative ack", || {
+        let output = cluster.run_ok(&["fleet", "--duration", "2s", "--json"]);
+        let report: serde_json::Value = serde_json::from_str(&output).unwrap();
+        assert_eq!(report["invalid_ack_count"], 0);
+        report["negative_ack_count"].as_u64().unwrap() > 0
+    });
+}
+
+#[test]
 fn rolling_restart_loses_no_acked_reading() {
     let cluster = Cluster::start(7, 40, FAST_SAMPLING);
     let mut fleet = cluster.spawn_fleet("10m");

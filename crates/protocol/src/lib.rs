@@ -38,7 +38,7 @@ pub use reading::{BlockRef, ReadingRef};
 pub use rekey::{REKEY_MESSAGE_BYTES, RekeyChain, RekeySecret, get_rekey_epoch, seal_rekey};
 pub use reply::{
     Ack, MAX_REPLY_BYTES, Reply, ReplyBody, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, compute_share,
-    encode_ack, encode_custody_receipt,
+    encode_ack, encode_custody_receipt, encode_negative_ack,
 };
 pub use window::{
     MAX_WINDOW_LENGTH, MAX_WITNESS_LENGTH, MIN_WITNESS_LENGTH, WindowLayout,

@@ -112,6 +112,20 @@ pub fn encode_custody_receipt(frame: &Frame<'_>, output: &mut [u8]) -> usize {
     writer.position()
 }
 
+/// Writes the unauthenticated hint that a relay cannot reach the origin of `frame`, and returns its
+/// length. It is an individual ack without shares, which proves nothing to any sensor.
+///
+/// # Panics
+/// If `output` is shorter than [`MAX_REPLY_BYTES`].
+pub fn encode_negative_ack(frame: &Frame<'_>, output: &mut [u8]) -> usize {
+    let mut writer = ByteWriter::new(output);
+    write_reply_header(&mut writer, TYPE_INDIVIDUAL_ACK, frame.sensor());
+    writer.write_bytes(&frame.link_tag());
+    writer.write_bytes(&[0; STATED_TIME_BYTES]);
+    writer.write_bytes(&0u16.to_le_bytes());
+    writer.position()
+}
+
 /// A parsed reply. Nothing in it is authenticated yet.
 #[derive(Clone, Copy, Debug)]
 pub struct Reply<'a> {
@@ -184,6 +198,11 @@ impl<'a> Ack<'a> {
             has_individual_shares,
             shares,
         })
+    }
+
+    /// Whether this ack has no share, as written by [`encode_negative_ack`].
+    pub fn is_negative(&self) -> bool {
+        self.shares.is_empty()
     }
 
     /// The bitmap of the slots whose shares are proven valid for the frame with `digest`. A

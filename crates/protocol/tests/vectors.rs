@@ -116,6 +116,9 @@ fn documented_vectors_match_the_implementation() {
         &get_secret(100),
         1_800_000_000_000,
     );
+    let mut negative_ack = [0; MAX_REPLY_BYTES];
+    let negative_ack_length =
+        encode_negative_ack(&Frame::parse(&compact_frame).unwrap(), &mut negative_ack);
     let vectors: [(&str, &[u8]); _] = [
         ("link_key", &keys.link_key),
         ("index_key", &keys.index_chain[..16]),
@@ -154,6 +157,7 @@ fn documented_vectors_match_the_implementation() {
         ("combined_ack", &encode_reply(&compact_frame, true)),
         ("individual_ack", &encode_reply(&general_frame, true)),
         ("custody_receipt", &encode_reply(&compact_frame, false)),
+        ("negative_ack", &negative_ack[..negative_ack_length]),
         ("rekey_message", &rekey_message),
     ];
     let format_vector = |(name, bytes): (&str, &[u8])| {

@@ -202,6 +202,14 @@ impl Link {
         self.requests_individual_shares |= self.excluded_slots != 0 && self.failure_count >= 2;
     }
 
+    /// Times an attempt out early. A negative ack is unauthenticated, so it counts against the relay
+    /// too, and is ignored once the backoff may have started.
+    pub fn handle_negative_ack(&mut self, position: usize) {
+        if self.failure_count < RANDOM_LOSS_FAILURES {
+            self.fail_attempt(position);
+        }
+    }
+
     /// Records the valid ack of an attempt.
     pub fn complete_attempt(&mut self, position: usize, round_trip_ms: u64, valid_slots: u16) {
         let attempt = &mut self.attempts[position];

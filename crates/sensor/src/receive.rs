@@ -15,6 +15,8 @@ pub enum ReplyOutcome {
     Acked,
     /// The ack of a recent frame lacks a quorum of valid shares.
     InvalidAck,
+    /// A relay claims that it cannot reach the origin of a recent frame.
+    NegativeAck,
     CustodyReceipt,
     /// The sensor has new keys for one slot.
     Rekeyed,
@@ -56,6 +58,10 @@ impl Sensor {
         mut on_acked: impl FnMut(u32),
     ) -> Option<ReplyOutcome> {
         let position = self.find_attempt(ack.link_tag)?;
+        if ack.is_negative() {
+            self.link.handle_negative_ack(position);
+            return Some(ReplyOutcome::NegativeAck);
+        }
         let attempt = self.link.attempts[position];
         let (layout, quorum) = (self.config.layout(), self.config.quorum);
         let regions = self.memory.split_mut(&layout);

@@ -148,6 +148,11 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     /// so that a pause of the process cannot make a receive time too early.
     fn process_inputs(&mut self) -> Result<(), FatalError> {
         self.process_messages()?;
+        while let Some(peer) = self.backhaul.poll_unreachable_peer() {
+            let station = StationId(peer);
+            self.logic
+                .handle_input(self.clock.get_now(), Input::Unreachable { station })?;
+        }
         self.process_datagrams()?;
         if self.clock.get_now().monotonic_ms >= self.logic.get_next_timeout() {
             if self.is_deferring {

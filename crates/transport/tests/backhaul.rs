@@ -165,6 +165,30 @@ fn restarted_peer_is_dialed_again() {
 }
 
 #[test]
+fn closed_connection_and_each_later_message_report_the_peer_as_unreachable() {
+    let mut stations = create_stations(2);
+    stations[0].backhaul.send_message(1, b"before");
+    run_until(&mut stations, |all| !all[1].received.is_empty());
+    assert_eq!(stations[0].backhaul.poll_unreachable_peer(), None);
+    stations.pop();
+    // The first report is for the closed connection, the others for a backoff or a refused dial.
+    for _ in 0..5 {
+        run_until(&mut stations, |all| {
+            all[0].backhaul.poll_unreachable_peer() == Some(1)
+        });
+        stations[0].backhaul.send_message(1, b"after");
+    }
+    // Without another iteration, only a message during the backoff can cause a report.
+    run_until(&mut stations, |all| {
+        let backhaul = &mut all[0].backhaul;
+        backhaul.poll_unreachable_peer();
+        backhaul.send_message(1, b"during the backoff");
+        let has_zero_timeout = backhaul.get_poll_timeout(Instant::now()).is_zero();
+        backhaul.poll_unreachable_peer() == Some(1) && has_zero_timeout
+    });
+}
+
+#[test]
 fn revoked_station_is_disconnected_and_refused() {
     let mut stations = create_stations(2);
     stations[1].backhaul.send_message(0, b"admitted");

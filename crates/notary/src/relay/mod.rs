@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 
 use pastnet_protocol::{
     CellId, Frame, MAX_FRAME_BYTES, MAX_REPLY_BYTES, StationId, encode_custody_receipt,
+    encode_negative_ack,
 };
 use pastnet_storage::Location;
 use smallvec::SmallVec;
@@ -23,6 +24,8 @@ const MAX_PENDING_FRAMES: usize = 32_768;
 const MAX_PENDING_BYTES: usize = 8 << 20;
 const MAX_SEARCHED_FRAMES: usize = 128;
 const REPLY_TIMEOUT_MS: u64 = 4000;
+/// An older frame gets no negative ack, because its sensor has usually retransmitted it.
+const MAX_NEGATIVE_ACK_DELAY_MS: u64 = 1000;
 /// A cell that has saved nothing for this long after a frame was sent counts as unreachable.
 const UNREACHABLE_AFTER_MS: u64 = 5000;
 /// How long custody receipts wait for more frames to share their commit.
@@ -41,6 +44,8 @@ struct PendingFrame {
     origin: StationId,
     destination: Destination,
     sent_ms: u64,
+    /// Whether `origin` was reported as unreachable after `sent_ms`.
+    is_origin_unreachable: bool,
     source: Source,
 }
 
@@ -155,6 +160,30 @@ impl Relay {
         }
     }
 
+    /// Transmits one negative ack for each recent frame that awaits a reply from `origin`, so that
+    /// its sensor tries another origin without waiting for a timeout. The frame stays pending: it
+    /// can still be acked or spooled.
+    pub fn handle_unreachable_origin(&mut self, shared: &mut Shared, origin: StationId) {
+        let now_ms = shared.now.monotonic_ms;
+        let unreported_frames = (self.pending.iter_mut().rev().flatten())
+            .take_while(|pending| now_ms - pending.sent_ms <= MAX_NEGATIVE_ACK_DELAY_MS)
+            .filter(|pending| pending.origin == origin)
+            .take_while(|pending| !pending.is_origin_unreachable);
+        for pending in unreported_frames {
+            pending.is_origin_unreachable = true;
+            if let Source::Radio { address, frame } = &pending.source
+                && let Ok(frame) = Frame::parse(frame)
+            {
+                let mut reply = [0; MAX_REPLY_BYTES];
+                let length = encode_negative_ack(&frame, &mut reply);
+                // The frame is unauthenticated, so the reply must not amplify it.
+                if length <= frame.as_bytes().len() {
+                    shared.outbox.transmit(*address, &reply[..length]);
+                }
+            }
+        }
+    }
+
     /// Transmits `datagram` to the sensor that sent the frame with `token`.
     pub fn handle_downlink(
         &mut self,
@@ -264,6 +293,7 @@ impl Relay {
             origin,
             destination,
             sent_ms: shared.now.monotonic_ms,
+            is_origin_unreachable: false,
             source,
         }));
         shared

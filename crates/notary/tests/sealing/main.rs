@@ -4,6 +4,7 @@ mod captured;
 mod cell;
 mod conflicts;
 mod golden;
+mod negative_acks;
 mod redundancy;
 mod replacement;
 

@@ -1,7 +1,9 @@
 //! The choice of relay and origin while some are dead or slow. Times are virtual.
 
-use pastnet_protocol::Quorum;
-use pastnet_sensor::SensorConfig;
+use std::collections::BTreeSet;
+
+use pastnet_protocol::{Frame, MAX_REPLY_BYTES, Quorum, encode_negative_ack};
+use pastnet_sensor::{ReplyOutcome, SensorConfig};
 
 use crate::harness::{Harness, create_config, create_harnesses, get_value};
 
@@ -109,4 +111,35 @@ fn a_relay_that_failed_before_the_others_died_is_found_within_seconds() {
         harness.run_for(20_000);
         assert_eq!(harness.sensor.buffered_block_count(), 0);
     }
+}
+
+#[test]
+fn three_consecutive_negative_acks_cause_immediate_retransmissions_by_other_routes() {
+    let mut harness = Harness::new();
+    harness.run_for(60_000);
+    harness.is_sampling = false;
+    harness.run_for(5_000);
+    harness.loss = 1.0;
+    harness.frames.clear();
+    harness.relays.clear();
+    harness.take_reading(&[get_value(0)]).unwrap();
+    harness.run_for(0);
+    for _ in 0..10 {
+        let mut reply = [0; MAX_REPLY_BYTES];
+        let frame = Frame::parse(harness.frames.last().unwrap()).unwrap();
+        let length = encode_negative_ack(&frame, &mut reply);
+        let outcome = harness.deliver_datagram(&reply[..length]);
+        assert_eq!(outcome, ReplyOutcome::NegativeAck);
+        harness.run_for(1);
+    }
+    let frames: Vec<_> = (harness.frames.iter())
+        .map(|bytes| Frame::parse(bytes).unwrap())
+        .collect();
+    assert_eq!(frames.len(), 4);
+    assert!(!frames.iter().any(Frame::requests_individual_shares));
+    let origins: BTreeSet<_> = frames.iter().map(Frame::origin).collect();
+    let relays: BTreeSet<_> = harness.relays.iter().collect();
+    assert_eq!((origins.len(), relays.len()), (4, 3));
+    harness.loss = 0.0;
+    harness.assert_all_verified();
 }

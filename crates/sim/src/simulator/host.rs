@@ -32,6 +32,8 @@ const RADIO_SOURCE: SocketAddr = SocketAddr::V4(std::net::SocketAddrV4::new(
 pub enum Packet {
     Radio(Vec<u8>),
     Peer(StationId, Vec<u8>),
+    /// The failed connection to a station that did not take a peer message.
+    Unreachable(StationId),
     Request(u64, Vec<u8>),
 }
 
@@ -166,6 +168,7 @@ impl Host {
                     station: *station,
                     message,
                 },
+                Packet::Unreachable(station) => Input::Unreachable { station: *station },
                 Packet::Request(request_id, message) => Input::Request {
                     request_id: *request_id,
                     message,

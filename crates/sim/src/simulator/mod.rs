@@ -195,8 +195,12 @@ impl World {
                 let Some(host) = self.hosts.get_mut(usize::from(station.0)) else {
                     return;
                 };
-                if let Some(Packet::Request(id, _)) = host.receive_packet(now_ms, packet) {
-                    self.send_event(Event::Respond(id, None));
+                match host.receive_packet(now_ms, packet) {
+                    Some(Packet::Request(id, _)) => self.send_event(Event::Respond(id, None)),
+                    Some(Packet::Peer(sender, _)) => {
+                        self.send_event(Event::Deliver(sender, Packet::Unreachable(station)))
+                    }
+                    _ => {}
                 }
             }
             Event::Respond(id, response) => {

@@ -40,6 +40,7 @@ pub(super) fn log_packet(receiver: StationId, packet: &Packet) {
         Packet::Peer(sender, message) => {
             format!("{}: {:?}", sender.0, PeerMessage::decode(message))
         }
+        Packet::Unreachable(station) => format!("{} is unreachable", station.0),
         Packet::Request(id, message) => format!("request {id}: {:?}", Request::decode(message)),
     };
     tracing::trace!(target: "network", "{} <- {:.MAX_DESCRIPTION_LENGTH$}", receiver.0, describe());

@@ -108,7 +108,7 @@ impl Adversary {
                     self.evidence_selections.insert(request_id, selection);
                 }
             }
-            Input::Timeout => {}
+            Input::Unreachable { .. } | Input::Timeout => {}
         }
         true
     }

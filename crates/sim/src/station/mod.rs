@@ -138,7 +138,9 @@ impl StationLogic for FaultyStation {
         self.adversary
             .set_behaviours(self.timeline.list_behaviours(self.station, now.wall_ms));
         let is_dropped = match input {
-            Input::Peer { station, .. } => self.is_cut(station, self.station, now),
+            Input::Peer { station, .. } | Input::Unreachable { station } => {
+                self.is_cut(station, self.station, now)
+            }
             Input::Timeout => self.node.get_next_timeout() > now.monotonic_ms,
             _ => false,
         };

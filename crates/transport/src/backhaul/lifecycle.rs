@@ -154,6 +154,7 @@ impl Backhaul {
                 self.record_failure(peer_id);
             } else {
                 peer.next_dial_at = Some(Instant::now() + MIN_DIAL_BACKOFF);
+                self.unreachable_peers.insert(peer_id);
             }
         }
     }
@@ -209,6 +210,7 @@ impl Backhaul {
         let peer = self.peers.entry(peer_id).or_default();
         let previous_id = peer.link.replace(id);
         peer.failure_count = 0;
+        self.unreachable_peers.remove(&peer_id);
         if let Some(link) = self.links.get_mut(&id) {
             link.state = LinkState::Peer(peer_id);
             link.state_since = Instant::now();
@@ -224,6 +226,7 @@ impl Backhaul {
     /// Backs off after a failed dial. The backlog survives one failure, which may be a lost tie.
     fn record_failure(&mut self, peer_id: PeerId) {
         self.counters.failed_dials += 1;
+        self.unreachable_peers.insert(peer_id);
         let peer = self.peers.entry(peer_id).or_default();
         let backoff = MIN_DIAL_BACKOFF * (1 << peer.failure_count.min(8));
         peer.next_dial_at = Some(Instant::now() + backoff.min(MAX_DIAL_BACKOFF));

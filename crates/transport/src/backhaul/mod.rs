@@ -3,7 +3,7 @@
 mod deferral;
 mod lifecycle;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, RwLock, RwLockReadGuard};
@@ -119,8 +119,9 @@ struct Peer {
 /// The listener and the connections of one station, with one connection per pair of stations.
 ///
 /// Each iteration of the event loop passes readiness to [`Self::handle_event`], takes input with
-/// [`Self::receive_messages`] and [`Self::poll_request`], queues output, and ends with
-/// [`Self::flush_output`]. Messages to a peer arrive in order, at most once, or are dropped.
+/// [`Self::receive_messages`], [`Self::poll_unreachable_peer`] and [`Self::poll_request`], queues
+/// output, and ends with [`Self::flush_output`]. Messages to a peer arrive in order, at most once,
+/// or are dropped.
 pub struct Backhaul {
     local_id: PeerId,
     key: TransportKey,
@@ -137,6 +138,8 @@ pub struct Backhaul {
     peers: FxHashMap<PeerId, Peer>,
     /// Peers with a backlog and no link.
     waiting_peers: Vec<PeerId>,
+    /// The results of [`Self::poll_unreachable_peer`].
+    unreachable_peers: BTreeSet<PeerId>,
     read_queue: VecDeque<ConnectionId>,
     /// Readers that may have a request, in round-robin order.
     reader_queue: VecDeque<ConnectionId>,
@@ -177,6 +180,7 @@ impl Backhaul {
             last_connection_id: 0,
             peers: FxHashMap::default(),
             waiting_peers: Vec::new(),
+            unreachable_peers: BTreeSet::new(),
             read_queue: VecDeque::new(),
             reader_queue: VecDeque::new(),
             write_queue: Vec::new(),
@@ -225,6 +229,12 @@ impl Backhaul {
     /// Returns whether [`Self::receive_messages`] left input unread.
     pub fn has_unread_messages(&self) -> bool {
         !self.read_queue.is_empty()
+    }
+
+    /// Returns a peer whose connection or dial has failed, or for which a message was queued during
+    /// the backoff after that. Its recent messages are probably lost or late, but may still arrive.
+    pub fn poll_unreachable_peer(&mut self) -> Option<PeerId> {
+        self.unreachable_peers.pop_first()
     }
 
     /// Returns the next request, taking readers in turn. A reader that does not take its
@@ -276,6 +286,9 @@ impl Backhaul {
                 if peer.backlog.is_empty() {
                     self.waiting_peers.push(peer_id);
                 }
+                if peer.next_dial_at.is_some_and(|time| time > Instant::now()) {
+                    self.unreachable_peers.insert(peer_id);
+                }
                 &mut peer.backlog
             }
         };
@@ -326,7 +339,11 @@ impl Backhaul {
 
     /// Returns how long the event loop may sleep after [`Self::flush_output`]; about 1 s at most.
     pub fn get_poll_timeout(&self, now: Instant) -> Duration {
-        if self.is_listener_ready || !self.read_queue.is_empty() || !self.reader_queue.is_empty() {
+        if self.is_listener_ready
+            || !self.read_queue.is_empty()
+            || !self.reader_queue.is_empty()
+            || !self.unreachable_peers.is_empty()
+        {
             return Duration::ZERO;
         }
         self.waiting_peers

@@ -1,0 +1,81 @@
+//! A relay tells sensors that their origin is unreachable.
+
+use std::net::SocketAddr;
+
+use pastnet_notary::{Input, Now, Output, StationLogic};
+use pastnet_protocol::{FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, SensorId, StationId};
+
+use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT};
+use crate::start_cell;
+
+/// The sensors of a test cell use the first live station.
+const RELAY: usize = 0;
+const DEAD_STATION: StationId = StationId(6);
+const UNREACHABLE: Input<'_> = Input::Unreachable {
+    station: DEAD_STATION,
+};
+
+#[test]
+fn readings_for_a_dead_origin_are_acked_before_the_shortest_timeout() {
+    let mut cell = start_cell();
+    cell.run_for(5_400);
+    cell.stations[usize::from(DEAD_STATION.0)].node = None;
+    // Every slot has its turn as the origin. Sensors sample at full seconds.
+    for _ in 0..30 {
+        let expected_count = cell.acked_count + SENSOR_COUNT;
+        for _ in 0..10 {
+            cell.run_for(100);
+            cell.handle_input(RELAY, UNREACHABLE);
+            cell.deliver_outputs();
+        }
+        assert_eq!(cell.acked_count, expected_count, "at {} ms", cell.now_ms);
+    }
+}
+
+#[test]
+fn only_frames_for_the_unreachable_origin_get_a_negative_ack_once_and_without_amplification() {
+    let mut cell = start_cell();
+    let dead_slot = (0..STATION_COUNT)
+        .find(|slot| cell.find_holder(*slot) == usize::from(DEAD_STATION.0))
+        .unwrap();
+    let live_slot = (0..STATION_COUNT)
+        .find(|slot| *slot != dead_slot && cell.find_holder(*slot) != RELAY)
+        .unwrap();
+    let now = Now {
+        monotonic_ms: cell.now_ms,
+        wall_ms: cell.now_ms,
+    };
+    let node = cell.stations[RELAY].node.as_mut().unwrap();
+    // An empty frame has 12 bytes with attempt 1, and 19 bytes with attempt 2^55.
+    for (port, slot, attempt) in [
+        (0, dead_slot, 1 << 55),
+        (1, dead_slot, 1),
+        (2, live_slot, 1 << 55),
+    ] {
+        let header = FrameHeader {
+            sensor: SensorId::new(CELL, 0),
+            origin: slot as u8,
+            attempt,
+            ..FrameHeader::default()
+        };
+        let mut buffer = [0; MAX_FRAME_BYTES];
+        let frame = FrameWriter::new(&mut buffer, header).finish(&LinkKey([0; 16]));
+        let input = Input::Radio {
+            source: SocketAddr::from(([127, 0, 0, 1], port)),
+            datagram: &buffer[..frame.length],
+        };
+        node.handle_input(now, input).unwrap();
+    }
+    node.handle_input(now, UNREACHABLE).unwrap();
+    node.handle_input(now, UNREACHABLE).unwrap();
+    let replies: Vec<_> = std::iter::from_fn(|| node.poll_output())
+        .filter_map(|output| match output {
+            Output::Radio {
+                destination,
+                datagram,
+            } => Some((destination.port(), datagram.len())),
+            _ => None,
+        })
+        .collect();
+    assert_eq!(replies, [(0, 16)]);
+}
