@@ -5,7 +5,7 @@ import gc
 import sys
 from pathlib import Path
 
-from history import load_record, load_scenario_history
+from history import load_events, load_record, load_scenario_history, read_events
 from mutations import MUTATIONS, find_undetected_mutations
 from rules import check_history
 
@@ -15,6 +15,11 @@ def main() -> int:
     parser.add_argument(
         "path", type=Path, help="the directory of record.py, or a scenario's history file"
     )
+    parser.add_argument(
+        "--outages",
+        type=Path,
+        help="JSON Lines of `outage` events, for partitions and power losses caused from outside",
+    )
     parser.add_argument("--mutations", action="store_true", help="also test the checker itself")
     parser.add_argument("--examples", type=int, default=5, help="violations to print per rule")
     arguments = parser.parse_args()
@@ -22,6 +27,8 @@ def main() -> int:
     gc.disable()
     path = arguments.path
     history = load_record(path / "record") if path.is_dir() else load_scenario_history(path)
+    if arguments.outages:
+        load_events(read_events(arguments.outages), history)
     report = check_history(history)
     for name, count in sorted(report.counts.items()):
         print(f"{count:>12,} {name}")

@@ -40,7 +40,10 @@ class Row(NamedTuple):
 
 @dataclass
 class Answer:
-    """One sensor's part of a response. `is_complete` means that the reader reported success."""
+    """One sensor's part of a response. `is_complete` means that the reader reported success.
+
+    `is_cut_off` means that a scenario's own faults left the reader without a quorum.
+    """
 
     source: str
     sensor: str
@@ -79,8 +82,9 @@ class SensorHistory:
     evicted_indices: set[int] = field(default_factory=set)
     window_length: int = 1
     declarations: list[Declaration] = field(default_factory=list)
-    # Intervals during which fewer than a quorum of the sensor's cell ran.
-    outages: list[tuple[int, int]] = field(default_factory=list)
+    # Intervals during which no origin, or no reader, could reach a quorum of the sensor's cell.
+    ack_outages: list[tuple[int, int]] = field(default_factory=list)
+    read_outages: list[tuple[int, int]] = field(default_factory=list)
     # The time of the theft, and the latest sampling time that the sensor had processed by then.
     theft: tuple[int, int] | None = None
     # The indices of the closing blocks that a thief emitted at its shutdown. They have no rows.
@@ -142,8 +146,12 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
         elif kind == "destroyed":
             history.sensors[event["sensor"]].can_finish = False
         elif kind == "outage":
+            operations = event.get("operations", ("ack", "read"))
             for name in event["sensors"]:
-                history.sensors[name].outages.append((event["start_ms"], at_ms))
+                if "ack" in operations:
+                    history.sensors[name].ack_outages.append((event["start_ms"], at_ms))
+                if "read" in operations:
+                    history.sensors[name].read_outages.append((event["start_ms"], at_ms))
         elif kind == "declaring":
             declarations[event["id"]] = Declaration(event["compromise_ms"], at_ms)
             if name := event["subject"].get("sensor"):
@@ -188,17 +196,15 @@ def load_record(directory: Path) -> History:
     responses = sorted((e for e in events if e["event"] == "response"), key=lambda e: e["at_ms"])
 
     def create_answer(response: Event, sensor: str, rows: list[Row]) -> Answer:
-        start_ms, end_ms = response["start_ms"], response["at_ms"]
-        outages = history.sensors[sensor].outages
         return Answer(
             source=response["file"],
             sensor=sensor,
             from_ms=response["from_ms"] or 0,
             to_ms=response["to_ms"] or math.inf,
-            start_ms=start_ms,
-            end_ms=end_ms,
+            start_ms=response["start_ms"],
+            end_ms=response["at_ms"],
             is_complete=response["is_complete"],
-            is_cut_off=any(start < start_ms and end_ms < end for start, end in outages),
+            is_cut_off=False,
             is_final=response["is_final"],
             rows=rows,
         )

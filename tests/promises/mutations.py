@@ -25,6 +25,12 @@ def verify_forgery(sensor: SensorHistory, answer: Answer, theft_ms: int, **field
     sensor.forged[alter_reading(answer, **fields)] = answer.start_ms
 
 
+def omit_acked_fork(sensor: SensorHistory, answer: Answer) -> None:
+    fork = answer.rows[0].reading._replace(values=("-1",))
+    sensor.theft = (0, 0)
+    sensor.forged[fork] = sensor.acked[fork] = answer.start_ms - 1
+
+
 def invent_conflict(_: SensorHistory, answer: Answer) -> None:
     replace_first_row(answer, verdict="unverifiable", reason="conflict", received_at_ms=None)
 
@@ -56,6 +62,7 @@ def ignore_declaration(sensor: SensorHistory, answer: Answer) -> None:
 
 MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("durability", "omit an acked reading", lambda _, a: a.rows.pop(0)),
+    ("durability", "omit an acked fork", omit_acked_fork),
     ("authenticity", "change a value", lambda _, a: alter_reading(a, values=("-1",))),
     ("authenticity", "change a timestamp", lambda _, a: alter_reading(a, timestamp_ms=1)),
     ("authenticity", "change an index", lambda _, a: alter_reading(a, sensor_index=10**6)),
@@ -79,7 +86,8 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("soundness", "invent a conflict without a fork", invent_conflict_after_theft),
     ("soundness", "invent a conflict beside closing blocks", invent_conflict_before_closing),
     ("quorum", "answer without a quorum", lambda _, a: setattr(a, "is_cut_off", True)),
-    ("quorum", "ack without a quorum", lambda s, a: s.outages.append((0, a.end_ms))),
+    ("quorum", "answer in an outage", lambda s, a: s.read_outages.append((0, a.end_ms + 1))),
+    ("quorum", "ack without a quorum", lambda s, a: s.ack_outages.append((0, a.end_ms))),
     ("time_bounds", "backdate received_at", lambda _, a: replace_first_row(a, received_at_ms=1)),
     ("shape", "repeat a row", lambda _, a: a.rows.append(a.rows[-1])),
     ("shape", "copy a row without a captured station", add_copy),

@@ -21,6 +21,8 @@ from recorded_cluster import Cluster, fetch_sensors_by_cell, get_time_ms
 FIRST_PORT = 20_000
 FAST_PERIOD_MS = 1_000
 SETTLE_TIMEOUT_S = 90
+# Each station gets one of these. None keeps the default.
+MIN_ARCHIVED_CONFLICTS = (1, 1, 20, None)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -90,6 +92,10 @@ def provision_deployment(arguments: argparse.Namespace) -> None:
     )
     command = [arguments.binary, "init", "--deployment=deployment", *flags]
     subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+    for path in directory.glob("deployment/*/*/station.toml"):
+        # A short run has fewer conflicts than the default threshold.
+        if threshold := random.choice(MIN_ARCHIVED_CONFLICTS):
+            path.with_name("tuning.toml").write_text(f"min_archived_conflicts = {threshold}\n")
 
 
 class Workload:

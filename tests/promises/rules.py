@@ -55,7 +55,7 @@ class Checker:
         self.report.counts["complete answers" if answer.is_complete else "incomplete answers"] += 1
         self.report.counts["rows"] += len(answer.rows)
         self.check_shape(answer, sensor)
-        self.check_quorum(answer)
+        self.check_quorum(answer, sensor)
         compromise_ms = self.check_taint(answer, sensor)
         for row in answer.rows:
             if row.verdict == "verified":
@@ -105,9 +105,12 @@ class Checker:
         if indices != sorted(indices):
             self.add_violation("shape", answer, "verified rows are not in index order")
 
-    def check_quorum(self, answer: Answer) -> None:
+    def check_quorum(self, answer: Answer, sensor: SensorHistory) -> None:
         """A reader without a quorum reports failure, and no verdict but `pending`."""
-        if answer.is_cut_off:
+        if answer.is_cut_off or any(
+            start_ms < answer.start_ms and answer.end_ms < end_ms
+            for start_ms, end_ms in sensor.read_outages
+        ):
             self.report.counts["answers without a quorum"] += 1
             if answer.is_complete or any(row.verdict != "pending" for row in answer.rows):
                 self.add_violation("quorum", answer, "success or a verdict without a quorum")
@@ -171,12 +174,14 @@ class Checker:
         rows = {row.reading: row for row in answer.rows}
         rows.update((row.reading, row) for row in answer.rows if row.received_at_ms)
         from_ms, to_ms, start_ms = answer.from_ms, answer.to_ms, answer.start_ms
-        durability_count = stability_count = 0
+        durability_count = conflict_count = stability_count = 0
         for reading, acked_ms in sensor.acked.items():
             if acked_ms < start_ms and from_ms <= reading.timestamp_ms < to_ms:
                 durability_count += 1
                 if reading not in rows:
                     self.add_violation("durability", answer, f"no {reading}, acked at {acked_ms}")
+                elif rows[reading].reason == "conflict":
+                    conflict_count += 1
         for reading, reports in self.verified[answer.sensor].items():
             if reports[0].end_ms >= start_ms or not from_ms <= reading.timestamp_ms < to_ms:
                 continue
@@ -196,6 +201,7 @@ class Checker:
             elif (row.received_at_ms or 0) > received_at_ms:
                 self.report.counts["rows with a later received_at than at first"] += 1
         self.report.counts["acked readings looked up"] += durability_count
+        self.report.counts["acked readings looked up and found as a conflict"] += conflict_count
         self.report.counts["verified readings looked up again"] += stability_count
 
     def check_liveness(self, answer: Answer, sensor: SensorHistory) -> None:
@@ -232,11 +238,14 @@ class Checker:
         for first, second in pairwise(sorted(verified)):
             if is_contradiction(first, second):
                 violations["ordering"].append(f"{name}: {first} and {second} were both verified")
-        for start_ms, end_ms in sensor.outages:
+        for start_ms, end_ms in sensor.ack_outages:
             for reading, acked_ms in sensor.acked.items():
                 # A `taken` event precedes the first transmission, so the timestamp is compared
                 # only to exclude events that a restarted sensor repeats.
                 taken_ms = min(sensor.taken.get(reading, 0), reading.timestamp_ms)
+                self.report.counts["readings taken without a quorum"] += (
+                    start_ms < taken_ms < end_ms
+                )
                 if start_ms < taken_ms and acked_ms < end_ms:
                     violations["quorum"].append(f"{name}: {reading} was acked without a quorum")
         if sensor.taken and name not in self.finished_sensors:
