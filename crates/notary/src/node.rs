@@ -94,17 +94,19 @@ impl Node {
         self.applied_record_count = self.shared.registry().len();
         let mut previous = std::mem::take(&mut self.notaries);
         for cell in list_own_cells(&self.shared) {
-            let mut was_caught_up = false;
+            let (mut was_caught_up, mut damaged_ids) = (false, Vec::new());
             if let Some(mut notary) = previous.remove(&cell) {
                 if notary.adapt_to_registry(&self.shared) {
                     self.notaries.insert(cell, notary);
                     continue;
                 }
                 was_caught_up = notary.is_caught_up();
+                damaged_ids = notary.list_damaged_unsigned();
                 notary.close(&mut self.shared)?;
             }
             self.next_incarnation = self.next_incarnation.wrapping_add(1);
             if let Some(mut notary) = Notary::open(&mut self.shared, cell, self.next_incarnation)? {
+                notary.start_recopy(damaged_ids);
                 if was_caught_up {
                     notary.skip_straggler_wait();
                 }

@@ -12,6 +12,9 @@ const MAX_PER_SENSOR: u32 = 1024;
 const MAX_PER_ORIGIN: u32 = 32_768;
 /// Candidates per peer from repair. An honest peer may pass on the forged blocks of several origins.
 const MAX_PER_REPAIR_PEER: u32 = 8 * MAX_PER_ORIGIN;
+/// Candidates per peer and sensor from repair: more than all origins can supply, and few enough
+/// that a summary of one timestamp fits in a message.
+const MAX_PER_REPAIR_PEER_AND_SENSOR: u32 = 8 * MAX_PER_SENSOR;
 /// Readings per signer that fewer than `k + 1` slots attest, plus its repeated testimony.
 const MAX_PER_SIGNER: u32 = 8 * MAX_PER_ORIGIN;
 /// Own vouches without a certificate beyond which only the reserved allowance of each sensor
@@ -25,6 +28,7 @@ pub struct SensorCharges {
     /// Charged rows per origin slot.
     pub origin: [u32; MAX_SLOTS],
     open_vouches: u32,
+    repair: [u32; MAX_SLOTS],
 }
 
 /// Counts of charged rows over all sensors of a cell.
@@ -47,12 +51,23 @@ impl Allowances {
                 count < RESERVED_PER_SENSOR
                     || (count < MAX_PER_SENSOR && self.origin[usize::from(slot)] < MAX_PER_ORIGIN)
             }
-            Supplier::Repair(slot) => self.repair[usize::from(slot)] < MAX_PER_REPAIR_PEER,
+            Supplier::Repair(slot) => self.has_repair_capacity(slot, sensor_charges, 1),
             Supplier::Testimony(slot) => {
                 self.testimony[usize::from(slot)].saturating_add(self.repeated[usize::from(slot)])
                     < MAX_PER_SIGNER
             }
         }
+    }
+
+    /// Returns true if `slot` has used less than `1 / divisor` of each of its repair allowances.
+    pub fn has_repair_capacity(
+        &self,
+        slot: u8,
+        sensor_charges: &SensorCharges,
+        divisor: u32,
+    ) -> bool {
+        self.repair[usize::from(slot)] < MAX_PER_REPAIR_PEER / divisor
+            && sensor_charges.repair[usize::from(slot)] < MAX_PER_REPAIR_PEER_AND_SENSOR / divisor
     }
 
     /// Returns true if this notary may vouch for one more window of the sensor.
@@ -113,7 +128,10 @@ impl Allowances {
                 add(&mut sensor_charges.origin, slot);
                 add(&mut self.origin, slot);
             }
-            Supplier::Repair(slot) => add(&mut self.repair, slot),
+            Supplier::Repair(slot) => {
+                add(&mut sensor_charges.repair, slot);
+                add(&mut self.repair, slot);
+            }
             Supplier::Testimony(slot) => add(&mut self.testimony, slot),
         }
     }

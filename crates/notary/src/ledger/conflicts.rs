@@ -92,9 +92,3 @@ fn is_conflict(series: &Series, row: &Row) -> bool {
     row.flags & (flag::CHARGED | flag::INHERITED | flag::VARIANT | flag::SEALED) == flag::CHARGED
         && series.closed.find(row.index).is_some()
 }
-
-/// Returns true if `row` is such a conflict and came from testimony alone. This notary returned no
-/// share for it, and ignores the same testimony once the index is closed.
-pub(super) fn is_conflicting_testimony(series: &Series, row: &Row) -> bool {
-    matches!(row.supplier, Supplier::Testimony(_)) && is_conflict(series, row)
-}

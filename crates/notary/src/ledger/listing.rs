@@ -119,7 +119,9 @@ impl Series {
 
     fn list_unsealed_rows(&self, range: SensorRange) -> impl Iterator<Item = &Row> {
         self.rows.iter().filter(move |row| {
-            range.contains(row.timestamp_ms) && !row.has(flag::VARIANT | flag::SEALED)
+            range.contains(row.timestamp_ms)
+                && !row.has(flag::VARIANT | flag::SEALED)
+                && !row.is_unsupported_testimony()
         })
     }
 

@@ -79,7 +79,8 @@ impl Chunk {
                 .filter(|item: &&[u8]| !item.is_empty())
                 .unwrap_or(details);
             let mut reader = ByteReader::new(details);
-            let mut row = Row::new(reading, None, Supplier::Testimony(0), 0);
+            // The supplier is forgotten. It must not be testimony, because the block may have been acked.
+            let mut row = Row::new(reading, None, Supplier::Repair(0), 0);
             row.flags = reader.read_u8().ok()?;
             let (attested, trusted): (u16, u16) =
                 (reader.read_varint().ok()?, reader.read_varint().ok()?);

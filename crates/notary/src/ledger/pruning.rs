@@ -7,7 +7,6 @@ use pastnet_protocol::SensorId;
 
 use super::Ledger;
 use super::closed::ClosedRange;
-use super::conflicts::is_conflicting_testimony;
 use super::row::{Row, Supplier, flag};
 use super::series::{BUSY_SENSOR_ROWS, Series};
 
@@ -102,12 +101,13 @@ impl Ledger {
         }
     }
 
-    /// Drops the sealed rows that no open window needs, the rows that only contradict them, and the
+    /// Drops the sealed rows that no open window needs, the unsupported testimony against them, and the
     /// references to their testimony.
     pub fn prune_sealed(&mut self) {
         for number in 0..self.series.len() {
             self.remove_rows(number, |series, row| {
-                is_prunable(series, row) || is_conflicting_testimony(series, row)
+                is_prunable(series, row)
+                    || (row.is_unsupported_testimony() && series.closed.find(row.index).is_some())
             });
         }
     }
@@ -118,13 +118,16 @@ impl Ledger {
             .iter()
             .filter_map(|series| {
                 series.encode_leaf(|row| {
-                    is_expired(series, row, expiry_ms, self.rules.quorum).then_some(0)
+                    (is_expired(series, row, expiry_ms, self.rules.quorum)
+                        && !row.is_unsupported_testimony())
+                    .then_some(0)
                 })
             })
             .collect()
     }
 
-    /// Drops the rows that [`Self::collect_expired`] returns. They must be in an unsigned segment.
+    /// Drops the rows that [`Self::collect_expired`] returns, which must be in an unsigned segment,
+    /// and the unsupported testimony of the same age.
     pub fn remove_expired(&mut self, expiry_ms: u64) {
         let quorum = self.rules.quorum;
         for number in 0..self.series.len() {

@@ -90,6 +90,14 @@ impl Ledger {
             .is_some_and(|series| series.find_open_window(index).is_some())
     }
 
+    /// Returns true if `slot` has more than half of its repair allowances for `sensor` left.
+    pub fn has_spare_repair_capacity(&self, slot: u8, sensor: SensorId) -> bool {
+        self.get_series(sensor).is_some_and(|series| {
+            self.allowances
+                .has_repair_capacity(slot, &series.charges, 2)
+        })
+    }
+
     /// Returns the rows in `range` that came from an origin or are vouched for, certified or
     /// sealed. Passing on what other peers offered would multiply their forged blocks.
     pub fn list_offers(&self, range: IndexRange) -> Vec<&Row> {
@@ -129,7 +137,9 @@ impl Ledger {
                         .iter()
                         .any(|row| row.is_certified(rules.quorum))
             };
-            !row.is_settled(rules.quorum) || !(first_index..row.index).all(is_index_settled)
+            !row.is_unsupported_testimony()
+                && (!row.is_settled(rules.quorum)
+                    || !(first_index..row.index).all(is_index_settled))
         })
     }
 }

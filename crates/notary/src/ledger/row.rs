@@ -162,6 +162,14 @@ impl Row {
         self.has(flag::SEALED) || self.is_certified(quorum)
     }
 
+    /// Returns true if the reading is known only from the testimony of at most `k` other slots. This
+    /// notary returned no share for it, so it need not list, pass on or keep it.
+    #[inline]
+    pub fn is_unsupported_testimony(&self) -> bool {
+        matches!(self.supplier, Supplier::Testimony(_))
+            && self.flags & (flag::CHARGED | flag::INHERITED) == flag::CHARGED
+    }
+
     /// Returns true if this station vouched for the reading, and it is neither certified nor sealed.
     #[inline]
     pub fn is_open_vouch(&self, quorum: Quorum) -> bool {

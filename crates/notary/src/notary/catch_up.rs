@@ -76,9 +76,9 @@ impl Notary {
     }
 
     /// Ends the catch-up at the first quorum. For a notary that was caught up a moment ago in this
-    /// process, unless reopening found its log damaged.
+    /// process, unless it has data to restore.
     pub fn skip_straggler_wait(&mut self) {
-        if !self.catch_up.is_stale {
+        if !self.is_restoring() {
             self.catch_up.straggler_wait_ms = 0;
         }
     }
@@ -114,7 +114,11 @@ impl Notary {
         {
             return;
         }
-        self.store_blocks(shared, slot, blocks, self.members.len(), |_, _| true);
+        // A page includes what the peer got from other peers, forgeries too. A notary that lost
+        // nothing keeps half of the peer's allowance for repair.
+        self.store_blocks(shared, slot, blocks, self.members.len(), |notary, block| {
+            notary.is_restoring() || notary.ledger.has_spare_repair_capacity(slot, block.sensor)
+        });
         self.catch_up.sources[usize::from(slot)].stage = match next {
             Some(from) => Stage::Blocks {
                 from,
@@ -180,6 +184,7 @@ impl Notary {
             self.write_checkpoint(shared)?;
         }
         self.commit_log(shared)?;
+        self.finish_recopy(self.has_intact_quorum())?;
         (self.catch_up.is_complete, self.catch_up.is_stale) = (true, false);
         shared.keys.marks.slots.insert(
             self.cell,
@@ -247,9 +252,7 @@ impl Notary {
     fn has_enough_sources(&self, shared: &Shared) -> bool {
         let quorum_size = self.ledger.rules.quorum.size();
         let has_quorum = self.count_complete_sources(|_| true) >= quorum_size - 1;
-        if !self.catch_up.is_stale
-            || self.count_complete_sources(|source| source.is_intact) >= quorum_size
-        {
+        if !self.catch_up.is_stale || self.has_intact_quorum() {
             return has_quorum;
         }
         let is_joining = |recovery: &&pastnet_evidence::Recovery| {
@@ -271,6 +274,10 @@ impl Notary {
                 .list_recoveries(self.cell)
                 .filter(is_joining)
                 .any(|recovery| recovery.survivors.iter().copied().all(is_copied))
+    }
+
+    fn has_intact_quorum(&self) -> bool {
+        self.count_complete_sources(|source| source.is_intact) >= self.ledger.rules.quorum.size()
     }
 
     /// Returns true if this station has never completed a catch-up in the cell.

@@ -234,7 +234,7 @@ impl Notary {
             .read(location)
             .inspect_err(|error| {
                 tracing::error!(cell = self.cell.0, %error, "stored testimony is unreadable");
-                self.needs_reopen.set(true);
+                self.request_reopen();
             })
             .ok()
     }

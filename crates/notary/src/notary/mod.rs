@@ -193,7 +193,12 @@ impl Notary {
         !self.needs_reopen() && self.view == RegistryView::new(shared.registry(), self.cell)
     }
 
-    /// Returns true after a record of the log proved unreadable.
+    /// Has the node close this notary and open it again, after the present input.
+    pub fn request_reopen(&self) {
+        self.needs_reopen.set(true);
+    }
+
+    /// Returns true after a record of the log or an unsigned segment proved unreadable.
     pub fn needs_reopen(&self) -> bool {
         self.needs_reopen.get()
     }

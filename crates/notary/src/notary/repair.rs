@@ -124,10 +124,13 @@ impl Notary {
             let row = block.to_row(Supplier::Repair(slot), arrival.stored_s);
             let is_pruned = series.closed.find(block.index).is_some()
                 && series.find_reading(row.reading()).is_err();
-            if is_pruned
-                || block.witnesses.is_some_and(|witnesses| {
-                    witnesses.len() != series.layout.get_witness_bytes(block.index)
-                })
+            let is_malformed = block.witnesses.is_some_and(|witnesses| {
+                witnesses.len() != series.layout.get_witness_bytes(block.index)
+            });
+            // A block that conflicts with a sealed reading is useless, but may have been acked.
+            if is_malformed
+                || (is_pruned
+                    && (!self.is_restoring() || self.is_archived(block.sensor, slot, row.clone())))
             {
                 continue;
             }

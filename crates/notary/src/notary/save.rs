@@ -1,8 +1,8 @@
 //! Every slot's side of a save: stores a batch, commits, and only then returns its shares.
 
-use pastnet_evidence::LeafRef;
+use pastnet_evidence::{LeafRef, is_certified};
 use pastnet_protocol::{
-    Frame, FrameDigest, MAX_SLOTS, Share, WindowLayout, compute_digests, compute_shares,
+    Frame, FrameDigest, MAX_SLOTS, SensorId, Share, WindowLayout, compute_digests, compute_shares,
 };
 
 use super::origin::MAX_BATCH_FRAMES;
@@ -208,7 +208,7 @@ impl Notary {
             },
             arrival,
         );
-        self.drop_archived_blocks(frame, false);
+        self.drop_archived_blocks(frame.sensor(), None);
         self.ledger.restore_blocks(
             frame.sensor(),
             &mut self.saver.blocks,
@@ -227,7 +227,7 @@ impl Notary {
             return Admission::Refused;
         };
         if !self.decode_frame(frame, series.layout, arrival)
-            || !self.drop_archived_blocks(frame, true)
+            || !self.drop_archived_blocks(frame.sensor(), Some(frame.origin()))
         {
             return Admission::Refused;
         }
@@ -252,10 +252,19 @@ impl Notary {
         result.inspect_err(|_| blocks.clear()).is_ok()
     }
 
+    /// Returns true if a lookup, charged to `slot`, finds the reading of `block` in a segment.
+    pub(super) fn is_archived(&mut self, sensor: SensorId, slot: u8, block: Row) -> bool {
+        self.saver.blocks.clear();
+        self.saver.blocks.push(block);
+        self.drop_archived_blocks(sensor, Some(slot));
+        self.saver.blocks.pop().is_none()
+    }
+
     /// Removes the decoded blocks whose readings were pruned into a segment. Returns false if that
-    /// needs a lookup and `is_rate_limited` forbids it.
-    fn drop_archived_blocks(&mut self, frame: &Frame<'_>, is_rate_limited: bool) -> bool {
-        let Some(series) = self.ledger.get_series(frame.sensor()) else {
+    /// needs a lookup and `slot` has no budget for it. Replay has no slot, and trusts only seals,
+    /// because an unsigned segment from just before a kill may not be durable.
+    fn drop_archived_blocks(&mut self, sensor: SensorId, slot: Option<u8>) -> bool {
+        let Some(series) = self.ledger.get_series(sensor) else {
             return false;
         };
         let is_pruned = |block: &Row| {
@@ -267,19 +276,23 @@ impl Notary {
             return true;
         };
         let timestamps = first.timestamp_ms..pruned.next_back().unwrap_or(first).timestamp_ms + 1;
-        let spent_bytes = &mut self.saver.lookup_bytes[usize::from(frame.origin())];
-        if is_rate_limited && *spent_bytes >= LOOKUP_BYTES_PER_SECOND {
+        let spent_bytes = slot.map(|slot| &mut self.saver.lookup_bytes[usize::from(slot)]);
+        if spent_bytes.as_deref() >= Some(&LOOKUP_BYTES_PER_SECOND) {
             return false;
         }
-        let (leaves, cost_bytes) = self.sealer.find_archived_leaves(frame.sensor(), timestamps);
-        if is_rate_limited {
+        let (leaves, cost_bytes) = self.sealer.find_archived_leaves(sensor, timestamps);
+        if let Some(spent_bytes) = spent_bytes {
             *spent_bytes += cost_bytes.max(MIN_LOOKUP_BYTES);
         }
         for leaf in leaves {
             let Ok(leaf) = LeafRef::parse(&leaf) else {
                 continue;
             };
-            let mut archived = leaf.iter().map(|(reading, _)| reading).peekable();
+            let mut archived = leaf
+                .iter()
+                .filter(|(_, received_s)| slot.is_some() || is_certified(*received_s))
+                .map(|(reading, _)| reading)
+                .peekable();
             self.saver.blocks.retain(|block| {
                 while archived
                     .next_if(|reading| *reading < block.reading())

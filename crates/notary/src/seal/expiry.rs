@@ -54,8 +54,9 @@ impl Notary {
         if !self.store_unsigned(&expired, expiry_ms)? {
             return Ok(());
         }
+        let row_count = self.ledger.row_count();
         self.ledger.remove_expired(expiry_ms);
-        if !expired.is_empty() {
+        if self.ledger.row_count() < row_count {
             // A log record of the expiry could remove other rows when replayed under a later registry.
             self.prune_memory();
             self.write_checkpoint(shared)?;

@@ -8,6 +8,7 @@ mod expiry;
 mod message;
 mod persistence;
 mod proposal;
+mod recopy;
 mod redundancy;
 mod renewal;
 mod schedule;
@@ -24,6 +25,7 @@ use pastnet_storage::SegmentStore;
 pub use self::message::{PageRequest, SealMessage};
 use self::persistence::{Rebuild, StoredSeal};
 use self::proposal::Proposal;
+use self::recopy::Recopy;
 use self::renewal::Renewal;
 use self::schedule::Schedule;
 use self::sync::PeerSync;
@@ -44,6 +46,7 @@ pub(crate) struct Sealer {
     slots: Vec<SlotState>,
     schedule: Schedule,
     rebuild: Rebuild,
+    recopy: Recopy,
     /// Seals that lack signatures since a replacement; `None` until they have been listed.
     renewals: Option<BTreeMap<Hash, Renewal>>,
     /// Seal records in the log, each of which costs a segment's decoding at start-up.
@@ -77,6 +80,7 @@ impl Sealer {
             slots: (0..slot_count).map(|_| SlotState::default()).collect(),
             schedule: Schedule::new(cell, shared.registry().parameters()),
             rebuild: Rebuild::default(),
+            recopy: Recopy::default(),
             renewals: None,
             logged_seal_count: 0,
             last_seal: None,
@@ -176,6 +180,7 @@ impl Notary {
             self.propose_if_due(shared)?;
             self.renew_seals(shared)?;
             self.expire_if_due(shared)?;
+            self.request_recopy_if_due(shared);
         }
         Ok(())
     }

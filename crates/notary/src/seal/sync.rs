@@ -89,6 +89,11 @@ impl PeerSync {
     }
 }
 
+pub(super) fn get_pass_interval_ms(shared: &Shared) -> u64 {
+    let seal_interval_ms = shared.registry().parameters().seal_interval_ms;
+    seal_interval_ms.clamp(MIN_PASS_INTERVAL_MS, MAX_PASS_INTERVAL_MS)
+}
+
 fn hash_page(ids: &[SegmentId]) -> Hash {
     hash_leaf(&encode_value(&ids))
 }
@@ -135,7 +140,7 @@ impl Notary {
             .list(recent_ms, wall_ms, None, 16)?
             .iter()
             .any(|id| id.is_signed);
-        Ok(if has_recent_seal && !self.catch_up.is_stale {
+        Ok(if has_recent_seal && !self.is_restoring() {
             recent_ms.saturating_sub(retention_ms + DAY_MS)
         } else {
             0
@@ -144,11 +149,6 @@ impl Notary {
 
     fn start_pass(&mut self, shared: &mut Shared, slot: u8, from_ms: u64) -> Result<()> {
         let now_ms = shared.now.monotonic_ms;
-        let interval_ms = shared
-            .registry()
-            .parameters()
-            .seal_interval_ms
-            .clamp(MIN_PASS_INTERVAL_MS, MAX_PASS_INTERVAL_MS);
         let unusable_ids = self.list_unusable_segments();
         let sync = &mut self.sealer.get_slot(slot).sync;
         sync.pass = Some(Pass {
@@ -158,7 +158,7 @@ impl Notary {
                 after: None,
             }),
         });
-        sync.next_pass_ms = now_ms + interval_ms;
+        sync.next_pass_ms = now_ms + get_pass_interval_ms(shared);
         sync.request
             .take_if(|(request, _)| matches!(request, Request::Page { .. }));
         unusable_ids
@@ -319,7 +319,7 @@ impl Notary {
         token: u64,
         ids: Option<Vec<SegmentId>>,
     ) -> Result<()> {
-        let accepts_unsigned = self.catch_up.is_stale;
+        let accepts_unsigned = self.is_restoring();
         let sync = &mut self.sealer.get_slot(slot).sync;
         let (Some((Request::Page { next }, sent_ms)), Some(pass)) = (sync.request, &mut sync.pass)
         else {

@@ -189,8 +189,8 @@ impl TestCell {
         response.unwrap()
     }
 
-    /// Returns the leaf of the unsealed readings of `sensor` in a summary of the station at `position`.
-    pub fn list_unsealed(&mut self, position: usize, sensor: SensorId) -> Vec<u8> {
+    /// Asks the station at `position` for a summary of all readings of `sensor`.
+    pub fn request_summary(&mut self, position: usize, sensor: SensorId) -> Response {
         let sensors = vec![SensorRange {
             sensor,
             from_ms: 0,
@@ -203,7 +203,12 @@ impl TestCell {
                 sensors,
             },
         };
-        let Response::Summary(mut summary) = self.send_request(position, &request) else {
+        self.send_request(position, &request)
+    }
+
+    /// Returns the leaf of the unsealed readings in such a summary.
+    pub fn list_unsealed(&mut self, position: usize, sensor: SensorId) -> Vec<u8> {
+        let Response::Summary(mut summary) = self.request_summary(position, sensor) else {
             panic!("station {position} gave no summary");
         };
         summary.body.listings.remove(0).unsealed

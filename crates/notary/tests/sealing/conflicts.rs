@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use pastnet_evidence::LeafRef;
-use pastnet_evidence::read::{Request, Response};
-use pastnet_notary::message::CellMessage;
+use pastnet_evidence::read::{MAX_MESSAGE_BYTES, Request, Response};
+use pastnet_notary::message::{Block, CellMessage, encode_value};
 use pastnet_notary::packed::push_item;
 use pastnet_protocol::{
-    BlockRef, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, ReadingRef, StationId,
+    BlockRef, ClockError, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, Payload,
+    ReadingRef, StationId,
 };
 use pastnet_storage::PowerLoss;
 
@@ -147,4 +148,165 @@ fn conflicting_testimony_is_dropped_by_the_seal() {
     cell.run_for(5 * INTERVAL_MS);
     assert_eq!(count_rows_and_charges(&mut cell, honest), (0, 0));
     assert!(cell.read_segments(honest, false).is_empty());
+}
+
+/// Saves the same forged blocks at `q` slots, as an acknowledged fork of the sensor would be.
+fn save_at_quorum(cell: &mut TestCell) {
+    for slot in 0..5 {
+        let position = cell.find_holder(slot);
+        save_forged_blocks(cell, position, 0..CONFLICT_COUNT);
+    }
+    cell.run_for(2 * INTERVAL_MS);
+}
+
+fn find_file(cell: &TestCell, position: usize, suffix: &str) -> Option<String> {
+    let files = cell.stations[position].data.list_all_files().into_iter();
+    files
+        .map(|(name, _)| name)
+        .find(|name| name.ends_with(suffix))
+}
+
+#[test]
+fn damaged_conflict_segment_is_replaced_only_from_a_quorum_of_peers() {
+    let (mut cell, honest) = start_sealed_cell();
+    // With a block of its own in it, the same file cannot be built again.
+    save_forged_blocks(&mut cell, honest, CONFLICT_COUNT..CONFLICT_COUNT + 1);
+    save_at_quorum(&mut cell);
+    // Two peers send heartbeats and no blocks, which leaves `q - 1`.
+    let silent = [1, 2].map(|slot| cell.find_holder(slot));
+    cell.filter = Box::new(move |sender, _, message| {
+        !(silent.contains(&sender) && matches!(message, CellMessage::BlockPage { .. }))
+    });
+    let name = find_file(&cell, honest, ".unsigned").unwrap();
+    assert!(cell.stations[honest].data.corrupt_byte(&name, 20));
+    cell.run_for(10 * INTERVAL_MS);
+    assert!(matches!(
+        cell.request_summary(honest, SENSOR),
+        Response::Refused(_)
+    ));
+    assert_eq!(find_file(&cell, honest, ".damaged"), None);
+    assert!(cell.get_status(honest).is_disk_intact);
+
+    cell.filter = Box::new(|_, _, _| true);
+    cell.run_for(3 * INTERVAL_MS);
+    assert_eq!(
+        find_file(&cell, honest, ".damaged"),
+        Some(name + ".damaged")
+    );
+    assert_eq!(
+        count_listed_forgeries(&mut cell, honest),
+        CONFLICT_COUNT as usize
+    );
+}
+
+#[test]
+fn conflicting_blocks_survive_a_kill_at_any_call_and_a_later_power_loss() {
+    let mut failures = Vec::new();
+    let mut tested_count = 0;
+    for successful_calls in 0..400 {
+        let (mut cell, honest) = start_sealed_cell();
+        save_forged_blocks(&mut cell, honest, 0..CONFLICT_COUNT);
+        cell.is_sampling = false;
+        cell.run_for(200);
+        let data = cell.stations[honest].data.clone();
+        data.fail_calls_after(successful_calls);
+        cell.run_for(2 * INTERVAL_MS);
+        data.clear_faults();
+        if find_file(&cell, honest, ".unsigned").is_none() {
+            continue;
+        }
+        tested_count += 1;
+        cell.restart(honest);
+        cell.run_for(2000);
+        let (_, charge_count) = count_rows_and_charges(&mut cell, honest);
+        cell.is_sampling = true;
+        cell.run_for(20 * INTERVAL_MS);
+        data.lose_power(PowerLoss::DropUnsynced);
+        cell.restart(honest);
+        cell.run_for(5000);
+        let listed_count = count_listed_forgeries(&mut cell, honest);
+        if (listed_count, charge_count) != (CONFLICT_COUNT as usize, CONFLICT_COUNT.into()) {
+            failures.push((successful_calls, listed_count, charge_count));
+        }
+        if tested_count == 8 {
+            break;
+        }
+    }
+    assert_eq!((tested_count, failures), (8, Vec::new()));
+}
+
+#[test]
+fn catch_up_does_not_charge_honest_peers_for_forged_testimony() {
+    let mut cell = start_cell();
+    let (honest, peer) = (cell.find_holder(0), cell.find_holder(1));
+    let captured = cell.find_holder(CAPTURED_SLOT.into());
+    cell.run_for(3000);
+    cell.stations[captured].node = None;
+    cell.is_sampling = false;
+    cell.filter = Box::new(move |sender, receiver, _| (sender == honest) == (receiver == honest));
+    // The signer exhausts its allowance at `honest`, and testifies for other readings at `peer`.
+    for (receiver, steps) in [(honest, 0..90), (peer, 100..190)] {
+        for first in steps.map(|step| 1000 + step * 3000) {
+            let forged =
+                sign_forged_readings(&cell, captured, first..first + 3000, MISSING_VALUE, 1000);
+            offer_excerpt(&mut cell, captured, receiver, forged);
+        }
+    }
+    cell.run_for(1000);
+    cell.filter = Box::new(|_, _, _| true);
+    cell.restart(honest);
+    cell.run_for(20_000);
+    let peers = cell.get_status(honest).peers;
+    let charges: Vec<u64> = peers
+        .iter()
+        .map(|peer| peer.unsupported_candidates)
+        .collect();
+    assert_eq!(charges[..5], [0; 5], "{charges:?}");
+}
+
+#[test]
+fn acked_conflicts_return_to_a_rolled_back_disk() {
+    let (mut cell, honest) = start_sealed_cell();
+    let snapshot = cell.stations[honest].data.take_snapshot();
+    save_at_quorum(&mut cell);
+    cell.stations[honest].data.restore_snapshot(&snapshot);
+    cell.restart(honest);
+    cell.run_for(2 * INTERVAL_MS);
+    assert_eq!(
+        count_listed_forgeries(&mut cell, honest),
+        CONFLICT_COUNT as usize
+    );
+}
+
+#[test]
+fn forged_offers_at_one_timestamp_keep_the_summary_within_a_message() {
+    let mut cell = start_cell();
+    let (honest, captured) = (cell.find_holder(0), cell.find_holder(CAPTURED_SLOT.into()));
+    cell.run_for(3000);
+    cell.stations[captured].node = None;
+    cell.is_sampling = false;
+    let timestamp_ms = cell.now_ms - 1500;
+    for first in (0..14).map(|step| 1000 + step * 3000) {
+        let forged =
+            sign_forged_readings(&cell, captured, first..first + 3000, MISSING_VALUE, 1000);
+        offer_excerpt(&mut cell, captured, honest, forged);
+        let mut blocks = Vec::new();
+        for (index, copy) in
+            (first..first + 3000).flat_map(|index| (0..3).map(move |copy| (index, copy)))
+        {
+            let values = [Some(Decimal::new(i64::MAX / 16 - i64::from(index * 3 + copy), 9)); 16];
+            let bytes = Payload::encode(ClockError::from_ms(1000), 0, &values).unwrap();
+            let block = Block {
+                sensor: SENSOR,
+                index,
+                timestamp_ms,
+                payload: &bytes,
+                witnesses: None,
+            };
+            push_item(&mut blocks, &encode_value(&block));
+        }
+        cell.inject_cell_message(captured, honest, CellMessage::Blocks { blocks: &blocks });
+    }
+    let size_bytes = cell.list_unsealed(honest, SENSOR).len();
+    assert!(size_bytes < MAX_MESSAGE_BYTES, "{size_bytes}");
 }

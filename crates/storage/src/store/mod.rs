@@ -203,6 +203,16 @@ impl SegmentStore {
         self.damaged.borrow().iter().copied().collect()
     }
 
+    /// Durably renames the file of `id` to end in `.damaged`, which the store ignores.
+    pub fn quarantine(&self, id: &SegmentId) -> io::Result<()> {
+        let path = self.get_path(id);
+        self.release_lookup_cache();
+        self.file_system.rename(&path, &format!("{path}.damaged"))?;
+        self.damaged.borrow_mut().remove(id);
+        tracing::warn!(path, "renamed the damaged segment");
+        self.sync_entry(id)
+    }
+
     fn choose_random_segment(&self) -> io::Result<Option<SegmentId>> {
         let choose_index = |length: usize| {
             Ok::<_, io::Error>(self.file_system.generate_salt()? as usize % length.max(1))
