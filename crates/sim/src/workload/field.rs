@@ -19,6 +19,10 @@ use crate::schedule::Schedule;
 use crate::timeline::{ScheduledFault, Transition};
 use crate::topology::{SensorPlan, Topology};
 
+/// The devices that one call wakes. All erase a key at the same time, and on real sockets one
+/// thread must also receive their acks meanwhile. See `journal/tail-latency.md`.
+const MAX_DEVICES_PER_CALL: usize = 256;
+
 /// The sensors' side of the radio.
 pub struct Field {
     context: RunContext,
@@ -97,7 +101,8 @@ impl Field {
         }
     }
 
-    /// Performs everything that is due. It may be called at any time.
+    /// Performs what is due, or a part of it if [`Self::get_next_timeout`] has then passed. It may
+    /// be called at any time.
     pub fn handle_timeout(&mut self, now_ms: u64) -> Result<()> {
         while let Some(transition) = self
             .transitions
@@ -117,8 +122,11 @@ impl Field {
             }
             self.delivered_frames.extend(frames);
         }
-        while let Some(&(_, position)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms)
-        {
+        for _ in 0..MAX_DEVICES_PER_CALL {
+            let Some(&(_, position)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms)
+            else {
+                break;
+            };
             self.drive_device(now_ms, position, |device, environment| {
                 device.handle_timeout(now_ms, environment)
             });
