@@ -13,6 +13,9 @@ use crate::shared::Shared;
 const CHECKPOINT_BYTES_PER_ROW: u64 = 100;
 /// The log is compacted at this multiple of its live size, which keeps copying under 15% of its writes.
 const GARBAGE_RATIO: u64 = 8;
+/// Checkpoints that are this far apart cost little whatever they copy, so a lower multiple applies.
+const SLOW_CHECKPOINT_INTERVAL_MS: u64 = 120_000;
+const SLOW_GARBAGE_RATIO: u64 = 2;
 /// A checkpoint commits at this size, so that it needs no buffer for the whole state.
 const CHECKPOINT_COMMIT_BYTES: usize = 1 << 20;
 /// A testimony is copied whole if at least one in this many of its leaves is still needed.
@@ -26,8 +29,12 @@ impl Notary {
         let live_bytes = self
             .compacted_log_bytes
             .min(CHECKPOINT_BYTES_PER_ROW * self.ledger.row_count() as u64);
+        let ratio = match shared.now.monotonic_ms - self.compacted_ms {
+            ..SLOW_CHECKPOINT_INTERVAL_MS => GARBAGE_RATIO,
+            _ => SLOW_GARBAGE_RATIO,
+        };
         if self.log.size_bytes()
-            > GARBAGE_RATIO
+            > ratio
                 * live_bytes.max(CHECKPOINT_BYTES_PER_ROW * self.ledger.certified_count() as u64)
         {
             self.write_checkpoint(shared)?;
@@ -102,6 +109,7 @@ impl Notary {
         self.log.remove_files_before(file_number)?;
         self.ledger.reset_repetitions();
         self.compacted_log_bytes = self.log.size_bytes();
+        self.compacted_ms = shared.now.monotonic_ms;
         Ok(())
     }
 

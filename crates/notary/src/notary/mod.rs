@@ -94,6 +94,8 @@ pub(crate) struct Notary {
     counters: SlotStatus,
     /// The size of the log after it was last opened or compacted.
     compacted_log_bytes: u64,
+    /// The monotonic time of the last checkpoint, or else of the opening.
+    compacted_ms: u64,
     needs_reopen: Cell<bool>,
 }
 
@@ -165,6 +167,7 @@ impl Notary {
             invalid_message_counts: vec![0; members.len()],
             counters: SlotStatus::default(),
             compacted_log_bytes: 0,
+            compacted_ms: shared.now.monotonic_ms,
             needs_reopen: Cell::new(false),
             log,
         };
