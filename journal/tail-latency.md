@@ -121,7 +121,43 @@ so the p99 falls on either side.
 | 27d16be | 154, 182 ms |
 | 27d16be with an origin's turn of 1 s instead of 3 s | 145, 167, 147, 174 ms |
 
-By calculation, the dead origin's turn costs 0.7% of the readings if it falls in those 10 s and nothing otherwise, on top of the frames
-sent to the dead relay. A turn of 1 s makes that 0.25 to 0.5% every time. **It is not adopted yet.** Four runs do not separate it from
-the present code, its CPU cost is not measured, and it changes the number of segments in
-`unsealed_storage_is_flat_over_sixty_intervals_with_and_without_an_absent_notary`, which is not diagnosed. 6,000 seeds pass with it.
+Two causes add up. Frames sent to the dead relay are 0.52% of the readings in every run: nobody can tell a sensor about that before it
+tries. The dead origin's 3 s turn adds 0.7% if it falls in those 10 s.
+
+| Option | Result |
+|---|---|
+| A turn of 1 s | Computed: 0.25 to 0.5% every time instead of 0 to 0.7%, so up to 1.0% in all and no margin. Rejected |
+| The relay hands the frame to a live notary | Only the addressed origin has the key of the link tag. Another would store unauthenticated frames, so any radio could fill its candidate limit. Rejected |
+| The relay infers a dead origin from silence | Needs a timeout above the slowest healthy ack, which a slow backhaul makes 4 s. Not built |
+| **The relay answers with a negative ack when its connection to the origin is closed or refused** | Removes the origin's share. The healthy path does no further work |
+
+A negative ack is an individual ack without shares, so the format is unchanged and an older sensor handles it as an invalid ack. The
+sensor treats it as an early timeout, against the relay too: otherwise a captured relay could refuse every frame and keep its rank.
+The transport reports events and not a state, because the state "down" would stay until the next dial, long after a recovery.
+
+`bench --stations 300 --duration 60s --kill 1` on four 8-core virtual machines, with the phase of the turn logged by a temporary patch.
+The first 12 runs with negative acks alternated with the 12 without. The victim was the busiest relay; a window has 40,300 readings.
+
+| Dead origin's turn in the window | Without: runs, p99, share above 250 ms | With negative acks |
+|---|---|---|
+| All 3 s | 5, 628 to 713 ms, 1.03 to 1.24% | 7, 143 to 153 ms, 0.51 to 0.53% |
+| A part | 2, 146 and 653 ms, 0.69 and 1.06% | 7, 143 to 167 ms, 0.51 to 0.52% |
+| None | 5, 144 to 148 ms, 0.52 to 0.55% | 10, 143 to 155 ms, 0.51 to 0.53% |
+
+All 24 runs meet the floor, and four miss the target of 150 ms. Backhaul (766 to 776 bytes) and fsyncs (7.8 to 7.9 a second) did not
+change. Cores were 1.8 to 2.7 with and 1.9 to 2.4 without in the alternating runs, too noisy to compare.
+
+With `--radio-loss 0.1 --kill 15`, four runs each, the ack p99 was 1.83 to 1.85 s with and 1.84 to 1.86 s without, and every reading
+verified. The slowest single ack took 12, 17, 23 and 36 s with, and 12, 12, 15 and 21 s without; I found no cause for a difference.
+
+What remains:
+
+- A station that loses power or its link closes no connection. Its relays learn of it only after 8 s, so the first 10 s cost as before.
+- On those machines the p99 over the whole run was 144 to 304 ms, with or without negative acks. Apart from the dead relay, the slow
+  acks come in the first 21 s, in bursts 3 s apart. That fits the TLS handshakes of each origin's first turn; I did not profile it.
+
+My first directed test passed without the fix. It killed a slot whose share came last, which sensors already avoid as an origin.
+
+The turn of 1 s failed `unsealed_storage_is_flat_over_sixty_intervals_with_and_without_an_absent_notary` by the number of segments.
+The seals are regular until the absent notary restarts, and then the last 12 s of readings go into four segments, without overlap.
+That fits the rule that a reading waits for the testimony of every live slot, with a split that depends on the frames' timing.

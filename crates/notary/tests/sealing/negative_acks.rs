@@ -10,25 +10,27 @@ use crate::start_cell;
 
 /// The sensors of a test cell use the first live station.
 const RELAY: usize = 0;
-const DEAD_STATION: StationId = StationId(6);
+/// Its share is among the first `q` of every ack while it lives.
+const DEAD_STATION: StationId = StationId(1);
 const UNREACHABLE: Input<'_> = Input::Unreachable {
     station: DEAD_STATION,
 };
 
 #[test]
 fn readings_for_a_dead_origin_are_acked_before_the_shortest_timeout() {
-    let mut cell = start_cell();
-    cell.run_for(5_400);
-    cell.stations[usize::from(DEAD_STATION.0)].node = None;
-    // Every slot has its turn as the origin. Sensors sample at full seconds.
-    for _ in 0..30 {
+    // A sensor avoids a slot that its last three acks lack, so the station must die at the start of
+    // its 3 s turn as the origin. Sensors sample at full seconds.
+    for turn_index in 1..=STATION_COUNT as u64 {
+        let mut cell = start_cell();
+        cell.run_for(3_000 * turn_index + 2_400);
+        cell.stations[usize::from(DEAD_STATION.0)].node = None;
         let expected_count = cell.acked_count + SENSOR_COUNT;
         for _ in 0..10 {
             cell.run_for(100);
             cell.handle_input(RELAY, UNREACHABLE);
             cell.deliver_outputs();
         }
-        assert_eq!(cell.acked_count, expected_count, "at {} ms", cell.now_ms);
+        assert_eq!(cell.acked_count, expected_count, "turn_index {turn_index}");
     }
 }
 

@@ -6,6 +6,7 @@ use pastnet_evidence::Registry;
 use pastnet_notary::Output;
 use pastnet_protocol::{
     Frame, MAX_REPLY_BYTES, STATED_TIME_UNIT_MS, compute_share, encode_ack, encode_custody_receipt,
+    encode_negative_ack,
 };
 use rand::Rng;
 
@@ -72,8 +73,8 @@ impl Adversary {
         self.add_effect(delay_ms, send());
     }
 
-    /// Returns a custody receipt, an ack with the station's own valid share only, or an ack that adds
-    /// guessed shares for the other slots.
+    /// Returns a custody receipt, a negative ack, an ack with the station's own valid share only, or
+    /// an ack that adds guessed shares for the other slots.
     fn create_fake_reply(
         &mut self,
         registry: &Registry,
@@ -83,7 +84,7 @@ impl Adversary {
         let mut reply = [0; MAX_REPLY_BYTES];
         let stated_time_ms = (now_ms + self.random.random_range(0..2) * 3_600_000)
             .next_multiple_of(STATED_TIME_UNIT_MS);
-        let variant = self.random.random_range(0..3);
+        let variant = self.random.random_range(0..4);
         let guessed_count = if variant == 0 {
             registry.parameters().quorum.slot_count() as u8
         } else {
@@ -98,7 +99,9 @@ impl Adversary {
                 compute_share(&link_key, &frame.digest(), stated_time_ms),
             ));
         }
-        let length = if variant == 2 || shares.is_empty() {
+        let length = if variant == 3 {
+            encode_negative_ack(frame, &mut reply)
+        } else if variant == 2 || shares.is_empty() {
             encode_custody_receipt(frame, &mut reply)
         } else {
             encode_ack(frame, stated_time_ms, &shares, &mut reply)
