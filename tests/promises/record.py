@@ -119,6 +119,7 @@ class Workload:
         self.declared_sensors = fast_sensors[share : 2 * share]
         self.frequently_read_sensors = fast_sensors[: 3 * share]
         self.injector = FaultInjector(cluster, self.sensors_by_cell)
+        cluster.record_event("cells", stations=self.injector.cells, sensors=self.sensors_by_cell)
         self.start_s = time.monotonic()
         self.is_stopping = threading.Event()
 
