@@ -25,7 +25,7 @@ use pastnet_storage::SegmentStore;
 pub use self::message::{PageRequest, SealMessage};
 use self::persistence::{Rebuild, StoredSeal};
 use self::proposal::Proposal;
-use self::recopy::Recopy;
+pub(crate) use self::recopy::Recopy;
 use self::renewal::Renewal;
 use self::schedule::Schedule;
 use self::sync::PeerSync;

@@ -5,23 +5,27 @@
 //! reads of the damaged part until then, but its disk does not count as stale.
 
 use pastnet_evidence::read::SegmentId;
+use pastnet_protocol::MAX_SLOTS;
 
 use super::sync::get_pass_interval_ms;
 use crate::Result;
 use crate::notary::Notary;
 use crate::shared::Shared;
 
+/// The state that outlives the reopening.
 #[derive(Default)]
-pub(super) struct Recopy {
+pub struct Recopy {
     /// The monotonic time until which an identical copy is awaited.
     due_ms: Option<u64>,
     /// The segments that were damaged when the present catch-up began.
     ids: Vec<SegmentId>,
+    /// The unsigned bytes from each slot. Repeated attempts share one limit.
+    pub(super) copied_bytes: [usize; MAX_SLOTS],
 }
 
 impl Notary {
     /// Returns the unsigned segments in which a read found corruption.
-    pub fn list_damaged_unsigned(&self) -> Vec<SegmentId> {
+    fn list_damaged_unsigned(&self) -> Vec<SegmentId> {
         let mut ids = self.sealer.store.list_damaged();
         ids.retain(|id| !id.is_signed);
         ids
@@ -49,10 +53,23 @@ impl Notary {
         }
     }
 
-    /// Makes the catch-up that has just begun replace those of `ids` that are still unreadable.
-    pub fn start_recopy(&mut self, mut ids: Vec<SegmentId>) {
-        ids.retain(|id| self.sealer.store.read_verified_bytes(id).is_err());
-        self.sealer.recopy.ids = ids;
+    /// Returns what the notary that replaces this one must pass to [`Self::start_recopy`].
+    pub fn prepare_recopy(&self) -> Recopy {
+        let ids = self.list_damaged_unsigned();
+        match ids.is_empty() {
+            true => Recopy::default(),
+            false => Recopy {
+                due_ms: None,
+                ids,
+                ..self.sealer.recopy
+            },
+        }
+    }
+
+    /// Makes the catch-up that has just begun replace the segments that are still unreadable.
+    pub fn start_recopy(&mut self, mut recopy: Recopy) {
+        (recopy.ids).retain(|id| self.sealer.store.read_verified_bytes(id).is_err());
+        self.sealer.recopy = recopy;
     }
 
     /// Ends the recopy with the catch-up, whose blocks must be durable. Only a copy from `q` intact

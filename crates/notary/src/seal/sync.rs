@@ -4,6 +4,7 @@
 //! fetches what is missing. Each peer has its own queue, so a hostile one delays only that.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{Hash, hash_leaf};
@@ -72,7 +73,6 @@ pub(super) struct PeerSync {
     has_failed: bool,
     /// No request is sent before this, after an invalid segment, which is costly to detect.
     resume_ms: u64,
-    unsigned_bytes: usize,
 }
 
 impl PeerSync {
@@ -357,15 +357,10 @@ impl Notary {
         }
         let bytes = match self.sealer.store.read_verified_bytes(&id) {
             Ok(bytes) => bytes,
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    std::io::ErrorKind::NotFound | std::io::ErrorKind::InvalidData
-                ) =>
-            {
-                Vec::new()
-            }
-            // The failure may be transient, and an empty answer would let the peer finish without the segment.
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            Err(error) if error.kind() == ErrorKind::InvalidData && id.is_signed => Vec::new(),
+            // An empty answer would let the peer finish without the segment. The failure may be
+            // transient, and an unsigned segment may be one of few honest copies.
             Err(_) => return,
         };
         self.sealer.charge_service(slot, bytes.len());
@@ -413,9 +408,10 @@ impl Notary {
             return self.restore_seal(shared, id, bytes);
         }
         if !self.sealer.store.contains(&id)? {
-            let sync = &mut self.sealer.get_slot(slot).sync;
-            sync.unsigned_bytes += bytes.len().max(MIN_UNSIGNED_COST_BYTES);
-            if sync.unsigned_bytes > MAX_UNSIGNED_BYTES_PER_PEER {
+            let copied_bytes = &mut self.sealer.recopy.copied_bytes[usize::from(slot)];
+            *copied_bytes += bytes.len().max(MIN_UNSIGNED_COST_BYTES);
+            if *copied_bytes > MAX_UNSIGNED_BYTES_PER_PEER {
+                let sync = &mut self.sealer.get_slot(slot).sync;
                 sync.missing.retain(|(id, _)| id.is_signed);
                 return Ok(true);
             }

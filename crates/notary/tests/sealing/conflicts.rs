@@ -2,18 +2,20 @@
 
 use std::ops::Range;
 
-use pastnet_evidence::LeafRef;
 use pastnet_evidence::read::{MAX_MESSAGE_BYTES, Request, Response};
-use pastnet_notary::message::{Block, CellMessage, encode_value};
+use pastnet_evidence::{LeafRef, LeafWriter};
+use pastnet_notary::message::{Block, CellMessage, SealMessage, encode_value};
 use pastnet_notary::packed::push_item;
 use pastnet_protocol::{
     BlockRef, ClockError, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, Payload,
     ReadingRef, StationId,
 };
-use pastnet_storage::PowerLoss;
+use pastnet_storage::{PowerLoss, Segment};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::captured::{MISSING_VALUE, SENSOR, offer_excerpt, sign_forged_readings};
-use crate::cell::{STATION_COUNT, TestCell};
+use crate::cell::{CELL, STATION_COUNT, TestCell};
 use crate::{INTERVAL_MS, create_replacement, start_cell};
 
 const CAPTURED_SLOT: u8 = 6;
@@ -309,4 +311,81 @@ fn forged_offers_at_one_timestamp_keep_the_summary_within_a_message() {
     }
     let size_bytes = cell.list_unsealed(honest, SENSOR).len();
     assert!(size_bytes < MAX_MESSAGE_BYTES, "{size_bytes}");
+}
+
+#[test]
+fn two_damaged_copies_do_not_count_each_other_as_intact() {
+    let (mut cell, honest) = start_sealed_cell();
+    let [second, last_holder] = [1, 2].map(|slot| cell.find_holder(slot));
+    cell.restart(second);
+    cell.run_for(2000);
+    // Slots 5 and 6 are captured: they returned shares, and now deny the blocks.
+    for position in [honest, second, last_holder] {
+        save_forged_blocks(&mut cell, position, 0..CONFLICT_COUNT);
+    }
+    cell.run_for(2 * INTERVAL_MS);
+    cell.stations[last_holder].node = None;
+    for position in [honest, second] {
+        let name = find_file(&cell, position, ".unsigned").unwrap();
+        assert!(cell.stations[position].data.corrupt_byte(&name, 20));
+    }
+    cell.run_for(10 * INTERVAL_MS);
+    cell.restart(last_holder);
+    cell.run_for(10 * INTERVAL_MS);
+    let counts = [honest, second].map(|position| count_listed_forgeries(&mut cell, position));
+    assert_eq!(counts, [CONFLICT_COUNT as usize; 2]);
+}
+
+#[test]
+fn repeated_recopies_do_not_renew_a_peers_unsigned_allowance() {
+    let (mut cell, honest) = start_sealed_cell();
+    save_forged_blocks(&mut cell, honest, 0..CONFLICT_COUNT);
+    cell.run_for(2 * INTERVAL_MS);
+    let captured = [5, 6].map(|slot| cell.find_holder(slot));
+    let name = find_file(&cell, honest, ".unsigned").unwrap();
+    assert!(cell.stations[honest].data.corrupt_byte(&name, 20));
+    // The captured peers supply up to 20 unsigned segments per catch-up, and never finish it.
+    let mut counts = [0; STATION_COUNT];
+    cell.filter = Box::new(move |sender, receiver, message| match message {
+        CellMessage::BlockPage { .. } => {
+            counts[sender] = 0;
+            true
+        }
+        CellMessage::Seal(SealMessage::Segment { bytes, .. })
+            if captured.contains(&sender) && receiver == honest && !bytes.is_empty() =>
+        {
+            counts[sender] += 1;
+            counts[sender] <= 20
+        }
+        _ => true,
+    });
+    // Each file has 0.6 MiB of incompressible values, so each peer has more than its 64 MiB.
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    for number in 0..300 {
+        let mut leaf = LeafWriter::new(SENSOR);
+        for index in 0..5000 {
+            let values = [(); 16].map(|()| Some(Decimal::new(random.random::<i64>() / 16, 9)));
+            let payload = Payload::encode(ClockError::from_ms(1000), 0, &values).unwrap();
+            leaf.push(
+                ReadingRef {
+                    index: 100_000 + index,
+                    timestamp_ms: cell.now_ms,
+                    payload: &payload,
+                },
+                0,
+            );
+        }
+        let segment = Segment::build(CELL, &[leaf.finish()]).unwrap();
+        cell.open_store(captured[number % 2])
+            .insert(&segment)
+            .unwrap();
+    }
+    cell.run_for(40 * INTERVAL_MS);
+    let files = cell.stations[honest].data.list_all_files().into_iter();
+    let unsigned_files = files.filter(|(name, _)| name.ends_with(".unsigned"));
+    let size_mib = unsigned_files
+        .map(|(_, size_bytes)| size_bytes)
+        .sum::<u64>()
+        >> 20;
+    assert!((120..=128).contains(&size_mib), "{size_mib}");
 }
