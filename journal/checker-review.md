@@ -76,3 +76,9 @@ Each was read by somebody who had not written it, and accepted.
 | 36c843f: a thief's closing blocks can cause a `conflict` | Only at the six indices after that thief's last reading; a new mutation checks the index before them |
 | be71ff3: only an ack after a rekey ends a recovery | It differs only for an ack that was sent before the recovery |
 | 359f9f5: the `recovered` event precedes the command | Otherwise a rekey during the command exempted its sensor for good |
+| 295b046: simulated stations archive conflicts at 1, 20 or 4,096 | It only adds code paths; a quarter keep the default |
+| 642de9e: the seal's power loss test compares the segments across the second restart | One more assertion. It is the case that the `sync_entry` paragraph above found untested |
+| e9a8796: the simulator reports a stopped receiver as unreachable | One more input; no rule, fault or limit changed |
+| 1136291: `fake_acks` also forges negative acks; the directed test kills the origin at each of the seven turns | The three earlier forgeries remain, each in a quarter of the replies instead of a third. The old test passed without the fix |
+| 31fe0ea: a scenario wakes at most 256 sensors per call | Acks are recorded sooner, so `durability` covers more. Virtual time does not advance between the calls, and a theft still drives its device first |
+| 60c112a, e66d40e: two of the reviewer's failing tests were rewritten with their fixes | The damaged segment must now also stay refused with only `q - 1` sources, and the allowance test reaches the real 64 MiB |
