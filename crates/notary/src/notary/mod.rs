@@ -3,6 +3,7 @@
 mod catch_up;
 mod checkpoint;
 mod clock;
+mod congestion;
 mod evidence;
 mod evidence_table;
 mod exchange;

@@ -9,6 +9,7 @@ use pastnet_protocol::{
 use smallvec::SmallVec;
 
 use super::Notary;
+use super::congestion::{CongestionLimit, MAX_CONGESTED_BYTES};
 use crate::message::{CellMessage, PeerMessage};
 use crate::packed::{iterate_items, push_item};
 use crate::shared::Shared;
@@ -18,14 +19,6 @@ pub const MAX_BATCH_FRAMES: usize = 4096;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// Frame bytes that may await a quorum. Further frames are dropped, and their sensors retry.
 const MAX_PENDING_BYTES: usize = 8 << 20;
-/// Of those, the bytes in batches that fewer than `q` slots have answered. More would only lengthen
-/// the peers' queues, until batches time out and heartbeats starve. See `journal/overload.md`.
-const MAX_UNANSWERED_BYTES: usize = 1 << 20;
-/// The limit once one of those batches is [`CONGESTION_DELAY_MS`] old.
-const MAX_CONGESTED_BYTES: usize = 64 << 10;
-const CONGESTION_DELAY_MS: u64 = 700;
-/// The limit then grows again by a quarter of each batch that a quorum answers within this time.
-const PROMPT_DELAY_MS: u64 = 100;
 /// How long a frame that asks for individual shares, or excludes slots, waits for more than `q`.
 const EXTRA_SHARE_WAIT_MS: u64 = 500;
 const BATCH_TIMEOUT_MS: u64 = 5000;
@@ -60,7 +53,7 @@ pub struct Origin {
     batches: VecDeque<Option<Batch>>,
     first_batch: u16,
     pending_bytes: usize,
-    unanswered_limit_bytes: usize,
+    congestion: CongestionLimit,
     /// When to stop waiting for extra shares or to drop a batch.
     review_ms: u64,
 }
@@ -76,7 +69,7 @@ impl Origin {
             batches: VecDeque::new(),
             first_batch,
             pending_bytes: 0,
-            unanswered_limit_bytes: MAX_UNANSWERED_BYTES,
+            congestion: CongestionLimit::default(),
             review_ms: u64::MAX,
         }
     }
@@ -94,13 +87,10 @@ impl Origin {
         let mut unanswered = batches
             .filter(|batch| batch.responses.len() < quorum_size)
             .peekable();
-        if (unanswered.peek()).is_some_and(|oldest| now_ms - oldest.sent_ms >= CONGESTION_DELAY_MS)
-        {
-            self.unanswered_limit_bytes = MAX_CONGESTED_BYTES;
-        }
+        let oldest_age_ms = (unanswered.peek()).map_or(0, |oldest| now_ms - oldest.sent_ms);
+        let limit_bytes = self.congestion.update_limit(oldest_age_ms);
         self.pending_bytes < MAX_PENDING_BYTES
-            && unanswered.map(|batch| batch.frames.len()).sum::<usize>()
-                < self.unanswered_limit_bytes
+            && unanswered.map(|batch| batch.frames.len()).sum::<usize>() < limit_bytes
     }
 
     fn finish_batch(&mut self, position: usize) {
@@ -222,11 +212,13 @@ impl Notary {
                 None => shares.next(),
             });
         batch.responses.push((slot, by_position.collect()));
-        if batch.responses.len() == self.ledger.rules.quorum.size()
-            && shared.now.monotonic_ms - batch.sent_ms <= PROMPT_DELAY_MS
-        {
-            let limit_bytes = self.origin.unanswered_limit_bytes + batch.frames.len() / 4;
-            self.origin.unanswered_limit_bytes = limit_bytes.min(MAX_UNANSWERED_BYTES);
+        if batch.responses.len() == self.ledger.rules.quorum.size() {
+            let now_ms = shared.now.monotonic_ms;
+            (self.origin.congestion).note_answer(
+                batch.frames.len(),
+                now_ms - batch.sent_ms,
+                now_ms,
+            );
         }
         self.send_acks(shared, position);
         self.origin.trim_batches();

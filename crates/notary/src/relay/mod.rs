@@ -2,7 +2,9 @@
 //!
 //! A relay holds no key of a sensor, so it cannot tell genuine frames from forged ones.
 
+mod admission;
 mod spool;
+mod usage;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -14,12 +16,14 @@ use pastnet_protocol::{
 use pastnet_storage::Location;
 use smallvec::SmallVec;
 
+use self::admission::Admission;
 use self::spool::{Destination, Spool, get_destination};
 use crate::message::PeerMessage;
 use crate::shared::Shared;
 use crate::{RelayStatus, Result};
 
-/// Frames that may await a reply. Half the token space, so that a late reply matches no new frame.
+/// Frames that may await a reply, besides the reserve of [`Admission`]. Half the token space, so
+/// that a late reply matches no new frame.
 const MAX_PENDING_FRAMES: usize = 32_768;
 const MAX_PENDING_BYTES: usize = 8 << 20;
 const MAX_SEARCHED_FRAMES: usize = 128;
@@ -54,6 +58,7 @@ pub(crate) struct Relay {
     pending: VecDeque<Option<PendingFrame>>,
     first_token: u16,
     pending_bytes: usize,
+    admission: Admission,
     /// For each cell, when the oldest frame since its last save was sent.
     waiting_since_ms: BTreeMap<CellId, u64>,
     spool: Spool,
@@ -68,6 +73,7 @@ impl Relay {
             pending: VecDeque::new(),
             first_token,
             pending_bytes: 0,
+            admission: Admission::default(),
             waiting_since_ms: BTreeMap::new(),
             spool: Spool::open(shared.data.clone())?,
             receipts: Vec::new(),
@@ -101,7 +107,8 @@ impl Relay {
             self.status.invalid_frames += 1;
             return;
         };
-        if self.pending.len() >= MAX_PENDING_FRAMES || self.pending_bytes >= MAX_PENDING_BYTES {
+        let (token, frame_count) = (self.get_next_token(), self.pending.len());
+        if !(self.admission).admit_frame(&frame, token, frame_count, self.pending_bytes) {
             self.status.dropped_frames += 1;
             return;
         }
@@ -244,6 +251,7 @@ impl Relay {
                 }
             }
         }
+        self.admission.usage.decay_counters();
         self.spool.compact()?;
         for destination in self.spool.list_destinations() {
             self.drain_spool(shared, destination);
@@ -288,7 +296,7 @@ impl Relay {
         frame: &[u8],
         source: Source,
     ) {
-        let token = self.first_token.wrapping_add(self.pending.len() as u16);
+        let token = self.get_next_token();
         self.pending.push_back(Some(PendingFrame {
             origin,
             destination,
@@ -299,6 +307,10 @@ impl Relay {
         shared
             .outbox
             .send(origin, &PeerMessage::Forward { token, frame });
+    }
+
+    fn get_next_token(&self) -> u16 {
+        self.first_token.wrapping_add(self.pending.len() as u16)
     }
 
     fn find_pending(&mut self, origin: StationId, token: u16) -> Option<&mut Option<PendingFrame>> {
@@ -312,6 +324,7 @@ impl Relay {
     }
 
     fn pop_pending(&mut self) -> Option<PendingFrame> {
+        self.admission.release_token(self.first_token);
         self.first_token = self.first_token.wrapping_add(1);
         self.pending.pop_front().flatten()
     }

@@ -288,7 +288,7 @@ impl TestCell {
         readings
     }
 
-    fn get_now(&self) -> Now {
+    pub fn get_now(&self) -> Now {
         Now {
             monotonic_ms: self.now_ms - START_MS,
             wall_ms: self.now_ms,

@@ -5,6 +5,7 @@ mod cell;
 mod conflicts;
 mod golden;
 mod negative_acks;
+mod overload;
 mod redundancy;
 mod replacement;
 

@@ -1,0 +1,76 @@
+//! Which frames a relay drops when its queue is full.
+
+use std::net::SocketAddr;
+
+use pastnet_notary::{Input, StationLogic};
+use pastnet_protocol::{FrameHeader, FrameWriter, MAX_FRAME_BYTES, SensorId};
+
+use crate::cell::{CELL, TestCell};
+use crate::start_cell;
+
+const BUSY_SENSOR: u32 = 0;
+const QUIET_SENSOR: u32 = 1;
+const RELAY_QUEUE_FRAMES: usize = 32_768;
+const RELAY_RESERVE_FRAMES: usize = 4096;
+
+/// Returns an authentic frame without blocks that is addressed to slot 0.
+fn create_frame(cell: &TestCell, sensor_number: u32) -> Vec<u8> {
+    let header = FrameHeader {
+        sensor: SensorId::new(CELL, sensor_number),
+        ..FrameHeader::default()
+    };
+    let (issuer, registry) = (&cell.provisioned.issuer, &cell.provisioned.registry);
+    let secret = issuer.derive_slot_secret(registry, CELL, 0).unwrap();
+    let mut output = [0; MAX_FRAME_BYTES];
+    let frame =
+        FrameWriter::new(&mut output, header).finish(&secret.derive_link_key(header.sensor));
+    output[..frame.length].to_vec()
+}
+
+fn start_idle_cell() -> TestCell {
+    let mut cell = start_cell();
+    cell.is_sampling = false;
+    cell
+}
+
+/// Gives the holder of slot 1 one radio frame of each sensor in `sensor_numbers`, and delivers
+/// nothing. Returns how many it forwarded.
+fn relay_frames(cell: &mut TestCell, sensor_numbers: impl IntoIterator<Item = u32>) -> usize {
+    let relay = cell.find_holder(1);
+    let count_forwarded = |cell: &TestCell| {
+        let node = cell.stations[relay].node.as_ref().unwrap();
+        node.get_status(cell.get_now()).relay.forwarded_frames
+    };
+    let initial_count = count_forwarded(cell);
+    let source = SocketAddr::from(([127, 0, 0, 1], 0));
+    for number in sensor_numbers {
+        let datagram = &create_frame(cell, number);
+        cell.handle_input(relay, Input::Radio { source, datagram });
+    }
+    (count_forwarded(cell) - initial_count) as usize
+}
+
+#[test]
+fn full_relay_forwards_only_quiet_sensors_up_to_its_reserve() {
+    let mut cell = start_idle_cell();
+    let busy_frames = std::iter::repeat_n(BUSY_SENSOR, RELAY_QUEUE_FRAMES + 100);
+    assert_eq!(relay_frames(&mut cell, busy_frames), RELAY_QUEUE_FRAMES);
+    assert_eq!(relay_frames(&mut cell, [QUIET_SENSOR]), 1);
+    assert_eq!(relay_frames(&mut cell, 2..20_000), RELAY_RESERVE_FRAMES - 1);
+}
+
+#[test]
+fn forged_ids_in_the_reserve_take_no_capacity_from_busy_sensors() {
+    let mut cell = start_idle_cell();
+    let busy_frames = std::iter::repeat_n(BUSY_SENSOR, RELAY_QUEUE_FRAMES);
+    relay_frames(&mut cell, busy_frames.clone());
+    // The origin does not answer for unknown sensors, so these frames stay until they time out.
+    assert_eq!(relay_frames(&mut cell, 100..20_000), RELAY_RESERVE_FRAMES);
+    cell.deliver_outputs();
+    cell.run_for(1000);
+    assert_eq!(relay_frames(&mut cell, busy_frames), RELAY_QUEUE_FRAMES);
+    cell.deliver_outputs();
+    cell.run_for(6000);
+    let frame_count = relay_frames(&mut cell, (20_000..65_000).rev());
+    assert_eq!(frame_count, RELAY_QUEUE_FRAMES + RELAY_RESERVE_FRAMES);
+}
