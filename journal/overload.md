@@ -18,6 +18,45 @@ every few seconds, beside a call graph, found more than profiles alone had.
 puts the notaries out of step, testimony then fails to rebuild and is fetched whole, seals lack certificates, and that work lengthens the
 next stall. The limit that returned to 1 MiB after one answered batch refilled the queues each time.
 
-**What remains.** A seal of 40,000 leaves still stalls a station for about half a second. Frames are dropped without regard to their
-sensor, so a quiet sensor's ack waits for its retransmission. On a backhaul with a round trip above 100 ms the limit stays at 64 KiB
-until a restart, which is 50 times the real load at a round trip of 1 s.
+## Quiet sensors
+
+**Problem.** With `--saturate --max-unacked 1000000 --sensors 40000`, half of the sensors sample every 10 s, and their ack p99 was 6 s.
+In one polled run the relays dropped 499,000 frames, the origins 85,000 and the sockets none. A relay's queue is a ring of tokens, so
+one unanswered frame at its front holds all 32,768 entries for 4 s, and the relay then drops everything.
+
+**Choice.** A relay counts recent bytes per sensor in a fixed table of 256 KiB, but only while 2,048 frames are queued. A sensor at or
+below an eighth of the mean may use a reserve of 4,096 frames or 128 KiB. The reserve lies above the old limit and does not count
+against it, because IDs are unauthenticated: a lower limit for busy sensors would let a forger lock a victim out.
+
+Old and new ran alternately, on a shared 32-core machine with a load average of 19 to 25, without link-time optimization. Every reading
+was verified. Busy sensors take 99% of the readings.
+
+| Three runs each | Old | New |
+|---|---|---|
+| Quiet ack p50, s | 1.30, 1.44, 1.14 | 0.11, 0.06, 0.20 |
+| Quiet ack p99, s | 6.8, 6.2, 8.1 | 1.2, 1.5, 1.0 |
+| All acks p50, s | 5.9, 6.7, 3.9 | 5.4, 6.3, 3.5 |
+| All acks p99, s | 15.2, 20.5, 14.4 | 15.6, 20.8, 15.1 |
+| Thousand readings/s | 93, 75, 100 | 107, 77, 129 |
+| Peak MB | 240, 250, 248 | 257, 242, 243 |
+
+The throughput differences are noise: run at the same time on the same 12 cores, old reached 72,000/s and new 64,000/s. The open loop
+is unresolved. At the same time, old and new gave 66 and 70 thousand readings/s (both missed the drain timeout), then 110 and 97.
+Alternately, old gave 88 and 130, and new 129; its second run missed the drain timeout while the machine's load average rose to 474.
+
+**Rejected.** A second reserve at the origin, of 64 or 256 KiB, with a relay reserve of 8,192 frames or 1 MiB, mostly with a threshold of half
+the mean. Quiet p99 was no better, at 1.5 to 4.5 s on a busier machine. In three simultaneous open-loop pairs its readings per CPU-second
+were 18% lower, 31% lower and equal. The probable cause, not isolated: drops make busy sensors look quiet, and the reserve then weakens the
+64 KiB limit that prevents the collapse.
+
+## Slow backhaul
+
+The origin's limit grew only with answers within 100 ms, so with a longer round trip it stayed at 64 KiB until a restart. Both thresholds
+now apply to the delay above the shortest one of the last 5 to 10 minutes. The period is long so that an overload's own queueing does not
+become the baseline. Only unit tests cover this; it was not measured on a slow network.
+
+## What remains
+
+A seal of 40,000 leaves still stalls a station for about half a second. An origin and a full socket buffer drop frames without regard to
+their sensor. One unanswered frame still holds a relay's ring for 4 s, which can stop the busy sensors' acks for that long. Expiring it
+early would reuse its token sooner, and a late reply could then settle the wrong spooled frame.
