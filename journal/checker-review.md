@@ -82,3 +82,4 @@ Each was read by somebody who had not written it, and accepted.
 | 1136291: `fake_acks` also forges negative acks; the directed test kills the origin at each of the seven turns | The three earlier forgeries remain, each in a quarter of the replies instead of a third. The old test passed without the fix |
 | 31fe0ea: a scenario wakes at most 256 sensors per call | Acks are recorded sooner, so `durability` covers more. Virtual time does not advance between the calls, and a theft still drives its device first |
 | 60c112a, e66d40e: two of the reviewer's failing tests were rewritten with their fixes | The damaged segment must now also stay refused with only `q - 1` sources, and the allowance test reaches the real 64 MiB |
+| 886296f: new overload tests | No existing assertion changed |

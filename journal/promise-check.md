@@ -32,7 +32,7 @@ corrupted, or three are stopped. Once all stations are killed before the faulty 
 Two stations are declared and replaced while another member is dead. 48 sensors are copied and run beside the original.
 Later runs also roll back `keys/` with `data/`, kill stations during catch-up, and restart all before the final query.
 
-`check.py --mutations` alters a passing record in 22 ways, and requires the matching rule to report each.
+`check.py --mutations` alters a passing record in 24 ways (22 before the last repeat), and requires the matching rule to report each.
 
 ## Runs
 
@@ -113,6 +113,53 @@ A rehearsal on separate machines, with an earlier binary, had 365 `soundness` re
 Each hostile run lost 18 unacked readings, none of a sensor that could finish. In the local one they were inspected, and all belong
 to destroyed sensors. `received_at` also rose in 15 rows of a run without a captured station, within the
 documented bound.
+
+## Repeat after conflicts left memory
+
+Another model instance that wrote none of the system listed the promises again. The rules covered all that a client can observe, but
+the runs had three gaps, now closed:
+
+- `check.py --outages` applies the `quorum` rule to faults from outside, for acks and reads separately.
+- Two captured stations are replaced during the hostile run on separate machines.
+- Stations archive conflicts. `record.py` lowers `min_archived_conflicts` to 1 or 20 at about three quarters of them; the hostile runs
+  reach the default. Two new mutations omit an acked fork and answer during an outage.
+
+One run each, with the release binary of `886296f`. The local ones shared the machine with a soak, at a load average of up to 760.
+No rule was loosened and no run repeated. Both hostile runs also passed the scenario's own checker.
+
+| | `record.py` | Hostile | `record.py`, 8 machines | Hostile, 8 machines |
+|---|---|---|---|---|
+| Faults | 252 in cells, 2 blackouts | scenario | 4 power losses, 3 partitions | scenario, 2 power losses, 3 partitions |
+| Stations replaced | 2 | 1 | 2 | 2 |
+| Unsigned segments at the end | 850 | 281 | 494 | 92 |
+| Readings taken | 946,288 | 972,552 | 947,002 | 972,164 |
+| Readings acked | 946,288 | 972,332 | 947,002 | 971,915 |
+| Readings ever verified | 941,151 | 976,886 | 942,788 | 973,304 |
+| Rows checked | 3,743,828 | 7,693,685 | 4,256,696 | 8,082,336 |
+| Lookups of acked readings | 3,719,358 | 5,538,577 | 4,173,978 | 5,436,634 |
+| Of those, found as a `conflict` | 14,010 | 889 | 39,734 | 967 |
+| Lookups of verified readings | 2,436,461 | 3,032,250 | 2,759,858 | 3,227,284 |
+| Of those, with a later `received_at` than at first | 0 | 3,539 | 0 | 7,677 |
+| Answers for one sensor, without a quorum | 2,576 | 14,830 | 3,487 | 116,902 |
+| Readings taken without a quorum, once per outage | 70,743 | not tracked | 132,681 | 89,981 |
+| Sensor declarations | 85 | 106 | 95 | 106 |
+| Tainted rows | 80,520 | 64,441 | 236,542 | 54,352 |
+| Forged readings | 2,675 | 7,288 | 6,609 | 7,310 |
+| Of those, verified while undeclared | 1,270 | 4,910 | 4,339 | 1,913 |
+| Exhibits; of those, verified under the final registry | 219; 171 | none | 461; 335 | none |
+| Mutations detected | 24 | 24 | 24 | 24 |
+| Violations | 0 | 0 | 0 | 0 |
+
+The hostile runs lost 41 and 21 unacked readings. All but 3 belong to sensors that could not finish. Those 3 were evicted from a full
+buffer, and left 18 neighbours pending.
+
+**The lookups did reach the unsigned segments.** After the first run its stations were started twice more. With their files, `query --all`
+had every acked reading; with every unsigned segment deleted, it lacked 1,425. No station noticed the deletion, which
+[sealing.md](../docs/sealing.md) now states. The run itself had corrupted three such files and deleted one, and one was replaced by a recopy.
+
+**Review before the runs.** The same instance read every change since `06bbf79`, and confirmed six defects with failing tests: four around
+the archived conflicts, and two in their first fix. [soak.md](soak.md) lists them. All were fixed before the runs. The rehearsals passed
+on a binary that still had the first four, so random faults did not find them.
 
 ## As a new user
 

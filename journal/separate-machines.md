@@ -51,3 +51,25 @@ a 3:4 partition for 20 s, power loss of one host and later of all, a one-way par
 **Mistakes in the rehearsal.** Four stations could not bind their ports, because these hosts' ephemeral range includes 20000 and up;
 the ports were then reserved. The first plan would have emptied every disk of a host, which held three members of three cells. That is
 beyond the fault budget, so one station per cell was emptied instead.
+
+## Repeat at `886296f`
+
+The same machines and nearly the same faults; in the 3:4 partition the client was now on the larger side. No promise was violated, and
+[promise-check.md](promise-check.md) has the counts.
+
+**The `quorum` rule covers every fault from outside.** For each fault and cell, an `outage` event forbids acks if no member could reach `q`
+slots, and reads if the client could not. A replaced slot counts at both its hosts, a one-way cut counts both ways, and each interval
+is shortened by 200 ms at both ends.
+
+| Cells of 42 without acks; without reads | `record.py` | Hostile |
+|---|---|---|
+| Partition 3:4 | 20; 26 | 19; 25 |
+| One-way partition 2:5 | 11; 0 | 12; 0 |
+| The client cut off from four hosts | 0; 37 | 0; 37 |
+| Power loss of one host | 4; 4 and 2; 2 | 3; 3 |
+| Power loss of all hosts | 42; 42, twice | 42; 42 |
+
+**Replacement in the hostile run.** The scenario's own `replace` still needs one machine. Instead `declare` and `replace-station --host`
+ran from a copy of the deployment on the client, 15 s and 103 s into the run, for one captured station of each kind. Each took about 6 s,
+and the successors caught up on the client in 3.4 s and 1.6 s. In a rehearsal the second one fell into the outages, and succeeded on a
+later attempt, after 88 s. 93.5% of honest readings verified within 60 s, the jams and outages included; on one machine it was 93.7%.
