@@ -41,6 +41,9 @@ A page that was fetched ahead can wait behind a slow pipe for minutes, and would
   verified reading could have shown as pending. Found by rereading; the slow-link test now includes a write-back.
 - **Waiting for every write-back.** Under ingest each new summary has new certificates that too few stations list. Only those seen at the
   first quorum are awaited: they include all that an earlier reader can have seen as verified.
+- **Ignoring every later certificate.** In seed 3055528 a captured station showed a withheld certificate after the others had expired the
+  reading. Stations ignore testimony at a closed index, so nothing spread it, and a read that met it late said `pending`. Such a
+  certificate now extends the write-back, once per page.
 - **Completing a page after a write-back that did not finish.** It showed a once verified reading as `pending` in a query that exited 0. The
   mock tests missed it, and a run on separate machines with two captured stations found it. Such a page is now narrowed or has no quorum.
   The simulator then found a second path: a captured slot lists a certificate and omits it from its next summary. Every reading that was

@@ -25,6 +25,8 @@ pub(super) struct PageEvaluation {
     pub(super) lacks_undeclared_signers: bool,
     /// The certified readings that fewer than `q` slots list.
     pub(super) unstable_readings: BTreeSet<ReadingKey>,
+    /// Those of them that are older than `witness_retention`.
+    pub(super) expired_unstable_readings: Vec<ReadingKey>,
 }
 
 impl PageEvaluation {
@@ -57,11 +59,17 @@ impl PageEvaluation {
             sensors = evaluate_sensors(registry, selection, &counted, pool);
         }
         let (mut unstable_readings, mut lacks_undeclared_signers) = (BTreeSet::new(), false);
+        let mut expired_unstable_readings = Vec::new();
+        let retention_ms = registry.parameters().witness_retention_ms;
         for (range, evaluation) in selection.sensors.iter().zip(&sensors) {
             for reading in &evaluation.readings {
                 lacks_undeclared_signers |= reading.verdict == Verdict::NotariesCompromised;
                 if is_unstable(reading) {
-                    unstable_readings.insert((range.sensor, reading.index, reading.timestamp_ms));
+                    let key = (range.sensor, reading.index, reading.timestamp_ms);
+                    unstable_readings.insert(key);
+                    if reading.timestamp_ms < evaluation.as_of_ms.saturating_sub(retention_ms) {
+                        expired_unstable_readings.push(key);
+                    }
                 }
             }
         }
@@ -73,6 +81,7 @@ impl PageEvaluation {
             has_quorum,
             lacks_undeclared_signers,
             unstable_readings,
+            expired_unstable_readings,
         }
     }
 
