@@ -161,6 +161,48 @@ had every acked reading; with every unsigned segment deleted, it lacked 1,425. N
 the archived conflicts, and two in their first fix. [soak.md](soak.md) lists them. All were fixed before the runs. The rehearsals passed
 on a binary that still had the first four, so random faults did not find them.
 
+## Repeat after the late write-back
+
+Another model instance that wrote none of the system repeated the four runs once each, with the release binary of `99dfd3b` and unchanged
+rules. The local ones shared the machine with two soaks, at a load average of up to 750. Both hostile runs also passed the scenario's own checker.
+
+| | `record.py` | Hostile | `record.py`, 8 machines | Hostile, 8 machines |
+|---|---|---|---|---|
+| Faults | 378 in cells, 2 blackouts | scenario | 4 power losses, 3 partitions | scenario, 2 power losses, 3 partitions |
+| Stations replaced | 2 | 1 | 2 | 2 |
+| Readings taken | 948,228 | 972,482 | 947,074 | 972,496 |
+| Readings acked | 948,228 | 972,424 | 947,074 | 972,100 |
+| Rows checked | 3,948,312 | 8,141,532 | 4,318,031 | 8,645,558 |
+| Lookups of acked readings | 3,919,932 | 5,645,273 | 4,260,960 | 5,798,728 |
+| Lookups of verified readings | 2,589,741 | 3,045,203 | 2,826,760 | 3,713,859 |
+| Of those, with a later `received_at` than at first | 0 | 2,469 | 0 | 3,740 |
+| Answers for one sensor, without a quorum | 3,145 | 19,745 | 5,639 | 113,710 |
+| Readings taken without a quorum, once per outage | 84,517 | not tracked | 140,666 | 96,101 |
+| Sensor declarations | 88 | 106 | 96 | 106 |
+| Tainted rows | 110,140 | 72,243 | 225,834 | 98,638 |
+| Forged readings | 3,298 | 7,300 | 4,438 | 7,341 |
+| Of those, verified while undeclared | 1,770 | 4,728 | 2,644 | 4,223 |
+| Exhibits; of those, verified under the final registry | 285; 208 | none | 574; 405 | none |
+| Mutations detected | 24 | 24 | 24 | 24 |
+| Violations | 0 | 0 | 0 | 0 |
+
+The hostile runs lost 19 and 48 unacked readings. 30 of the 48 were evicted from full buffers, and left 20 neighbours pending; the others
+belong to sensors that could not finish.
+
+**No reading expires in four minutes,** so these runs do not reach the new code. It was reviewed, and compared with its parent against mock
+stations: 12,000 reads each, with two captured stations that list random certificates in every summary, and no exchange of expired ones.
+
+| Reads | Before | `99dfd3b` |
+|---|---|---|
+| In which a verified reading lost its verdict | 0 | 0 |
+| That show a reading older than `witness_retention` as `pending` | 4,119 | 442 |
+| Without a quorum | 176 | 169 |
+
+**The failed reads are an older defect.** A certificate that `q` slots list at the first quorum is awaited, but never written back. If three
+honest stations hold it, two captured ones can list it, keep the write-back open by omitting another certificate, and then omit it too. The page has no
+quorum although five honest stations answer, and a directed test failed on each of three attempts. A trial change that writes such a certificate back when
+it becomes unstable left none of the 12,000 reads failing.
+
 ## As a new user
 
 From a fresh clone, with a prebuilt binary: the demo, the README's commands, spreadsheets, and some 45 typical mistakes. These

@@ -73,3 +73,19 @@ is shortened by 200 ms at both ends.
 ran from a copy of the deployment on the client, 15 s and 103 s into the run, for one captured station of each kind. Each took about 6 s,
 and the successors caught up on the client in 3.4 s and 1.6 s. In a rehearsal the second one fell into the outages, and succeeded on a
 later attempt, after 88 s. 93.5% of honest readings verified within 60 s, the jams and outages included; on one machine it was 93.7%.
+
+## Repeat at `99dfd3b`
+
+Machines of the same sizes, the same kinds of fault and the same `quorum` rule; 30 stations returned with empty disks. No promise was violated, and
+[promise-check.md](promise-check.md) has the counts.
+
+| Cells of 42 without acks; without reads | `record.py` | Hostile |
+|---|---|---|
+| Partition 3:4 | 24; 29 | 19; 26 |
+| One-way partition 2:5 | 13; 0 | 13; 0 |
+| The client cut off from four hosts | 0; 38 | 0; 38 |
+| Power loss of one host | 2; 2 and 1; 1 | 1; 1 |
+| Power loss of all hosts | 42; 42, twice | 42; 42 |
+
+All four replacements succeeded on the first attempt. The first of each run took 5 to 6 s; the second ones overlapped outages, and took 25 s and 44 s.
+92.1% of the hostile run's honest readings verified within 60 s, the jams and outages included; on one machine it was 94.9%.
