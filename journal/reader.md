@@ -44,6 +44,8 @@ A page that was fetched ahead can wait behind a slow pipe for minutes, and would
 - **Ignoring every later certificate.** In seed 3055528 a captured station showed a withheld certificate after the others had expired the
   reading. Stations ignore testimony at a closed index, so nothing spread it, and a read that met it late said `pending`. Such a
   certificate now extends the write-back, once per page.
+- **Sending only the certificates that were unstable at the first quorum.** Two captured stations could list one, and omit it from their
+  next summary. The page awaited it and never wrote it back: 169 of 12,000 mock reads failed, and none do now.
 - **Completing a page after a write-back that did not finish.** It showed a once verified reading as `pending` in a query that exited 0. The
   mock tests missed it, and a run on separate machines with two captured stations found it. Such a page is now narrowed or has no quorum.
   The simulator then found a second path: a captured slot lists a certificate and omits it from its next summary. Every reading that was

@@ -403,3 +403,26 @@ fn write_back_that_no_quorum_lists_is_an_error() {
         Verdict::NoQuorum
     );
 }
+
+#[test]
+fn certificate_that_two_stations_list_and_then_omit_is_written_back() {
+    let mut cell = MockCell::new(0);
+    let halves = cell.unsealed.chunks(5);
+    cell.testimony = halves
+        .flat_map(|readings| cell.keys.sign_testimony(0..5, readings))
+        .collect();
+    // The first quorum lists the first half, so only the second half needs a write-back at first.
+    for station in &mut cell.stations[..2] {
+        (station.certificate_limit, station.latency_ms) = (Some(5), 1);
+    }
+    for station in &mut cell.stations[5..] {
+        (station.has_certificates, station.latency_ms) = (false, 10 * LATENCY_MS);
+    }
+    let result = cell.read_all();
+    assert!(result.error.is_none(), "{:?}", result.error);
+    let verdicts: Vec<_> = result
+        .list_readings()
+        .map(|reading| reading.verdict)
+        .collect();
+    assert_eq!(verdicts, [Verdict::Verified; 10]);
+}

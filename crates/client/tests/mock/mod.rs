@@ -76,6 +76,8 @@ pub struct MockStation {
     pub page_leaf_count: usize,
     /// Whether the station holds the certificates of the unsealed readings.
     pub has_certificates: bool,
+    /// If set, the next summary lists this many certificates at most, and later ones list none.
+    pub certificate_limit: Option<usize>,
     /// Replaces the cell's seals in the evidence that the station sends.
     pub seals: Option<Vec<Excerpt>>,
 }
@@ -126,6 +128,7 @@ impl MockCell {
             registry: keys.registry.clone(),
             page_leaf_count: 4,
             has_certificates: true,
+            certificate_limit: None,
             seals: None,
         };
         Self {
@@ -259,7 +262,10 @@ impl MockCell {
                 Response::RecordIds(vec![[9; 32]])
             }
             (_, Request::Summary { nonce, selection }) => {
-                Response::Summary(self.create_summary(station, nonce, selection))
+                let summary = self.create_summary(station, nonce, selection);
+                let limit = &mut self.stations[station].certificate_limit;
+                *limit = limit.map(|_| 0);
+                Response::Summary(summary)
             }
             (_, Request::Evidence { selection, .. }) => self.create_evidence(station, &selection),
             (_, request) => self.stations[station].answer_request(request, &self.testimony),
@@ -310,11 +316,12 @@ impl MockCell {
             .list_seals(range)
             .map(|(_, seal)| hash_leaf(&seal.leaf))
             .collect();
-        if !station.has_certificates {
-            unsealed
-                .iter_mut()
-                .for_each(|reading| reading.received_s = UNCERTIFIED);
-        }
+        let certified_count = match station.has_certificates {
+            true => station.certificate_limit.unwrap_or(usize::MAX),
+            false => 0,
+        };
+        (unsealed.iter_mut().skip(certified_count))
+            .for_each(|reading| reading.received_s = UNCERTIFIED);
         match station.behavior {
             Behavior::Omit => (unsealed, sealed) = Default::default(),
             Behavior::PhantomSeal => sealed.push([9; 32]),

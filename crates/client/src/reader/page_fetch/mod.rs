@@ -4,6 +4,7 @@ mod narrowing;
 mod no_quorum;
 mod requests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pastnet_evidence::read::{Selection, SensorRange};
@@ -34,6 +35,8 @@ struct WriteBack {
     /// Whether a later certificate of an expired reading has been added. Stations do not exchange
     /// those, so only a reader can make one stable. That happens once, which bounds the page's time.
     is_extended: bool,
+    /// The `readings` whose certificates are in `excerpts`.
+    sent_readings: BTreeSet<ReadingKey>,
 }
 
 impl WriteBack {
@@ -49,6 +52,17 @@ impl WriteBack {
         self.readings
             .extend(evaluation.list_certified_readings(selection));
         self.readings.sort();
+        self.add_excerpts(evaluation, selection, pool);
+    }
+
+    /// Adds the certificates of the unstable readings of `evaluation`.
+    fn add_excerpts(
+        &mut self,
+        evaluation: &PageEvaluation,
+        selection: &Selection,
+        pool: &EvidencePool,
+    ) {
+        self.sent_readings.extend(&evaluation.unstable_readings);
         (self.excerpts).extend(evaluation.list_write_back_excerpts(selection, pool));
     }
 }
@@ -382,6 +396,10 @@ impl PageFetch {
                     &self.pool,
                     session.now_ms,
                 );
+            } else if (evaluation.unstable_readings.iter())
+                .any(|key| !is_missing(key) && !write_back.sent_readings.contains(key))
+            {
+                write_back.add_excerpts(&evaluation, &self.selection, &self.pool);
             }
         }
         self.evaluation = Some(evaluation);
