@@ -46,6 +46,10 @@ A page that was fetched ahead can wait behind a slow pipe for minutes, and would
   certificate now extends the write-back, once per page.
 - **Sending only the certificates that were unstable at the first quorum.** Two captured stations could list one, and omit it from their
   next summary. The page awaited it and never wrote it back: 169 of 12,000 mock reads failed, and none do now.
+- **Taking any excerpt with a seal's leaf for the seal.** A one-reading leaf is often the same in testimony and in a seal. If the first
+  source sent only the testimony, the reader asked the others for the later readings alone, and then blamed them all for the missing
+  seal. This was behind the few hundred queries without a quorum in large scenarios, which I had put down to machine load. Logging the
+  reader's error showed it, and 3 of 48 simulated runs reproduced it; none do now. A retry also asks for the whole range.
 - **Completing a page after a write-back that did not finish.** It showed a once verified reading as `pending` in a query that exited 0. The
   mock tests missed it, and a run on separate machines with two captured stations found it. Such a page is now narrowed or has no quorum.
   The simulator then found a second path: a captured slot lists a certificate and omits it from its next summary. Every reading that was

@@ -75,7 +75,7 @@ the scaled scenario.
 
 In two of the three runs of the scenario about 270 of 1.6 million per-sensor queries found no quorum,
 against none in the third and in one run of the original. Both had another deployment running beside
-them, but so had the original; the cause is unknown.
+them, but so had the original. The cause was a defect of the reader (`reader.md`).
 
 Urgent testimony first had its own commit, which raised the busiest station's fsyncs in the benchmark
 from 9.5 to 10.6 a second. Sharing the next batch's commit brought that to 9.6. Backhaul in that lossy

@@ -426,3 +426,19 @@ fn certificate_that_two_stations_list_and_then_omit_is_written_back() {
         .collect();
     assert_eq!(verdicts, [Verdict::Verified; 10]);
 }
+
+#[test]
+fn other_evidence_with_the_leaf_of_a_seal_does_not_hide_the_seal() {
+    let mut cell = MockCell::new(1);
+    let sealed = create_readings(0..READINGS_PER_SEAL);
+    let undersigned_seal = vec![cell.keys.sign_seal(0..2, &sealed)];
+    for substitute in [cell.keys.sign_testimony(0..1, &sealed), undersigned_seal] {
+        for station in &mut cell.stations[..2] {
+            (station.seals, station.latency_ms) = (Some(substitute.clone()), 1);
+        }
+        // Each read chooses its first source of evidence at random.
+        for _ in 0..10 {
+            assert_complete(&cell.read_all(), READINGS_PER_SEAL + 10, "substituted seal");
+        }
+    }
+}

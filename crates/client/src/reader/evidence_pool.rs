@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::read::{Listing, Selection, SensorRange};
 use pastnet_evidence::{
-    Excerpt, Hash, LeafRef, Statement, VerifiedExcerpt, is_certified, verify_excerpts,
+    Excerpt, Hash, LeafRef, Statement, StatementKind, VerifiedExcerpt, is_certified,
+    verify_excerpts,
 };
 use pastnet_protocol::{SensorId, StationId};
 
@@ -37,7 +38,8 @@ pub(super) fn get_size_bytes(excerpt: &Excerpt) -> usize {
 pub(super) struct EvidencePool {
     excerpts: BTreeMap<SensorId, Vec<VerifiedExcerpt>>,
     keys: BTreeSet<ExcerptKey>,
-    leaf_hashes: BTreeSet<Hash>,
+    /// Testimony can have the same leaf as a seal, and does not replace it.
+    sealed_leaf_hashes: BTreeSet<Hash>,
 }
 
 impl EvidencePool {
@@ -67,7 +69,9 @@ impl EvidencePool {
                 && self.keys.insert(get_key(&excerpt))
             {
                 size_bytes += get_size_bytes(&excerpt);
-                self.leaf_hashes.insert(*excerpt.get_leaf_hash());
+                if excerpt.statement.kind == StatementKind::Seal {
+                    self.sealed_leaf_hashes.insert(*excerpt.get_leaf_hash());
+                }
                 self.excerpts.entry(sensor).or_default().push(excerpt);
             }
         }
@@ -83,7 +87,7 @@ impl EvidencePool {
         if !listing
             .sealed
             .iter()
-            .all(|hash| self.leaf_hashes.contains(hash))
+            .all(|hash| self.sealed_leaf_hashes.contains(hash))
         {
             return range;
         }

@@ -27,11 +27,15 @@ impl PageFetch {
             if slot.evidence == EvidenceState::NotRequested && evaluation.lacks_undeclared_signers {
                 slot.request_evidence(session, self.selection.clone());
             } else if let Some(positions) = undelivered_positions {
+                // A seal in the pool may lack signatures, so a retry asks for the whole range.
                 let narrow_range = |&position: &usize| {
-                    self.pool.narrow_range(
-                        self.selection.sensors[position],
-                        &held.summary.body.listings[position],
-                    )
+                    let range = self.selection.sensors[position];
+                    match slot.failure_count {
+                        0 => self
+                            .pool
+                            .narrow_range(range, &held.summary.body.listings[position]),
+                        _ => range,
+                    }
                 };
                 let sensors = positions.iter().map(narrow_range).collect();
                 slot.request_evidence(
