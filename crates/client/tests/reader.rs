@@ -438,7 +438,10 @@ fn other_evidence_with_the_leaf_of_a_seal_does_not_hide_the_seal() {
         }
         // Each read chooses its first source of evidence at random.
         for _ in 0..10 {
-            assert_complete(&cell.read_all(), READINGS_PER_SEAL + 10, "substituted seal");
+            let result = cell.read_all();
+            assert_eq!(result.error, None);
+            let verdicts = result.list_readings().map(|reading| reading.verdict);
+            assert!(verdicts.eq([Verdict::Verified; READINGS_PER_SEAL as usize + 10]));
         }
     }
 }
