@@ -46,3 +46,15 @@ stranded reading and not for forgeries. A reviewer confirmed each of these with 
 | Older: a stale disk skipped blocks at sealed indices, so it never got acked forks back | It skips only those that a segment holds |
 | Older: catch-up passed one captured signer's rows on, and charged them to the honest sender | Such rows are not passed on, and an intact disk takes only half an allowance |
 | Older: 126,000 forged rows at one timestamp made a summary of 21 MB, above the message limit | Repair has a limit per sensor, and unsupported testimony is not listed. A limit on testimony could have dropped part of a certificate during catch-up |
+
+## After the fix
+
+Both runs passed, with the scenario unchanged and no violation, on 32 cores shared with builds and other deployments.
+
+| Commit | Verified of taken | Resident MB | Descriptors | Unsealed readings | Log MB |
+|---|---|---|---|---|---|
+| 09cd666 | All 14,386,676 | 58, 62, 63 | 87, 102, 103 | 118,000, 60,000, 64,000 | 15, 12, 12 |
+| 886296f | All 14,387,975 | 59, 61, 64 | 94, 102, 107 | 114,000, 58,000, 43,000 | 16, 18, 10 |
+
+Memory and descriptors still rise by 8 to 18% from the first third to the last. The median station went from 33 MB after 12 minutes to
+38 MB after 40. An hour cannot tell whether that ends; descriptors are bounded by the number of peers.

@@ -161,3 +161,9 @@ My first directed test passed without the fix. It killed a slot whose share came
 The turn of 1 s failed `unsealed_storage_is_flat_over_sixty_intervals_with_and_without_an_absent_notary` by the number of segments.
 The seals are regular until the absent notary restarts, and then the last 12 s of readings go into four segments, without overlap.
 That fits the rule that a reading waits for the testimony of every live slot, with a split that depends on the frames' timing.
+
+## The slow backhaul, with a generator that keeps receiving
+
+The generator now wakes at most 256 sensors before it reads replies again. That confirms the suspected cause: on an idle machine the
+ack p99 of sensors with a healthy relay went from 670 ms to 543, 544 and 547 ms. The stations did not change for it. On a machine at a
+load average of 50 to 110 it was 581 and 623 ms.
