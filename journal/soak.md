@@ -56,5 +56,5 @@ Both runs passed, with the scenario unchanged and no violation, on 32 cores shar
 | 09cd666 | All 14,386,676 | 58, 62, 63 | 87, 102, 103 | 118,000, 60,000, 64,000 | 15, 12, 12 |
 | 886296f | All 14,387,975 | 59, 61, 64 | 94, 102, 107 | 114,000, 58,000, 43,000 | 16, 18, 10 |
 
-Memory and descriptors still rise by 8 to 18% from the first third to the last. The median station went from 33 MB after 12 minutes to
-38 MB after 40. An hour cannot tell whether that ends; descriptors are bounded by the number of peers.
+Memory and descriptors still rise by 8 to 18% from the first third to the last. The median station went from 34 MB after 15 minutes to
+39 MB at the end. An hour cannot tell whether that ends; descriptors are bounded by the number of peers.
