@@ -203,6 +203,39 @@ honest stations hold it, two captured ones can list it, keep the write-back open
 quorum although five honest stations answer, and a directed test failed on each of three attempts. A trial change that writes such a certificate back when
 it becomes unstable left none of the 12,000 reads failing.
 
+## Repeat after the last two reader fixes
+
+`457979a` made that change, and `c75337a` fetches a seal whose leaf other evidence shares. One more model instance that wrote none of the system
+read both, found no path to a wrong verdict, and repeated the four runs once each, with the release binary of `c75337a` and unchanged rules.
+Three runs on `457979a` were stopped unchecked when the second fix followed. The local ones shared the machine, at a load average of up to 760.
+Both hostile runs also passed the scenario's own checker.
+
+| | `record.py` | Hostile | `record.py`, 8 machines | Hostile, 8 machines |
+|---|---|---|---|---|
+| Faults | 252 in cells, 2 blackouts | scenario | 4 power losses, 3 partitions | scenario, 2 power losses, 3 partitions |
+| Stations replaced | 2 | 1 | 2 | 2 |
+| Readings taken | 947,135 | 972,480 | 945,976 | 972,495 |
+| Readings acked | 947,135 | 972,445 | 945,976 | 971,673 |
+| Rows checked | 3,644,738 | 9,234,176 | 4,144,794 | 7,723,545 |
+| Lookups of acked readings | 3,617,787 | 6,458,511 | 4,089,591 | 5,073,543 |
+| Lookups of verified readings | 2,341,913 | 4,014,646 | 2,705,196 | 2,968,965 |
+| Of those, with a later `received_at` than at first | 0 | 2,974 | 0 | 2,557 |
+| Answers for one sensor, without a quorum | 3,004 | 12,612 | 5,174 | 110,709 |
+| Readings taken without a quorum, once per outage | 70,787 | not tracked | 147,707 | 111,972 |
+| Sensor declarations | 86 | 106 | 87 | 106 |
+| Tainted rows | 90,404 | 90,541 | 192,310 | 66,448 |
+| Forged readings | 2,756 | 7,331 | 4,492 | 7,317 |
+| Of those, verified while undeclared | 1,359 | 4,618 | 2,035 | 4,349 |
+| Exhibits; of those, verified under the final registry | 227; 161 | none | 500; 359 | none |
+| Mutations detected | 24 | 24 | 24 | 24 |
+| Violations | 0 | 0 | 0 | 0 |
+
+The hostile runs lost 19 and 69 unacked readings. 39 of the 69 were evicted from full buffers, and left 92 neighbours pending; the others
+belong to sensors that could not finish.
+
+**These runs show no regression; they do not show that the fixes work.** Both defects made a read fail, and no rule forbids a failed read
+before the final query. The evidence for the fixes is their directed tests ([reader.md](reader.md)).
+
 ## As a new user
 
 From a fresh clone, with a prebuilt binary: the demo, the README's commands, spreadsheets, and some 45 typical mistakes. These

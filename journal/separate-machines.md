@@ -89,3 +89,20 @@ Machines of the same sizes, the same kinds of fault and the same `quorum` rule; 
 
 All four replacements succeeded on the first attempt. The first of each run took 5 to 6 s; the second ones overlapped outages, and took 25 s and 44 s.
 92.1% of the hostile run's honest readings verified within 60 s, the jams and outages included; on one machine it was 94.9%.
+
+## Repeat at `c75337a`
+
+Machines of the same sizes, the same kinds of fault and the same `quorum` rule; 30 stations returned with empty disks. No promise was violated, and
+[promise-check.md](promise-check.md) has the counts.
+
+| Cells of 42 without acks; without reads | `record.py` | Hostile |
+|---|---|---|
+| Partition 3:4 | 23; 28 | 20; 26 |
+| One-way partition 2:5 | 14; 0 | 12; 0 |
+| The client cut off from four hosts | 0; 38 | 0; 37 |
+| Power loss of one host | 4; 4 and 3; 3 | 3; 3 |
+| Power loss of all hosts | 42; 42, twice | 42; 42 |
+
+Three replacements succeeded on the first attempt, in 5 to 16 s. The hostile run's second one overlapped two partitions and the scenario's blackout,
+and succeeded on the third attempt, after 83 s. 88.3% of that run's honest readings verified within 60 s, the jams and outages included; on one machine it was 93.6%.
+The times of the outside faults were chosen anew, so the 88.3% is not comparable with the earlier runs' figures.
