@@ -80,4 +80,4 @@ stations, but the recovery's new ones, with other secrets.
 # 102,400 more seeds
 
 `simulate --seed 3000000 --count 102400` at commit 886296f: 276 simulated days. Seed 3055528 failed, on a defect of the reader
-(`reader.md`); it is `certificate-after-expiry.toml`. At 99dfd3b all pass, with the checker unchanged.
+(`reader.md`); it is `certificate-after-expiry.toml`. At 99dfd3b and at c75337a all pass, with the checker unchanged.
