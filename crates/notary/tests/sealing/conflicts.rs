@@ -32,6 +32,16 @@ fn start_sealed_cell() -> (TestCell, usize) {
     (cell, honest)
 }
 
+/// Returns a cell, an honest position, and the position of the captured slot. That node is stopped,
+/// so that only the test answers for it.
+fn start_captured_cell() -> (TestCell, usize, usize) {
+    let mut cell = start_cell();
+    let (honest, captured) = (cell.find_holder(0), cell.find_holder(CAPTURED_SLOT.into()));
+    cell.run_for(3000);
+    cell.stations[captured].node = None;
+    (cell, honest, captured)
+}
+
 /// Has the captured slot ask `receiver` to save a forged block at each of `indices`.
 fn save_forged_blocks(cell: &mut TestCell, receiver: usize, indices: Range<u32>) {
     let header = FrameHeader {
@@ -140,10 +150,7 @@ fn successor_is_not_charged_for_archived_blocks() {
 
 #[test]
 fn conflicting_testimony_is_dropped_by_the_seal() {
-    let mut cell = start_cell();
-    let (honest, captured) = (cell.find_holder(0), cell.find_holder(CAPTURED_SLOT.into()));
-    cell.run_for(3000);
-    cell.stations[captured].node = None;
+    let (mut cell, honest, captured) = start_captured_cell();
     let forged = sign_forged_readings(&cell, captured, 10..30, MISSING_VALUE, 1000);
     offer_excerpt(&mut cell, captured, honest, forged);
     assert_eq!(count_rows_and_charges(&mut cell, honest), (20, 20));
@@ -239,11 +246,8 @@ fn conflicting_blocks_survive_a_kill_at_any_call_and_a_later_power_loss() {
 
 #[test]
 fn catch_up_does_not_charge_honest_peers_for_forged_testimony() {
-    let mut cell = start_cell();
-    let (honest, peer) = (cell.find_holder(0), cell.find_holder(1));
-    let captured = cell.find_holder(CAPTURED_SLOT.into());
-    cell.run_for(3000);
-    cell.stations[captured].node = None;
+    let (mut cell, honest, captured) = start_captured_cell();
+    let peer = cell.find_holder(1);
     cell.is_sampling = false;
     cell.filter = Box::new(move |sender, receiver, _| (sender == honest) == (receiver == honest));
     // The signer exhausts its allowance at `honest`, and testifies for other readings at `peer`.
@@ -282,10 +286,7 @@ fn acked_conflicts_return_to_a_rolled_back_disk() {
 
 #[test]
 fn forged_offers_at_one_timestamp_keep_the_summary_within_a_message() {
-    let mut cell = start_cell();
-    let (honest, captured) = (cell.find_holder(0), cell.find_holder(CAPTURED_SLOT.into()));
-    cell.run_for(3000);
-    cell.stations[captured].node = None;
+    let (mut cell, honest, captured) = start_captured_cell();
     cell.is_sampling = false;
     let timestamp_ms = cell.now_ms - 1500;
     for first in (0..14).map(|step| 1000 + step * 3000) {
