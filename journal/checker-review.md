@@ -83,3 +83,4 @@ Each was read by somebody who had not written it, and accepted.
 | 31fe0ea: a scenario wakes at most 256 sensors per call | Acks are recorded sooner, so `durability` covers more. Virtual time does not advance between the calls, and a theft still drives its device first |
 | 60c112a, e66d40e: two of the reviewer's failing tests were rewritten with their fixes | The damaged segment must now also stay refused with only `q - 1` sources, and the allowance test reaches the real 64 MiB |
 | 886296f: new overload tests | No existing assertion changed |
+| a3ad0fe, f404afe: the promise check takes outages from a file, and `record.py` lowers `min_archived_conflicts` | The test for an answer within an outage moved from loading to the rule unchanged, and now also covers scenario histories. Two mutations were added |

@@ -43,6 +43,8 @@ was verified. Busy sensors take 99% of the readings.
 The throughput differences are noise: run at the same time on the same 12 cores, old reached 72,000/s and new 64,000/s. The open loop
 is unresolved. At the same time, old and new gave 66 and 70 thousand readings/s (both missed the drain timeout), then 110 and 97.
 Alternately, old gave 88 and 130, and new 129; its second run missed the drain timeout while the machine's load average rose to 474.
+On an idle machine the new code later gave 181 (175 to 184) in the open loop, against 175 before. Its closed loop gave 107 (96 to 143),
+against a single earlier run of 141, so a loss there is not excluded.
 
 **Rejected.** A second reserve at the origin, of 64 or 256 KiB, with a relay reserve of 8,192 frames or 1 MiB, mostly with a threshold of half
 the mean. Quiet p99 was no better, at 1.5 to 4.5 s on a busier machine. In three simultaneous open-loop pairs its readings per CPU-second
