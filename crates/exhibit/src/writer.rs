@@ -22,6 +22,10 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../docs/exhibit-format.md"),
     include_str!("../../../docs/evidence-format.md"),
     include_str!("../../../docs/verdicts.md"),
+    include_str!("../../../verifier/exhibit_encoding.py"),
+    include_str!("../../../verifier/exhibit_registry.py"),
+    include_str!("../../../verifier/exhibit_verdicts.py"),
+    include_str!("../../../verifier/exhibit_totals.py"),
 ];
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only

@@ -9,7 +9,7 @@ use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 /// The version that is written. Every earlier one is still read.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 pub const HEADER_FILE: &str = "exhibit.json";
 pub const EVIDENCE_FILE: &str = "evidence.jsonl";
@@ -21,12 +21,18 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 4] = [
+pub const ENCLOSED_FILES: [&str; 8] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
     "verdicts.md",
+    "exhibit_encoding.py",
+    "exhibit_registry.py",
+    "exhibit_verdicts.py",
+    "exhibit_totals.py",
 ];
+/// Version 2 has this many of [`ENCLOSED_FILES`], from the first.
+pub(crate) const VERSION_2_ENCLOSED_COUNT: usize = 4;
 
 /// An excerpt with the RFC 3161 tokens that cover its statement's digest.
 #[derive(Clone, Debug, PartialEq, Eq)]

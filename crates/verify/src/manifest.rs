@@ -22,7 +22,10 @@ fn list_files(header: &Header) -> Vec<&'static str> {
     ];
     if header.version > 1 {
         names.push(TEMPLATE_FILE);
-        names.extend(ENCLOSED_FILES);
+        names.extend(&ENCLOSED_FILES[..VERSION_2_ENCLOSED_COUNT]);
+    }
+    if header.version > 2 {
+        names.extend(&ENCLOSED_FILES[VERSION_2_ENCLOSED_COUNT..]);
     }
     names.extend(header.totals.as_ref().map(|_| TOTALS_FILE));
     names

@@ -1,0 +1,449 @@
+"""The registry rules of evidence-format.md: records, and the state that they imply."""
+
+import base64
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from copy import deepcopy
+from dataclasses import dataclass, field
+from enum import IntEnum
+from functools import cache
+from typing import Any, NamedTuple
+
+from exhibit_encoding import (
+    HOUR_MS,
+    NEVER,
+    Json,
+    JsonValue,
+    compute_proof_root,
+    decode_base64,
+    hash_parts,
+    parse_json,
+    require,
+    verify_ed25519,
+)
+
+ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator"}
+ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit"}
+OPERATOR_KINDS = {"reader", "sensor_range", "declaration", "withdrawal", "sites", "amendment"}
+OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone"}
+
+
+class Record(NamedTuple):
+    """Records order as the specification's "later"."""
+
+    issued_at_ms: int
+    id: str
+    signer: str
+    is_root: bool
+    kind: str
+    value: Any
+    entries: list[Any]  # The value of each entry, or WITHHELD.
+    supersedes: str | None
+    proof: Json | None = None  # The claim and the statements of a declaration that a cell made.
+
+
+WITHHELD = object()
+CAUSES = ("fork", "tamper")
+
+
+def convert_version_1(kind: str, value: JsonValue) -> tuple[str, Any, list[Any]]:
+    """Returns the kind, header and entries of version 2 that a body of version 1 stands for."""
+    if kind == "sensors":
+        lists = [
+            [[item["name"], item["unit"]] for item in variables]
+            for variables in value["variable_lists"]
+        ]
+        entries: list[Any] = [
+            [*item[:2], lists[item[2]], *item[3:], {}] for item in value["sensors"]
+        ]
+        return "sensor_range", value, entries
+    return kind, value, [item["stations"] for item in value] if kind == "cells" else []
+
+
+def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str, Any, list[Any]]]:
+    """Returns a record's id, its skeleton, and its kind, header and entries."""
+    skeleton, texts = content, []
+    if b"\t" in content and content.endswith(b"]}}"):
+        head, tail = content[:-3].split(b"\t", 1)
+        skeleton, texts = head + b"]}}", tail.split(b",\t")
+    document = parse_json(skeleton)
+    if document["version"] == 1 and not texts:
+        ((kind, value),) = document["body"].items()
+        record_id = hash_parts(b"pastnet/record-id/v1", signer, content)
+        return record_id, document, convert_version_1(kind, value)
+    require(document["version"] == 2, "a record has an unknown version")
+    ((kind, value),) = document["header"].items()
+    digests, entries = [], []
+    for text in texts:
+        if match := re.fullmatch(rb'\{"digest":"([0-9a-fA-F]{64})"\}', text):
+            digests.append(bytes.fromhex(match[1].decode()))
+            entries.append(WITHHELD)
+        else:
+            digests.append(hash_parts(b"pastnet/entry/v2", text))
+            entries.append(parse_json(text).get("value"))
+    record_id = hash_parts(b"pastnet/record-id/v2", signer, hash_parts(skeleton), *digests)
+    return record_id, document, (kind, value, entries)
+
+
+def parse_cell_declaration(content: bytes) -> Record:
+    """Returns an ordinary declaration with its proof, whose signatures are not yet verified."""
+    document = parse_json(content)
+    require(document["version"] == 2, "a record has an unknown version")
+    proof = document["header"]["cell_declaration"] | document["body"]["cell_declaration"]
+    proof["subject"] = proof["sensor"].to_bytes(4) + bytes([CAUSES.index(proof["cause"])])
+    times = proof["since_ms"].to_bytes(8), proof["at_ms"].to_bytes(8)
+    record_id = hash_parts(b"pastnet/cell-declaration/v2", proof["subject"], *times).hex()
+    value = {"subject": {"sensors": [proof["sensor"]]}, "at_ms": proof["at_ms"]}
+    return Record(proof["at_ms"], record_id, "", False, "declaration", value, [], None, proof)
+
+
+def parse_records(text: bytes, fingerprint: bytes) -> Iterator[Record]:
+    *lines, remainder = text.split(b"\n")
+    require(not remainder, "a record file does not end in a line feed")
+    for line in lines:
+        require(re.match(b"[0-9a-fA-F]{64} [0-9a-fA-F]{128} ", line), "a record is malformed")
+        signer_hex, signature_hex, content = line.split(b" ", 2)
+        signer, signature = (bytes.fromhex(text.decode()) for text in (signer_hex, signature_hex))
+        if signer == bytes(32):
+            yield parse_cell_declaration(content)
+            continue
+        record_id, document, body = parse_content(signer, content)
+        verify_ed25519(signer, hash_parts(b"pastnet/record/v1", fingerprint, record_id), signature)
+        is_root = hash_parts(signer) == fingerprint
+        identity = document["issued_at_ms"], record_id.hex(), signer.hex(), is_root
+        yield Record(*identity, *body, document.get("supersedes"))
+
+
+def get_scope(record: Record) -> Json | str:
+    """Returns the scope of a record that a withdrawal or an activation can name."""
+    subject = record.value.get("subject") or record.value.get("device") or record.value
+    sensors = [subject["sensor"]] if "sensor" in subject else subject.get("sensors")
+    return {"Cell": sensors[0] >> 20} if sensors else "Global"
+
+
+@dataclass
+class Sensor:
+    name: str
+    site: str
+    variables: list[list[str]]  # The name and the unit of each channel.
+    sample_period_ms: int
+    installed_at_ms: int
+
+    def apply_field(self, kind: str, value: JsonValue) -> None:
+        if kind == "site":
+            self.site = value
+        elif kind in ("variable", "unit") and value[0] < len(self.variables):
+            self.variables[value[0]][kind == "unit"] = value[1]
+
+
+class Timeliness(IntEnum):
+    TIMELY = 0
+    LATE = 1
+    RETIRED = 2
+    COMPROMISED = 3
+
+
+@dataclass
+class Tenure:
+    slot: int
+    generation: int = 0
+    since_ms: int = 0
+    until_ms: int = NEVER
+    retirement_period: int = NEVER
+    listed_roots: set[str] = field(default_factory=set)
+
+
+class Registry:
+    """The state that a set of records implies. Raises ValueError if a record is invalid."""
+
+    def __init__(self, records: Iterable[Record], fingerprint: bytes) -> None:
+        self.fingerprint = fingerprint
+        self.records: dict[str, Record] = {}
+        for record in records:
+            if record.proof and record.id in self.records:
+                continue
+            copies = zip(self.records.get(record.id, record).entries, record.entries, strict=True)
+            entries = [second if first is WITHHELD else first for first, second in copies]
+            self.records[record.id] = record._replace(entries=entries)
+        self.effective = sorted(self.records.values())
+        self.known_ids = {*self.records, *(item.supersedes for item in self.effective)}
+        self.check_authority()
+        retained = {
+            item["key"]: item["retained_records"] for item in self.list_values("revocation")
+        }
+        self.effective = [
+            record
+            for record in self.effective
+            if record.signer not in retained or record.id in retained[record.signer]
+        ]
+        require(self.list_values("parameters"), "the registry has no parameters record")
+        parameters = self.list_values("parameters")[-1]
+        f, self.k = parameters["quorum"]["f"], parameters["quorum"]["k"]
+        self.n, self.q = 2 * f + self.k - 1, f + self.k
+        self.retention_ms: int = parameters["witness_retention_ms"]
+        self.stations = {
+            item["id"]: item for batch in self.list_values("stations") for item in batch
+        }
+        self.cells = {
+            item["id"]: members
+            for record in self.list_records("cells")
+            for item, members in zip(record.value, record.entries, strict=True)
+        }
+        self.list_versions = cache(self.compute_versions)
+        self.list_deadlines = cache(self.compute_deadlines)
+        self.compromise_times: dict[int, int] = defaultdict(lambda: NEVER)
+        self.exposed_periods: dict[int, int] = defaultdict(lambda: NEVER)
+        self.withdrawn_ids = {item["declaration"] for item in self.list_values("withdrawal")}
+        for record in self.list_records("declaration"):
+            if record.id not in self.withdrawn_ids and not record.proof:
+                self.apply_declaration(record.value["subject"], record.value["at_ms"])
+        self.apply_cell_declarations()
+
+    def list_records(self, kind: str) -> list[Record]:
+        return [record for record in self.effective if record.kind == kind]
+
+    def list_values(self, kind: str) -> list[Any]:
+        return [record.value for record in self.list_records(kind)]
+
+    def list_activated(self, kind: str) -> list[tuple[int, Record]]:
+        """Returns the records of kind in force that have a stored time, each with that time."""
+        times: dict[str, int] = defaultdict(lambda: NEVER)
+        for item in self.list_values("activation"):
+            times[item["record"]] = min(times[item["record"]], item["at_ms"])
+        return [
+            (max(times[record.id], record.issued_at_ms), record)
+            for record in self.list_records(kind)
+            if record.id in times and record.id not in self.withdrawn_ids
+        ]
+
+    def check_authority(self) -> None:
+        operator_keys = {item["key"] for item in self.list_values("operator")}
+        for record in self.records.values():
+            if record.proof:
+                continue
+            is_correction = record.kind == "amendment" and (
+                record.value["corrected_from_ms"] is not None
+            )
+            needs_root = is_correction or record.supersedes or record.kind not in OPERATOR_KINDS
+            is_operator = record.signer in operator_keys and not needs_root
+            is_root = record.is_root and record.kind in ROOT_KINDS | OPERATOR_KINDS
+            require(is_root or is_operator, f"the signer of record {record.id} has no authority")
+            if record.kind == "revocation":
+                key = bytes.fromhex(record.value["key"])
+                require(hash_parts(key) != self.fingerprint, "the root key is revoked")
+            if record.kind == "withdrawal":
+                target = self.records.get(record.value["declaration"], record)
+                is_valid = target.kind in ("declaration", "end_of_service")
+                is_valid = is_valid and (is_root or not target.is_root)
+            elif record.kind == "activation":
+                target = self.records.get(record.value["record"], record)
+                is_valid = target.kind in ("delivery_limit", "amendment") or (
+                    target.kind == "end_of_service" and "sensor" in target.value["device"]
+                )
+            else:
+                continue
+            is_valid = is_valid and record.value["scope"] == get_scope(target)
+            require(is_valid, f"record {record.id} has the wrong target, scope or signer")
+
+    def is_entry_needed(self, record: Record, index: int, sensors: set[int]) -> bool:
+        """Returns whether an exhibit of sensors must disclose entry index of record."""
+        value, cells = record.value, {sensor >> 20 for sensor in sensors}
+        match record.kind:
+            case "sensor_range":
+                return value["first_sensor"] + index in sensors
+            case "cells":
+                return value[index]["id"] in cells
+            case "sites":
+                return not sensors.isdisjoint(value["sites"][index])
+            case "amendment":
+                amended = value["sensors"][index - 1 : index] if index else value["sensors"]
+                return not sensors.isdisjoint(amended)
+            case "withdrawal":
+                return self.is_entry_needed(self.records[value["declaration"]], 0, sensors)
+            case "declaration" | "end_of_service":
+                subject = value.get("subject") or value["device"]
+                if "station" not in subject:
+                    return not sensors.isdisjoint(subject.get("sensors") or [subject["sensor"]])
+                station = subject["station"]
+                station = station["station"] if record.kind == "declaration" else station
+                return any(station in self.compute_tenures(cell) for cell in cells)
+        return False
+
+    def check_disclosure(self, sensors: set[int]) -> None:
+        for record in self.records.values():
+            for index, entry in enumerate(record.entries):
+                is_hidden = entry is WITHHELD and self.is_entry_needed(record, index, sensors)
+                require(not is_hidden, f"record {record.id} withholds the needed entry {index}")
+
+    def apply_declaration(self, subject: Json, at_ms: int) -> None:
+        for sensor in subject.get("sensors", []):
+            self.compromise_times[sensor] = min(self.compromise_times[sensor], at_ms)
+        if "station" in subject:
+            station, proven = (
+                subject["station"]["station"],
+                subject["station"]["last_proven_period"],
+            )
+            periods = self.exposed_periods[station], at_ms // HOUR_MS, proven
+            self.exposed_periods[station] = min(item for item in periods if item is not None)
+
+    def apply_cell_declarations(self) -> None:
+        cleared_ms: dict[int, int] = defaultdict(int)
+        for withdrawal in self.list_records("withdrawal"):
+            if proof := self.records[withdrawal.value["declaration"]].proof:
+                times = cleared_ms[proof["sensor"]], withdrawal.issued_at_ms, proof["at_ms"]
+                cleared_ms[proof["sensor"]] = max(times)
+        for record in self.list_records("declaration"):
+            if (proof := record.proof) and self.verify_proof(bytes.fromhex(record.id), proof):
+                is_current = proof["since_ms"] >= cleared_ms[proof["sensor"]]
+                if is_current and record.id not in self.withdrawn_ids:
+                    self.apply_declaration(record.value["subject"], proof["at_ms"])
+
+    def verify_proof(self, record_id: bytes, proof: Json) -> bool:
+        """Raises ValueError unless proof is valid, and returns whether it is effective."""
+        tenures, at_ms = self.compute_tenures(proof["sensor"] >> 20), proof["at_ms"]
+
+        def verify_hex(signature: Json, digest: bytes) -> None:
+            keys = "key_proof", "bytes"
+            encoded = {
+                key: base64.b64encode(bytes.fromhex(signature[key])).decode() for key in keys
+            }
+            self.verify_signature(signature | encoded, digest)
+
+        def has_honest_slot(signatures: list[Json]) -> bool:
+            stations = tenures.keys() & {item["station"] for item in signatures}
+            return bool(len({tenures[station].slot for station in stations}) > self.k)
+
+        for item in proof["findings"]:
+            require(item["dated_ms"] > proof["since_ms"], "a finding precedes its claim")
+            fields = proof["subject"], item["index"].to_bytes(4), item["dated_ms"].to_bytes(8)
+            digest = hash_parts(b"pastnet/finding/v2", self.fingerprint, *fields)
+            verify_hex(item["signature"], digest)
+        for item in proof["endorsements"]:
+            require(abs(item["period"] - at_ms // HOUR_MS) <= 1, "an endorsement is out of period")
+            verify_hex(item, hash_parts(b"pastnet/record/v1", self.fingerprint, record_id))
+        groups = [item["signature"] for item in proof["findings"]], proof["endorsements"]
+        require(all(map(has_honest_slot, groups)), "a cell's declaration has too few signers")
+        serving = [
+            item
+            for item in proof["endorsements"]
+            if item["station"] in tenures and at_ms < tenures[item["station"]].until_ms + 60_000
+        ]
+        return has_honest_slot(serving) and any(
+            item["period"] < tenures[item["station"]].retirement_period
+            and not self.is_declared(item)
+            for item in serving
+        )
+
+    def compute_versions(self, sensor: int) -> list[tuple[int, Sensor]]:
+        """Returns the descriptions of sensor, each with its first timestamp; none if undefined."""
+        entries: dict[bool, list[list[Any]]] = {True: [], False: []}
+        for record in self.list_records("sensor_range"):
+            offset = sensor - record.value["first_sensor"]
+            if 0 <= offset < len(record.entries) and record.entries[offset] not in (None, WITHHELD):
+                entries[record.is_root].append(record.entries[offset])
+        candidates = entries[True][-1:] or entries[False]
+        if not candidates or any(entry != candidates[0] for entry in candidates):
+            return []
+        name, site, variables, sample_period_ms, _, installed_at_ms = candidates[0][:6]
+        fields: list[tuple[int, str, Any]] = []
+        for stored_ms, record in sorted(self.list_activated("amendment")):
+            if sensor in record.value["sensors"]:
+                changes = record.entries[1 + record.value["sensors"].index(sensor)]
+                from_ms = record.value["corrected_from_ms"]
+                for change in [] if changes is WITHHELD else changes:
+                    ((kind, value),) = change.items()
+                    fields.append((stored_ms if from_ms is None else from_ms, kind, value))
+        versions = []
+        for start_ms in sorted({0, *(from_ms for from_ms, _, _ in fields)}):
+            version = Sensor(name, site, deepcopy(variables), sample_period_ms, installed_at_ms)
+            for from_ms, kind, value in fields:
+                if from_ms <= start_ms:
+                    version.apply_field(kind, value)
+            versions.append((start_ms, version))
+        return versions
+
+    def find_sensor(self, sensor: int, timestamp_ms: int = NEVER) -> Sensor:
+        versions = self.list_versions(sensor)
+        require(versions, f"sensor {sensor} is undefined or left out")
+        return next(item for from_ms, item in reversed(versions) if from_ms <= timestamp_ms)
+
+    def list_devices(self, site: str) -> list[int]:
+        """Returns the devices of site, from the oldest to the newest."""
+        described = {
+            sensor
+            for record in self.list_records("sensor_range")
+            for sensor, entry in enumerate(record.entries, record.value["first_sensor"])
+            if entry is not WITHHELD
+            and any(item.site == site for _, item in self.list_versions(sensor))
+        }
+        devices = set(described)
+        for record in self.list_records("sites"):
+            for listed, name in zip(record.value["sites"], record.entries, strict=True):
+                cells = {sensor >> 20 for sensor in described.intersection(listed)}
+                if name == site and record.value["cell"] in cells:
+                    devices.update(listed)
+        require(devices, f"the records have no site {site!r}")
+        return sorted(devices, key=lambda item: (self.find_sensor(item).installed_at_ms, item))
+
+    def compute_deadlines(self, sensor: int) -> tuple[list[tuple[int, int]], list[tuple[int, int]]]:
+        """Returns the ends of service and the delivery limits, latest first, with stored times."""
+        ends = [
+            (stored_ms, record.value["at_ms"])
+            for stored_ms, record in self.list_activated("end_of_service")
+            if record.value["device"] == {"sensor": sensor}
+        ]
+        limits = self.list_activated("delivery_limit")[::-1]
+        return ends, [(stored_ms, record.value["max_delay_ms"]) for stored_ms, record in limits]
+
+    def classify(self, sensor: int, timestamp_ms: int, received_s: int) -> Timeliness:
+        received_ms, (ends, limits) = received_s * 1000, self.list_deadlines(sensor)
+        if max(timestamp_ms, received_ms + 999) >= self.compromise_times[sensor]:
+            return Timeliness.COMPROMISED
+        if any(stored_ms <= received_ms and at_ms <= timestamp_ms for stored_ms, at_ms in ends):
+            return Timeliness.RETIRED
+        limit_ms = next((item for stored_ms, item in limits if stored_ms <= received_ms), NEVER)
+        return Timeliness.LATE if received_ms - timestamp_ms > limit_ms else Timeliness.TIMELY
+
+    def compute_tenures(self, cell: int) -> dict[int, Tenure]:
+        """Returns the tenure of each station that holds or held a slot of cell."""
+        tenures = {item: Tenure(slot) for slot, item in enumerate(self.cells[cell])}
+        present = dict(enumerate(tenures.values()))
+        require(len(self.cells[cell]) == len(tenures) == self.n, "wrong slot count")
+        changes = [
+            change
+            for record in reversed(self.effective)
+            if record.kind in ("replacement", "recovery") and record.value["cell"] == cell
+            for change in record.value.get("changes", [record.value.get("change")])
+        ]
+        lists = {
+            item.id: item.value["roots"]
+            for item in self.effective
+            if item.kind == "root_list" and item.value["cell"] == cell
+        }
+        changes = [item for item in changes if lists.keys() >= set(item.get("root_list_ids", []))]
+        for change in sorted(changes, key=lambda change: (change["generation"], change["slot"])):
+            slot, generation, since_ms = change["slot"], change["generation"], change["since_ms"]
+            ended = present.get(slot)
+            if ended and change["station"] not in tenures and generation == ended.generation + 1:
+                more_roots = (lists[item] for item in change.get("root_list_ids", []))
+                ended.until_ms, ended.listed_roots = since_ms, set(change["listed_roots"])
+                ended.listed_roots.update(*more_roots)
+                ended.retirement_period = min(change["last_proven_period"], since_ms // HOUR_MS)
+                present[slot] = tenures[change["station"]] = Tenure(slot, generation, since_ms)
+        return tenures
+
+    def verify_signature(self, signature: Json, digest: bytes) -> None:
+        proof, period = decode_base64(signature["key_proof"]), signature["period"]
+        require(len(proof) == 704, f"key_proof has {len(proof)} bytes")
+        period_key, epoch_key, epoch = proof[:32], proof[320:352], period // 512
+        period_leaf, epoch_leaf = period.to_bytes(4) + period_key, epoch.to_bytes(4) + epoch_key
+        period_root = compute_proof_root(period_leaf, period % 512, 512, proof[32:320])
+        signing_root = compute_proof_root(epoch_leaf, epoch % 512, 512, proof[352:640])
+        station = self.stations[signature["station"]]
+        require(signing_root.hex() == station["signing_root"], "a key is not its station's")
+        verify_ed25519(epoch_key, hash_parts(b"pastnet/epoch/v1", period_root), proof[640:])
+        verify_ed25519(period_key, digest, decode_base64(signature["bytes"]))
+
+    def is_declared(self, signature: Json) -> bool:
+        return bool(signature["period"] >= self.exposed_periods[signature["station"]])

@@ -1,0 +1,349 @@
+"""The rules of verdicts.md: the checks of a page of evidence, and the verdicts of its readings."""
+
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+from exhibit_encoding import (
+    HOUR_MS,
+    NEVER,
+    Json,
+    Reading,
+    compute_proof_root,
+    decode_base64,
+    get_clock_error_ms,
+    get_integer,
+    get_range,
+    hash_parts,
+    parse_leaf,
+    parse_values,
+    require,
+    select_least,
+    split_digests,
+)
+from exhibit_registry import Registry, Timeliness
+
+FORKED = (1 << 32) - 1
+
+
+class Excerpt(NamedTuple):
+    is_seal: bool
+    root: bytes
+    leaf_hash: bytes
+    entries: dict[Reading, int]
+    signatures: list[Json]
+
+
+class Proof(NamedTuple):
+    leaf_hash: bytes | None  # None for the certificate.
+    received_s: int
+    trusted_s: int  # NEVER if the proof is not trusted.
+    lower_bound_s: int
+
+
+class Verdict(NamedTuple):
+    verdict: str
+    reason: str
+    received_s: int
+
+
+class Quorum:
+    """The summaries of one page. Raises ValueError unless they are valid and of q slots."""
+
+    def __init__(self, page: Json, registry: Registry) -> None:
+        self.sensor, self.range = get_integer(page["sensor"]), get_range(page)
+        self.summaries: list[Json] = page["summaries"]
+        tenures = registry.compute_tenures(self.sensor >> 20)
+        as_of_by_slot = {}
+        for summary in self.summaries:
+            self.verify_summary(summary, registry)
+            station = summary["signature"]["station"]
+            require(station in tenures, f"station {station} has no tenure in the cell")
+            tenure = tenures[station]
+            as_of_by_slot[tenure.slot] = min(summary["as_of_ms"], tenure.until_ms)
+        has_quorum = len(as_of_by_slot) == len(self.summaries) >= registry.q
+        require(has_quorum, f"a page needs summaries of {registry.q} or more distinct slots")
+        self.as_of_times: list[int] = list(as_of_by_slot.values())  # In the order of summaries.
+        self.as_of_ms: int = sorted(self.as_of_times)[-registry.q]
+
+    def verify_summary(self, summary: Json, registry: Registry) -> None:
+        nonce, record_ids, sealed, unsealed, proof = (
+            decode_base64(summary[key])
+            for key in ("nonce", "record_ids", "sealed", "unsealed", "proof")
+        )
+        from_ms, to_ms, count = summary["from_ms"], summary["to_ms"], summary["leaf_count"]
+        entry = from_ms.to_bytes(8) + to_ms.to_bytes(8) + len(split_digests(sealed)).to_bytes(4)
+        root = compute_proof_root(entry + sealed + unsealed, summary["leaf_index"], count, proof)
+        fields = nonce, summary["as_of_ms"].to_bytes(8), count.to_bytes(4), root, record_ids
+        digest = hash_parts(b"pastnet/summary/v1", registry.fingerprint, *fields)
+        require(len(nonce) == 16, f"a nonce has {len(nonce)} bytes")
+        registry.verify_signature(summary["signature"], digest)
+        require(from_ms <= self.range.start and self.range.stop <= to_ms, "a summary is too short")
+        for record_id in split_digests(record_ids):
+            require(record_id.hex() in registry.known_ids, f"record {record_id.hex()} is missing")
+        for reading in parse_leaf(unsealed, self.sensor):
+            require(parse_values(reading.payload) is not None, "a listed payload is invalid")
+
+    def is_trusted(self, registry: Registry) -> bool:
+        """Returns whether k + 1 summaries have keys that no declaration or retirement exposes."""
+        tenures = registry.compute_tenures(self.sensor >> 20)
+        trusted_count = sum(
+            signature["station"] in tenures
+            and signature["period"] < tenures[signature["station"]].retirement_period
+            and not registry.is_declared(signature)
+            for signature in (summary["signature"] for summary in self.summaries)
+        )
+        return bool(trusted_count > registry.k)
+
+
+class Page(Quorum):
+    """One line of evidence.jsonl, with valid summaries and excerpts."""
+
+    def __init__(self, page: Json, registry: Registry) -> None:
+        super().__init__(page, registry)
+        self.excerpts = [self.verify_excerpt(excerpt, registry) for excerpt in page["excerpts"]]
+
+    def verify_excerpt(self, excerpt: Json, registry: Registry) -> Excerpt:
+        kind, leaf = ["testimony", "seal"].index(excerpt["kind"]), decode_base64(excerpt["leaf"])
+        count, signatures = excerpt["leaf_count"], excerpt["signatures"]
+        root = compute_proof_root(
+            leaf, excerpt["leaf_index"], count, decode_base64(excerpt["proof"])
+        )
+        fields = bytes([kind]), (self.sensor >> 20).to_bytes(2), count.to_bytes(4), root
+        digest = hash_parts(b"pastnet/statement/v1", registry.fingerprint, *fields)
+        for token in excerpt["timestamp_tokens"]:
+            decode_base64(token)
+        require(1 <= len(signatures) <= (32 if kind else 1), "wrong number of signatures")
+        for signature in signatures:
+            registry.verify_signature(signature, digest)
+        entries = parse_leaf(leaf, self.sensor)
+        require(len({item.number for item in entries}) == len(entries), "a leaf repeats an index")
+        require(select_least(entries.values()) >= 2, "a signed reading has no receive time")
+        return Excerpt(kind == 1, root, hash_parts(b"\0", leaf), entries, signatures)
+
+
+class Listing(NamedTuple):
+    station: int
+    sealed: set[bytes]
+    unsealed: dict[Reading, int]
+
+
+class Evaluation:
+    """The verdicts of a page under one registry and the rules of one exhibit version."""
+
+    def __init__(self, page: Page, registry: Registry, version: int) -> None:
+        self.page, self.registry, self.version = page, registry, version
+        self.listings: list[Listing] = []
+        self.forked_count = 0
+        for summary in page.summaries:
+            unsealed = parse_leaf(decode_base64(summary["unsealed"]), page.sensor)
+            if version > 1 and FORKED in unsealed.values():
+                self.forked_count += 1
+                unsealed = {key: 0 if item == FORKED else item for key, item in unsealed.items()}
+            sealed = set(split_digests(decode_base64(summary["sealed"])))
+            unsealed = {key: item for key, item in unsealed.items() if self.is_considered(key)}
+            self.listings.append(Listing(summary["signature"]["station"], sealed, unsealed))
+        self.proofs: dict[Reading, list[Proof]] = defaultdict(list)
+        self.seals: dict[bytes, dict[Reading, int]] = {}
+        self.collect_proofs()
+
+    def is_considered(self, reading: Reading) -> bool:
+        return self.version > 1 or reading.timestamp_ms in self.page.range
+
+    def collect_proofs(self) -> None:
+        registry = self.registry
+        tenures = registry.compute_tenures(self.page.sensor >> 20)
+        testimony: dict[Reading, list[tuple[int, int, bool]]] = defaultdict(list)
+        for excerpt in self.page.excerpts:
+            signers = [
+                (tenure, signature["period"], registry.is_declared(signature))
+                for signature in excerpt.signatures
+                if (tenure := tenures.get(signature["station"]))
+                and (
+                    signature["period"] < tenure.retirement_period
+                    or excerpt.root.hex() in tenure.listed_roots
+                )
+            ]
+            if excerpt.is_seal and len({tenure.slot for tenure, _, _ in signers}) < registry.q:
+                continue
+            if excerpt.is_seal:
+                self.seals[excerpt.leaf_hash] = excerpt.entries
+            for reading, received_s in excerpt.entries.items():
+                if not self.is_considered(reading):
+                    continue
+                counted = [
+                    (received_s, tenure.slot, is_declared)
+                    for tenure, period, is_declared in signers
+                    if period * HOUR_MS <= reading.timestamp_ms + registry.retention_ms
+                    and (
+                        excerpt.is_seal or tenure.since_ms <= reading.timestamp_ms < tenure.until_ms
+                    )
+                ]
+                if excerpt.is_seal:
+                    self.proofs[reading] += self.combine_signatures(counted, excerpt.leaf_hash)
+                else:
+                    testimony[reading] += counted
+        for reading, counted in testimony.items():
+            if certificate := self.combine_signatures(counted, None):
+                self.proofs[reading] += certificate
+
+    def combine_signatures(
+        self, counted: list[tuple[int, int, bool]], leaf_hash: bytes | None
+    ) -> list[Proof]:
+        """Returns the proof, if any, from the (received_s, slot, is_declared) of each signature."""
+        k = self.registry.k
+        earliest = {slot: received_s for received_s, slot, _ in sorted(counted, reverse=True)}
+        if len(earliest) < self.registry.q:
+            return []
+        received_s = select_least(earliest.values(), k + 1)
+        undeclared = [(time_s, slot) for time_s, slot, is_declared in counted if not is_declared]
+        if len({slot for _, slot in undeclared}) <= k:
+            return [Proof(leaf_hash, received_s, NEVER, 0)]
+        latest = {slot: received_s for received_s, slot, _ in sorted(counted)}
+        missing_count = 0 if leaf_hash else self.registry.n - len(latest)
+        rank = k + 1 - missing_count
+        lower_bound_s = select_least(latest.values(), rank) if rank > 0 else 0
+        if not missing_count:
+            lower_bound_s = max(lower_bound_s, min(undeclared)[0])
+        return [Proof(leaf_hash, received_s, max(received_s, min(undeclared)[0]), lower_bound_s)]
+
+    def check_delivery(self) -> None:
+        """Raises ValueError unless the page has every seal and certificate that a summary names."""
+        times_ms = self.page.range
+        for _, sealed, unsealed in self.listings:
+            require(sealed <= self.seals.keys(), "a listed seal is missing")
+            uncertified = [
+                reading.number
+                for reading, listed_s in unsealed.items()
+                if listed_s < 2 and reading.timestamp_ms in times_ms
+            ]
+            first, last = min(uncertified, default=NEVER), max(uncertified, default=-1)
+            for reading, listed_s in unsealed.items():
+                is_earlier = reading.timestamp_ms < times_ms.start
+                can_refute = first <= reading.number if is_earlier else reading.number <= last
+                if listed_s >= 2 and (reading.timestamp_ms in times_ms or can_refute):
+                    proven_s = select_least(p.received_s for p in self.proofs.get(reading, []))
+                    require(proven_s <= listed_s, f"{reading} lacks its proof")
+
+    def classify(self, reading: Reading, received_s: int) -> Timeliness:
+        if self.version > 1:
+            return self.registry.classify(self.page.sensor, reading.timestamp_ms, received_s)
+        is_late = received_s * 1000 >= self.registry.compromise_times[self.page.sensor]
+        return Timeliness.COMPROMISED if is_late else Timeliness.TIMELY
+
+    def list_times(self, reading: Reading) -> list[int]:
+        return [item.unsealed[reading] for item in self.listings if reading in item.unsealed]
+
+    def is_expired(self, reading: Reading) -> bool:
+        return reading.timestamp_ms + self.registry.retention_ms < self.page.as_of_ms
+
+    def find_commitment(self, reading: Reading, listing: Listing) -> int:
+        """Returns the least time that listing or one of its seals gives reading, or NEVER."""
+        times = [listing.unsealed.get(reading, 0)]
+        times += [self.seals[item].get(reading, 0) for item in listing.sealed & self.seals.keys()]
+        return select_least(time_s for time_s in times if time_s >= 2)
+
+    def list_commitments(self, reading: Reading, received_s: int) -> list[int]:
+        times = (self.find_commitment(reading, listing) for listing in self.listings)
+        return [max(time_s, received_s) for time_s in times if time_s < NEVER]
+
+    def find_agreed_time(self, reading: Reading, proofs: list[Proof], received_s: int) -> int:
+        """Returns the time of a class other than timely to which q summaries commit, or NEVER."""
+        commitments = self.list_commitments(reading, received_s)
+        classes = {time_s: self.classify(reading, time_s) for time_s in commitments}
+        counts = Counter(classes[time_s] for time_s in commitments)
+        agreed_s = select_least(
+            time_s for time_s, item in classes.items() if item and counts[item] >= self.registry.q
+        )
+        if agreed_s == NEVER:
+            return NEVER
+        lower_bound = self.classify(reading, max(proof.lower_bound_s for proof in proofs))
+        if lower_bound < classes[agreed_s] and not self.is_expired(reading):
+            return NEVER
+        return received_s if classes[agreed_s] == self.classify(reading, received_s) else agreed_s
+
+    def has_lapsed(self, reading: Reading) -> bool:
+        """Returns whether q summaries have let reading expire without a commitment."""
+        expiry_ms = reading.timestamp_ms + self.registry.retention_ms
+        refusing_count = sum(
+            expiry_ms < as_of_ms and self.find_commitment(reading, listing) == NEVER
+            for listing, as_of_ms in zip(self.listings, self.page.as_of_times, strict=True)
+        )
+        return bool(refusing_count >= self.registry.q)
+
+    def decide_verdict(self, reading: Reading, needs_agreement: bool) -> Verdict:
+        """Applies the table of verdicts without its condition of a conflict."""
+        registry, proofs = self.registry, self.proofs.get(reading, [])
+        trusted = [proof for proof in proofs if proof.trusted_s < NEVER]
+        received_s = select_least(proof.trusted_s for proof in trusted)
+        received_s = received_s if trusted else select_least(p.received_s for p in proofs)
+        listed_times = self.list_times(reading)
+        listed_s = select_least((time_s for time_s in listed_times if time_s >= 2), registry.q)
+        candidates = [p.trusted_s if p.leaf_hash else max(p.trusted_s, listed_s) for p in trusted]
+        is_sealed = any(proof.leaf_hash for proof in proofs)
+        if self.version > 1 and trusted and is_sealed and not any(p.leaf_hash for p in trusted):
+            candidates.append(received_s)
+        stable_s = NEVER
+        if any(item < NEVER and not self.classify(reading, item) for item in candidates):
+            stable_s = received_s
+        elif trusted and needs_agreement and not is_sealed and self.has_lapsed(reading):
+            self.proofs[reading] = proofs = trusted = []
+            received_s = NEVER
+        elif trusted and needs_agreement:
+            stable_s = self.find_agreed_time(reading, trusted, received_s)
+        elif proofs and self.classify(reading, received_s):
+            stable_s = received_s
+        timeliness = self.classify(reading, stable_s) if stable_s < NEVER else None
+        compromise_ms = registry.compromise_times[self.page.sensor]
+        table = [
+            (reading.timestamp_ms >= compromise_ms, "tainted", "after_compromise"),
+            (timeliness == Timeliness.COMPROMISED, "tainted", "received_after_compromise"),
+            (get_clock_error_ms(reading.payload) is None, "unverifiable", "clock_unknown"),
+            (proofs and not trusted, "unverifiable", "notaries_compromised"),
+            (timeliness == Timeliness.TIMELY, "verified", ""),
+            (timeliness == Timeliness.LATE, "unverifiable", "late"),
+            (timeliness == Timeliness.RETIRED, "unverifiable", "retired"),
+            (trusted, "pending", "awaiting_witnesses"),
+            (self.is_expired(reading), "unverifiable", "expired"),
+            (listed_times.count(1) > registry.k, "pending", "witness_mismatch"),
+            (True, "pending", "awaiting_witnesses"),
+        ]
+        received_s = received_s if stable_s == NEVER else stable_s
+        return next(Verdict(name, reason, received_s) for holds, name, reason in table if holds)
+
+    def compute_verdicts(self, needs_agreement: bool) -> dict[Reading, Verdict]:
+        """Returns the verdict of each reading in the page's range, in the order of the rows."""
+        readings = sorted({*self.proofs, *(key for item in self.listings for key in item.unsealed)})
+        verdicts = {item: self.decide_verdict(item, needs_agreement) for item in readings}
+        if self.version == 1:
+            refuting = {item for item in readings if verdicts[item].verdict == "verified"}
+        else:
+            proofs = self.proofs.items()
+            refuting = {key for key, items in proofs if any(p.trusted_s < NEVER for p in items)}
+        index_counts = Counter(item.number for item in refuting)
+        conflicting = {item for item in readings if index_counts[item.number] > (item in refuting)}
+        for direction in (1, -1):
+            extreme_ms = -NEVER
+            for reading in readings[::direction]:
+                if extreme_ms > direction * reading.timestamp_ms:
+                    conflicting.add(reading)
+                elif reading in refuting:
+                    extreme_ms = direction * reading.timestamp_ms
+        for reading in conflicting:
+            if verdicts[reading].verdict != "tainted":
+                verdicts[reading] = Verdict("unverifiable", "conflict", verdicts[reading][2])
+        return {key: item for key, item in verdicts.items() if key.timestamp_ms in self.page.range}
+
+    def is_omitted(self, reading: Reading, verdict: Verdict) -> bool:
+        if self.version == 1 or verdict.received_s < NEVER:
+            return False
+        registry = self.registry
+        is_declared = registry.compromise_times[self.page.sensor] < NEVER
+        if verdict.reason == "conflict" and not is_declared and self.forked_count <= registry.k:
+            return True
+        seals = {leaf_hash for leaf_hash, entries in self.seals.items() if reading in entries}
+        listers = [
+            item.station
+            for item in self.listings
+            if reading in item.unsealed or seals & item.sealed
+        ]
+        return all(registry.exposed_periods[station] < NEVER for station in listers)
