@@ -98,3 +98,54 @@ tests:
           - exp_labels: { severity: critical, job: pastnet-gateway, instance: a }
             exp_annotations:
               summary: "A gateway does not answer or is not scraped: it neither serves nor archives."
+  - name: the gateway alone reports a clone, silent sensors, a dead station and a cell that does not verify
+    interval: 1m
+    input_series:
+      - { series: 'pastnet_gateway_unreviewed_sensors{cell="0",instance="g"}', values: 0x4 1x40 }
+      - { series: 'pastnet_gateway_silent_sensors{cell="0",instance="g"}', values: 3x40 }
+      - { series: 'pastnet_gateway_serving_slots{cell="0",instance="g"}', values: 7x20 4x20 }
+      - { series: 'pastnet_gateway_problem{cause="station_unknown",subject="weir",instance="g"}', values: 1x40 }
+      - { series: 'pastnet_gateway_problem{cause="cell_at_risk",subject="cell-0",instance="g"}', values: 1x40 }
+      - { series: 'pastnet_gateway_sample_rate_hertz{cell="0",instance="g"}', values: 90x40 }
+      - { series: 'pastnet_gateway_uncertified_readings{cell="0",instance="g"}', values: 2000+600x40 }
+      - { series: 'pastnet_gateway_replica_as_of_timestamp_seconds{cell="0",instance="g"}', values: 0+60x20 1200x20 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: PastnetSensorCompromised, exp_alerts: [] }
+      - { eval_time: 20m, alertname: PastnetCellWithoutQuorum, exp_alerts: [] }
+      - { eval_time: 20m, alertname: PastnetReplicaStale, exp_alerts: [] }
+      - eval_time: 6m
+        alertname: PastnetSensorCompromised
+        exp_alerts:
+          - exp_labels: { severity: critical, cell: "0" }
+            exp_annotations:
+              summary: "Cell 0 has declared a sensor cloned or opened; `pastnet status` names it."
+      - eval_time: 35m
+        alertname: PastnetSensorsSilent
+        exp_alerts:
+          - exp_labels: { severity: warning, cell: "0" }
+            exp_annotations:
+              summary: "The readings of 3 sensors of cell 0 are overdue; /api/v1/silent-sensors lists them."
+      - eval_time: 35m
+        alertname: PastnetProblem
+        exp_alerts:
+          - exp_labels: { severity: warning, cause: station_unknown, subject: weir }
+            exp_annotations:
+              summary: "`pastnet status` reports station_unknown for weir."
+      - eval_time: 35m
+        alertname: PastnetCellWithoutQuorum
+        exp_alerts:
+          - exp_labels: { severity: critical, cell: "0" }
+            exp_annotations:
+              summary: "Cell 0 has no quorum: readings are neither acked nor verified."
+      - eval_time: 35m
+        alertname: PastnetVerificationStalled
+        exp_alerts:
+          - exp_labels: { severity: critical, cell: "0" }
+            exp_annotations:
+              summary: "Cell 0 certifies under 90% of what it stores."
+      - eval_time: 35m
+        alertname: PastnetReplicaStale
+        exp_alerts:
+          - exp_labels: { severity: critical, cell: "0", instance: g }
+            exp_annotations:
+              summary: "Gateway g has no quorum proof of cell 0, so it answers `pending`."

@@ -1,5 +1,5 @@
-# Prometheus alert rules. Scrape each station's metrics address under the job name `pastnet`,
-# and each gateway under `pastnet-gateway`.
+# Prometheus alert rules. Scrape each gateway under the job name `pastnet-gateway`, and the metrics
+# address of each station that can be reached under `pastnet`. The gateway alone suffices.
 # The thresholds assume the default parameters: a quorum of 5, hourly seals, 2 s of clock tolerance.
 groups:
   - name: pastnet
@@ -7,11 +7,12 @@ groups:
       # The rule reads its own result, so a cell without any scraped station stays at 0 indefinitely.
       - record: cell:pastnet_serving_slots:sum
         expr: >-
-          sum by (cell) (pastnet_slot_caught_up * pastnet_slot_clock_confirmed)
+          max by (cell) (pastnet_gateway_serving_slots)
+          or sum by (cell) (pastnet_slot_caught_up * pastnet_slot_clock_confirmed)
           or 0 * last_over_time(cell:pastnet_serving_slots:sum[3d])
       - alert: PastnetCellWithoutQuorum
         expr: cell:pastnet_serving_slots:sum < 5
-        for: 1m
+        for: 3m
         labels: { severity: critical }
         annotations:
           summary: "Cell {{ $labels.cell }} has no quorum: readings are neither acked nor verified."
@@ -50,7 +51,9 @@ groups:
         annotations:
           summary: "Station number {{ $labels.peer }} sends messages that its peers reject; compare the releases, then inspect it."
       - alert: PastnetSensorCompromised
-        expr: count by (cell) (pastnet_slot_unreviewed_sensors > 0) > 2
+        expr: >-
+          max by (cell) (pastnet_gateway_unreviewed_sensors) > 0
+          or count by (cell) (pastnet_slot_unreviewed_sensors > 0) > 2
         labels: { severity: critical }
         annotations:
           summary: "Cell {{ $labels.cell }} has declared a sensor cloned or opened; `pastnet status` names it."
@@ -58,25 +61,27 @@ groups:
         expr: >-
           sum by (cell) (rate(pastnet_slot_certified_readings_total[10m]))
           < 0.9 * sum by (cell) (rate(pastnet_slot_stored_blocks_total[10m]))
+          or max by (cell) (deriv(pastnet_gateway_uncertified_readings[10m]))
+          > 0.1 * max by (cell) (pastnet_gateway_sample_rate_hertz)
         for: 15m
         labels: { severity: critical }
         annotations:
           summary: "Cell {{ $labels.cell }} certifies under 90% of what it stores."
       - alert: PastnetSealOverdue
-        expr: time() - max by (cell) (pastnet_slot_last_seal_timestamp_seconds) > 3 * 3600
+        expr: time() - max by (cell) (pastnet_slot_last_seal_timestamp_seconds or pastnet_gateway_last_seal_timestamp_seconds) > 3 * 3600
         labels: { severity: warning }
         annotations:
           summary: "Cell {{ $labels.cell }} has not sealed for three hours."
       - alert: PastnetCellNeverSealed
         expr: >-
-          max by (cell) (pastnet_slot_unsealed_readings) > 0
-          unless on (cell) pastnet_slot_last_seal_timestamp_seconds
+          max by (cell) (pastnet_slot_unsealed_readings or pastnet_gateway_unsealed_readings) > 0
+          unless on (cell) (pastnet_slot_last_seal_timestamp_seconds or pastnet_gateway_last_seal_timestamp_seconds)
         for: 3h
         labels: { severity: warning }
         annotations:
           summary: "Cell {{ $labels.cell }} has held readings for three hours and has no seal."
       - alert: PastnetSamplesSkipped
-        expr: max by (cell) (increase(pastnet_slot_skipped_samples_total[1h])) > 0
+        expr: max by (cell) (increase(pastnet_slot_skipped_samples_total[1h]) or delta(pastnet_gateway_skipped_samples[1h])) > 0
         labels: { severity: warning }
         annotations:
           summary: "Sensors of cell {{ $labels.cell }} skipped samples because their buffers were full."
@@ -92,6 +97,27 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of station {{ $labels.instance }} will be full within 30 days."
+      - alert: PastnetSensorsSilent
+        expr: max by (cell) (pastnet_gateway_silent_sensors) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The readings of {{ $value }} sensors of cell {{ $labels.cell }} are overdue; /api/v1/silent-sensors lists them."
+      # Every cause of `pastnet status` that no rule above takes from the gateway.
+      - alert: PastnetProblem
+        expr: >-
+          max by (cause, subject) (pastnet_gateway_problem{
+          cause!~"cell_without_quorum|cell_at_risk|sensor_declared_by_cell|seal_overdue"})
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "`pastnet status` reports {{ $labels.cause }} for {{ $labels.subject }}."
+      - alert: PastnetReplicaStale
+        expr: time() - pastnet_gateway_replica_as_of_timestamp_seconds > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Gateway {{ $labels.instance }} has no quorum proof of cell {{ $labels.cell }}, so it answers `pending`."
       - alert: PastnetGatewayDown
         expr: up{job="pastnet-gateway"} == 0 or absent(up{job="pastnet-gateway"})
         for: 5m

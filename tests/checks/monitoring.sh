@@ -34,6 +34,7 @@ done
 for name in $(grep -oP '(?<!:)pastnet_\w+' deploy/alerts.yml | sort -u); do
     # A station omits a metric that has no sample yet, such as the time of its last seal.
     grep -q "^# TYPE $name " "$work_directory/metrics" || grep -qF "(\"$name\"," crates/station/src/prometheus.rs ||
+        grep -qF "\"${name#pastnet_gateway_}\"," crates/gateway/src/metrics.rs ||
         { echo "no process exports $name" >&2; exit 1; }
 done
 promtool test rules deploy/alerts-test.yml

@@ -1,12 +1,23 @@
-//! The gateway's own Prometheus metrics. A scrape contacts no station.
+//! The gateway's Prometheus metrics: its own counters, and the state of the deployment, which serves
+//! the alerts where the stations cannot be scraped.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use pastnet_health::Health;
+use pastnet_protocol::CellId;
 use prometheus::core::{Atomic, Collector, GenericCounterVec, GenericGaugeVec};
 use prometheus::{
     CounterVec, Gauge, GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder,
 };
 
+use crate::state::Gateway;
+
+/// The reports behind a [`Health`] cost each station about 11 bytes for each sensor of its cell.
+const MAX_HEALTH_AGE: Duration = Duration::from_secs(120);
 const INVALID_DEFINITION: &str = "the metrics have valid and distinct names";
 
 /// Label values come from the code, the configuration or the registry, never from a request.
@@ -18,8 +29,10 @@ pub struct Metrics {
     pub archive_failures: IntCounterVec,
     pub last_archive_pass_seconds: Gauge,
     pub unanchored_seals: IntGaugeVec,
-    pub replica_as_of_seconds: GaugeVec,
-    pub replica_incomplete_sensors: IntGaugeVec,
+}
+
+fn create_registry() -> Registry {
+    Registry::new_custom(Some("pastnet_gateway".into()), None).expect(INVALID_DEFINITION)
 }
 
 fn register_metric<M: Collector + Clone + 'static>(
@@ -57,8 +70,7 @@ fn add_gauge<P: Atomic + 'static>(
 
 impl Default for Metrics {
     fn default() -> Self {
-        let registry =
-            Registry::new_custom(Some("pastnet_gateway".into()), None).expect(INVALID_DEFINITION);
+        let registry = create_registry();
         Self {
             requests: add_counter(
                 &registry,
@@ -97,18 +109,6 @@ impl Default for Metrics {
                 "Archived seals that await a timestamp token, by authority.",
                 &["authority"],
             ),
-            replica_as_of_seconds: add_gauge(
-                &registry,
-                "replica_as_of_timestamp_seconds",
-                "The as-of time of the latest quorum proof, by cell; 0 if there has been none.",
-                &["cell"],
-            ),
-            replica_incomplete_sensors: add_gauge(
-                &registry,
-                "replica_incomplete_sensors",
-                "Sensors for which some queries must read from the stations, by cell.",
-                &["cell"],
-            ),
             registry,
         }
     }
@@ -122,10 +122,66 @@ impl Metrics {
         .inc();
         (self.request_seconds.with_label_values(&[route])).inc_by(duration.as_secs_f64());
     }
+}
 
-    /// Returns the text of [`prometheus::TEXT_FORMAT`].
-    pub fn encode_text(&self) -> String {
-        (TextEncoder::new().encode_to_string(&self.registry.gather()))
-            .expect("`gather` returns only valid families")
+/// Returns the gauges of the served cells and of the problems in `health`.
+fn collect_deployment_metrics(gateway: &Gateway, health: &Health) -> Registry {
+    let (metrics, registry) = (create_registry(), gateway.client.get_registry());
+    let problems: GaugeVec = add_gauge(
+        &metrics,
+        "problem",
+        "1 for each problem that `pastnet status` reports.",
+        &["cause", "subject"],
+    );
+    for (cause, subjects) in &health.problems {
+        let cause = serde_json::json!(cause);
+        for subject in subjects {
+            let labels = [cause.as_str().unwrap_or_default(), subject];
+            problems.with_label_values(&labels).set(1.0);
+        }
     }
+    let mut gauges = std::collections::BTreeMap::<&str, GaugeVec>::new();
+    for cell in gateway.replica.list_cells().unwrap_or_default() {
+        let report = (health.cells.iter()).find(|report| CellId(report.id) == cell.id);
+        let silent_sensors =
+            (health.silent_sensors.iter()).filter(|silent| silent.sensor.cell() == cell.id);
+        let sample_rate = (registry.list_cell_sensors(cell.id))
+            .filter(|(sensor, _)| !registry.is_sensor_retired(*sensor))
+            .map(|(_, definition)| 1000.0 / definition.sample_period_ms as f64);
+        let convert_count = |count: Option<u64>| count.map(|count| count as f64);
+        let convert_ms =
+            |time_ms: Option<u64>| convert_count(time_ms).map(|time_ms| time_ms / 1000.0);
+        #[rustfmt::skip]
+        let samples = [
+            ("replica_as_of_timestamp_seconds", "The as-of time of the latest quorum proof, or 0.", convert_ms(Some(cell.get_proof().map_or(0, |proof| proof.as_of_ms)))),
+            ("replica_incomplete_sensors", "Sensors of which the replica lacks readings.", Some(cell.count_incomplete_sensors() as f64)),
+            ("unreviewed_sensors", "Sensors that the cell has declared and no operator has reviewed.", convert_count(Some(registry.count_unreviewed_sensors(cell.id)))),
+            ("silent_sensors", "Sensors whose readings are overdue.", Some(silent_sensors.count() as f64)),
+            ("sample_rate_hertz", "The readings per second that the sensors in service take.", Some(sample_rate.sum())),
+            ("serving_slots", "Slots that count towards a quorum.", report.map(|report| report.serving_count as f64)),
+            ("unsealed_readings", "Readings that no seal holds yet.", convert_count(report.and_then(|report| report.unsealed_readings))),
+            ("uncertified_readings", "Readings without a certificate.", convert_count(report.and_then(|report| report.pending_readings))),
+            ("skipped_samples", "Samples that sensors skipped since the stations started.", convert_count(report.and_then(|report| report.skipped_samples))),
+            ("last_seal_timestamp_seconds", "When a seal was last stored.", convert_ms(report.and_then(|report| report.last_seal_ms))),
+        ];
+        for (name, help, value) in samples {
+            let gauge =
+                (gauges.entry(name)).or_insert_with(|| add_gauge(&metrics, name, help, &["cell"]));
+            if let Some(value) = value {
+                gauge.with_label_values(&[cell.id.0.to_string()]).set(value);
+            }
+        }
+    }
+    metrics
+}
+
+/// The Prometheus metrics of the gateway and of the deployment
+#[utoipa::path(get, path = "/metrics", responses((status = OK, description = "The metrics.", content_type = "text/plain")))]
+pub async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
+    let health = gateway.get_health(MAX_HEALTH_AGE).await;
+    let mut families = gateway.metrics.registry.gather();
+    families.extend(collect_deployment_metrics(&gateway, &health).gather());
+    let text = (TextEncoder::new().encode_to_string(&families))
+        .expect("`gather` returns only valid families");
+    ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
 }

@@ -40,7 +40,7 @@ use crate::error::ApiError;
 use crate::replica::Replica;
 use crate::state::Gateway;
 use crate::streaming::OMITTED_ROWS_HEADER;
-use crate::{Config, api, assets, limits, sensor_things};
+use crate::{Config, api, assets, limits, metrics, sensor_things};
 
 const LIVENESS_PATH: &str = "/healthz";
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -159,27 +159,6 @@ async fn get_liveness() -> &'static str {
     "ok\n"
 }
 
-/// The gateway's Prometheus metrics
-#[utoipa::path(get, path = "/metrics", responses((status = OK, description = "The metrics.", content_type = "text/plain")))]
-async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
-    let metrics = &gateway.metrics;
-    for cell in gateway.replica.list_cells().unwrap_or_default() {
-        let (labels, as_of_ms) = (
-            [cell.id.0.to_string()],
-            cell.get_proof().map_or(0, |proof| proof.as_of_ms),
-        );
-        (metrics.replica_as_of_seconds.with_label_values(&labels)).set(as_of_ms as f64 / 1000.0);
-        (metrics
-            .replica_incomplete_sensors
-            .with_label_values(&labels))
-        .set(cell.count_incomplete_sensors() as i64);
-    }
-    (
-        [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
-        metrics.encode_text(),
-    )
-}
-
 /// Lets the pages of `origins` read responses. They must send a token themselves, because a browser
 /// sends its stored credentials only where a response allows that.
 fn create_cors_layer(origins: &[String]) -> CorsLayer {
@@ -204,7 +183,7 @@ fn build_router(gateway: Arc<Gateway>, policy: AccessPolicy, config: &Config) ->
         .merge(api::build_router())
         .merge(sensor_things::build_router())
         .routes(routes!(get_liveness))
-        .routes(routes!(get_metrics))
+        .routes(routes!(metrics::get_metrics))
         .split_for_parts();
     complete_document(&mut document);
     let router = router

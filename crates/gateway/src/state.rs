@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use pastnet_archive::Archive;
 use pastnet_client::Client;
 use pastnet_exhibit::ExhibitList;
+use pastnet_health::{Health, collect_health};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -16,6 +17,8 @@ use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::metrics::Metrics;
 use crate::replica::Replica;
+
+const STATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A value that concurrent requests compute once.
 pub struct Cached<T>(tokio::sync::Mutex<Option<(Instant, T)>>);
@@ -53,7 +56,7 @@ pub struct Gateway {
     pub archive: Option<Archive>,
     pub exhibits: ExhibitList,
     pub metrics: Metrics,
-    pub health: Cached<Arc<pastnet_health::Health>>,
+    health: Cached<Arc<Health>>,
     /// `http` or `https`.
     pub scheme: &'static str,
     catalog: Mutex<Arc<Catalog>>,
@@ -81,6 +84,12 @@ impl Gateway {
             reads: Arc::new(Semaphore::new(limits::MAX_READS)),
             bulk_reads: Arc::new(Semaphore::new(limits::MAX_BULK_READS)),
         }
+    }
+
+    /// Returns an assessment of the stations' reports that is at most `max_age` old.
+    pub async fn get_health(&self, max_age: Duration) -> Arc<Health> {
+        let collect = async { Arc::new(collect_health(&self.client, STATION_TIMEOUT).await) };
+        self.health.get_or_compute(max_age, collect).await
     }
 
     /// Returns the catalog of the records known so far.

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use pastnet_client::rows::{Format, escape_csv, format_timestamp};
-use pastnet_health::{Health, collect_health};
+use pastnet_health::Health;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -16,7 +16,6 @@ use crate::error::ApiResult;
 use crate::parameters::Parameters;
 use crate::state::Gateway;
 
-const STATION_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HEALTH_AGE: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, ToSchema)]
@@ -51,9 +50,11 @@ struct SilentSensorList<'a> {
 }
 
 pub(super) async fn refresh_health(gateway: &Gateway) -> Arc<Health> {
-    let collect = async { Arc::new(collect_health(&gateway.client, STATION_TIMEOUT).await) };
-    let health = gateway.health.get_or_compute(MAX_HEALTH_AGE, collect);
-    tokio::join!(gateway.refresh_catalog(), health).1
+    tokio::join!(
+        gateway.refresh_catalog(),
+        gateway.get_health(MAX_HEALTH_AGE)
+    )
+    .1
 }
 
 /// Health, as `pastnet status` assesses it

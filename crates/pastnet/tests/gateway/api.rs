@@ -190,6 +190,14 @@ fn every_interface_shows_a_declaration_and_is_pending_without_a_quorum() {
         fetch_ok(&cluster, "/api/v1/health").parse_json()["state"],
         "unavailable"
     );
+    let metrics = fetch_ok(&cluster, "/metrics").body;
+    for sample in [
+        "problem{cause=\"station_unknown\",subject=\"station-2\"} 1",
+        "problem{cause=\"cell_without_quorum\",subject=\"cell-0\"} 1",
+        "unreviewed_sensors{cell=\"0\"} 0",
+    ] {
+        assert!(metrics.contains(sample), "{sample}: {metrics}");
+    }
 }
 
 #[test]
