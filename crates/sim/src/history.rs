@@ -36,6 +36,12 @@ pub enum Event {
         requested_at_ms: Option<u64>,
         at_ms: u64,
     },
+    /// Testimony of a quorum of slots for `index` has reached other stations. Simulator only.
+    Certified {
+        sensor: String,
+        index: u32,
+        at_ms: u64,
+    },
     /// A sensor skipped a sample for lack of buffer space.
     Skipped { sensor: String, at_ms: u64 },
     /// A sensor with a full buffer removed the block at `index`, which had a custody receipt or an ack.
@@ -77,6 +83,8 @@ pub enum Event {
     Recovered { cell: usize, at_ms: u64 },
     /// A reader finished a query.
     Query(Query),
+    /// A station sent a response of `bytes` to a sweep.
+    SweepTraffic { bytes: u64, at_ms: u64 },
     /// The driver sampled the stations' resource use.
     Usage(Usage),
     /// The radio's totals so far.
@@ -156,6 +164,9 @@ pub struct Query {
     /// Whether this is the sensor's last query, after the faults stopped and the system settled.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_final: bool,
+    /// Whether a first-time reader asked for this sensor alone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_point: bool,
     /// The rows of the default output.
     pub rows: Vec<Row>,
     /// The rows that `--all-rows` adds.
@@ -260,6 +271,8 @@ impl Event {
             | Self::Usage(Usage { at_ms, .. })
             | Self::RadioTraffic(RadioTraffic { at_ms, .. })
             | Self::Acked { at_ms, .. }
+            | Self::Certified { at_ms, .. }
+            | Self::SweepTraffic { at_ms, .. }
             | Self::Skipped { at_ms, .. }
             | Self::Evicted { at_ms, .. }
             | Self::Rekeyed { at_ms, .. }

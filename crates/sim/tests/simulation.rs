@@ -102,6 +102,18 @@ fn printed_scenario_reproduces_the_history_of_its_seed() {
 }
 
 #[test]
+fn readings_are_certified_before_a_sweep_sees_them() {
+    let text =
+        format!("{MINIMAL_SCENARIO}queries = {{ sweep_interval = \"20s\", point_rate = 0 }}");
+    let report = assert_passes("slow sweeps", &Scenario::parse(&text).unwrap());
+    assert!(
+        report.certification_latency.p99_ms.0 + 3000 < report.verification_latency.p99_ms.0,
+        "{report}"
+    );
+    assert!(report.read_bytes_per_reading > 0.0);
+}
+
+#[test]
 fn losing_every_disk_is_reported() {
     let report = simulate_with_faults(
         r#"{ kind = "empty_disk", at = "15s", duration = "1s", stations = {} }"#,

@@ -25,7 +25,7 @@ use crate::arguments::parse_time_ms;
 #[command(after_help = "\
 Examples:
   pastnet scenario scenarios/disk-loss.toml
-  pastnet scenario scenarios/jam-20-minutes.toml --simulate
+  pastnet scenario scenarios/jam-20-minutes.toml --simulate --seed 3
   pastnet scenario scenarios/capture.toml --history capture.jsonl --json
   pastnet scenario scenarios/capture.toml --check capture.jsonl
 
@@ -36,6 +36,9 @@ On several machines, with a copy of DIR on each:
 pub struct Arguments {
     /// Scenario file
     file: PathBuf,
+    /// Use this seed instead of the file's
+    #[arg(long)]
+    seed: Option<u64>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -72,7 +75,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let scenario = Scenario::load(&arguments.file)?;
+    let mut scenario = Scenario::load(&arguments.file)?;
+    scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     let writer = arguments
         .history
         .as_deref()
@@ -127,18 +131,23 @@ fn run_processes(
 
 fn print_report(scenario: &Scenario, report: &Report, is_json: bool) -> Result<ExitCode> {
     let misses = scenario.expect.list_misses(report);
-    let backlog_delay_ms = scenario.expect.get_backlog_delay_ms(report);
+    let backlog_delay = scenario.expect.get_backlog_delay(report);
+    let recovery_delay = scenario.expect.get_recovery_delay(report);
     let has_passed = report.violations.is_empty() && misses.is_empty();
     if is_json {
         let mut value = serde_json::to_value(report)?;
-        value["backlog_delay_ms"] = backlog_delay_ms.into();
+        value["backlog_delay_ms"] = serde_json::to_value(backlog_delay)?;
+        value["timely_again_ms"] = serde_json::to_value(recovery_delay)?;
         value["missed_expectations"] = misses.into();
         value["passed"] = has_passed.into();
         println!("{value:#}");
     } else {
         println!("{report}");
-        if let Some(delay_ms) = backlog_delay_ms {
-            println!("backlog verified in   {:.1} s", delay_ms as f64 / 1000.0);
+        if let Some(delay) = backlog_delay {
+            println!("backlog seen after    {delay}");
+        }
+        if let Some(delay) = recovery_delay {
+            println!("timely again after    {delay}");
         }
         misses
             .iter()

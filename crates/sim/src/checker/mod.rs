@@ -5,6 +5,7 @@
 //! captured stations in each. It is a single pass with about 100 bytes of state per reading.
 
 mod declarations;
+mod latency;
 mod queries;
 mod report;
 mod sensor_log;
@@ -18,8 +19,9 @@ use anyhow::{Context, Result, ensure};
 
 use crate::history::{Event, RadioTraffic, Rule, Setup, Subject, Usage, read_history};
 use declarations::Declarations;
-pub use report::{Percentiles, Report, Violation, Yield};
+pub use latency::{Delay, Percentiles};
 use report::{QueryCounts, Violations};
+pub use report::{Report, Violation, Yield};
 use sensor_log::SensorLog;
 
 /// Checks the history file at `path`.
@@ -88,7 +90,13 @@ impl Checker {
             } => self
                 .get_log(sensor)?
                 .record_ack(*index, *requested_at_ms, *at_ms)?,
-            Event::Skipped { sensor, .. } => self.get_log(sensor)?.skipped_count += 1,
+            Event::Certified {
+                sensor,
+                index,
+                at_ms,
+            } => self.get_log(sensor)?.record_certificate(*index, *at_ms),
+            Event::SweepTraffic { bytes, .. } => self.query_counts.sweep_bytes += bytes,
+            Event::Skipped { sensor, at_ms } => self.get_log(sensor)?.skipped_ms.push(*at_ms),
             Event::Evicted { sensor, index, .. } => self.get_log(sensor)?.record_eviction(*index),
             Event::Rekeyed { sensor, .. } => self.get_log(sensor)?.has_stale_keys = false,
             Event::Destroyed { sensor, .. } => self.get_log(sensor)?.is_destroyed = true,
@@ -107,6 +115,10 @@ impl Checker {
                 stored_ms,
                 at_ms,
             } => {
+                if let (Subject::Sensor(sensor), None) = (subject, stored_ms) {
+                    (self.get_log(sensor)?.first_declaration)
+                        .get_or_insert((*compromise_ms, *at_ms));
+                }
                 self.declarations.start_declaration(
                     id,
                     subject,

@@ -26,6 +26,7 @@ pub(super) fn check_query(
     counts.total += 1;
     counts.incomplete += u64::from(!query.is_complete);
     counts.cut_off += u64::from(query.is_cut_off);
+    counts.answered_points += u64::from(query.is_point && query.is_complete);
     counts.rows += query.rows.len() as u64;
     let compromise = declarations.get_compromise_bounds(query);
     log.is_declared |= compromise.possible_ms.is_some();
@@ -190,7 +191,7 @@ impl QueryCheck<'_> {
             );
         }
         if row.verdict != Verdict::Pending {
-            self.log.record_verdict(key);
+            self.log.record_verdict(self.query, key, row.verdict);
         }
         match row.verdict {
             Verdict::Verified => {

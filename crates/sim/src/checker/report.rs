@@ -5,13 +5,12 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::latency::{Delay, Percentiles, Timeliness, VERIFICATION_DEADLINE};
 use super::sensor_log::SensorLog;
 use crate::history::{RadioTraffic, Rule, Setup, Usage};
 
 /// The number of violations of each rule that a report describes; the rest are only counted.
 const MAX_EXAMPLES_PER_RULE: u64 = 5;
-/// The deadline for a reading's verification, from the time it was taken.
-const VERIFICATION_DEADLINE_MS: u64 = 60_000;
 
 /// One broken rule.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -48,6 +47,10 @@ pub struct QueryCounts {
     pub incomplete: u64,
     pub cut_off: u64,
     pub rows: u64,
+    /// Point queries with a complete answer.
+    pub answered_points: u64,
+    /// The bytes of the stations' responses to sweeps.
+    pub sweep_bytes: u64,
 }
 
 /// What became of the readings of a set of sensors.
@@ -57,7 +60,10 @@ pub struct Yield {
     pub taken: u64,
     pub acked: u64,
     pub verified: u64,
-    /// Readings that a query reported verified at most 60 s after they were taken.
+    /// Readings that had a certificate at most 60 s after they were taken. Without `certified` events,
+    /// only a query shows that.
+    pub certified_within_60s: u64,
+    /// Readings that a sweep reported verified at most 60 s after they were taken.
     pub verified_within_60s: u64,
     /// The same within two sample periods, taken as the shortest interval between two readings.
     pub verified_within_two_periods: u64,
@@ -70,59 +76,26 @@ pub struct Yield {
 }
 
 impl Yield {
-    /// Returns the percentage of readings verified within 60 s, or 0 without readings.
-    pub fn get_timely_percent(&self) -> f64 {
-        100.0 * self.verified_within_60s as f64 / self.taken.max(1) as f64
-    }
-
-    pub fn get_two_period_percent(&self) -> f64 {
-        100.0 * self.verified_within_two_periods as f64 / self.taken.max(1) as f64
+    /// Returns `count` as a percentage of the taken and the skipped samples, or 0 without samples.
+    pub fn to_percent(&self, count: u64) -> f64 {
+        100.0 * count as f64 / (self.taken + self.skipped).max(1) as f64
     }
 
     fn add_sensor(&mut self, log: &SensorLog) {
         self.sensors += 1;
-        self.skipped += log.skipped_count;
+        self.skipped += log.skipped_ms.len() as u64;
         let period_ms = log.list_gaps_ms().min().unwrap_or(0);
         for taken in &log.taken {
-            let verified_ms = log.get_first_verified_ms(taken.key);
+            let seen_delay = Delay::between(taken.taken_ms, taken.seen_ms);
             self.taken += 1;
             self.acked += u64::from(taken.acked_ms.is_some());
-            self.verified += u64::from(verified_ms.is_some());
-            self.verified_within_60s += u64::from(
-                verified_ms
-                    .is_some_and(|time_ms| time_ms <= taken.taken_ms + VERIFICATION_DEADLINE_MS),
-            );
-            self.verified_within_two_periods += u64::from(
-                verified_ms.is_some_and(|time_ms| time_ms <= taken.taken_ms + 2 * period_ms),
-            );
+            self.verified += u64::from(seen_delay != Delay::NEVER);
+            self.certified_within_60s +=
+                u64::from(log.get_certification_delay(taken) <= VERIFICATION_DEADLINE);
+            self.verified_within_60s += u64::from(seen_delay <= VERIFICATION_DEADLINE);
+            self.verified_within_two_periods += u64::from(seen_delay <= Delay(2 * period_ms));
             self.lost += u64::from(!taken.is_stored && log.is_final_query_complete);
             self.unread += u64::from(!taken.is_stored && !log.is_final_query_complete);
-        }
-    }
-}
-
-/// Nearest-rank percentiles of a latency; all zero without samples.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub struct Percentiles {
-    pub p50_ms: u64,
-    pub p99_ms: u64,
-    pub p999_ms: u64,
-    pub max_ms: u64,
-}
-
-impl Percentiles {
-    fn from_samples(mut samples_ms: Vec<u64>) -> Self {
-        samples_ms.sort_unstable();
-        let get_rank = |per_mille: usize| {
-            let rank = (samples_ms.len() * per_mille).div_ceil(1000);
-            rank.checked_sub(1)
-                .map_or(0, |position| samples_ms[position])
-        };
-        Self {
-            p50_ms: get_rank(500),
-            p99_ms: get_rank(990),
-            p999_ms: get_rank(999),
-            max_ms: get_rank(1000),
         }
     }
 }
@@ -142,8 +115,14 @@ pub struct Report {
     /// From the first frame that asks for a reading's ack, or its taking if that is unsent, to the ack.
     pub ack_latency: Percentiles,
     pub ack_latency_with_healthy_relay: Percentiles,
-    /// From taking a reading to the end of the first query that reported it verified.
+    /// From a sample to its certificate. Skipped samples and uncertified readings count as infinite.
+    pub certification_latency: Percentiles,
+    /// Likewise to the end of the first sweep that reported it verified.
     pub verification_latency: Percentiles,
+    /// From the start of a sensor's first declaration to a tainted row; `None` without declarations.
+    pub taint_latency: Option<Percentiles>,
+    /// The bytes of the responses to sweeps per reading of any sensor.
+    pub read_bytes_per_reading: f64,
     /// The longest time between the timestamps of two consecutive readings of a sensor.
     pub max_gap_ms: u64,
     pub radio: RadioTraffic,
@@ -153,9 +132,8 @@ pub struct Report {
     pub queries: QueryCounts,
     /// The peak resource use of one station in each third of the run; empty for a simulation.
     pub peak_usage: Vec<Usage>,
-    /// For each second in which honest readings were taken, when the last of them was first verified.
     #[serde(skip)]
-    last_verified_ms_by_second: BTreeMap<u64, u64>,
+    pub timeliness: Timeliness,
 }
 
 impl Report {
@@ -177,7 +155,10 @@ impl Report {
             sensors_with_healthy_relay: Yield::default(),
             ack_latency: Percentiles::default(),
             ack_latency_with_healthy_relay: Percentiles::default(),
+            certification_latency: Percentiles::default(),
             verification_latency: Percentiles::default(),
+            taint_latency: None,
+            read_bytes_per_reading: 0.0,
             max_gap_ms: 0,
             radio,
             forged_count: 0,
@@ -187,14 +168,19 @@ impl Report {
                 .chunks(usage.len().div_ceil(3).max(1))
                 .map(find_peak_usage)
                 .collect(),
-            last_verified_ms_by_second: BTreeMap::new(),
+            timeliness: Timeliness::default(),
         };
         let [
-            mut ack_samples_ms,
-            mut healthy_ack_samples_ms,
-            mut verification_samples_ms,
-        ] = [const { Vec::new() }; 3];
+            mut ack_delays,
+            mut healthy_ack_delays,
+            mut certification_delays,
+            mut verification_delays,
+            mut taint_delays,
+        ] = [const { Vec::new() }; 5];
+        let mut reading_count = 0;
         for log in logs {
+            reading_count += log.taken.len();
+            taint_delays.extend(log.get_taint_delay());
             report.forged_count += log.forged.len() as u64;
             report.forged_verified_count += log
                 .forged
@@ -209,42 +195,35 @@ impl Report {
             if log.facts.has_healthy_relay {
                 report.sensors_with_healthy_relay.add_sensor(log);
             }
+            for &skipped_ms in &log.skipped_ms {
+                report.timeliness.add_sample(skipped_ms, None);
+                if skipped_ms >= setup.warm_up_end_ms {
+                    certification_delays.push(Delay::NEVER);
+                    verification_delays.push(Delay::NEVER);
+                }
+            }
             for taken in &log.taken {
-                let verified_ms = log.get_first_verified_ms(taken.key);
-                let get_latency_ms = |time_ms: Option<u64>| {
-                    time_ms
-                        .filter(|_| taken.taken_ms >= setup.warm_up_end_ms)
-                        .map(|time_ms| time_ms.saturating_sub(taken.taken_ms))
-                };
-                let wait_ms = taken.requested_ms.saturating_sub(taken.taken_ms);
-                let ack_ms = get_latency_ms(taken.acked_ms).map(|ms| ms.saturating_sub(wait_ms));
-                ack_samples_ms.extend(ack_ms);
-                healthy_ack_samples_ms.extend(ack_ms.filter(|_| log.facts.has_healthy_relay));
-                verification_samples_ms.extend(get_latency_ms(verified_ms));
-                let last_ms = report
-                    .last_verified_ms_by_second
-                    .entry(taken.taken_ms / 1000)
-                    .or_default();
-                *last_ms = verified_ms.unwrap_or(u64::MAX).max(*last_ms);
+                (report.timeliness).add_sample(taken.taken_ms, Some(taken.seen_ms));
+                if taken.taken_ms < setup.warm_up_end_ms {
+                    continue;
+                }
+                let requested_ms = taken.requested_ms.max(taken.taken_ms);
+                let ack_delay = (taken.acked_ms).map(|at_ms| Delay::between(requested_ms, at_ms));
+                ack_delays.extend(ack_delay);
+                healthy_ack_delays.extend(ack_delay.filter(|_| log.facts.has_healthy_relay));
+                certification_delays.push(log.get_certification_delay(taken));
+                verification_delays.push(Delay::between(taken.taken_ms, taken.seen_ms));
             }
         }
-        report.ack_latency = Percentiles::from_samples(ack_samples_ms);
-        report.ack_latency_with_healthy_relay = Percentiles::from_samples(healthy_ack_samples_ms);
-        report.verification_latency = Percentiles::from_samples(verification_samples_ms);
+        report.ack_latency = Percentiles::from_samples(ack_delays);
+        report.ack_latency_with_healthy_relay = Percentiles::from_samples(healthy_ack_delays);
+        report.certification_latency = Percentiles::from_samples(certification_delays);
+        report.verification_latency = Percentiles::from_samples(verification_delays);
+        report.taint_latency =
+            (!taint_delays.is_empty()).then(|| Percentiles::from_samples(taint_delays));
+        report.read_bytes_per_reading =
+            report.queries.sweep_bytes as f64 / reading_count.max(1) as f64;
         report
-    }
-
-    /// Returns how long after `time_ms` the last honest reading taken before it was first verified,
-    /// or `None` if one of them never was.
-    pub fn get_backlog_delay_ms(&self, time_ms: u64) -> Option<u64> {
-        let seconds = self
-            .last_verified_ms_by_second
-            .range(..time_ms.div_ceil(1000));
-        let last_ms = seconds
-            .map(|(_, verified_ms)| *verified_ms)
-            .max()
-            .unwrap_or(0);
-        (last_ms != u64::MAX).then(|| last_ms.saturating_sub(time_ms))
     }
 }
 
@@ -272,23 +251,9 @@ impl fmt::Display for Yield {
         } = self;
         write!(
             formatter,
-            "{:.4}% verified within 60 s; {sensors} sensors, {taken} taken, {acked} acked, {verified} verified, {lost} lost, {unread} unread, {skipped} skipped",
-            self.get_timely_percent()
-        )
-    }
-}
-
-impl fmt::Display for Percentiles {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self {
-            p50_ms,
-            p99_ms,
-            p999_ms,
-            max_ms,
-        } = self;
-        write!(
-            formatter,
-            "p50 {p50_ms} ms, p99 {p99_ms} ms, p99.9 {p999_ms} ms, max {max_ms} ms"
+            "{:.4}% seen and {:.4}% certified within 60 s; {sensors} sensors, {taken} taken, {acked} acked, {verified} verified, {lost} lost, {unread} unread, {skipped} skipped",
+            self.to_percent(self.verified_within_60s),
+            self.to_percent(self.certified_within_60s)
         )
     }
 }
@@ -312,6 +277,8 @@ impl fmt::Display for Report {
             incomplete,
             cut_off,
             rows,
+            answered_points,
+            ..
         } = self.queries;
         writeln!(
             formatter,
@@ -332,16 +299,24 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             formatter,
-            "verification latency  {}",
+            "certified after       {}",
+            self.certification_latency
+        )?;
+        writeln!(
+            formatter,
+            "seen after            {}",
             self.verification_latency
         )?;
+        if let Some(latency) = &self.taint_latency {
+            writeln!(formatter, "taint seen after      {latency}")?;
+        }
         let [uplinks, downlinks, bytes] = self.get_radio_cost();
         writeln!(
             formatter,
             "radio per reading     {uplinks:.3} uplinks, {downlinks:.3} downlinks, {bytes:.1} B; largest packet {} B, longest gap {} s; {:.3}% verified within two periods",
             self.radio.max_packet_bytes,
             self.max_gap_ms / 1000,
-            self.all_sensors.get_two_period_percent()
+            (self.all_sensors).to_percent(self.all_sensors.verified_within_two_periods)
         )?;
         writeln!(
             formatter,
@@ -350,7 +325,8 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             formatter,
-            "queries               {total}, {incomplete} without a quorum, {cut_off} cut off; {rows} rows"
+            "queries               {total}, {incomplete} without a quorum, {cut_off} cut off; {rows} rows; {answered_points} point queries answered; sweeps read {:.1} B per reading",
+            self.read_bytes_per_reading
         )?;
         for usage in &self.peak_usage {
             writeln!(

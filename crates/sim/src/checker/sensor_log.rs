@@ -5,8 +5,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use anyhow::{Context, Result};
 
+use super::latency::Delay;
 use super::stability::VerdictHistory;
-use crate::history::{Reading, Row, SensorFacts, Values};
+use crate::history::{Query, Reading, Row, SensorFacts, Values, Verdict};
 
 /// The number of readings that a sensor buffers at least, whatever its channels and window length.
 const MIN_BUFFERED_READINGS: usize = 12;
@@ -52,6 +53,10 @@ pub(super) struct TakenReading {
     /// When the sensor first asked for the ack.
     pub requested_ms: u64,
     pub acked_ms: Option<u64>,
+    /// When a quorum's testimony had reached other stations; `u64::MAX` until then.
+    pub certified_ms: u64,
+    /// The end of the first sweep or final query that reported it verified; `u64::MAX` until then.
+    pub seen_ms: u64,
     /// Whether the sensor removed the reading from a full buffer.
     is_evicted: bool,
     /// Whether the final query returned the reading.
@@ -95,7 +100,12 @@ pub(super) struct SensorLog {
     pub rekeyed_ms: Option<u64>,
     /// True from a recovery to the next rekey. An ack in between was sent before the recovery.
     pub has_stale_keys: bool,
-    pub skipped_count: u64,
+    /// The time of each skipped sample.
+    pub skipped_ms: Vec<u64>,
+    /// The compromise time and the start of an operator's first declaration of the sensor.
+    pub first_declaration: Option<(u64, u64)>,
+    /// The end of the first query after that start with a tainted row; `u64::MAX` until then.
+    first_tainted_ms: u64,
     pub is_destroyed: bool,
     pub has_final_query: bool,
     pub is_final_query_complete: bool,
@@ -115,7 +125,9 @@ impl SensorLog {
             theft: None,
             rekeyed_ms: None,
             has_stale_keys: false,
-            skipped_count: 0,
+            skipped_ms: Vec::new(),
+            first_declaration: None,
+            first_tainted_ms: u64::MAX,
             is_destroyed: false,
             has_final_query: false,
             is_final_query_complete: false,
@@ -139,6 +151,8 @@ impl SensorLog {
             taken_ms: reading.at_ms,
             requested_ms: reading.at_ms,
             acked_ms: None,
+            certified_ms: u64::MAX,
+            seen_ms: u64::MAX,
             is_evicted: false,
             is_stored: false,
             has_verdict: false,
@@ -185,13 +199,43 @@ impl SensorLog {
             .or_insert(reading.at_ms);
     }
 
-    pub fn record_verdict(&mut self, key: ReadingKey) {
-        if let Some(position) = self
-            .find_taken(key.index)
-            .filter(|position| self.taken[*position].key == key)
-        {
-            self.taken[position].has_verdict = true;
+    pub fn record_certificate(&mut self, index: u32, at_ms: u64) {
+        if let Some(offset) = self.find_taken(index) {
+            self.taken[offset].certified_ms = self.taken[offset].certified_ms.min(at_ms);
         }
+    }
+
+    /// Records that `query` reported the reading `key` with a `verdict` other than `pending`.
+    pub fn record_verdict(&mut self, query: &Query, key: ReadingKey, verdict: Verdict) {
+        if verdict == Verdict::Tainted && self.first_declaration.is_some() {
+            self.first_tainted_ms = self.first_tainted_ms.min(query.at_ms);
+        }
+        let offset = self.find_taken(key.index);
+        if let Some(taken) = offset.map(|offset| &mut self.taken[offset])
+            && taken.key == key
+        {
+            taken.has_verdict = true;
+            if verdict == Verdict::Verified && !query.is_point {
+                taken.seen_ms = taken.seen_ms.min(query.at_ms);
+            }
+        }
+    }
+
+    /// Returns the time from taking a reading to its certificate, which a `verified` row also proves.
+    pub fn get_certification_delay(&self, taken: &TakenReading) -> Delay {
+        let verified_ms = self.get_first_verified_ms(taken.key).unwrap_or(u64::MAX);
+        Delay::between(taken.taken_ms, taken.certified_ms.min(verified_ms))
+    }
+
+    /// Returns the time from the start of the first declaration, or from the first reading that it
+    /// covers if that is later, to a tainted row. Returns `None` if it covers no reading.
+    pub fn get_taint_delay(&self) -> Option<Delay> {
+        let (compromise_ms, started_ms) = self.first_declaration?;
+        let covered = (self.taken.iter()).find(|taken| taken.key.timestamp_ms >= compromise_ms)?;
+        Some(Delay::between(
+            started_ms.max(covered.taken_ms),
+            self.first_tainted_ms,
+        ))
     }
 
     /// Returns whether a window of the reading at `position` may stay incomplete through no fault of

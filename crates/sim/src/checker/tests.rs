@@ -37,6 +37,7 @@ fn create_query(at_s: u64, rows: Vec<Row>) -> Query {
         is_complete: true,
         is_cut_off: false,
         is_final: false,
+        is_point: false,
         rows,
         omitted_rows: Vec::new(),
         cell_declarations_ms: Vec::new(),
@@ -144,22 +145,55 @@ fn assert_rules(setup: Vec<Event>, answers: impl IntoIterator<Item = Event>, exp
 #[test]
 fn correct_history_has_yield_and_latency() {
     let mut checker = start_checker();
-    let query = Query {
-        is_final: true,
-        ..create_query(130, vec![create_row(&create_genuine(), Verdict::Verified)])
-    };
-    checker.observe_event(&Event::Query(query)).unwrap();
+    let (sensor, at_ms) = (SENSOR.to_owned(), 110_000);
+    let rows = vec![create_row(&create_genuine(), Verdict::Verified)];
+    for event in [
+        Event::Certified {
+            sensor: sensor.clone(),
+            index: 5,
+            at_ms,
+        },
+        Event::Skipped { sensor, at_ms },
+        Event::Query(Query {
+            is_point: true,
+            ..create_query(120, rows.clone())
+        }),
+        Event::Query(Query {
+            is_final: true,
+            ..create_query(130, rows)
+        }),
+    ] {
+        checker.observe_event(&event).unwrap();
+    }
     let report = checker.finish().unwrap();
     assert_eq!(report.violations, []);
-    assert_eq!(report.all_sensors.get_timely_percent(), 100.0);
-    assert_eq!(
-        (
-            report.ack_latency.p99_ms,
-            report.verification_latency.p99_ms
-        ),
-        (200, 30_010)
-    );
-    assert_eq!(report.get_backlog_delay_ms(120_000), Some(10_010));
+    let all = report.all_sensors;
+    assert_eq!(all.to_percent(all.verified_within_60s), 50.0);
+    assert_eq!(report.queries.answered_points, 1);
+    assert_eq!(report.ack_latency.p99_ms, Delay(200));
+    assert_eq!(report.certification_latency.p50_ms, Delay(10_000));
+    assert_eq!(report.verification_latency.p50_ms, Delay(30_010));
+    assert_eq!(report.verification_latency.p99_ms, Delay::NEVER);
+}
+
+#[test]
+fn taint_delay_counts_from_the_start_of_the_declaration() {
+    for (verdict, expected) in [
+        (Verdict::Tainted, Delay(5010)),
+        (Verdict::Pending, Delay::NEVER),
+    ] {
+        let mut checker = start_checker();
+        for event in create_declaration(90, 110)
+            .into_iter()
+            .chain([create_answer(115, verdict, &[])])
+        {
+            checker.observe_event(&event).unwrap();
+        }
+        assert_eq!(
+            checker.finish().unwrap().taint_latency.unwrap().max_ms,
+            expected
+        );
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use duration::{Interval, Offset};
-pub use expectations::{Backlog, Expectations};
+pub use expectations::{Deadline, Expectations};
 pub use fault::{Attack, Behaviour, Direction, Fault, FaultKind, SensorSelector, StationSelector};
 pub use link::{Backhaul, Link, LinkProfile};
 pub use random::generate_scenario;

@@ -1,6 +1,7 @@
 //! Runs a scenario on a virtual clock, network and disks, with the production sensor, station and
 //! reader code. A run is a function of its scenario alone.
 
+mod certificates;
 mod host;
 mod probes;
 mod provisioning;
@@ -74,6 +75,7 @@ struct World {
     readers: Vec<CellReaders>,
     operator: Operator,
     scanner: Option<probes::SecretScanner>,
+    certificates: certificates::CertificateProbe,
     deployment: Arc<SimulatedDeployment>,
     /// The client, as in [`Self::get_client`], its request id and the station of each request in progress.
     requests: BTreeMap<u64, (usize, u64, StationId)>,
@@ -142,6 +144,7 @@ impl World {
             readers: CellReaders::create_all(&context, &provisioned.operator_key, &may_finish)?,
             operator: Operator::new(&context, &deployment, start_ms - WARM_UP_MS),
             scanner: probes::SecretScanner::create(&context, &provisioned.issuer)?,
+            certificates: Default::default(),
             deployment: deployment.clone(),
             requests: BTreeMap::new(),
             next_request_id: 0,
@@ -333,6 +336,7 @@ impl World {
                 self.send_packet(station, sender, Packet::Unreachable(station))
             }
             Output::Peer { station, message } => {
+                (self.certificates).observe_message(&self.context, sender, &message, self.now_ms);
                 self.send_packet(sender, station, Packet::Peer(sender, message))
             }
             Output::Disconnect { station } => {

@@ -42,6 +42,7 @@ impl QueryLog {
                 is_complete: true,
                 is_cut_off: false,
                 is_final: false,
+                is_point: purpose == Purpose::Point,
                 rows: Vec::new(),
                 omitted_rows: Vec::new(),
                 cell_declarations_ms: Vec::new(),

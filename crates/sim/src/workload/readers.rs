@@ -69,6 +69,8 @@ pub struct CellReaders {
     /// The task, the task's request id and the station of each request in progress.
     requests: BTreeMap<u64, (u64, u64, StationId)>,
     next_request_id: u64,
+    /// The unanswered requests of sweeps, also of those that have finished.
+    sweep_request_ids: BTreeSet<u64>,
     outgoing: VecDeque<OutgoingRequest>,
     watermarks: BTreeMap<SensorId, Watermark>,
     open_submission_count: usize,
@@ -113,6 +115,7 @@ impl CellReaders {
             next_task_id: 0,
             requests: BTreeMap::new(),
             next_request_id: 0,
+            sweep_request_ids: BTreeSet::new(),
             outgoing: VecDeque::new(),
             watermarks: sensors
                 .iter()
@@ -289,6 +292,9 @@ impl CellReaders {
             self.next_request_id += 1;
             let request_id = self.next_request_id;
             (self.requests).insert(request_id, (task_id, request.request_id, request.station));
+            if matches!(&task, Task::Read(_, log) if log.purpose == Purpose::Sweep) {
+                self.sweep_request_ids.insert(request_id);
+            }
             match (self.context.timeline).is_link_cut(None, Some(request.station), now_ms) {
                 true => self.schedule_failure(now_ms, request_id),
                 false => self.outgoing.push_back(OutgoingRequest {
@@ -405,6 +411,12 @@ impl Operation for CellReaders {
     }
 
     fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
+        if self.sweep_request_ids.remove(&request_id) {
+            self.context.recorder.record_event(Event::SweepTraffic {
+                bytes: response.unwrap_or_default().len() as u64,
+                at_ms: now_ms,
+            });
+        }
         let Some(&(.., station)) = self.requests.get(&request_id) else {
             return;
         };

@@ -1,0 +1,79 @@
+//! Observes the testimony on the backhaul, to tell when each reading is certified.
+
+use std::collections::HashMap;
+
+use pastnet_evidence::Hash;
+use pastnet_notary::message::{CellMessage, PeerMessage};
+use pastnet_notary::packed::decompress;
+use pastnet_protocol::StationId;
+use pastnet_protocol::bytes::ByteReader;
+
+use crate::history::Event;
+use crate::workload::RunContext;
+
+#[derive(Default)]
+pub struct CertificateProbe {
+    /// A bitmap of the slots that have testified, by index into `Topology::sensors` and reading index.
+    signers: HashMap<(usize, u32), u32>,
+    /// The root of each station's latest testimony, which goes to every peer.
+    last_roots: HashMap<StationId, Hash>,
+}
+
+impl CertificateProbe {
+    /// Records an [`Event::Certified`] for each reading whose quorum `message` completes. Returns
+    /// `None` if `message` is not new, well-formed testimony.
+    pub fn observe_message(
+        &mut self,
+        context: &RunContext,
+        sender: StationId,
+        message: &[u8],
+        now_ms: u64,
+    ) -> Option<()> {
+        let PeerMessage::Cell {
+            cell,
+            message:
+                CellMessage::Testimony {
+                    statement,
+                    compact_leaves,
+                    ..
+                },
+        } = PeerMessage::decode(message)?
+        else {
+            return None;
+        };
+        if self.last_roots.insert(sender, statement.root) == Some(statement.root) {
+            return None;
+        }
+        let registry = context.topology.get_latest_registry();
+        let slot_bit = 1 << registry.get_tenure(cell, sender)?.slot;
+        let quorum = registry.parameters().quorum;
+        let sensors = context.topology.list_cell_sensors(cell);
+        let compact_leaves = decompress(compact_leaves)?;
+        let mut reader = ByteReader::new(&compact_leaves);
+        let mut number = 0u32;
+        while !reader.is_empty() {
+            number = number.checked_add(reader.read_varint().ok()?)?;
+            let sensor = sensors.get(number as usize)?;
+            let sensor_index = context.topology.find_sensor(sensor.id)?;
+            let mut next_index = 0u32;
+            while let count @ 1.. = reader.read_varint::<u16>().ok()? {
+                let first_index = next_index.checked_add(reader.read_varint().ok()?)?;
+                next_index = first_index.checked_add(count.into())?;
+                let _receive_delay: u64 = reader.read_varint().ok()?;
+                for index in first_index..next_index {
+                    let signers = self.signers.entry((sensor_index, index)).or_default();
+                    let is_new = *signers & slot_bit == 0;
+                    *signers |= slot_bit;
+                    if is_new && signers.count_ones() == u32::from(quorum.f + quorum.k) {
+                        context.recorder.record_event(Event::Certified {
+                            sensor: sensor.name.clone(),
+                            index,
+                            at_ms: now_ms,
+                        });
+                    }
+                }
+            }
+        }
+        Some(())
+    }
+}
