@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use pastnet_client::Client;
-use pastnet_deployment::{ChangeBuilder, Inventory, PlanReport, StationAddresses};
+use pastnet_deployment::{
+    ChangeBuilder, Inventory, PlanReport, StationAddresses, create_placement_rng,
+};
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{AddressChange, RecordBody};
 use rand::TryRngCore;
@@ -34,7 +36,8 @@ impl Session {
         let mut builder = self.start_change(key)?;
         let mut rng = OsRng.unwrap_err();
         let stations = builder.add_stations(&addition.inventory.stations, &mut rng)?;
-        builder.add_cells(&stations, addition.cell_count, &mut rng)?;
+        let mut placement_rng = create_placement_rng(&addition.inventory.stations);
+        builder.add_cells(&stations, addition.cell_count, &mut placement_rng)?;
         builder.add_sensors(&addition.inventory.sensors)?;
         require_distinct_addresses(&builder)?;
         let change = builder.finish();

@@ -6,8 +6,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{ReaderStore, Record, RecordKey, Registry, RootFingerprint, encode_records};
 use pastnet_storage::{FileSystem, OsFileSystem};
-use rand::TryRngCore;
-use rand::rngs::OsRng;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +16,7 @@ use crate::files::{
 };
 use crate::issuer::SensorIssuer;
 use crate::planner::{PlanReport, RadioSettings};
-use crate::provision::provision;
+use crate::provision::provision_reproducibly;
 use crate::registry_file::{REGISTRY_FILE, append_records, read_records};
 use crate::spec::{DeploymentSpec, StationSpec};
 use crate::station_directory::{StationDirectory, encode_directory_name};
@@ -130,7 +128,7 @@ impl Deployment {
 
         let mut spec = spec.clone();
         assign_local_addresses(&directory, &mut spec.stations)?;
-        let provisioned = provision(&spec, &mut OsRng.unwrap_err(), now_ms)?;
+        let provisioned = provision_reproducibly(&spec, now_ms)?;
         let config = Config {
             root_fingerprint: provisioned.registry.fingerprint(),
             authority_fingerprint: provisioned.issuer.compute_fingerprint(),

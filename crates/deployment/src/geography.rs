@@ -4,7 +4,11 @@ use rayon::prelude::*;
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use crate::spec::Coordinates;
+use crate::spec::{Coordinates, SensorSpec};
+
+/// No terrestrial radio link of a sensor is longer.
+pub const MAX_RADIO_RANGE_KM: f64 = 200.0;
+const EARTH_RADIUS_KM: f64 = 6371.0;
 
 /// A point on the unit sphere. Euclidean distance between such points orders them like
 /// great-circle distance, also across the antimeridian and the poles.
@@ -38,6 +42,26 @@ impl SpatialIndex {
         let neighbours = self.0.nearest_neighbor_iter(&point);
         neighbours.take(count).map(|entry| entry.data).collect()
     }
+}
+
+/// Returns the names of the `sensors` that are over [`MAX_RADIO_RANGE_KM`] from all of `stations`.
+pub fn list_distant_sensors(
+    sensors: &[SensorSpec],
+    stations: impl Iterator<Item = Coordinates>,
+) -> Vec<&str> {
+    let tree = RTree::bulk_load(stations.map(convert_to_point).collect());
+    let max_squared_distance = (MAX_RADIO_RANGE_KM / EARTH_RADIUS_KM).powi(2);
+    let is_distant = |coordinates| {
+        let mut neighbours =
+            tree.nearest_neighbor_iter_with_distance_2(&convert_to_point(coordinates));
+        (neighbours.next())
+            .is_some_and(|(_, squared_distance)| squared_distance > max_squared_distance)
+    };
+    (sensors
+        .par_iter()
+        .filter(|sensor| sensor.coordinates.is_some_and(is_distant)))
+    .map(|sensor| sensor.name.as_str())
+    .collect()
 }
 
 /// Splits `points` into `part_count` compact areas of nearly equal weight by recursive bisection,

@@ -31,11 +31,12 @@ pub use coverage::Coverage;
 pub use deployment::Deployment;
 pub use editor::DeploymentEditor;
 pub use files::{Seed, generate_seed, read_key_file, write_key_file};
+pub use geography::{MAX_RADIO_RANGE_KM, list_distant_sensors};
 pub use issuer::{SensorIssuer, create_sensor_config};
 pub use outbox::UnpublishedChange;
 pub use pastnet_evidence::{SigningHistory, get_exposure_limit, list_station_cells};
 pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport, RadioPlan, RadioSettings};
-pub use provision::{Provisioned, provision};
+pub use provision::{Provisioned, create_placement_rng, provision};
 pub use spec::{
     DeploymentSpec, Inventory, SensorClass, SensorSpec, StationAddresses, StationSpec, check_name,
     find_next_sensor_number, find_next_station_number, generate_sensors, generate_stations,

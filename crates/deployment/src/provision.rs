@@ -4,14 +4,15 @@ use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{Activation, NamedKey, RecordBody, RecordKey, Registry};
 use pastnet_protocol::StationId;
 use pastnet_storage::FileSystem;
-use rand::CryptoRng;
+use rand::rngs::{OsRng, StdRng};
+use rand::{CryptoRng, SeedableRng, TryRngCore};
 
 use crate::change::{Change, ChangeBuilder};
 use crate::coverage::Coverage;
 use crate::files::{Seed, generate_seed};
 use crate::issuer::SensorIssuer;
 use crate::planner::{PlanReport, RadioPlan};
-use crate::spec::DeploymentSpec;
+use crate::spec::{DeploymentSpec, StationSpec};
 use crate::station_keys::{StationKeys, derive_public_key};
 use crate::time::get_wall_time_ms;
 
@@ -31,6 +32,28 @@ pub struct Provisioned {
 pub fn provision(
     spec: &DeploymentSpec,
     rng: &mut impl CryptoRng,
+    now_ms: u64,
+) -> Result<Provisioned> {
+    provision_with_placement(spec, rng, None, now_ms)
+}
+
+/// Like [`provision`], with keys from the operating system and the same plan for the same `spec`.
+pub(crate) fn provision_reproducibly(spec: &DeploymentSpec, now_ms: u64) -> Result<Provisioned> {
+    let placement_rng = create_placement_rng(&spec.stations);
+    provision_with_placement(spec, &mut OsRng.unwrap_err(), Some(placement_rng), now_ms)
+}
+
+/// Returns the generator that groups `stations` into cells, so that a dry run shows the real plan.
+/// It need not be secret, because the registry publishes the cells.
+pub fn create_placement_rng(stations: &[StationSpec]) -> StdRng {
+    let names = Vec::from_iter(stations.iter().map(|station| station.name.as_str()));
+    StdRng::from_seed(blake3::hash(names.join("\n").as_bytes()).into())
+}
+
+fn provision_with_placement(
+    spec: &DeploymentSpec,
+    rng: &mut impl CryptoRng,
+    placement_rng: Option<StdRng>,
     now_ms: u64,
 ) -> Result<Provisioned> {
     spec.parameters.validate().map_err(anyhow::Error::msg)?;
@@ -68,7 +91,10 @@ pub fn provision(
         at_ms: 0,
     }))?;
     let station_ids = builder.add_stations(&spec.stations, rng)?;
-    builder.add_cells(&station_ids, spec.cell_count, rng)?;
+    match placement_rng {
+        Some(mut rng) => builder.add_cells(&station_ids, spec.cell_count, &mut rng)?,
+        None => builder.add_cells(&station_ids, spec.cell_count, rng)?,
+    }
     builder.add_sensors(&spec.sensors)?;
     let Change {
         registry,
@@ -90,7 +116,7 @@ pub fn provision(
 impl PlanReport {
     /// Checks `spec` by provisioning it with keys that are then discarded, and returns its plan.
     pub fn preview(spec: &DeploymentSpec) -> Result<Self> {
-        let provisioned = provision(spec, &mut rand::rng(), get_wall_time_ms())?;
+        let provisioned = provision_reproducibly(spec, get_wall_time_ms())?;
         Ok(Self::new(&provisioned.registry, &provisioned.coverage))
     }
 }
@@ -98,7 +124,7 @@ impl PlanReport {
 impl RadioPlan {
     /// Plans the radio of `spec` without writing anything. See [`Self::create`].
     pub fn preview(spec: &DeploymentSpec, spreading_factor: u8) -> Result<Self> {
-        let provisioned = provision(spec, &mut rand::rng(), get_wall_time_ms())?;
+        let provisioned = provision_reproducibly(spec, get_wall_time_ms())?;
         Self::create(
             &provisioned.registry,
             &provisioned.coverage,

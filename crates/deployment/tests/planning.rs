@@ -324,3 +324,16 @@ fn replacement_lists_every_root_of_a_flood_and_has_no_effect_without_all_its_lis
     assert!(statements.into_iter().all(is_counted));
     assert!(!is_counted(sign_root(20_000)));
 }
+
+#[test]
+fn preview_equals_the_plan_that_is_then_created() {
+    let mut spec = DeploymentSpec::generate(30, 300);
+    for (index, station) in spec.stations.iter_mut().enumerate() {
+        station.region = Some(format!("region-{}", index * index % 11));
+        station.reliability = Some(0.9 + 0.003 * index as f64);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let (_, report) =
+        pastnet_deployment::Deployment::create_with_report(directory.path(), &spec).unwrap();
+    assert_eq!(report, Some(PlanReport::preview(&spec).unwrap()));
+}

@@ -5,6 +5,7 @@
 
 mod rows;
 mod sentinels;
+mod series;
 mod value;
 
 use std::collections::BTreeMap;
@@ -63,6 +64,14 @@ pub enum LoggerFileError {
     AmbiguousEmptyLine { line: usize },
     #[error("column {name:?} has no numbers, only text such as {example:?}")]
     NotNumeric { name: String, example: String },
+    #[error(
+        "the file holds several series, which column {name:?} tells apart with values such as \
+         {values:?}; choose one with --where '{name}={}'",
+        values[0]
+    )]
+    SeveralSeries { name: String, values: [String; 2] },
+    #[error("no data row has {value:?} in column {name:?}")]
+    NoMatchingRows { name: String, value: String },
 }
 
 /// How to read a column.
@@ -75,6 +84,8 @@ pub struct ColumnOptions {
     pub missing_values: Vec<String>,
     /// Numbers that are measurements although they are common codes for a missing value.
     pub literal_values: Vec<String>,
+    /// Pairs of a column name and the value that a row must have there.
+    pub row_filters: Vec<(String, String)>,
 }
 
 /// The values of one column, one per data row, in file order.
@@ -89,6 +100,8 @@ pub struct LoggerColumn {
     /// The number of values that equal a common missing-value code, but were kept because other
     /// values of the column are near it.
     pub retained_code_counts: BTreeMap<String, usize>,
+    /// The number of values, by their spelling, that are a thousand times the column's median.
+    pub outlier_counts: BTreeMap<String, usize>,
 }
 
 impl LoggerColumn {
@@ -131,12 +144,14 @@ impl LoggerColumn {
             }
         };
         let rows = rows::list_data_rows(table, column_index, options)?;
+        let rows = series::select_series(table, rows, column_index, &options.row_filters)?;
         let sentinels = Sentinels::new(rows.iter().map(|row| row.get_cell(column_index)), options);
         let mut column = Self {
             name: table.header.get_cell(column_index).to_owned(),
             values: Vec::with_capacity(rows.len()),
             missing_counts: BTreeMap::new(),
             retained_code_counts: BTreeMap::new(),
+            outlier_counts: BTreeMap::new(),
         };
         for row in rows {
             let cell = row.get_cell(column_index);
@@ -157,6 +172,8 @@ impl LoggerColumn {
                     .retained_code_counts
                     .entry(cell.to_owned())
                     .or_default() += 1;
+            } else if sentinels.is_outlier(cell) {
+                *column.outlier_counts.entry(cell.to_owned()).or_default() += 1;
             }
             column.values.push(value);
         }

@@ -268,7 +268,7 @@ fn has_data(row: &Row) -> bool {
 }
 
 /// Accepts any text with three groups of digits, or with two around a colon.
-fn is_time(cell: &str) -> bool {
+pub fn is_time(cell: &str) -> bool {
     let groups = cell.split(|character: char| !character.is_ascii_digit());
     let group_count = groups.filter(|group| !group.is_empty()).count();
     (group_count >= 3 || group_count == 2 && cell.contains(':')) && parse_number(cell).is_none()

@@ -3,8 +3,8 @@
 use crate::ColumnOptions;
 use crate::value::parse_number;
 
-/// No measurement has these values.
-const SENTINELS: [f64; 2] = [-9999.0, -999_999.0];
+/// No measurement has these values. 998877 is the code of the Bureau of Reclamation's Hydromet.
+const SENTINELS: [f64; 3] = [-9999.0, -999_999.0, 998_877.0];
 /// Codes that a measurement can also equal. 6999 and 7999 are the limits of Campbell's FP2 numbers.
 const AMBIGUOUS_SENTINELS: [f64; 15] = [
     -99.9, -99.99, -999.0, -999.9, -999.99, -6999.0, -7999.0, -9999.9, -9999.99, -99_999.0, 6999.0,
@@ -12,6 +12,8 @@ const AMBIGUOUS_SENTINELS: [f64; 15] = [
 ];
 /// An ambiguous code is a measurement if another value differs from it by at most this fraction.
 const NEIGHBOR_DISTANCE: f64 = 0.1;
+/// An outlier's magnitude exceeds the median magnitude of the non-zero values by this factor.
+const OUTLIER_FACTOR: f64 = 1000.0;
 
 /// The missing-value codes of one column.
 pub struct Sentinels<'a> {
@@ -19,6 +21,7 @@ pub struct Sentinels<'a> {
     /// The ambiguous codes that count as measurements, without the user having said so.
     retained_numbers: Vec<f64>,
     missing_cells: &'a [String],
+    max_plausible_magnitude: f64,
 }
 
 impl<'a> Sentinels<'a> {
@@ -43,7 +46,15 @@ impl<'a> Sentinels<'a> {
         missing_numbers.extend(isolated_numbers);
         missing_numbers.retain(|number| !literal_numbers.contains(number));
         retained_numbers.retain(|number| !literal_numbers.contains(number));
+        let mut magnitudes = Vec::from_iter(measurements.iter().map(|number| number.abs()));
+        magnitudes.retain(|magnitude| *magnitude > 0.0);
+        let median = (magnitudes.len().checked_sub(1)).map_or(f64::INFINITY, |last_index| {
+            *magnitudes
+                .select_nth_unstable_by(last_index / 2, f64::total_cmp)
+                .1
+        });
         Self {
+            max_plausible_magnitude: median * OUTLIER_FACTOR,
             missing_numbers,
             retained_numbers,
             missing_cells: &options.missing_values,
@@ -53,6 +64,11 @@ impl<'a> Sentinels<'a> {
     pub fn is_missing(&self, cell: &str) -> bool {
         self.missing_cells.iter().any(|code| code == cell)
             || parse_number(cell).is_some_and(|number| self.missing_numbers.contains(&number))
+    }
+
+    /// Returns whether `cell` is so far from the column's other values that it may be an unknown code.
+    pub fn is_outlier(&self, cell: &str) -> bool {
+        parse_number(cell).is_some_and(|number| number.abs() > self.max_plausible_magnitude)
     }
 
     /// Returns whether `cell` is a common code that is taken as a measurement in this column.

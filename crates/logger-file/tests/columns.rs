@@ -257,3 +257,43 @@ fn a_column_number_selects_among_equal_names() {
         );
     }
 }
+
+#[test]
+fn wider_second_table_does_not_hide_the_first() {
+    let text =
+        "Time,Temp\n00:00,9.1\n00:15,9.2\n\nTime,Depth,Temp\n01:00,1,10\n01:15,1,11\n01:30,1,12\n";
+    let message = parse_values(text, "Temp").unwrap_err().to_string();
+    assert!(
+        message.starts_with("lines 1 and 5 could each start a table"),
+        "{message}"
+    );
+}
+
+#[test]
+fn hydromet_code_is_missing_and_an_unknown_outlier_is_named() {
+    let text = create_csv(&["41.2", "998877.00", "40.9", "888888", "41.5"]);
+    let column = LoggerColumn::parse(&text, "stage", &ColumnOptions::default()).unwrap();
+    assert_eq!(column.missing_counts, [("998877.00".to_owned(), 1)].into());
+    assert_eq!(column.outlier_counts, [("888888".to_owned(), 1)].into());
+}
+
+#[test]
+fn interleaved_series_need_a_row_filter() {
+    for name in ["parameter_code", "what"] {
+        let text =
+            format!("{name},time,value\nQ,00:00,120\nH,00:00,3.10\nQ,00:15,121\nH,00:15,3.11\n");
+        let message = parse_values(&text, "value").unwrap_err().to_string();
+        assert!(
+            message.ends_with(&format!("--where '{name}=Q'")),
+            "{message}"
+        );
+        let options = ColumnOptions {
+            row_filters: vec![(name.to_owned(), "H".to_owned())],
+            ..ColumnOptions::default()
+        };
+        assert_eq!(
+            parse_with_options(&text, "value", &options).unwrap(),
+            ["3.10", "3.11"]
+        );
+    }
+}

@@ -1,15 +1,15 @@
 //! The options with which `init` and `add` name stations and sensors: counts or spreadsheets.
 
-use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use pastnet_deployment::import::{ColumnNames, Field, ImportTable, TableKind};
+use pastnet_deployment::import::{ColumnNames, Field, ImportTable, Surroundings, TableKind};
 use pastnet_deployment::{
-    Inventory, SensorClass, find_next_sensor_number, find_next_station_number, generate_sensors,
-    generate_stations,
+    Inventory, MAX_RADIO_RANGE_KM, SensorClass, find_next_sensor_number, find_next_station_number,
+    generate_sensors, generate_stations, list_distant_sensors,
 };
 use pastnet_evidence::Registry;
+use pastnet_table::abbreviate;
 
 use crate::arguments::parse_duration_ms;
 
@@ -150,8 +150,16 @@ impl InventoryArguments {
         }
 
         let existing_stations = || existing.into_iter().flat_map(Registry::list_stations);
+        let existing_sensors = existing.into_iter().flat_map(Registry::list_sensors);
+        let mut surroundings = Surroundings {
+            stations: Some(
+                (existing_stations().map(|station| (station.name.as_str(), station.coordinates)))
+                    .collect(),
+            ),
+            sites: (existing_sensors.map(|(_, sensor)| sensor.site.as_str())).collect(),
+        };
         let stations = match &station_table {
-            Some(table) => table.read_stations(),
+            Some(table) => table.read_stations(&surroundings),
             None => {
                 let first_number = existing.map_or(0, find_next_station_number);
                 Ok(generate_stations(
@@ -170,13 +178,30 @@ impl InventoryArguments {
         };
         let sensors = match &sensor_table {
             Some(table) => {
-                let existing_names = existing_stations().map(|station| station.name.as_str());
-                let names: HashSet<&str> = existing_names
-                    .chain(new_stations.iter().map(|station| station.name.as_str()))
-                    .collect();
-                table.read_sensors(&class.create_template(), |name| {
-                    stations.is_err() || names.contains(name)
-                })
+                surroundings.stations.take_if(|_| stations.is_err());
+                if let Some(stations) = &mut surroundings.stations {
+                    let entries = new_stations.iter();
+                    stations.extend(
+                        entries.map(|station| (station.name.as_str(), station.coordinates)),
+                    );
+                }
+                let sensors = table.read_sensors(&class.create_template(), &surroundings);
+                let stations = surroundings
+                    .stations
+                    .iter()
+                    .flat_map(|stations| stations.values());
+                let distant_names = list_distant_sensors(
+                    sensors.as_deref().unwrap_or_default(),
+                    stations.flatten().copied(),
+                );
+                if !distant_names.is_empty() {
+                    tracing::warn!(
+                        "{} sensors are over {MAX_RADIO_RANGE_KM} km from every station; check their coordinates: {}",
+                        distant_names.len(),
+                        abbreviate(&format!("{distant_names:?}"))
+                    );
+                }
+                sensors
             }
             None => {
                 let first_number = existing.map_or(0, find_next_sensor_number);

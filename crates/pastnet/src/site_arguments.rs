@@ -52,23 +52,16 @@ impl SiteArguments {
         let name = &self.id_column;
         let is_header =
             |row: &Row| row.contains_name(name) || row.contains_name(&format!("{name} id"));
-        let is_bare_id = |row: &Row| row.count_fields() == 1 && is_site(row.get_cell(0));
-        let table =
-            Table::read(path, |row| is_header(row) || is_bare_id(row)).with_context(|| {
-                format!("expected a column {name:?} (see --id-column) or one site id per line")
-            })?;
-        let (column_index, first_rows) = if is_bare_id(&table.header) {
-            // Without a header, the rows before the first known id are misspelled ids.
-            (
-                0,
-                [&table.preamble[..], std::slice::from_ref(&table.header)].concat(),
-            )
-        } else {
-            let suffixed = |error| table.find_column(&format!("{name} id")).map_err(|_| error);
-            (table.find_column(name).or_else(suffixed)?, Vec::new())
+        let table = Table::read_list(path, is_header, is_site).with_context(|| {
+            format!("expected a column {name:?} (see --id-column) or one site id per line")
+        })?;
+        let suffixed = |error| table.find_column(&format!("{name} id")).map_err(|_| error);
+        let column_index = match is_header(&table.header) {
+            true => table.find_column(name).or_else(suffixed)?,
+            false => 0,
         };
         let mut sites = Vec::new();
-        for row in first_rows.iter().chain(&table.rows) {
+        for row in &table.rows {
             table.check_row_width(row)?;
             let site = row.get_cell(column_index);
             ensure!(!site.is_empty(), "line {}: the site id is empty", row.line);

@@ -61,6 +61,14 @@ pub enum TableError {
     StrayQuotes { first_line: usize, last_line: usize },
     #[error("no row has the expected column names; line {line} has the columns {columns}")]
     HeaderNotFound { line: usize, columns: String },
+    #[error(
+        "lines {first_line} and {second_line} could each start a table; join the tables under one \
+         header, or remove the lines above line {second_line}"
+    )]
+    TwoTables {
+        first_line: usize,
+        second_line: usize,
+    },
     #[error("no column is named {name:?}; the columns are {columns}")]
     UnknownColumn { name: String, columns: String },
     #[error("column name {name:?} is ambiguous: it matches columns {numbers:?}")]
@@ -173,6 +181,35 @@ impl Table {
         }
     }
 
+    /// Reads a list of identifiers: a table with a header that `is_header` accepts, or else rows
+    /// without a header, of which one starts with an identifier that `is_identifier` accepts. The
+    /// header of the latter has no names. No row with a known identifier is left in the preamble.
+    pub fn read_list(
+        path: &Path,
+        is_header: impl Fn(&Row) -> bool,
+        is_identifier: impl Fn(&str) -> bool,
+    ) -> Result<Self, TableError> {
+        let mut table = Self::read(path, |row| is_header(row) || is_identifier(row.get_cell(0)))?;
+        table
+            .preamble
+            .retain(|row| !row.get_cell(0).starts_with("# "));
+        if is_header(&table.header) {
+            let has_identifier = |row: &&Row| row.cells.iter().any(|cell| is_identifier(cell));
+            return match table.preamble.iter().find(has_identifier) {
+                Some(row) => Err(TableError::TwoTables {
+                    first_line: row.line,
+                    second_line: table.header.line,
+                }),
+                None => Ok(table),
+            };
+        }
+        // The rows before the first known identifier are misspelled identifiers.
+        table.preamble.push(table.header.clone());
+        table.rows.splice(..0, table.preamble.drain(..));
+        table.header.cells.iter_mut().for_each(String::clear);
+        Ok(table)
+    }
+
     fn read_workbook(
         mut workbook: Workbook<'_>,
         is_header: impl Fn(&Row) -> bool,
@@ -183,6 +220,7 @@ impl Table {
                 result,
                 Self::from_rows(workbook.read_rows(&name)?, &is_header),
             ) {
+                (_, Err(error @ TableError::TwoTables { .. })) => return Err(error),
                 (Ok((first_name, _)), Ok(_)) => {
                     return Err(TableError::AmbiguousSheet(first_name, name));
                 }
@@ -196,7 +234,7 @@ impl Table {
 
     /// Parses delimited `text`. The header is the first row that `is_header` accepts, unless that is a
     /// title which happens to hold a column name: a row under half as wide as most rows, or one that
-    /// is narrower than them and than a later accepted row.
+    /// is narrower than them and than a later accepted row. Such a row with rows of its own is an error.
     ///
     /// Row widths are not checked, so that a caller can report every bad row; see
     /// [`Table::check_row_width`].
@@ -233,6 +271,23 @@ impl Table {
         let mut body = rows.split_off(header_index);
         let header = body.remove(0);
         body.retain(|row| !is_comment(row, &header));
+        let starts_table = |pair: &&[Row]| {
+            let is_name = |cell: &String| cell.parse::<f64>().is_err();
+            is_header(&pair[0])
+                && pair[0].cells.iter().all(is_name)
+                && !pair[0].is_toa5_environment_row()
+                && !pair.iter().any(|row| is_comment(row, &header))
+        };
+        if let Some(pair) = rows
+            .windows(2)
+            .take(MAX_HEADER_SEARCH_ROWS)
+            .find(starts_table)
+        {
+            return Err(TableError::TwoTables {
+                first_line: pair[0].line,
+                second_line: header.line,
+            });
+        }
         Ok(Self {
             separator: None,
             is_unterminated: false,

@@ -43,7 +43,7 @@ pub(crate) fn clean_cell(cell: &str) -> String {
     }
 }
 
-/// Returns a key that is equal for identifiers that differ only in letter case, in invisible
+/// Returns a key that is equal for identifiers that differ only in letter case, in white space, in invisible
 /// characters, in the encoding of accents or in lookalike letters of other scripts (UTS #39).
 pub fn fold_identifier(identifier: &str) -> String {
     let mut key = String::with_capacity(identifier.len());
@@ -53,6 +53,7 @@ pub fn fold_identifier(identifier: &str) -> String {
     for character in characters.flat_map(char::to_uppercase) {
         // The skeleton would also equate ASCII identifiers such as A1 and AI.
         match character.is_ascii() {
+            _ if character.is_whitespace() => key.extend((!key.ends_with(' ')).then_some(' ')),
             true => key.push(character),
             false => key.extend(unicode_security::skeleton(
                 character.encode_utf8(&mut [0; 4]),

@@ -143,3 +143,35 @@ fn oversized_and_binary_files_get_a_short_error() {
         );
     }
 }
+
+#[test]
+fn list_keeps_or_names_every_known_identifier() {
+    let list_identifiers = |text: &str| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let table = Table::read_list(
+            file.path(),
+            |row| row.contains_name("id"),
+            |cell| cell.starts_with("s-"),
+        )?;
+        Ok::<_, TableError>(Vec::from_iter(
+            table.rows.iter().map(|row| row.cells[0].clone()),
+        ))
+    };
+    assert_eq!(list_identifiers("Stolen\nid\ns-1\n").unwrap(), ["s-1"]);
+    assert_eq!(
+        list_identifiers("typo\ns-1\ns-2\n").unwrap(),
+        ["typo", "s-1", "s-2"]
+    );
+    let result = list_identifiers("s-1\nid,at,note\ns-2,now,a\ns-3,now,b\n");
+    assert!(
+        matches!(
+            result,
+            Err(TableError::TwoTables {
+                first_line: 1,
+                second_line: 2
+            })
+        ),
+        "{result:?}"
+    );
+}

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use pastnet_table::{Row, Table};
+use pastnet_table::{Row, Table, normalize_name};
+
+use super::values::split_time_unit;
 
 /// A property of a station or sensor that a column can supply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,7 +104,15 @@ impl Field {
             (Self::Site, _) => &[&["site id"], &["site"]],
             (Self::Variables, _) => &[&["variables", "variable"]],
             (Self::Units, _) => &[&["units", "unit"]],
-            (Self::SamplePeriod, _) => &[&["sample period"]],
+            (Self::SamplePeriod, _) => &[
+                &["sample period"],
+                &[
+                    "sampling period",
+                    "sample interval",
+                    "sampling interval",
+                    "logging interval",
+                ],
+            ],
             (Self::AudibleStations, _) => &[&["audible stations"]],
         }
     }
@@ -191,10 +201,23 @@ pub fn find_recognized_column(
     field: Field,
 ) -> Result<Option<usize>> {
     for group in field.list_aliases(kind) {
-        let matches: Vec<_> = group
-            .iter()
+        let mut matches: Vec<&str> = (group.iter().copied())
             .filter(|name| table.header.contains_name(name))
             .collect();
+        if field == Field::SamplePeriod && matches.is_empty() {
+            let has_unit = |name: &&str| {
+                let stem = split_time_unit(name).map(|(stem, _)| normalize_name(stem));
+                stem.is_some_and(|stem| group.iter().any(|alias| normalize_name(alias) == stem))
+            };
+            matches.extend(
+                table
+                    .header
+                    .cells
+                    .iter()
+                    .map(String::as_str)
+                    .filter(has_unit),
+            );
+        }
         match matches[..] {
             [] => {}
             [name] => return Ok(Some(table.find_column(name)?)),

@@ -4,25 +4,25 @@ mod columns;
 mod hosts;
 mod values;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::Write;
 use std::hash::Hash;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use pastnet_table::{Row, Table, abbreviate, fold_identifier};
+use pastnet_table::{Row, Table, abbreviate, fold_identifier, normalize_name};
 
 pub use columns::{ColumnNames, Field, TableColumns, TableKind, find_recognized_column};
 pub use hosts::{DEFAULT_PORT, derive_addresses, parse_address, parse_hosts};
 use values::{
-    Axis, find_lost_sign_range, parse_degrees, parse_identifier, parse_reliability, split_list,
+    Axis, find_lost_sign_range, parse_degrees, parse_identifier, parse_reliability,
+    parse_sample_period, split_list, split_variables,
 };
 
 use crate::spec::{
     self, Attributes, Coordinates, SensorSpec, StationAddresses, StationSpec, Variable,
 };
-use crate::time::parse_duration_ms;
 
 /// An error names at most this many bad rows.
 pub const MAX_LISTED_ROWS: usize = 1000;
@@ -32,6 +32,15 @@ const AXES: [(Field, Axis); 2] = [
     (Field::Latitude, Axis::Latitude),
     (Field::Longitude, Axis::Longitude),
 ];
+
+/// What the rows of a table are checked against.
+#[derive(Default)]
+pub struct Surroundings<'a> {
+    /// The stations' names and positions. `None` if their table is invalid.
+    pub stations: Option<HashMap<&'a str, Option<Coordinates>>>,
+    /// The names of the sites that are already in the registry.
+    pub sites: HashSet<&'a str>,
+}
 
 /// A table of stations or sensors whose columns have been identified.
 pub struct ImportTable {
@@ -136,10 +145,10 @@ impl ImportTable {
     }
 
     /// Returns one station per row, or an error that lists every bad row.
-    pub fn read_stations(&self) -> Result<Vec<StationSpec>> {
+    pub fn read_stations(&self, surroundings: &Surroundings<'_>) -> Result<Vec<StationSpec>> {
         let mut host_lines = HashMap::new();
         let mut radio_lines = HashMap::new();
-        self.read_rows(|row, name| {
+        self.read_rows(surroundings, |row, name| {
             let host = row.parse_optional(Field::Host, parse_hosts);
             let radio = row.parse_optional(Field::RadioAddress, parse_address);
             let metrics = row.parse_optional(Field::MetricsAddress, parse_address);
@@ -176,30 +185,44 @@ impl ImportTable {
     }
 
     /// Returns one sensor per row, or an error that lists every bad row. Empty optional cells take
-    /// their values from `defaults`. `is_station` tells whether an audible station exists.
+    /// their values from `defaults`.
     pub fn read_sensors(
         &self,
         defaults: &SensorSpec,
-        is_station: impl Fn(&str) -> bool,
+        surroundings: &Surroundings<'_>,
     ) -> Result<Vec<SensorSpec>> {
         let parse_stations = |text: &str| {
-            let check_station = |name: &str| match is_station(name) {
-                true => Ok(name.to_owned()),
-                false => Err(format!("no station has the id {name:?}")),
+            let check_station = |name: &str| match &surroundings.stations {
+                Some(stations) if !stations.contains_key(name) => {
+                    Err(format!("no station has the id {name:?}"))
+                }
+                _ => Ok(name.to_owned()),
             };
             let names = split_list(text);
             spec::check_audible_station_count(names.len())?;
             names.into_iter().map(check_station).collect()
         };
-        let parse_period = |text: &str| {
-            let period_ms =
-                parse_duration_ms(text).map_err(|error| format!("{text:?}: {error}"))?;
-            spec::check_sample_period(period_ms).map(|()| period_ms)
+        let parse_period =
+            |text: &str| parse_sample_period(text, self.get_column_name(Field::SamplePeriod));
+        let mut site_spellings: HashMap<String, String> = (surroundings.sites.iter())
+            .map(|site| (fold_identifier(site), (*site).to_owned()))
+            .collect();
+        let mut parse_site = |row: &mut RowReader<'_>, name: &String| {
+            let (field, site) = match row.parse_optional(Field::Site, parse_identifier) {
+                Some(site) => (Field::Site, site),
+                None => (Field::Id, name.clone()),
+            };
+            let spelling = (site_spellings.entry(fold_identifier(&site))).or_insert(site.clone());
+            if *spelling != site
+                && !surroundings.sites.contains(site.as_str())
+                && row.problems.is_empty()
+            {
+                row.report(field, format!("site {site:?} looks the same as site {spelling:?}; use one spelling, or another name"));
+            }
+            site
         };
-        self.read_rows(|row, name| SensorSpec {
-            site: row
-                .parse_optional(Field::Site, parse_identifier)
-                .unwrap_or_else(|| name.clone()),
+        self.read_rows(surroundings, |row, name| SensorSpec {
+            site: parse_site(row, &name),
             name,
             coordinates: row.parse_coordinates(),
             variables: row.parse_variables(&defaults.variables).into(),
@@ -215,8 +238,20 @@ impl ImportTable {
         })
     }
 
+    fn get_column_name(&self, field: Field) -> &str {
+        self.table.header.get_cell(self.columns[&field])
+    }
+
+    /// Returns whether `row` names the identifier column, as the header of another table does.
+    fn is_repeated_header(&self, row: &Row) -> bool {
+        let name = normalize_name(self.get_column_name(Field::Id));
+        row.cells == self.table.header.cells
+            || !name.is_empty() && normalize_name(row.get_cell(self.columns[&Field::Id])) == name
+    }
+
     fn read_rows<T>(
         &self,
+        surroundings: &Surroundings<'_>,
         mut read_row: impl FnMut(&mut RowReader<'_>, String) -> T,
     ) -> Result<Vec<T>> {
         let mut items = Vec::with_capacity(self.table.rows.len());
@@ -224,10 +259,20 @@ impl ImportTable {
         let mut report = String::new();
         let mut bad_row_count = 0;
         let lost_sign_ranges = AXES.map(|(field, axis)| {
-            let column = *self.columns.get(&field)?;
+            let Some(&column) = self.columns.get(&field) else {
+                return Vec::new();
+            };
             let values = (self.table.rows.iter())
                 .filter_map(|row| parse_degrees(row.get_cell(column), axis).ok());
-            find_lost_sign_range(&values.collect::<Vec<_>>())
+            let stations = surroundings.stations.iter().flat_map(HashMap::values);
+            let station_values = stations.flatten().map(|coordinates| match axis {
+                Axis::Latitude => coordinates.latitude,
+                Axis::Longitude => coordinates.longitude,
+            });
+            [values.collect::<Vec<_>>(), station_values.collect()]
+                .iter()
+                .filter_map(|values| find_lost_sign_range(values))
+                .collect()
         });
         for row in &self.table.rows {
             let mut reader = RowReader {
@@ -238,7 +283,7 @@ impl ImportTable {
             };
             if let Err(error) = self.table.check_row_width(row) {
                 reader.problems.push(error.to_string());
-            } else if row.is_total_row() || row.cells == self.table.header.cells {
+            } else if row.is_total_row() || self.is_repeated_header(row) {
                 let problem = format!(
                     "line {}: {} is a total or a repeated header; remove the line",
                     row.line,
@@ -279,7 +324,7 @@ impl ImportTable {
 struct RowReader<'a> {
     table: &'a ImportTable,
     /// For each of [`AXES`].
-    lost_sign_ranges: &'a [Option<RangeInclusive<f64>>; 2],
+    lost_sign_ranges: &'a [Vec<RangeInclusive<f64>>; 2],
     row: &'a Row,
     problems: Vec<String>,
 }
@@ -293,7 +338,7 @@ impl<'a> RowReader<'a> {
     }
 
     fn report(&mut self, field: Field, message: String) {
-        let column_name = self.table.table.header.get_cell(self.table.columns[&field]);
+        let column_name = self.table.get_column_name(field);
         self.problems.push(format!(
             "line {}, column {column_name:?}: {message}",
             self.row.line
@@ -366,12 +411,12 @@ impl<'a> RowReader<'a> {
     fn parse_coordinates(&mut self) -> Option<Coordinates> {
         let [latitude, longitude] = [0, 1].map(|axis_index| {
             let (field, axis) = AXES[axis_index];
-            let lost_sign_range = &self.lost_sign_ranges[axis_index];
+            let lost_sign_ranges = &self.lost_sign_ranges[axis_index];
             self.parse(field, |text| {
                 let degrees = parse_degrees(text, axis)?;
                 let has_sign = text.starts_with('+') || text.starts_with(char::is_alphabetic) || text.ends_with(char::is_alphabetic);
-                if !has_sign && lost_sign_range.as_ref().is_some_and(|range| range.contains(&degrees)) {
-                    return Err(format!("{text:?} seems to have lost its minus sign, which most rows have; add it, or add N or E to confirm the value"));
+                if !has_sign && lost_sign_ranges.iter().any(|range| range.contains(&degrees)) {
+                    return Err(format!("{text:?} seems to have lost its minus sign, which most rows or stations have; add it, or add N or E to confirm the value"));
                 }
                 Ok(degrees)
             })
@@ -390,7 +435,11 @@ impl<'a> RowReader<'a> {
     }
 
     fn parse_variables(&mut self, defaults: &[Variable]) -> Vec<Variable> {
-        let names = split_list(self.get_text(Field::Variables));
+        let lists = split_variables(self.get_text(Field::Variables), self.get_text(Field::Units));
+        let Ok([names, units]) = lists.map_err(|message| self.report(Field::Variables, message))
+        else {
+            return Vec::new();
+        };
         let mut variables = match names.is_empty() {
             true => defaults.to_vec(),
             false => names
@@ -407,7 +456,6 @@ impl<'a> RowReader<'a> {
             self.report(Field::Variables, message);
             return variables;
         }
-        let units = split_list(self.get_text(Field::Units));
         if units.is_empty() {
             return variables;
         }

@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 
 use pastnet_table::is_invisible;
 
+use crate::time::parse_duration_ms;
+
 /// The axis of a coordinate.
 #[derive(Clone, Copy)]
 pub enum Axis {
@@ -113,6 +115,39 @@ pub fn parse_reliability(text: &str) -> Result<f64, String> {
     fraction.filter(|fraction| (0.0..=1.0).contains(fraction)).ok_or_else(|| {
         format!("{text:?} is not a reliability; expected high, medium, low, a percentage such as 95%, or a fraction such as 0.95")
     })
+}
+
+/// Splits a column name such as `Sample period (min)` into its stem and its unit of time.
+pub fn split_time_unit(name: &str) -> Option<(&str, &str)> {
+    let is_separator = |character: char| !character.is_alphanumeric();
+    let (stem, unit) = name
+        .trim_end_matches(is_separator)
+        .rsplit_once(is_separator)?;
+    let is_time_unit = parse_duration_ms(&format!("1{}", unit.to_lowercase())).is_ok();
+    is_time_unit.then_some((stem, unit))
+}
+
+/// Parses a sample period. A bare number has the unit that `column_name` ends with.
+pub fn parse_sample_period(text: &str, column_name: &str) -> Result<u64, String> {
+    let unit = split_time_unit(column_name).filter(|_| !text.contains(char::is_alphabetic));
+    let duration = format!("{text}{}", unit.map_or("", |(_, unit)| unit).to_lowercase());
+    let period_ms = parse_duration_ms(&duration).map_err(|error| format!("{text:?}: {error}"))?;
+    crate::spec::check_sample_period(period_ms).map(|()| period_ms)
+}
+
+/// Splits the cells of a row's variables and units. A comma separates them only if both cells have
+/// as many, because it also occurs in names such as `Discharge, daily mean`.
+pub fn split_variables<'a>(names: &'a str, units: &'a str) -> Result<[Vec<&'a str>; 2], String> {
+    if !names.contains(',') || names.contains([';', '|']) {
+        return Ok([names.trim_end_matches(';'), units].map(split_list));
+    }
+    match [names, units].map(|text| Vec::from_iter(text.split(',').map(str::trim))) {
+        lists if lists[0].len() == lists[1].len() => Ok(lists),
+        _ if units.is_empty() => Err(format!(
+            "{names:?} could be one variable or several; separate them with ; or end a single one with ;"
+        )),
+        _ => Ok([names, units].map(split_list)),
+    }
 }
 
 /// Splits a list at semicolons and vertical bars. An empty cell is an empty list.

@@ -1,16 +1,18 @@
 //! The load balance, the availability and the capture probabilities of a plan.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use pastnet_evidence::Registry;
 use pastnet_protocol::{CellId, Quorum};
+use pastnet_table::abbreviate;
 
 use super::availability::compute_no_quorum_probability;
 use super::capture::compute_capture_probability;
 use super::cells::{Candidate, DEFAULT_RELIABILITY, MIN_NOTARY_RELIABILITY};
 use super::{MAX_CELLS_PER_RELAY, Topology};
 use crate::coverage::Coverage;
+use crate::time::format_duration;
 
 const CAPTURED_PERCENTAGES: [usize; 5] = [1, 2, 5, 10, 20];
 
@@ -30,6 +32,8 @@ pub struct PlanReport {
     pub quorum: Quorum,
     pub station_count: usize,
     pub sensor_count: usize,
+    /// The number of sensors in service by their sample period in milliseconds.
+    pub sample_period_counts: BTreeMap<u64, usize>,
     /// Expected readings per second, by cell.
     pub cell_loads: Vec<f64>,
     pub max_cells_per_relay: usize,
@@ -83,7 +87,16 @@ impl PlanReport {
                 .count()
                 < quorum.size()
         };
+        let mut sample_period_counts = BTreeMap::new();
+        for (_, sensor) in
+            (registry.list_sensors()).filter(|(id, _)| !registry.is_sensor_retired(*id))
+        {
+            *sample_period_counts
+                .entry(sensor.sample_period_ms)
+                .or_default() += 1;
+        }
         Self {
+            sample_period_counts,
             no_quorum_probabilities: (reliabilities.iter())
                 .map(|members| compute_no_quorum_probability(members, quorum.size()))
                 .collect(),
@@ -140,6 +153,15 @@ impl fmt::Display for PlanReport {
             self.quorum.size()
         )?;
         writeln!(formatter, "sensors           {}", self.sensor_count)?;
+        let periods = Vec::from_iter(
+            (self.sample_period_counts.iter())
+                .map(|(period_ms, count)| format!("{} ({count})", format_duration(*period_ms))),
+        );
+        writeln!(
+            formatter,
+            "sample periods    {}; they cannot be amended",
+            abbreviate(&periods.join(", "))
+        )?;
         writeln!(
             formatter,
             "readings/s        {total_load:.1} ({min_load:.1} to {max_load:.1} per cell)"

@@ -154,15 +154,16 @@ fn read_sensors_file(
         Some(name) => row.contains_name(name),
         None => TableKind::Sensors.is_header(row, &ColumnNames::new()),
     };
-    let is_bare_id = |row: &Row| registry.find_sensor(row.get_cell(0)).is_some();
-    let mut table = Table::read(path, |row| is_header(row) || is_bare_id(row)).context(
+    let is_sensor = |name: &str| registry.find_sensor(name).is_some();
+    let table = Table::read_list(path, is_header, is_sensor).context(
         "cannot read a column of sensor ids (see --id-column) or one sensor id per line",
     )?;
     let id_column = if is_header(&table.header) {
         // In a list of incidents, `id` numbers the rows and `sensor` names the sensors.
-        let sensor_column = table.find_column("sensor").ok().filter(|&index| {
-            (table.rows.iter()).any(|row| registry.find_sensor(row.get_cell(index)).is_some())
-        });
+        let sensor_column = table
+            .find_column("sensor")
+            .ok()
+            .filter(|&index| (table.rows.iter()).any(|row| is_sensor(row.get_cell(index))));
         match (&arguments.id_column, sensor_column) {
             (Some(name), _) => table.find_column(name)?,
             (None, Some(index)) => index,
@@ -170,16 +171,6 @@ fn read_sensors_file(
                 .context("no column of sensor ids was recognized; name it with --id-column")?,
         }
     } else {
-        // Without a header, the rows before the first known id are comments or misspelled ids.
-        table
-            .preamble
-            .retain(|row| !row.get_cell(0).starts_with("# "));
-        table.rows = [
-            &table.preamble[..],
-            std::slice::from_ref(&table.header),
-            &table.rows,
-        ]
-        .concat();
         0
     };
     let at_column = arguments

@@ -1,6 +1,7 @@
 //! `pastnet replay`.
 
 use std::collections::BTreeMap;
+use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ use pastnet_protocol::Decimal;
 use pastnet_table::abbreviate;
 
 use crate::arguments::{DeploymentArgument, parse_duration};
+use crate::confirmation::require_confirmation;
 use crate::connection::Connection;
 use crate::replay_workload::{Replay, ReplaySource};
 
@@ -26,7 +28,7 @@ Examples:
   pastnet replay logger.dat --sensor sensor-1 --column 'TerosB(1,1)'
 
 Readings carry the present time: the file's own timestamps can never be verified. Blank cells,
-NAN, NULL, -9999, -999999 and codes such as Ice become missing values. So do -999, 7999 and
+NAN, NULL, -9999, -999999, 998877 and codes such as Ice become missing values. So do -999, 7999 and
 other common codes, unless another value of the column is within 10% of them.";
 
 /// Feed one column of a logger file (CSV, USGS RDB, Campbell TOA5, HOBO) through a simulated sensor
@@ -60,6 +62,9 @@ pub struct Arguments {
         allow_hyphen_values = true
     )]
     literal_values: Vec<String>,
+    /// Read only the rows with this value, such as parameter_code=00060; repeatable
+    #[arg(long = "where", value_name = "COLUMN=VALUE", value_parser = parse_row_filter)]
+    row_filters: Vec<(String, String)>,
     /// The sensor's variable that receives the values, if it has several; the others are missing
     #[arg(long, value_name = "NAME")]
     variable: Option<String>,
@@ -69,9 +74,17 @@ pub struct Arguments {
     /// Print the values, one per line, and send nothing
     #[arg(long)]
     dry_run: bool,
+    /// Do not ask on a terminal before adding to a sensor that has readings
+    #[arg(long)]
+    yes: bool,
     /// How long to wait for an ack, and afterwards for the verdicts
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     timeout: Duration,
+}
+
+fn parse_row_filter(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("expected COLUMN=VALUE")?;
+    Ok((name.trim().to_owned(), value.trim().to_owned()))
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
@@ -85,6 +98,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         decimal_separator,
         missing_values: arguments.missing_values.clone(),
         literal_values: arguments.literal_values.clone(),
+        row_filters: arguments.row_filters.clone(),
     };
     let column =
         LoggerColumn::read(&arguments.file, &arguments.column, &options).with_context(|| {
@@ -105,6 +119,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             "common missing-value codes are kept as measurements, because other values are near them: {}; \
              see --missing-value and --literal-value",
             describe_counts(&column.retained_code_counts)
+        );
+    }
+    if !column.outlier_counts.is_empty() {
+        tracing::warn!(
+            "values over 1,000 times the column's median are kept as measurements: {}; see --missing-value",
+            describe_counts(&column.outlier_counts)
         );
     }
     match arguments.sensor.as_deref().filter(|_| !arguments.dry_run) {
@@ -156,6 +176,17 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
         page.context("nothing was replayed; are the stations running (`pastnet up`)?")?;
     }
     let mut fleet = Fleet::open(&connection.deployment, &registry, Some(&[sensor]))?;
+    let reading_count = fleet
+        .get_sensor(sensor)
+        .map_or(0, |state| state.next_index());
+    if reading_count > 0 {
+        tracing::warn!(
+            "{sensor_name} has already taken {reading_count} readings; the file's {} values will follow them, \
+             dated now, and cannot be removed",
+            column.values.len()
+        );
+        require_confirmation("Add them?", arguments.yes || !stdin().is_terminal())?;
+    }
     let started_at = Instant::now();
     let row_count = column.values.len();
     let replay = Replay {

@@ -1,0 +1,79 @@
+//! Selects one series from a file in long format, whose value column interleaves several.
+
+use std::collections::HashSet;
+
+use pastnet_table::{Row, Table, abbreviate, normalize_name};
+
+use crate::LoggerFileError;
+use crate::rows::is_time;
+
+/// The normalized names of columns that say what a row measures, or where.
+const SERIES_COLUMN_NAMES: [&str; 16] = [
+    "characteristicname",
+    "monitoringlocationid",
+    "monitoringlocationidentifier",
+    "parameter",
+    "parametercode",
+    "parmcd",
+    "site",
+    "siteid",
+    "siteno",
+    "station",
+    "stationid",
+    "timeseriesid",
+    "unit",
+    "unitofmeasure",
+    "units",
+    "variable",
+];
+
+/// Returns the `rows` that match all `filters`, unless they still hold several series.
+pub fn select_series<'a>(
+    table: &Table,
+    mut rows: Vec<&'a Row>,
+    value_index: usize,
+    filters: &[(String, String)],
+) -> Result<Vec<&'a Row>, LoggerFileError> {
+    for (name, value) in filters {
+        let column_index = table.find_column(name)?;
+        rows.retain(|row| row.get_cell(column_index) == value);
+        if rows.is_empty() {
+            return Err(LoggerFileError::NoMatchingRows {
+                name: name.clone(),
+                value: value.clone(),
+            });
+        }
+    }
+    let (time_indices, other_indices): (Vec<_>, Vec<_>) = (0..table.header.cells.len())
+        .filter(|&index| index != value_index)
+        .partition(|&index| is_time(rows[0].get_cell(index)));
+    let count_distinct = |indices: &[usize]| {
+        let get_cells =
+            |row: &&'a Row| Vec::from_iter(indices.iter().map(|&index| row.get_cell(index)));
+        rows.iter().map(get_cells).collect::<HashSet<_>>().len()
+    };
+    // A change of daylight saving time or an overlapping download repeats only few of the times.
+    let repeats_times =
+        !time_indices.is_empty() && count_distinct(&time_indices) * 3 <= rows.len() * 2;
+    for index in other_indices {
+        let name = table.header.get_cell(index);
+        let is_series_column = SERIES_COLUMN_NAMES.contains(&normalize_name(name).as_str())
+            || repeats_times
+                && count_distinct(&[index]) * 2 <= rows.len()
+                && count_distinct(&[&time_indices[..], &[index]].concat()) == rows.len();
+        if !is_series_column {
+            continue;
+        }
+        let mut cells =
+            (rows.iter().map(|row| row.get_cell(index))).filter(|cell| !cell.is_empty());
+        if let Some(first) = cells.next()
+            && let Some(second) = cells.find(|cell| *cell != first)
+        {
+            return Err(LoggerFileError::SeveralSeries {
+                name: abbreviate(name),
+                values: [first, second].map(abbreviate),
+            });
+        }
+    }
+    Ok(rows)
+}
