@@ -7,6 +7,7 @@ mod closed;
 mod cursors;
 mod quota;
 mod references;
+mod reputation;
 mod row;
 mod search;
 mod series;
@@ -95,6 +96,7 @@ pub(crate) struct CellState {
     secret: SlotSecret,
     counters: Counters,
     quotas: Quotas,
+    reputation: reputation::Reputation,
     series_count: usize,
     row_count: usize,
     /// Rows with a certificate and no seal.
@@ -133,6 +135,7 @@ impl Ledger {
             secret,
             counters: Counters::default(),
             quotas: Quotas::default(),
+            reputation: Default::default(),
             series_count: 0,
             row_count: 0,
             certified_count: 0,
@@ -273,7 +276,7 @@ impl Ledger {
         monotonic_ms: u64,
         transit_ms: u64,
         limit: usize,
-    ) -> Vec<(IndexRange, u8)> {
+    ) -> Vec<(IndexRange, bool)> {
         repair::collect_repairs(
             &mut self.series,
             &mut self.state,
@@ -281,6 +284,11 @@ impl Ledger {
             transit_ms,
             limit,
         )
+    }
+
+    /// Returns the unpacked rows in `range`.
+    pub fn list_window_rows(&self, range: IndexRange) -> &[Row] {
+        (self.get_series(range.sensor)).map_or(&[], |series| repair::list_rows(series, range))
     }
 
     pub fn list_offers(&self, range: IndexRange) -> Vec<&Row> {
@@ -345,7 +353,7 @@ impl Ledger {
     }
 
     pub fn rebuild_leaves(&self, compact: &[u8], leaves: &mut ResolvedLeaves) -> Option<()> {
-        compact::rebuild_leaves(&self.series, self.rules(), compact, leaves)
+        compact::rebuild_leaves(&self.series, &self.state, compact, leaves)
     }
 
     /// Returns true if the slot may add another testimony.

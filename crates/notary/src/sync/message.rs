@@ -14,6 +14,7 @@ pub const CHUNK_BYTES: usize = 32 << 10;
 
 /// A truncated SHA-256 hash, by which two notaries find that they hold the same set.
 pub type Digest = [u8; 16];
+pub type Fingerprint = [u8; 2];
 
 /// A message between two slots about data that one of them may lack. Each `blocks` is the result
 /// of [`super::encode_blocks`], and each `objects` that of [`crate::packed::compress`].
@@ -40,10 +41,10 @@ pub enum SyncMessage<'a> {
         #[serde(with = "serde_bytes")]
         objects: &'a [u8],
     },
-    /// Asks for the candidates in some windows.
+    /// Asks for the candidates in some windows, except those with the given fingerprints.
     GetBlocks {
         token: u32,
-        ranges: Vec<IndexRange>,
+        ranges: Vec<(IndexRange, Vec<Fingerprint>)>,
     },
     /// Answers [`Self::GetBlocks`].
     Blocks {

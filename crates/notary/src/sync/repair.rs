@@ -1,7 +1,7 @@
 //! Fetches candidate blocks for the windows that fail.
 
 use super::blocks::{BlockWriter, Purpose, store_blocks};
-use super::message::SyncMessage;
+use super::message::{Fingerprint, SyncMessage, compute_digest};
 use super::requests::{Requests, list_slots};
 use crate::context::{Actions, Context};
 use crate::ledger::{IndexRange, Ledger};
@@ -10,6 +10,7 @@ use crate::store::Store;
 
 /// The most ranges in one request. A peer has one open request, so repair drains at its rate.
 const MAX_RANGES: usize = 1024;
+const MAX_FINGERPRINTS: usize = 32;
 
 pub struct Repairer {
     pub requests: Requests<()>,
@@ -45,13 +46,14 @@ impl Repairer {
             ledger.collect_repairs(context.now.monotonic_ms, context.get_transit_ms(), limit);
         self.request_count += usize::from(!repairs.is_empty());
         for (rank, slot) in idle_slots.into_iter().enumerate() {
-            let ranges: Vec<IndexRange> = (repairs.iter())
-                .filter_map(|(range, attempt_count)| {
-                    (rank == 0 || *attempt_count > 0).then_some(*range)
-                })
-                .collect();
-            if !ranges.is_empty() {
+            let mut ranges = (repairs.iter())
+                .filter_map(|(range, is_repeated)| (rank == 0 || *is_repeated).then_some(*range))
+                .peekable();
+            if ranges.peek().is_some() {
                 let token = self.requests.begin(context, slot, ());
+                let ranges = ranges
+                    .map(|range| (range, list_fingerprints(ledger, range, token)))
+                    .collect();
                 actions.send_sync(slot, SyncMessage::GetBlocks { token, ranges });
             }
         }
@@ -71,21 +73,37 @@ impl Repairer {
     }
 }
 
+/// Returns a short hash of `block`. A forger cannot match it for the `salt` of every request.
+fn compute_fingerprint(block: &Block<'_>, salt: u32) -> Fingerprint {
+    let [first, second, ..] = compute_digest(&(salt, block));
+    [first, second]
+}
+
+/// Returns the fingerprints of the blocks in `range`, which the peer then need not send.
+fn list_fingerprints(ledger: &Ledger, range: IndexRange, salt: u32) -> Vec<Fingerprint> {
+    let rows = ledger.list_window_rows(range).iter().take(MAX_FINGERPRINTS);
+    rows.map(|row| compute_fingerprint(&Block::from_row(range.sensor, row), salt))
+        .collect()
+}
+
 /// Answers [`SyncMessage::GetBlocks`].
 pub fn send_offers(
     ledger: &Ledger,
     actions: &mut Actions,
     (slot, token): (u8, u32),
-    ranges: &[IndexRange],
+    ranges: &[(IndexRange, Vec<Fingerprint>)],
 ) {
     let mut writer = BlockWriter::default();
-    for range in ranges
+    for (range, held) in ranges
         .iter()
         .take(2 * MAX_RANGES)
-        .filter(|range| range.is_one_window())
+        .filter(|(range, held)| range.is_one_window() && held.len() <= MAX_FINGERPRINTS)
     {
         for row in ledger.list_offers(*range) {
-            writer.push(Block::offer_row(range.sensor, row, ledger.rules()));
+            let block = Block::offer_row(range.sensor, row, ledger.rules());
+            if !held.contains(&compute_fingerprint(&block, token)) {
+                writer.push(block);
+            }
         }
         if writer.is_full() {
             break;

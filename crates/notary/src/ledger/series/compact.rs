@@ -11,7 +11,7 @@ use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 use super::Series;
 use super::prefetch::{RowAccess, prefetch_ahead};
 use super::resolved::{Entry, MAX_TESTIMONY_READINGS, ResolvedLeaves};
-use crate::ledger::Rules;
+use crate::ledger::CellState;
 use crate::ledger::row::{Row, flag};
 
 struct Run {
@@ -130,7 +130,7 @@ pub fn unpack_compact_leaves(table: &mut [Series], compact: &[u8]) {
 /// returns `None` if a reading is missing. The caller checks the result against the signed root.
 pub fn rebuild_leaves(
     table: &[Series],
-    rules: &Rules,
+    state: &CellState,
     compact: &[u8],
     leaves: &mut ResolvedLeaves,
 ) -> Option<()> {
@@ -147,7 +147,7 @@ pub fn rebuild_leaves(
             let first_index = run.first_index as u32;
             row_offset = series.find_row_offset_near(first_index, row_offset);
             for index in first_index..first_index + run.count as u32 {
-                let (chosen, end) = find_likeliest_row(rules, &series.rows, row_offset, index)?;
+                let (chosen, end) = find_likeliest_row(state, &series.rows, row_offset, index)?;
                 let received_s =
                     ((series.rows[chosen].timestamp_ms / 1000) as i64).checked_add(run.delay_s)?;
                 let received_s = u32::try_from(received_s)
@@ -171,7 +171,7 @@ pub fn rebuild_leaves(
 /// and the offset after them.
 #[inline]
 fn find_likeliest_row(
-    rules: &Rules,
+    state: &CellState,
     rows: &[Row],
     start: usize,
     index: u32,
@@ -188,9 +188,10 @@ fn find_likeliest_row(
     let readings = (start..end).filter(|row_offset| !rows[*row_offset].has(flag::VARIANT));
     Some((
         readings.max_by_key(|row_offset| {
+            let row = &rows[*row_offset];
             (
-                rules.is_binding(&rows[*row_offset]),
-                rows[*row_offset].attested.len(),
+                state.rules.is_binding(row),
+                state.reputation.get_support(row),
             )
         })?,
         end,

@@ -11,6 +11,22 @@ use crate::ledger::{CellState, Rules};
 const NEXT_BLOCK_GRACE_MS: u64 = 2000;
 /// The longest interval between repair requests for one window.
 const MAX_REPAIR_INTERVAL_MS: u64 = 3_600_000;
+/// A window with [`Progress::Unsupported`] waits this many times as long as for one more block.
+const UNSUPPORTED_DELAY_FACTOR: u64 = 8;
+/// A candidate further beyond a window does not show that the sensor has passed it. Otherwise one
+/// forged block would make every window overdue until the sensor reaches its index.
+const MAX_LOOKAHEAD_INDICES: u32 = 16;
+
+/// What the rows say about a window without a vouch.
+#[derive(Clone, Copy, PartialEq)]
+enum Progress {
+    /// The sensor has sent a block that is missing here.
+    Overdue,
+    /// The window lacks only blocks that the sensor has apparently not sent yet.
+    Ongoing,
+    /// Only suspected slots claim that the sensor has reached the window.
+    Unsupported,
+}
 
 /// Indices of one sensor, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,17 +45,17 @@ impl IndexRange {
     }
 }
 
-/// Returns about `limit` ranges whose repair is due, each with its count of earlier attempts,
-/// and backs them off. Also drops the
-/// windows that certificates have settled, and requeues those that wait for the clock.
-/// `transit_ms` is how long a block may be in flight.
+/// Returns about `limit` windows whose repair is due, each with whether every peer is to be asked,
+/// and backs them off. Also drops the windows that certificates have settled, and requeues those
+/// that wait for the clock. `transit_ms` is how long a block may be in flight.
 pub fn collect_repairs(
     table: &mut [Series],
     state: &mut CellState,
     monotonic_ms: u64,
     transit_ms: u64,
     limit: usize,
-) -> Vec<(IndexRange, u8)> {
+) -> Vec<(IndexRange, bool)> {
+    (state.reputation).update_suspects(monotonic_ms, state.rules.quorum.k);
     let mut ranges = Vec::new();
     for series in table {
         let mut windows = std::mem::take(&mut series.open_windows);
@@ -58,16 +74,29 @@ pub fn collect_repairs(
             if window.is_changed || is_too_early || ranges.len() >= limit {
                 return true;
             }
-            let rows = series.get_rows(window.first_index, window.last_index);
-            if is_settled(rows, &state.rules) {
+            if is_settled(
+                series.get_rows(window.first_index, window.last_index),
+                &state.rules,
+            ) {
                 return false;
             }
-            let unsent_index = find_unsent_tail(series, window, rows);
-            window.has_unsent_tail = unsent_index.is_some();
-            let delay_ms = unsent_index.map_or(transit_ms, |_| tail_delay_ms);
-            if idle_ms >= (delay_ms << window.repair_count.min(16)).min(MAX_REPAIR_INTERVAL_MS) {
-                let suspects = list_suspect_ranges(series.sensor, window, rows).into_iter();
-                ranges.extend(suspects.map(|range| (range, window.repair_count)));
+            let progress = find_progress(series, state, window);
+            window.has_unsent_tail = progress != Progress::Overdue;
+            let delay_ms = match progress {
+                Progress::Overdue => transit_ms << window.repair_count.min(16),
+                Progress::Ongoing => tail_delay_ms << window.repair_count.min(16),
+                Progress::Unsupported => {
+                    (UNSUPPORTED_DELAY_FACTOR * tail_delay_ms) << (2 * window.repair_count.min(8))
+                }
+            };
+            if idle_ms >= delay_ms.min(MAX_REPAIR_INTERVAL_MS) {
+                let range = IndexRange {
+                    sensor: series.sensor,
+                    first_index: window.first_index,
+                    last_index: window.last_index,
+                };
+                let is_repeated = window.repair_count > 0 && progress != Progress::Unsupported;
+                ranges.push((range, is_repeated));
                 window.updated_ms = monotonic_ms;
                 window.repair_count = window.repair_count.saturating_add(1);
             }
@@ -81,14 +110,15 @@ pub fn collect_repairs(
     ranges
 }
 
+pub fn list_rows(series: &Series, range: IndexRange) -> &[Row] {
+    series.get_rows(range.first_index, range.last_index)
+}
+
 /// Returns the rows in `range` that came from an origin or are vouched for, certified or
 /// sealed. Passing on what other peers offered would multiply their forged blocks.
 pub fn list_offers<'a>(series: &'a Series, rules: &Rules, range: IndexRange) -> Vec<&'a Row> {
     let mut offers = Vec::new();
-    for index_rows in series
-        .get_rows(range.first_index, range.last_index)
-        .chunk_by(|left, right| left.index == right.index)
-    {
+    for index_rows in list_rows(series, range).chunk_by(|left, right| left.index == right.index) {
         let binding = index_rows.iter().find(|row| rules.is_binding(row));
         let start = offers.len();
         offers.extend(index_rows.iter().filter(|row| {
@@ -143,46 +173,27 @@ pub fn list_gaps(series: &Series, limit: usize) -> Vec<(u32, u32)> {
     gaps.split_off(gaps.len().saturating_sub(limit))
 }
 
-/// Returns the parts of `window` that have no row, or its last index if that lacks only the witnesses.
-/// Otherwise any of its `rows` may be forged, and the result is the whole window.
-fn list_suspect_ranges(sensor: SensorId, window: &OpenWindow, rows: &[Row]) -> Vec<IndexRange> {
-    let is_missing = |index: &u32| {
-        let needs_witnesses = *index == window.last_index;
-        !(rows.iter())
-            .any(|row| row.index == *index && (!needs_witnesses || row.witnesses().is_some()))
-    };
-    let missing: Vec<u32> = (window.first_index..=window.last_index)
-        .filter(is_missing)
-        .collect();
-    let create_range = |first_index, last_index| IndexRange {
-        sensor,
-        first_index,
-        last_index,
-    };
-    if missing.is_empty() {
-        return vec![create_range(window.first_index, window.last_index)];
-    }
-    (missing.chunk_by(|left, right| left + 1 == *right))
-        .map(|run| create_range(run[0], run[run.len() - 1]))
-        .collect()
-}
-
 /// Returns true if every index in `rows` has a certified or sealed reading.
 fn is_settled(rows: &[Row], rules: &Rules) -> bool {
     rows.chunk_by(|left, right| left.index == right.index)
         .all(|index_rows| index_rows.iter().any(|row| row.is_settled(rules.quorum)))
 }
 
-/// Returns the first missing index if the window lacks only blocks that the sensor has apparently not sent yet.
-fn find_unsent_tail(series: &Series, window: &OpenWindow, rows: &[Row]) -> Option<u32> {
-    let last = series
-        .rows
-        .last()
-        .filter(|last| last.index < window.last_index)?;
-    let is_contiguous = rows.len() == (last.index.checked_sub(window.first_index)? + 1) as usize
-        && rows
-            .iter()
-            .zip(window.first_index..)
-            .all(|(row, index)| row.index == index);
-    is_contiguous.then_some(last.index + 1)
+/// Estimates how far the sensor has got, from the rows that an unsuspected slot supports.
+fn find_progress(series: &Series, state: &CellState, window: &OpenWindow) -> Progress {
+    let end_index = window.last_index.saturating_add(MAX_LOOKAHEAD_INDICES);
+    let rows = series.get_rows(window.first_index, end_index);
+    let is_sent = |row: &&Row| state.rules.is_binding(row) || state.reputation.is_supported(row);
+    if series.last_binding_index > window.last_index {
+        return Progress::Overdue;
+    }
+    let Some(sent_index) = rows.iter().rfind(is_sent).map(|row| row.index) else {
+        return Progress::Unsupported;
+    };
+    let has_hole = (window.first_index..sent_index.min(window.last_index))
+        .any(|index| series.get_rows(index, index).is_empty());
+    match has_hole || sent_index >= window.last_index {
+        true => Progress::Overdue,
+        false => Progress::Ongoing,
+    }
 }

@@ -477,3 +477,36 @@ fn window_that_overlaps_a_shorter_one_is_checked_with_its_own_tags() {
     deliver(&mut ledger, &blocks, blocks[2].timestamp_ms);
     assert_eq!(take_vouches(&mut ledger), [(1, 30), (2, 30), (3, 30)]);
 }
+
+#[test]
+fn junk_of_a_refuted_origin_causes_no_early_repair_and_loses_the_rebuild() {
+    let forge = |indices: std::ops::RangeInclusive<u32>| {
+        let samples = indices.map(|index| (index, START_MS, 9));
+        let mut blocks = create_window(&samples.collect::<Vec<_>>(), 6);
+        for block in &mut blocks {
+            let witnesses = vec![1; LAYOUT.get_witness_bytes(block.index)];
+            *block = Row::new(block.reading(), Some(&witnesses), block.source, 0);
+        }
+        blocks
+    };
+    let list_repairs = |ledger: &mut Ledger, monotonic_ms| {
+        let repairs = ledger.collect_repairs(monotonic_ms, 1000, 100).into_iter();
+        Vec::from_iter(repairs.map(|(range, asks_all)| (range.first_index, asks_all)))
+    };
+    let mut ledger = create_started_ledger();
+    ledger.series[0].sample_period_ms = PERIOD_MS;
+    assert_eq!(list_repairs(&mut ledger, 0), []);
+    deliver(&mut ledger, &forge(1..=9), START_MS);
+    deliver_promptly(&mut ledger, 1..=3);
+    let genuine = create_window(&[get_sample(4)], 1);
+    deliver(&mut ledger, &genuine, START_MS + 40_000);
+    assert_eq!(list_repairs(&mut ledger, 12_000), []);
+    assert_eq!(list_repairs(&mut ledger, 13_000), [(4, false)]);
+    assert_eq!(list_repairs(&mut ledger, 104_000), [(4, true), (7, false)]);
+
+    let leaf = encode_leaf(&genuine, (START_MS / 1000) as u32 + 40);
+    let compact = encode_compact_leaves(&[LeafRef::parse(&leaf).unwrap()]);
+    let mut leaves = ResolvedLeaves::default();
+    ledger.rebuild_leaves(&compact, &mut leaves).unwrap();
+    assert_eq!(iterate_items(leaves.as_bytes()).next(), Some(&leaf[..]));
+}

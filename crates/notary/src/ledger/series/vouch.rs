@@ -179,7 +179,12 @@ fn evaluate_window(
         series.raise_binding_bounds(index, timestamp_ms);
     }
     if has_alternatives {
-        detect_fork(series, state, range);
+        detect_fork(series, state, range.clone());
+        for row in series.rows[range].iter().filter(|_| !series.has_forked) {
+            if !row.has(flag::VARIANT) && !state.rules.is_binding(row) {
+                state.reputation.record_refutation(row);
+            }
+        }
     }
     Outcome::Closed
 }
