@@ -4,7 +4,7 @@
 //! integers `index delta`, `zigzag(timestamp delta of delta)`, `zigzag(received_s delta)` and
 //! `payload length`, and then the payload.
 
-use pastnet_protocol::bytes::{decode_zigzag, encode_zigzag};
+use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 use pastnet_protocol::{MAX_PAYLOAD_BYTES, ReadingRef, SensorId};
 
 use crate::{Error, Result};
@@ -18,6 +18,15 @@ pub const WITNESS_MISMATCH: u32 = 1;
 pub fn get_leaf_sensor(leaf: &[u8]) -> Option<SensorId> {
     leaf.first_chunk()
         .map(|bytes| SensorId(u32::from_be_bytes(*bytes)))
+}
+
+/// Iterates over the readings of `leaf`, each with its `received_s`, without validating their order.
+/// The iterator ends at a malformed entry.
+pub fn list_leaf_entries(leaf: &[u8]) -> LeafIterator<'_> {
+    LeafIterator {
+        remaining: leaf.get(size_of::<SensorId>()..).unwrap_or_default(),
+        predecessor: Predecessor::default(),
+    }
 }
 
 /// Returns whether `received_s` is a time, as opposed to one of the two markers.
@@ -156,14 +165,6 @@ impl<'a> LeafRef<'a> {
         Ok(leaf)
     }
 
-    /// Iterates over `bytes`, which [`Self::parse`] has accepted before.
-    pub(crate) fn iterate_validated(bytes: &'a [u8]) -> LeafIterator<'a> {
-        LeafIterator {
-            remaining: &bytes[size_of::<SensorId>()..],
-            predecessor: Predecessor::default(),
-        }
-    }
-
     /// Returns the sensor that took the readings.
     pub fn sensor(&self) -> SensorId {
         self.sensor
@@ -209,8 +210,11 @@ impl LeafIterator<'_> {
             self.remaining = remaining;
             return Some(fields.map(u64::from));
         }
-        let mut read_field = || read_varint(&mut self.remaining);
-        Some([read_field()?, read_field()?, read_field()?, read_field()?])
+        let mut reader = ByteReader::new(self.remaining);
+        let mut read_field = || reader.read_varint().ok();
+        let fields = [read_field()?, read_field()?, read_field()?, read_field()?];
+        self.remaining = reader.remaining();
+        Some(fields)
     }
 }
 
@@ -261,19 +265,4 @@ pub fn push_varint(output: &mut Vec<u8>, mut value: u64) {
         value >>= 7;
     }
     output.push(value as u8);
-}
-
-/// Reads a LEB128 integer, or returns `None` if it is truncated, too large or not minimal.
-#[inline]
-pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = *input.split_off_first()?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            let is_canonical = (byte != 0 || shift == 0) && (shift < 63 || byte == 1);
-            return is_canonical.then_some(value);
-        }
-    }
-    None
 }

@@ -3,6 +3,7 @@
 //!
 //! `docs/evidence-format.md` specifies the bytes.
 
+mod compression;
 mod error;
 mod evaluate;
 mod excerpt;
@@ -22,6 +23,7 @@ pub mod test_support;
 mod verdict;
 mod verified_excerpt;
 
+pub use compression::{compress, decompress};
 pub use error::{Error, Result};
 pub use evaluate::{
     Evaluation, Reading, SlotListing, UnstableReading, evaluate_sensor, reevaluate_sensor,
@@ -30,7 +32,7 @@ pub use excerpt::{Excerpt, Statement, StatementKind};
 pub use hash::{Hash, RootFingerprint};
 pub use leaf::{
     LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, get_leaf_sensor,
-    is_certified, push_varint,
+    is_certified, list_leaf_entries, push_varint,
 };
 pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
 pub use reader_store::ReaderStore;

@@ -36,7 +36,7 @@ impl VerifiedExcerpt {
 
     /// Iterates over the leaf's readings, each with its `received_s`.
     pub fn list_readings(&self) -> crate::LeafIterator<'_> {
-        LeafRef::iterate_validated(&self.excerpt.leaf)
+        crate::list_leaf_entries(&self.excerpt.leaf)
     }
 }
 

@@ -3,9 +3,7 @@
 use pastnet_evidence::push_varint;
 use pastnet_protocol::bytes::ByteReader;
 
-const MIN_COMPRESSED_BYTES: usize = 128;
-const COMPRESSION_LEVEL: i32 = 3;
-const MAX_DECOMPRESSED_BYTES: u64 = 4 << 20;
+const MAX_DECOMPRESSED_BYTES: usize = 4 << 20;
 
 /// Appends `item` to `list`, preceded by its length.
 pub fn push_item(list: &mut Vec<u8>, item: &[u8]) {
@@ -25,12 +23,10 @@ pub fn iterate_items(list: &[u8]) -> impl Iterator<Item = &[u8]> + Clone {
     })
 }
 
-/// Returns `bytes` for a slow link: nothing if they are empty, else 0 and the bytes, or 1 and a zstd frame.
+/// Returns `bytes` for a slow link: nothing if they are empty, else 0 and the bytes, or 1 and a DEFLATE stream.
 pub fn compress(bytes: &[u8]) -> Vec<u8> {
-    let frame = (bytes.len() >= MIN_COMPRESSED_BYTES)
-        .then(|| zstd::bulk::compress(bytes, COMPRESSION_LEVEL).ok());
-    match frame.flatten().filter(|frame| frame.len() < bytes.len()) {
-        Some(frame) => [&[1], &frame[..]].concat(),
+    match pastnet_evidence::compress(bytes) {
+        Some(stream) => [&[1], &stream[..]].concat(),
         None if bytes.is_empty() => Vec::new(),
         None => [&[0], bytes].concat(),
     }
@@ -41,11 +37,7 @@ pub fn decompress(bytes: &[u8]) -> Option<Vec<u8>> {
     match bytes {
         [] => Some(Vec::new()),
         [0, bytes @ ..] => Some(bytes.to_vec()),
-        [1, frame @ ..] => {
-            let size_bytes = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
-            (size_bytes <= MAX_DECOMPRESSED_BYTES)
-                .then(|| zstd::bulk::decompress(frame, size_bytes as usize).ok())?
-        }
+        [1, stream @ ..] => pastnet_evidence::decompress(stream, MAX_DECOMPRESSED_BYTES),
         _ => None,
     }
 }

@@ -3,54 +3,46 @@
 
 use std::collections::BTreeMap;
 
-use miniz_oxide::deflate::compress_to_vec;
-use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use pastnet_protocol::bytes::{decode_zigzag, encode_zigzag};
 use pastnet_protocol::{MAX_PAYLOAD_BYTES, ReadingRef, SensorId};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
-use super::{FORKED, MAX_MESSAGE_BYTES};
-use crate::leaf::read_varint;
-use crate::{Error, LeafRef, LeafWriter, Result, UNCERTIFIED, WITNESS_MISMATCH, push_varint};
+use super::columns::{
+    ColumnReader, ColumnWriter, CompressedColumn, MAX_EXPANDED_BYTES, decompress_columns,
+};
+use super::is_listed_time;
+use crate::{Error, LeafRef, LeafWriter, Result};
 
-/// The most bytes that the columns, and that the leaves, may expand to.
-const MAX_EXPANDED_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
 /// The memory that a decoded leaf or reading takes besides its bytes.
 const ITEM_OVERHEAD_BYTES: usize = 32;
-const MIN_COMPRESSED_BYTES: usize = 96;
-const COMPRESSION_LEVEL: u8 = 2;
-const MARKERS: [u32; 3] = [UNCERTIFIED, WITNESS_MISMATCH, FORKED];
 
-#[derive(Clone, Copy)]
-enum Column {
-    /// For each sensor, the difference from the previous id and the number of its readings.
-    Sensors,
-    Indices,
-    Timestamps,
-    PayloadLengths,
-    Payloads,
-    /// For each leaf, 0 if it is invalid, or else 1 plus the difference from the previous leaf's
-    /// sensor number.
-    LeafSensors,
-    /// For each leaf, the number of its entries, or of its bytes if it is invalid.
-    LeafLengths,
-    /// For each leaf, the difference between its first reading and that of the sensor's previous leaf.
-    LeafStarts,
-    /// For each further entry, the number of readings that it skips.
-    Gaps,
-    /// For each entry, a marker, or its delay as a difference from the predicted one.
-    Times,
-    InvalidLeaves,
-}
+/// For each sensor, the difference from the previous id and the number of its readings.
+const SENSORS: usize = 0;
+const INDICES: usize = 1;
+const TIMESTAMPS: usize = 2;
+const PAYLOAD_LENGTHS: usize = 3;
+const PAYLOADS: usize = 4;
+/// For each leaf, 0 if it is invalid, or else 1 plus the difference from the previous leaf's
+/// sensor number.
+const LEAF_SENSORS: usize = 5;
+/// For each leaf, the number of its entries, or of its bytes if it is invalid.
+const LEAF_LENGTHS: usize = 6;
+/// For each leaf, the difference between its first reading and that of the sensor's previous leaf.
+const LEAF_STARTS: usize = 7;
+/// For each further entry, the number of readings that it skips.
+const GAPS: usize = 8;
+/// For each entry, a marker, or its delay as a difference from the predicted one.
+const TIMES: usize = 9;
+const INVALID_LEAVES: usize = 10;
+const COLUMN_COUNT: usize = 11;
 
-const COLUMN_COUNT: usize = Column::InvalidLeaves as usize + 1;
+type Encoder = ColumnWriter<COLUMN_COUNT>;
+type Decoder<'a> = ColumnReader<'a, COLUMN_COUNT>;
 
 /// A sequence of leaves. Any byte string survives as a leaf, but only valid ones are shortened.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeafColumns {
-    /// Each column's plain size, and its bytes, which are DEFLATE if they are fewer.
-    columns: [(u32, ByteBuf); COLUMN_COUNT],
+    columns: [CompressedColumn; COLUMN_COUNT],
 }
 
 /// The distinct readings of one sensor, with the state from which its entries are predicted.
@@ -78,10 +70,12 @@ impl<'a> Table<'a> {
         self.get_timestamp_s(index) + self.delays_s[index].unwrap_or(delay_s)
     }
 
-    /// Records an entry of the reading at `index`, and returns its delay.
-    fn record_time(&mut self, index: usize, received_s: u32) -> i64 {
-        let delay_s = i64::from(received_s) - self.get_timestamp_s(index);
-        *self.delays_s[index].insert(delay_s)
+    /// Records an entry of the reading at `index`, and sets `delay_s` unless `received_s` is a marker.
+    fn record_time(&mut self, index: usize, received_s: u32, delay_s: &mut i64) {
+        if is_listed_time(received_s) {
+            *delay_s = i64::from(received_s) - self.get_timestamp_s(index);
+            self.delays_s[index] = Some(*delay_s);
+        }
     }
 
     fn get_timestamp_s(&self, index: usize) -> i64 {
@@ -119,29 +113,21 @@ impl ReadingPredictor {
     }
 }
 
-#[derive(Default)]
-struct Encoder([Vec<u8>; COLUMN_COUNT]);
-
 impl Encoder {
-    #[inline]
-    fn push_number(&mut self, column: Column, value: u64) {
-        push_varint(&mut self.0[column as usize], value);
-    }
-
     fn push_tables(&mut self, tables: &[Table<'_>]) {
         let (mut previous_id, mut predictor) = (0, ReadingPredictor::default());
         for table in tables {
-            self.push_number(Column::Sensors, (table.sensor.0 - previous_id).into());
-            self.push_number(Column::Sensors, table.readings.len() as u64);
+            self.push_number(SENSORS, (table.sensor.0 - previous_id).into());
+            self.push_number(SENSORS, table.readings.len() as u64);
             previous_id = table.sensor.0;
             for (number, &reading) in table.readings.iter().enumerate() {
                 let (index, timestamp_ms) = predictor.predict_reading(number == 0);
                 let index_error = reading.index.wrapping_sub(index) as i32;
-                self.push_number(Column::Indices, encode_zigzag(index_error.into()));
+                self.push_signed(INDICES, index_error.into());
                 let error_ms = reading.timestamp_ms.wrapping_sub(timestamp_ms) as i64;
-                self.push_number(Column::Timestamps, encode_zigzag(error_ms));
-                self.push_number(Column::PayloadLengths, reading.payload.len() as u64);
-                self.0[Column::Payloads as usize].extend_from_slice(reading.payload);
+                self.push_signed(TIMESTAMPS, error_ms);
+                self.push_number(PAYLOAD_LENGTHS, reading.payload.len() as u64);
+                self.push_bytes(PAYLOADS, reading.payload.iter().copied());
                 predictor.record_reading(number == 0, reading);
             }
         }
@@ -154,61 +140,37 @@ impl Encoder {
                 .filter(|index| table.readings.get(*index) == Some(&reading))
                 .unwrap_or_else(|| table.readings.partition_point(|other| *other < reading));
             match next_index.replace(index + 1) {
-                Some(expected) => self.push_number(Column::Gaps, (index - expected) as u64),
+                Some(expected) => self.push_number(GAPS, (index - expected) as u64),
                 None => {
                     let previous = std::mem::replace(&mut table.previous_start, index);
                     let difference = index as i64 - previous as i64;
-                    self.push_number(Column::LeafStarts, encode_zigzag(difference));
+                    self.push_signed(LEAF_STARTS, difference);
                 }
             }
-            let marker = MARKERS.iter().position(|marker| *marker == received_s);
-            let code = marker.map(|number| number as u64).unwrap_or_else(|| {
-                let error_s = i64::from(received_s) - table.predict_time(index, *delay_s);
-                *delay_s = table.record_time(index, received_s);
-                MARKERS.len() as u64 + encode_zigzag(error_s)
-            });
-            self.push_number(Column::Times, code);
+            self.push_time(TIMES, received_s, table.predict_time(index, *delay_s));
+            table.record_time(index, received_s, delay_s);
         }
     }
 }
 
-struct Decoder<'a> {
-    columns: [&'a [u8]; COLUMN_COUNT],
-    remaining_bytes: usize,
-}
-
 impl<'a> Decoder<'a> {
-    #[inline]
-    fn read_number(&mut self, column: Column) -> Option<u64> {
-        read_varint(&mut self.columns[column as usize])
-    }
-
-    fn read_bytes(&mut self, column: Column, length: u64) -> Option<&'a [u8]> {
-        self.columns[column as usize].split_off(..usize::try_from(length).ok()?)
-    }
-
-    fn charge_bytes(&mut self, size_bytes: usize) -> Option<()> {
-        self.remaining_bytes = self.remaining_bytes.checked_sub(size_bytes)?;
-        Some(())
-    }
-
     fn read_tables(&mut self) -> Option<Vec<Table<'a>>> {
         let (mut tables, mut id, mut predictor) = (Vec::new(), 0_u32, ReadingPredictor::default());
-        while !self.columns[Column::Sensors as usize].is_empty() {
-            id = id.checked_add(self.read_number(Column::Sensors)?.try_into().ok()?)?;
+        while !self.is_empty(SENSORS) {
+            id = id.checked_add(self.read_number(SENSORS)?)?;
             self.charge_bytes(size_of::<Table<'_>>())?;
             let mut readings = Vec::new();
-            for number in 0..self.read_number(Column::Sensors)? {
+            for number in 0..self.read_number::<u64>(SENSORS)? {
                 self.charge_bytes(ITEM_OVERHEAD_BYTES)?;
                 let (index, timestamp_ms) = predictor.predict_reading(number == 0);
-                let index_error = decode_zigzag(self.read_number(Column::Indices)?);
-                let error_ms = decode_zigzag(self.read_number(Column::Timestamps)?);
-                let length = (self.read_number(Column::PayloadLengths))
-                    .filter(|length| *length <= MAX_PAYLOAD_BYTES as u64)?;
+                let index_error = self.read_signed(INDICES)?;
+                let error_ms = self.read_signed(TIMESTAMPS)?;
+                let length = (self.read_number(PAYLOAD_LENGTHS))
+                    .filter(|length| *length <= MAX_PAYLOAD_BYTES)?;
                 let reading = ReadingRef {
                     index: index.wrapping_add_signed(index_error as i32),
                     timestamp_ms: timestamp_ms.wrapping_add_signed(error_ms),
-                    payload: self.read_bytes(Column::Payloads, length)?,
+                    payload: self.read_bytes(PAYLOADS, length)?,
                 };
                 predictor.record_reading(number == 0, reading);
                 readings.push(reading);
@@ -221,32 +183,21 @@ impl<'a> Decoder<'a> {
     fn read_entries(
         &mut self,
         table: &mut Table<'_>,
-        entry_count: u64,
+        entry_count: usize,
         delay_s: &mut i64,
     ) -> Option<Vec<u8>> {
         let (mut leaf, mut index) = (LeafWriter::with_buffer(table.sensor, Vec::new()), 0);
         for number in 0..entry_count {
             if number == 0 {
-                let difference = decode_zigzag(self.read_number(Column::LeafStarts)?);
+                let difference = self.read_signed(LEAF_STARTS)?;
                 index = (table.previous_start).checked_add_signed(difference.try_into().ok()?)?;
                 table.previous_start = index;
             } else {
-                index =
-                    (index + 1).checked_add(self.read_number(Column::Gaps)?.try_into().ok()?)?;
+                index = (index + 1).checked_add(self.read_number(GAPS)?)?;
             }
-            let (reading, code) = (
-                *table.readings.get(index)?,
-                self.read_number(Column::Times)?,
-            );
-            let received_s = match code.checked_sub(MARKERS.len() as u64) {
-                None => MARKERS[code as usize],
-                Some(error) => {
-                    let predicted_s = table.predict_time(index, *delay_s);
-                    let received_s = predicted_s.checked_add(decode_zigzag(error))?;
-                    *delay_s = table.record_time(index, received_s.try_into().ok()?);
-                    received_s as u32
-                }
-            };
+            let reading = *table.readings.get(index)?;
+            let received_s = self.read_time(TIMES, table.predict_time(index, *delay_s))?;
+            table.record_time(index, received_s, delay_s);
             let size_bytes = leaf.as_bytes().len();
             leaf.push(reading, received_s);
             self.charge_bytes(leaf.as_bytes().len() - size_bytes)?;
@@ -257,12 +208,12 @@ impl<'a> Decoder<'a> {
     fn read_leaves(&mut self) -> Option<Vec<Vec<u8>>> {
         let mut tables = self.read_tables()?;
         let (mut leaves, mut table_index, mut delay_s) = (Vec::new(), 0_usize, 0);
-        while !self.columns[Column::LeafSensors as usize].is_empty() {
+        while !self.is_empty(LEAF_SENSORS) {
             self.charge_bytes(ITEM_OVERHEAD_BYTES)?;
-            let length = self.read_number(Column::LeafLengths)?;
+            let length = self.read_number(LEAF_LENGTHS)?;
             leaves.push(
-                match self.read_number(Column::LeafSensors)?.checked_sub(1) {
-                    None => self.read_bytes(Column::InvalidLeaves, length)?.to_vec(),
+                match self.read_number::<u64>(LEAF_SENSORS)?.checked_sub(1) {
+                    None => self.read_bytes(INVALID_LEAVES, length)?.to_vec(),
                     Some(code) => {
                         let difference = decode_zigzag(code).try_into().ok()?;
                         table_index = table_index.checked_add_signed(difference)?;
@@ -301,49 +252,27 @@ impl LeafColumns {
                     let index = tables.partition_point(|table| table.sensor < leaf.sensor());
                     let difference =
                         index as i64 - std::mem::replace(&mut table_index, index) as i64;
-                    encoder.push_number(Column::LeafSensors, 1 + encode_zigzag(difference));
-                    encoder.push_number(Column::LeafLengths, leaf.len() as u64);
+                    encoder.push_number(LEAF_SENSORS, 1 + encode_zigzag(difference));
+                    encoder.push_number(LEAF_LENGTHS, leaf.len() as u64);
                     encoder.push_entries(&mut tables[index], leaf, &mut delay_s);
                 }
                 Err(bytes) => {
-                    encoder.push_number(Column::LeafSensors, 0);
-                    encoder.push_number(Column::LeafLengths, bytes.len() as u64);
-                    encoder.0[Column::InvalidLeaves as usize].extend_from_slice(bytes);
+                    encoder.push_number(LEAF_SENSORS, 0);
+                    encoder.push_number(LEAF_LENGTHS, bytes.len() as u64);
+                    encoder.push_bytes(INVALID_LEAVES, bytes.iter().copied());
                 }
             }
         }
-        let compress_column = |plain: Vec<u8>| {
-            let compressed = (plain.len() >= MIN_COMPRESSED_BYTES)
-                .then(|| compress_to_vec(&plain, COMPRESSION_LEVEL))
-                .filter(|compressed| compressed.len() < plain.len());
-            (plain.len() as u32, compressed.unwrap_or(plain).into())
-        };
         Self {
-            columns: encoder.0.map(compress_column),
+            columns: encoder.finish(),
         }
     }
 
     /// Returns the leaves, unvalidated. Fails if they or their columns exceed 64 MiB.
     pub fn decode(&self) -> Result<Vec<Vec<u8>>> {
-        let reject = |cause: &str| Error::malformed("leaf columns", cause);
-        let plain_bytes: u64 = self.columns.iter().map(|(size, _)| u64::from(*size)).sum();
-        if plain_bytes > MAX_EXPANDED_BYTES as u64 {
-            return Err(reject("the columns exceed 64 MiB"));
-        }
-        let decompress_column =
-            |(size_bytes, bytes): &(u32, ByteBuf)| match bytes.len() < *size_bytes as usize {
-                true => decompress_to_vec_with_limit(bytes, *size_bytes as usize),
-                false => Ok(bytes.to_vec()),
-            };
-        let columns: Vec<Vec<u8>> = (self.columns.iter().map(decompress_column))
-            .collect::<Result<_, _>>()
-            .map_err(|error| reject(&error.to_string()))?;
-        let mut decoder = Decoder {
-            columns: std::array::from_fn(|index| columns[index].as_slice()),
-            remaining_bytes: MAX_EXPANDED_BYTES,
-        };
-        (decoder.read_leaves()).ok_or_else(|| {
-            reject("a column is truncated or out of range, or the leaves exceed 64 MiB")
-        })
+        let cause = "a column is truncated or out of range, or the data exceed 64 MiB";
+        decompress_columns(&self.columns, MAX_EXPANDED_BYTES)
+            .and_then(|columns| Decoder::new(&columns, MAX_EXPANDED_BYTES).read_leaves())
+            .ok_or_else(|| Error::malformed("leaf columns", cause))
     }
 }

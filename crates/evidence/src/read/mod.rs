@@ -2,6 +2,7 @@
 //! by the transport. A message is a version byte followed by its postcard encoding.
 
 mod bundle;
+mod columns;
 mod excerpt_list;
 mod leaf_columns;
 mod statements;
