@@ -149,8 +149,6 @@ impl Fixture {
             ..Parameters::default()
         };
         let mut cell = TestCell::start(parameters);
-        // A short window keeps each input to few simulated seconds. It applies from `reset` on.
-        cell.tuning.batch_window_ms = 140;
         let messages = Rc::new(RefCell::new(Vec::new()));
         let recorded = messages.clone();
         cell.filter = Box::new(move |sender, receiver, message| {
@@ -187,8 +185,13 @@ impl Fixture {
         }
     }
 
-    fn reset(&mut self) {
+    /// A short batch window keeps an input to few simulated seconds.
+    fn reset(&mut self, has_short_window: bool) {
         let cell = &mut self.cell;
+        cell.tuning.batch_window_ms = match has_short_window {
+            true => 140,
+            false => pastnet_notary::Tuning::default().batch_window_ms,
+        };
         (cell.now_ms, cell.sensors) = (self.now_ms, self.sensors.clone());
         for (station, [keys, data]) in cell.stations.iter_mut().zip(&self.disks) {
             station.node = None;
@@ -458,7 +461,7 @@ thread_local! {
 
 fuzz_target!(|actions: Vec<(u8, Action)>| {
     FIXTURE.with_borrow_mut(|fixture| {
-        fixture.reset();
+        fixture.reset(actions.len() % 2 == 1);
         for (targets, action) in actions.iter().take(MAX_ACTIONS) {
             // The bitmap is inverted because zero is the most common byte of an input.
             fixture.perform_action(!targets, action);

@@ -106,6 +106,11 @@ class SensorHistory:
     window_length: int = 1
     declarations: list[Declaration] = field(default_factory=list)
     service_ends: list[Declaration] = field(default_factory=list)
+    # The names of the stations of the sensor's cell, if known.
+    stations: list[str] = field(default_factory=list)
+    # After a recovery of the cell, windows that began until then lack a quorum of notaries: the
+    # time of the first ack after a rekey.
+    rekeyed_ms: float = -math.inf
     # Intervals during which no origin, or no reader, could reach a quorum of the sensor's cell.
     ack_outages: list[tuple[int, int]] = field(default_factory=list)
     read_outages: list[tuple[int, int]] = field(default_factory=list)
@@ -136,6 +141,9 @@ class History:
     # Whether stations may be captured, and so may add uncertified copies of a reading.
     allows_copies: bool = False
     max_delivery_delay_ms: int = 7 * 86_400_000
+    witness_retention_ms: int = 180 * 86_400_000
+    k: int = 2
+    station_declarations: dict[str, list[Declaration]] = field(default_factory=dict)
 
 
 def read_events(path: Path, skipped_prefix: str = "\0") -> Iterator[Event]:
@@ -157,6 +165,8 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
     """Adds the sensor and operator events of one producer to `history`."""
     latest_readings: dict[tuple[str, int], Reading] = {}
     declarations: dict[str, Declaration] = {}
+    cells: list[list[str]] = []
+    rekeyed_sensors: set[str] = set()
     for event in events:
         kind, at_ms = event["event"], event["at_ms"]
         if kind in ("taken", "forged"):
@@ -170,7 +180,12 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
                 latest_readings[event["sensor"], event["index"]] = reading
         elif kind == "acked":
             reading = latest_readings[event["sensor"], event["index"]]
-            history.sensors[event["sensor"]].acked.setdefault(reading, at_ms)
+            sensor = history.sensors[event["sensor"]]
+            sensor.acked.setdefault(reading, at_ms)
+            if event["sensor"] in rekeyed_sensors:
+                sensor.rekeyed_ms = min(sensor.rekeyed_ms, at_ms)
+        elif kind == "rekeyed":
+            rekeyed_sensors.add(event["sensor"])
         elif kind == "stolen":
             sensor = history.sensors[event["sensor"]]
             sensor.theft = sensor.theft or (at_ms, event["last_sample_ms"])
@@ -181,6 +196,7 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
         elif kind == "sensor":
             sensor = history.sensors[event["sensor"]]
             sensor.window_length = event["window_length"]
+            sensor.stations = cells[event["cell"]]
             sensor.can_finish = not event["is_isolated"]
         elif kind == "destroyed":
             history.sensors[event["sensor"]].can_finish = False
@@ -197,6 +213,9 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
             if name := event["subject"].get("sensor"):
                 sensor = history.sensors[name]
                 (sensor.service_ends if record.stored_ms else sensor.declarations).append(record)
+            else:
+                station = event["subject"]["station"]
+                history.station_declarations.setdefault(station, []).append(record)
         elif kind == "activated":
             record = declarations[event["id"]]
             record.compromise_ms, record.stored_ms = event["end_ms"], event["stored_ms"]
@@ -205,8 +224,10 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
         elif kind == "summarized":
             for name, count in event["verified_counts"].items():
                 history.sensors[name].summarized_count = count
-        elif kind == "setup" and "max_delivery_delay_ms" in event:
-            history.max_delivery_delay_ms = event["max_delivery_delay_ms"]
+        elif kind == "setup":
+            cells = event.get("cells", [])
+            for key in event.keys() & {"max_delivery_delay_ms", "witness_retention_ms", "k"}:
+                setattr(history, key, event[key])
         elif kind == "declared":
             declarations[event["id"]].acknowledged_ms = at_ms
         elif kind == "withdrawing":
@@ -216,7 +237,10 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
         elif kind == "violation":
             history.failures.append((event["rule"], event["detail"]))
         elif kind == "recovered":
-            raise ValueError("a history with a cell recovery is not supported")
+            for name, sensor in history.sensors.items():
+                if sensor.stations == cells[event["cell"]]:
+                    sensor.rekeyed_ms = math.inf
+                    rekeyed_sensors.discard(name)
 
 
 def read_rows(path: Path, is_default_output: bool) -> Iterator[tuple[str, list[Row]]]:
@@ -330,8 +354,15 @@ def load_scenario_history(path: Path) -> History:
 
     history = History(defaultdict(SensorHistory), read_answers, [], allows_copies=True)
     load_events(read_events(path, '{"event":"query"'), history)
+    # A cell's declaration is acknowledged once a complete answer has it.
+    cell_declarations: dict[tuple[str, int], Declaration] = {}
     with path.open() as lines:
         for query in (json.loads(line) for line in lines if '"cell_declarations_ms"' in line):
             for at_ms in filter(None, query["cell_declarations_ms"]):
-                history.sensors[query["sensor"]].add_cell_declaration(at_ms)
+                record = Declaration(at_ms, query["at_ms"], is_by_cell=True)
+                if (query["sensor"], at_ms) not in cell_declarations:
+                    history.sensors[query["sensor"]].declarations.append(record)
+                record = cell_declarations.setdefault((query["sensor"], at_ms), record)
+                if query["is_complete"]:
+                    record.acknowledged_ms = min(record.acknowledged_ms, query["at_ms"])
     return history

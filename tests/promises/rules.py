@@ -84,6 +84,13 @@ class Checker:
         context = f"{answer.sensor} in {answer.source} ({answer.start_ms}..{answer.end_ms})"
         self.report.violations[rule].append(f"{context}: {detail}")
 
+    def is_cell_declared(self, answer: Answer, sensor: SensorHistory) -> bool:
+        """Returns whether `answer` may have seen more than `k` of the cell's stations declared."""
+        by_station = (self.history.station_declarations.get(name, []) for name in sensor.stations)
+        return self.history.k < sum(
+            any(record.is_possible(answer) for record in records) for records in by_station
+        )
+
     def check_answer(self, answer: Answer) -> None:
         sensor = self.history.sensors[answer.sensor]
         self.report.counts["complete answers" if answer.is_complete else "incomplete answers"] += 1
@@ -155,7 +162,8 @@ class Checker:
         The range of a query does not hide that a verified reading refutes an acked one.
         """
         records = [r for r in sensor.declarations + sensor.service_ends if r.is_possible(answer)]
-        if not all(record.is_certain(answer) for record in records):
+        is_uncertain = not all(record.is_certain(answer) for record in records)
+        if is_uncertain or self.is_cell_declared(answer, sensor):
             return
         verdicts = self.verdicts[answer.sensor, tuple(map(id, records))]
         # A certified row comes last, and so stands for the copies that differ in their clock error.
@@ -200,14 +208,23 @@ class Checker:
             self.add_violation("invention", answer, f"shown without a certificate: {row}")
 
     def check_unverifiable_row(self, answer: Answer, sensor: SensorHistory, row: Row) -> None:
-        """A genuine reading is unverifiable only without a clock, as a copy, or through a fork."""
+        """A genuine reading is unverifiable only for a cause that the history shows."""
         # A copy differs from the certified reading in its clock error or its skipped samples.
         is_copy = row.received_at_ms is None and any(
             other.reading == row.reading and other.received_at_ms for other in answer.rows
         )
         is_conflict = row.reason == "conflict" and (is_copy or is_forked(row.reading, sensor))
-        is_unclocked = row.reason == "clock_unknown" and row.clock_error_ms is None
-        if not is_conflict and not is_unclocked and row.reason not in ("late", "retired"):
+        expiry_ms = row.reading.timestamp_ms + self.history.witness_retention_ms
+        has_cause = {
+            "conflict": is_conflict,
+            "clock_unknown": row.clock_error_ms is None,
+            "expired": expiry_ms <= answer.end_ms + CLOCK_TOLERANCE_MS,
+            "notaries_compromised": self.is_cell_declared(answer, sensor),
+            # `check_deadlines` tests these.
+            "late": True,
+            "retired": True,
+        }
+        if not has_cause.get(row.reason):
             self.add_violation("soundness", answer, f"no cause for {row}")
 
     def check_shape(self, answer: Answer, sensor: SensorHistory) -> None:
@@ -319,6 +336,12 @@ class Checker:
             )
             stability_count += 1
             row = rows.get(reading)
+            if (
+                row
+                and row.reason == "notaries_compromised"
+                and self.is_cell_declared(answer, sensor)
+            ):
+                continue
             # A later declaration covers its receipt, which missing testimony may still lower.
             if (
                 row
@@ -333,7 +356,10 @@ class Checker:
             if (
                 row is None
                 or row.verdict not in ("verified", "tainted")
-                or (row.received_at_ms or math.inf) >= safe_ms
+                or (
+                    (row.received_at_ms or math.inf) >= safe_ms
+                    and not self.is_cell_declared(answer, sensor)
+                )
             ):
                 detail = f"{reading} was verified at {verified_ms}, received at {received_at_ms}"
                 self.add_violation("stability", answer, f"{detail}; now {row}")
@@ -365,12 +391,28 @@ class Checker:
                 is_near_loss = any(
                     abs(other - index) < sensor.window_length for other in lost_indices
                 )
+                is_near_loss = is_near_loss or self.has_unusable_window(reading, sensor)
                 if not is_delivered or not (reading in decided or is_near_loss):
                     self.add_violation("liveness", answer, f"{reading} is pending or unacked")
                 elif reading in decided:
                     self.report.counts["evicted and delivered"] += 1
                 else:
                     self.report.counts["lost" if reading in lost else "pending beside a loss"] += 1
+
+    def has_unusable_window(self, reading: Reading, sensor: SensorHistory) -> bool:
+        """Returns whether a window of `reading` began before the first reading or a rekey after a
+        recovery, or stayed open for the whole retention."""
+        times_ms = [
+            taken_ms
+            for other, taken_ms in sensor.taken.items()
+            if abs(other.sensor_index - reading.sensor_index) < sensor.window_length
+        ]
+        first_index = min(sensor.taken).sensor_index
+        return (
+            0 < first_index > reading.sensor_index - sensor.window_length + 1
+            or min(times_ms) <= sensor.rekeyed_ms
+            or max(times_ms) - min(times_ms) >= self.history.witness_retention_ms
+        )
 
     def check_sensor(self, name: str, sensor: SensorHistory) -> None:
         """Applies the rules that span all answers."""

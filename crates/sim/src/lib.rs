@@ -1,6 +1,7 @@
 //! Fault testing: scenarios, adversaries, a deterministic simulator and a history checker.
 
 pub mod checker;
+pub mod expected_failures;
 pub mod forgery;
 pub mod history;
 pub mod processes;

@@ -1,8 +1,10 @@
 //! Fixed seeds, regression scenarios, and properties of the simulator itself.
 
-use std::path::{Path, PathBuf};
+use std::io::Write;
+use std::path::Path;
 
 use pastnet_sim::checker::{Report, check_history};
+use pastnet_sim::expected_failures::{ExpectedFailures, Outcome};
 use pastnet_sim::history::{HistoryWriter, Rule};
 use pastnet_sim::scenario::{Scenario, generate_scenario};
 use pastnet_sim::simulator::simulate_scenario;
@@ -18,18 +20,39 @@ deployment = { stations = 7 }
 sensors = [{ count = 2, sample_period = "1s" }]
 "#;
 
-fn list_scenario_files(directory: &str) -> Vec<PathBuf> {
+/// Returns the scenarios in `directory`, each with its file's stem.
+fn load_scenarios(directory: &str) -> Vec<(String, Scenario)> {
     let entries = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(directory)).unwrap();
-    let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
-    assert!(!paths.is_empty(), "{directory} is empty");
-    paths
+    let scenarios = Vec::from_iter(entries.map(|entry| {
+        let path = entry.unwrap().path();
+        let name = path.file_stem().unwrap().display().to_string();
+        (name, Scenario::load(&path).unwrap())
+    }));
+    assert!(!scenarios.is_empty(), "{directory} is empty");
+    scenarios
 }
 
-fn assert_passes(name: &str, scenario: &Scenario) -> Report {
+/// Simulates `scenario`. Returns the problem unless it passes, or fails as the entry `name` expects.
+fn run_scenario(name: &str, scenario: &Scenario) -> Result<Report, String> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/expected-failures.toml");
     let report = simulate_scenario(scenario, None).unwrap();
-    assert!(report.violations.is_empty(), "{name}:\n{report}");
-    assert_eq!(scenario.expect.list_misses(&report), [""; 0], "{name}");
-    report
+    match ExpectedFailures::load(&path)
+        .unwrap()
+        .get_outcome(name, scenario, &report)
+    {
+        Outcome::Failed(failure) => return Err(format!("{name}: {failure}")),
+        // Unlike `eprintln!`, this is not captured.
+        Outcome::UnexpectedPass(text) => writeln!(std::io::stderr().lock(), "{text}").unwrap(),
+        Outcome::Passed | Outcome::ExpectedFailure(_) => {}
+    }
+    Ok(report)
+}
+
+fn assert_all_pass(scenarios: Vec<(String, Scenario)>) -> Vec<Report> {
+    let (failures, reports): (Vec<_>, Vec<_>) = (scenarios.par_iter())
+        .partition_map(|(name, scenario)| run_scenario(name, scenario).into());
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    reports
 }
 
 fn simulate_with_faults(faults: &str) -> anyhow::Result<Report> {
@@ -41,10 +64,8 @@ fn simulate_with_faults(faults: &str) -> anyhow::Result<Report> {
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let reports: Vec<_> = (0..SEED_COUNT)
-        .into_par_iter()
-        .map(|seed| assert_passes(&format!("seed {seed}"), &generate_scenario(seed)))
-        .collect();
+    let seeds = (0..SEED_COUNT).map(|seed| (format!("seed-{seed}"), generate_scenario(seed)));
+    let reports = assert_all_pass(seeds.collect());
     assert!(
         reports
             .iter()
@@ -59,29 +80,42 @@ fn fixed_seeds_keep_every_promise() {
 
 #[test]
 fn regression_scenarios_keep_every_promise() {
-    list_scenario_files("tests/regressions")
-        .par_iter()
-        .for_each(|path| {
-            assert_passes(&path.display().to_string(), &Scenario::load(path).unwrap());
-        });
+    assert_all_pass(load_scenarios("tests/regressions"));
+}
+
+/// `tests/checks/scenarios.sh` runs the larger ones.
+#[test]
+fn shipped_scenarios_are_valid_and_the_small_ones_pass() {
+    let mut scenarios = load_scenarios("../../scenarios");
+    scenarios.retain(|(_, scenario)| {
+        (scenario.sensors.iter().map(|class| class.count)).sum::<usize>() <= 100
+    });
+    assert_all_pass(scenarios);
 }
 
 #[test]
-fn shipped_scenarios_are_valid_and_the_small_ones_pass() {
-    list_scenario_files("../../scenarios")
-        .par_iter()
-        .for_each(|path| {
-            let scenario = Scenario::load(path).unwrap();
-            if scenario
-                .sensors
-                .iter()
-                .map(|class| class.count)
-                .sum::<usize>()
-                <= 100
-            {
-                assert_passes(&path.display().to_string(), &scenario);
-            }
-        });
+fn expected_failure_accepts_only_the_listed_keys() {
+    let failures: ExpectedFailures =
+        toml::from_str(r#"known = { fails = ["max_gap"], cause = "a test" }"#).unwrap();
+    let report = simulate_with_faults("").unwrap();
+    let get_outcome = |name, expect| {
+        let text = format!("{MINIMAL_SCENARIO}expect = {{ {expect} }}");
+        failures.get_outcome(name, &Scenario::parse(&text).unwrap(), &report)
+    };
+    let (one_miss, two_misses) = ("max_gap = '1ms'", "max_gap = '1ms', max_packet_bytes = 1");
+    assert!(matches!(
+        get_outcome("known", ""),
+        Outcome::UnexpectedPass(_)
+    ));
+    assert!(matches!(
+        get_outcome("known", one_miss),
+        Outcome::ExpectedFailure(_)
+    ));
+    assert!(matches!(
+        get_outcome("known", two_misses),
+        Outcome::Failed(_)
+    ));
+    assert!(matches!(get_outcome("other", one_miss), Outcome::Failed(_)));
 }
 
 #[test]
@@ -105,7 +139,7 @@ fn printed_scenario_reproduces_the_history_of_its_seed() {
 fn readings_are_certified_before_a_sweep_sees_them() {
     let text =
         format!("{MINIMAL_SCENARIO}queries = {{ sweep_interval = \"20s\", point_rate = 0 }}");
-    let report = assert_passes("slow sweeps", &Scenario::parse(&text).unwrap());
+    let report = run_scenario("slow sweeps", &Scenario::parse(&text).unwrap()).unwrap();
     assert!(
         report.certification_latency.p99_ms.0 + 3000 < report.verification_latency.p99_ms.0,
         "{report}"

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pastnet_notary::{Input, Now, Output, StationLogic};
+use pastnet_notary::{Input, Now, Output, StationLogic, Tuning};
 use pastnet_protocol::{FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, SensorId, StationId};
 
 use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT};
@@ -18,18 +18,29 @@ const UNREACHABLE: Input<'_> = Input::Unreachable {
 
 #[test]
 fn readings_for_a_dead_origin_are_acked_before_the_shortest_timeout() {
+    // The default window alone is longer than the shortest timeout.
+    assert_acked_despite_dead_origin(140, 1_000);
+}
+
+#[test]
+fn readings_for_a_dead_origin_are_acked_as_soon_after_the_default_window() {
+    let window_ms = Tuning::default().batch_window_ms;
+    assert_acked_despite_dead_origin(window_ms, 1_000 - 140 + window_ms);
+}
+
+/// The next samples, taken 600 ms after the origin dies, must be acked `timeout_ms` after its death.
+fn assert_acked_despite_dead_origin(batch_window_ms: u64, timeout_ms: u64) {
     // A sensor avoids a slot that its last three acks lack, so the station must die at the start of
     // its 3 s turn as the origin. Sensors sample at full seconds.
     for turn_index in 1..=STATION_COUNT as u64 {
         let mut cell = start_cell();
-        // The default window alone is longer than the shortest timeout.
-        cell.tuning.batch_window_ms = 140;
+        cell.tuning.batch_window_ms = batch_window_ms;
         (0..STATION_COUNT).for_each(|index| cell.restart(index));
         cell.deliver_outputs();
         cell.run_for(3_000 * turn_index + 2_400);
         cell.stations[usize::from(DEAD_STATION.0)].node = None;
         let expected_count = cell.acked_count + SENSOR_COUNT;
-        for _ in 0..10 {
+        for _ in 0..timeout_ms / 100 {
             cell.run_for(100);
             cell.handle_input(RELAY, UNREACHABLE);
             cell.deliver_outputs();

@@ -8,7 +8,8 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use clap::Parser;
-use pastnet_sim::checker::Report;
+use pastnet_sim::expected_failures::{ExpectedFailures, Outcome};
+use pastnet_sim::history::HistoryWriter;
 use pastnet_sim::scenario::{Scenario, generate_scenario};
 use pastnet_sim::simulator::{simulate_scenario, trace::VirtualTime};
 use tracing_subscriber::EnvFilter;
@@ -37,6 +38,12 @@ struct Arguments {
     /// Skip the seeds that replace no station and recover no cell
     #[arg(long)]
     only_replacements: bool,
+    /// Accept the failures that this file lists for `seed-N`
+    #[arg(long, value_name = "FILE", conflicts_with = "file")]
+    expected_failures: Option<PathBuf>,
+    /// Write the history to this file, as JSON Lines
+    #[arg(long, value_name = "FILE", conflicts_with = "count")]
+    history: Option<PathBuf>,
     /// Print the first scenario instead of running it
     #[arg(long)]
     print: bool,
@@ -80,6 +87,8 @@ fn main() -> Result<ExitCode> {
         print!("{}", create_scenario(arguments.seed).to_toml()?);
         return Ok(ExitCode::SUCCESS);
     }
+    let expected_failures = (arguments.expected_failures.as_deref())
+        .map_or(Ok(Default::default()), ExpectedFailures::load)?;
     let (totals, start) = (Totals::default(), Instant::now());
     let run_seeds = || {
         while totals.failed.load(Ordering::Relaxed) < arguments.max_failures {
@@ -91,7 +100,7 @@ fn main() -> Result<ExitCode> {
             let scenario = create_scenario(seed);
             let has_replacement = (scenario.faults.iter()).any(|fault| fault.kind.is_succession());
             if has_replacement || !arguments.only_replacements {
-                run_seed(seed, &scenario, arguments.count == 1, &totals);
+                run_seed(seed, &scenario, &arguments, &expected_failures, &totals);
             }
         }
     };
@@ -115,10 +124,19 @@ fn main() -> Result<ExitCode> {
     })
 }
 
-fn run_seed(seed: u64, scenario: &Scenario, prints_report: bool, totals: &Totals) {
-    let result = catch_unwind(|| simulate_scenario(scenario, None))
-        .unwrap_or_else(|_| Err(anyhow!("panic")));
-    let failure = match result {
+fn run_seed(
+    seed: u64,
+    scenario: &Scenario,
+    arguments: &Arguments,
+    expected_failures: &ExpectedFailures,
+    totals: &Totals,
+) {
+    let result = catch_unwind(|| {
+        let writer = arguments.history.as_deref().map(HistoryWriter::create);
+        simulate_scenario(scenario, writer.transpose()?)
+    })
+    .unwrap_or_else(|_| Err(anyhow!("panic")));
+    let outcome = match result {
         Ok(report) => {
             totals
                 .simulated_ms
@@ -129,26 +147,20 @@ fn run_seed(seed: u64, scenario: &Scenario, prints_report: bool, totals: &Totals
             totals
                 .queries
                 .fetch_add(report.queries.total, Ordering::Relaxed);
-            if prints_report {
+            if arguments.count == 1 {
                 println!("{report}");
             }
-            describe_first_violation(&report)
-                .or_else(|| scenario.expect.list_misses(&report).into_iter().next())
+            expected_failures.get_outcome(&format!("seed-{seed}"), scenario, &report)
         }
-        Err(error) => Some(format!("{error:#}")),
+        Err(error) => Outcome::Failed(format!("{error:#}")),
     };
     totals.finished.fetch_add(1, Ordering::Relaxed);
-    if let Some(failure) = failure {
-        totals.failed.fetch_add(1, Ordering::Relaxed);
-        println!("seed {seed}: {failure}");
+    match outcome {
+        Outcome::Passed => {}
+        Outcome::UnexpectedPass(text) | Outcome::ExpectedFailure(text) => println!("{text}"),
+        Outcome::Failed(failure) => {
+            totals.failed.fetch_add(1, Ordering::Relaxed);
+            println!("seed {seed}: {failure}");
+        }
     }
-}
-
-fn describe_first_violation(report: &Report) -> Option<String> {
-    let violation = report.violations.first()?;
-    let offset_s = violation.at_ms.saturating_sub(report.started_ms) as f64 / 1000.0;
-    Some(format!(
-        "{:?} at {offset_s:.3} s: {} {:?}",
-        violation.rule, violation.detail, report.violation_counts
-    ))
 }

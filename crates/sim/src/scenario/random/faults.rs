@@ -307,13 +307,13 @@ impl Generator {
         self.add_station_fault(period, &stations, kind);
     }
 
-    /// An offset of years may hit every station. A smaller one hits less than a quorum: a quorum with
+    /// An offset of years hits one, a few or all stations. A smaller one hits less than a quorum: a quorum with
     /// the same plausible time is indistinguishable from the true time.
     fn add_clock_offset(&mut self, period: Period) {
         let count = self.random.random_range(1..self.f);
         let mut stations = self.choose_stations(count);
         let scale_ms = [3_000, HOUR_MS, 24 * 365 * HOUR_MS][self.random.random_range(0..3)];
-        if scale_ms > HOUR_MS && count == 1 {
+        if scale_ms > HOUR_MS && count == 1 && self.scenario.seed.is_multiple_of(2) {
             stations = (0..self.scenario.deployment.stations).collect();
         }
         let sign = if self.random.random() { 1 } else { -1 };

@@ -104,9 +104,8 @@ fn load_cell(scenario: &mut Scenario, random: &mut ChaCha8Rng) {
         },
         queries: QueryLoad::default(),
         faults: vec![fault],
-        // The sweeps, which share the uplinks, see a verdict up to 10 s late.
         expect: Expectations {
-            min_timely_percent: Some(95.0),
+            min_timely_percent: Some(99.9),
             ..Expectations::default()
         },
         ..scenario.clone()

@@ -1,0 +1,10 @@
+#!/usr/bin/env bash
+# Simulates every scenario but those of the whole basin, and checks each history with both checkers.
+set -euo pipefail
+renice --priority 19 $$ > /dev/null
+source "$(dirname "$0")/../environment.sh"
+cd "$REPOSITORY"
+shopt -s extglob
+
+python3 tests/promises/scenarios.py --binary "$PASTNET" --jobs $((($(nproc) + 3) / 4)) \
+    scenarios/!(basin-*).toml crates/sim/tests/regressions/*.toml
