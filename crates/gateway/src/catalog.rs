@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pastnet_evidence::{Coordinates, Registry, Sensor};
+use pastnet_client::rows::list_descriptions;
+use pastnet_evidence::{Attributes, Coordinates, Registry, Sensor};
 use pastnet_protocol::SensorId;
 
 pub struct Catalog {
@@ -18,33 +19,35 @@ pub struct Catalog {
 
 pub struct Site {
     pub name: String,
-    /// In order of installation.
+    /// The devices that are or were at the site, in order of their arrival there.
     pub sensors: Vec<SensorId>,
-    /// Those of the latest device that has any.
+    /// The latest that a device had while it was at the site.
     pub coordinates: Option<Coordinates>,
 }
 
 impl Catalog {
     pub fn build(registry: Arc<Registry>) -> Self {
         let mut sensors: Vec<(SensorId, &Sensor)> = registry.list_sensors().collect();
-        sensors.sort_by_key(|(_, sensor)| sensor.installed_at_ms);
+        let mut descriptions = Vec::from_iter(sensors.iter().flat_map(|&(id, _)| {
+            list_descriptions(&registry, id).map(move |(range_ms, sensor)| {
+                (range_ms.start.max(sensor.installed_at_ms), id, sensor)
+            })
+        }));
+        descriptions.sort_by_key(|(from_ms, ..)| *from_ms);
         let mut sites = BTreeMap::new();
         let mut variables = BTreeSet::new();
-        for (id, sensor) in &sensors {
+        for (_, id, sensor) in descriptions {
             let create_site = || Site {
                 name: sensor.site.clone(),
                 sensors: Vec::new(),
                 coordinates: None,
             };
             let site = sites.entry(&sensor.site).or_insert_with(create_site);
-            site.sensors.push(*id);
+            if !site.sensors.contains(&id) {
+                site.sensors.push(id);
+            }
             site.coordinates = sensor.coordinates.or(site.coordinates);
-            let versions = registry.list_sensor_versions(*id);
-            variables.extend(
-                versions.flat_map(|(_, version)| {
-                    version.variables.iter().map(|variable| &variable.name)
-                }),
-            );
+            variables.extend(sensor.variables.iter().map(|variable| &variable.name));
         }
         sensors.sort_by_key(|(_, sensor)| &sensor.name);
         Self {
@@ -60,6 +63,19 @@ impl Catalog {
         self.registry
             .get_sensor(sensor)
             .expect("the catalog lists only defined sensors")
+    }
+
+    /// Returns, for each attribute name, the value that the latest device had when it was last at `site`.
+    pub fn collect_attributes(&self, site: &Site) -> Attributes {
+        let descriptions = site.sensors.iter().filter_map(|id| {
+            let descriptions = list_descriptions(&self.registry, *id);
+            descriptions
+                .filter(|(_, sensor)| sensor.site == site.name)
+                .last()
+        });
+        descriptions
+            .flat_map(|(_, sensor)| sensor.attributes.clone())
+            .collect()
     }
 
     /// Returns the index in `sites`.

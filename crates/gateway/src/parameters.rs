@@ -3,11 +3,13 @@
 use std::fmt::Display;
 use std::ops::Range;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use pastnet_deployment::time::{parse_duration_ms, parse_time_ms};
+use pastnet_client::rows::format_timestamp;
+use pastnet_deployment::time::{TypedTime, parse_time_ms};
 use pastnet_evidence::Verdict;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -18,6 +20,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
+use crate::state::Gateway;
 
 const CURSOR_VERSION: u8 = 1;
 
@@ -25,19 +28,32 @@ const CURSOR_VERSION: u8 = 1;
 #[derive(Clone, Debug, Default)]
 pub struct Parameters(pub Vec<(String, String)>);
 
-impl<S: Sync> FromRequestParts<S> for Parameters {
+impl FromRequestParts<Arc<Gateway>> for Parameters {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        Ok(Self(
-            form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes())
-                .into_owned()
-                .collect(),
-        ))
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> ApiResult<Self> {
+        let query = parts.uri.query().unwrap_or_default().as_bytes();
+        Self(form_urlencoded::parse(query).into_owned().collect())
+            .resolve_local_times(gateway.client.get_registry().get_time_zone())
     }
 }
 
 impl Parameters {
+    /// Converts a `from` or `to` without an offset, in the zone `time_zone` or else `default_zone`.
+    fn resolve_local_times(mut self, default_zone: Option<&str>) -> ApiResult<Self> {
+        let zone = (self.clone().take_all("time_zone").pop()).filter(|zone| !zone.is_empty());
+        for (name, text) in &mut self.0 {
+            if let ("from" | "to", Ok(time @ (TypedTime::Day(_) | TypedTime::Local(_)))) =
+                (name.as_str(), text.parse())
+            {
+                *text = (time.resolve_ms(zone.as_deref().or(default_zone)))
+                    .map(format_timestamp)
+                    .map_err(|error| ApiError::invalid(format!("{name} is invalid: {error}")))?;
+            }
+        }
+        Ok(self)
+    }
+
     /// Removes and returns all values of `name`.
     pub fn take_all(&mut self, name: &str) -> Vec<String> {
         self.0
@@ -158,18 +174,6 @@ impl FromStr for Time {
     }
 }
 
-/// A positive number of milliseconds.
-#[derive(Clone, Copy, Debug)]
-pub struct Interval(pub u64);
-
-impl FromStr for Interval {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        parse_duration_ms(text).map(Self)
-    }
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct PageSize(pub usize);
 
@@ -189,7 +193,7 @@ impl FromStr for PageSize {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct RangeParameters {
-    /// The start of the range, included: RFC 3339 with an offset, or `now`.
+    /// The start of the range, included: RFC 3339, a date or time in the deployment's zone, or `now`.
     #[param(value_type = Option<String>, example = "2027-01-07T00:00:00Z")]
     from: Option<Parsed<Time>>,
     /// The end of the range, excluded.

@@ -1,7 +1,11 @@
-//! Writes readings as rows, one per reading and variable, in CSV, JSON Lines or Parquet.
+//! Readings as rows, one per reading and variable: their series, their periods, their plots, and
+//! their CSV, JSON Lines and Parquet forms.
 
+mod buckets;
+mod interval;
 #[cfg(feature = "parquet")]
 mod parquet;
+mod series;
 mod text;
 mod timestamp;
 
@@ -12,6 +16,11 @@ use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::{Decimal, Payload, SensorId};
 
 use self::text::{Layout, TextEncoder};
+pub use buckets::{Buckets, Extent};
+pub use interval::Interval;
+pub use series::{
+    ChannelSpan, SeriesFilter, intersect_ranges, list_channel_spans, list_descriptions,
+};
 pub use text::escape_csv;
 pub use timestamp::format_timestamp;
 
@@ -67,11 +76,6 @@ pub struct ChannelLabels {
 }
 
 impl ChannelLabels {
-    /// Looks up the present labels.
-    pub fn new(registry: &Registry, sensor: SensorId, channel_index: usize) -> io::Result<Self> {
-        Self::at_time(registry, sensor, channel_index, u64::MAX)
-    }
-
     /// Looks up the labels of a reading with `timestamp_ms`. A channel that the registry does not list is named `channel_N`, counted
     /// from 1, so that no value is dropped.
     pub fn at_time(
@@ -124,8 +128,7 @@ enum Encoder<W: Write + Send> {
 /// Which rows a [`RowWriter`] writes, and how many it has seen.
 #[derive(Default)]
 struct RowFilter {
-    /// Empty for all.
-    variables: Vec<String>,
+    series: SeriesFilter,
     verdicts: Option<Vec<String>>,
     includes_omitted_rows: bool,
     row_count: u64,
@@ -168,9 +171,9 @@ impl<W: Write + Send> RowWriter<W> {
         self
     }
 
-    /// Restricts the rows to the variable called `name`, and those of earlier calls.
-    pub fn with_variable(mut self, name: impl Into<String>) -> Self {
-        self.filter.variables.push(name.into());
+    /// Restricts the rows to those that `series` selects.
+    pub fn with_series(mut self, series: SeriesFilter) -> Self {
+        self.filter.series = series;
         self
     }
 
@@ -249,7 +252,7 @@ impl RowFilter {
         sensor: SensorId,
         readings: &[Reading],
     ) -> io::Result<()> {
-        // `None` marks a channel that the variable filter excludes.
+        // `None` marks a channel that `series` excludes.
         let mut channels: Vec<Option<E::Labels>> = Vec::new();
         let version_starts = Vec::from_iter(
             registry
@@ -283,8 +286,7 @@ impl RowFilter {
                         channel_index,
                         reading.timestamp_ms,
                     )?;
-                    let is_selected =
-                        self.variables.is_empty() || self.variables.contains(&labels.variable);
+                    let is_selected = self.series.matches(sensor, &labels.site, &labels.variable);
                     channels.push(is_selected.then(|| encoder.encode_labels(&labels)));
                 }
                 let Some(labels) = &channels[channel_index] else {

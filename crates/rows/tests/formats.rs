@@ -151,7 +151,10 @@ fn omitted_rows_are_counted_or_written_on_request() {
 fn variable_filter_keeps_one_channel() {
     let mut writer = RowWriter::new(Format::Csv, Vec::new())
         .unwrap()
-        .with_variable("stage");
+        .with_series(pastnet_rows::SeriesFilter {
+            variables: ["stage".to_owned()].into(),
+            ..Default::default()
+        });
     write_readings(&mut writer, Decimal::new(1, 0));
     assert_eq!(writer.row_count(), 2);
 }

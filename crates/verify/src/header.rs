@@ -126,7 +126,7 @@ impl Default for UtcOffsets {
 }
 
 /// Converts `time_ms`, clamped to [`MAX_TIME_MS`].
-pub(crate) fn create_timestamp(time_ms: u64) -> Timestamp {
+fn create_timestamp(time_ms: u64) -> Timestamp {
     Timestamp::from_millisecond(time_ms.min(MAX_TIME_MS) as i64)
         .expect("MAX_TIME_MS is within the range of jiff::Timestamp")
 }

@@ -135,7 +135,7 @@ pub fn write_dispute(directory: &Path, mut cell: TestCell) -> TestCell {
         "discharge".to_owned(),
         "acre-ft".parse().unwrap(),
         range_ms,
-        Some(Interval::Day),
+        Some(Interval::DAY),
         &zone,
     );
     let header = Header {

@@ -85,7 +85,7 @@ impl Season {
             "discharge".to_owned(),
             "m3".parse().unwrap(),
             range_ms.clone(),
-            Some(Interval::Day),
+            Some(Interval::DAY),
             &zone,
         );
         let header = Header {

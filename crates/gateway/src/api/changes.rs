@@ -231,7 +231,7 @@ impl Feed {
         let pages = self.gateway.replica.read_ranges(ranges, detail);
         let (mut pages, mut writer, mut sent_count) = (
             pages.with_page_size(reading_count),
-            self.options.create_writer(Vec::new())?,
+            self.options.create_writer(&self.selection, Vec::new())?,
             0,
         );
         while position.batch.is_none()
@@ -282,7 +282,6 @@ pub async fn get_changes(
         (parameters.take_fields()?, parameters.take_fields()?);
     let options = RowOptions {
         format: Format::JsonLines,
-        variable: filter.variable.clone(),
         verdicts: (parameters
             .take_fields::<VerdictParameters>()?
             .get_verdicts())

@@ -173,7 +173,7 @@ pub async fn get_exhibit(
         may_disclose: false,
     };
     parameters.reject_unknown()?;
-    if selection.variable.is_some() {
+    if !selection.series.variables.is_empty() {
         return Err(ApiError::unsupported(
             "variable is not supported: an exhibit has all variables of its sensors",
         ));

@@ -39,7 +39,6 @@ pub async fn get_latest(
     let filter: SensorFilter = parameters.take_fields()?;
     let options = RowOptions {
         format: parameters.take_fields::<FormatParameter>()?.format.0,
-        variable: filter.variable.clone(),
         verdicts: VerdictSet::ALL,
         has_all_rows: false,
     };
@@ -62,8 +61,10 @@ pub async fn get_latest(
         }
     }
     block_in_place(|| {
-        let (mut writer, mut attestation) =
-            (options.create_writer(Vec::new())?, selection.attestation);
+        let (mut writer, mut attestation) = (
+            options.create_writer(&selection, Vec::new())?,
+            selection.attestation,
+        );
         let registry = gateway.client.get_registry();
         for (readings, cell_attestation, _) in cells {
             attestation.merge(cell_attestation);
@@ -92,26 +93,43 @@ async fn find_latest_readings(
     let snapshot = &cell.take_snapshot(&mut attestation).await;
     let (mut readings, mut searches) = (LatestReadings::new(), Vec::new());
     for &sensor in sensors {
-        match snapshot.get_latest(sensor) {
+        // The replica keeps only a sensor's latest reading, which can be of another site or variable.
+        let ranges = selection.list_ranges(sensor);
+        let is_whole =
+            matches!(ranges[..], [range] if (range.from_ms, range.to_ms) == (0, u64::MAX));
+        let is_selected = |reading: &Reading| {
+            ranges
+                .iter()
+                .any(|range| range.contains(reading.timestamp_ms))
+        };
+        match snapshot
+            .get_latest(sensor)
+            .filter(|reading| reading.iter().all(is_selected))
+        {
             Some(reading) => readings.push((sensor, reading)),
             None => searches.push(async move {
-                let scan = LimitedScan {
-                    sensor,
-                    definition: selection.catalog.get_sensor(sensor),
-                    range_ms: 0..snapshot
-                        .registry
-                        .get_compromise_time_ms(sensor)
-                        .unwrap_or(u64::MAX),
-                    is_descending: true,
-                    count: 1,
-                    detail: Detail::Values,
-                };
-                let mut attestation = Attestation::default();
-                let reading = (scan
-                    .collect_readings(&gateway.replica, &mut attestation, has_verified_row)
-                    .await?)
-                    .pop();
-                if attestation.has_quorum() {
+                let compromise_ms = snapshot.registry.get_compromise_time_ms(sensor);
+                let (mut reading, mut attestation) = (None, Attestation::default());
+                for range in ranges.iter().rev() {
+                    let scan = LimitedScan {
+                        sensor,
+                        definition: selection.catalog.get_sensor(sensor),
+                        range_ms: range.from_ms
+                            ..compromise_ms
+                                .unwrap_or(u64::MAX)
+                                .clamp(range.from_ms, range.to_ms),
+                        is_descending: true,
+                        count: 1,
+                        detail: Detail::Values,
+                    };
+                    if reading.is_none() {
+                        reading = (scan
+                            .collect_readings(&gateway.replica, &mut attestation, has_verified_row)
+                            .await?)
+                            .pop();
+                    }
+                }
+                if is_whole && attestation.has_quorum() {
                     snapshot.set_latest(sensor, reading.as_ref());
                 }
                 ApiResult::Ok((sensor, reading, attestation))

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use pastnet_client::get_station_name;
-use pastnet_client::rows::format_timestamp;
+use pastnet_client::rows::{format_timestamp, list_channel_spans};
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -104,12 +104,40 @@ impl From<&pastnet_evidence::Variable> for Variable {
     }
 }
 
+/// The time in which one channel of a device has one site, variable and unit.
+#[derive(Serialize, ToSchema)]
+pub struct ChannelSpan {
+    pub sensor: String,
+    pub site: String,
+    pub variable: String,
+    pub unit: String,
+    /// Null for a channel's first span.
+    pub from_ms: Option<u64>,
+    /// Null for a channel's present span.
+    pub to_ms: Option<u64>,
+}
+
+impl ChannelSpan {
+    pub fn new(catalog: &Catalog, span: &pastnet_client::rows::ChannelSpan<'_>) -> Self {
+        Self {
+            sensor: catalog.get_sensor(span.sensor).name.clone(),
+            site: span.site.to_owned(),
+            variable: span.variable.name.clone(),
+            unit: span.variable.unit.clone(),
+            from_ms: Some(span.range_ms.start).filter(|from_ms| *from_ms > 0),
+            to_ms: Some(span.range_ms.end).filter(|to_ms| *to_ms < u64::MAX),
+        }
+    }
+}
+
 #[derive(Serialize, ToSchema)]
 pub struct Sensor {
     id: String,
     site: String,
     coordinates: Option<Coordinates>,
     variables: Vec<Variable>,
+    /// The past and present sites, variables and units, by channel and time.
+    spans: Vec<ChannelSpan>,
     /// The further columns of the sensor table.
     attributes: BTreeMap<String, String>,
     sample_period_ms: u64,
@@ -210,6 +238,9 @@ fn describe_sensor(catalog: &Catalog, id: SensorId) -> Sensor {
         site: sensor.site.clone(),
         coordinates: sensor.coordinates.map(Into::into),
         variables: sensor.variables.iter().map(Into::into).collect(),
+        spans: (list_channel_spans(registry, id).iter())
+            .map(|span| ChannelSpan::new(catalog, span))
+            .collect(),
         attributes: sensor.attributes.clone(),
         sample_period_ms: sensor.sample_period_ms,
         installed_at: format_timestamp(sensor.installed_at_ms),

@@ -70,18 +70,18 @@ struct DayParameter {
 /// Which rows to write, and how.
 pub struct RowOptions {
     pub format: Format,
-    pub variable: Option<String>,
     pub verdicts: VerdictSet,
     pub has_all_rows: bool,
 }
 
 impl RowOptions {
-    pub fn create_writer<W: Write + Send>(&self, output: W) -> ApiResult<RowWriter<W>> {
+    pub fn create_writer<W: Write + Send>(
+        &self,
+        selection: &Selection,
+        output: W,
+    ) -> ApiResult<RowWriter<W>> {
         let writer = RowWriter::new(self.format, output)?.with_all_rows(self.has_all_rows);
-        Ok(match &self.variable {
-            Some(variable) => writer.with_variable(variable),
-            None => writer,
-        })
+        Ok(writer.with_series(selection.series.clone()))
     }
 
     pub fn get_detail(&self) -> Detail {
@@ -150,7 +150,6 @@ pub async fn get_readings(
     let filter: SensorFilter = parameters.take_fields()?;
     let options = RowOptions {
         format: parameters.take_fields::<FormatParameter>()?.format.0,
-        variable: filter.variable.clone(),
         verdicts: (parameters
             .take_fields::<VerdictParameters>()?
             .get_verdicts())
@@ -221,7 +220,6 @@ pub async fn export_day(
     let cell_suffix = (filter.cell.map(|cell| format!("-cell-{}", cell.0))).unwrap_or_default();
     let options = RowOptions {
         format: Format::Parquet,
-        variable: filter.variable.clone(),
         verdicts: VerdictSet::ALL,
         has_all_rows: parameters.take_fields::<AllRowsParameter>()?.all_rows.0,
     };
@@ -247,12 +245,9 @@ async fn stream_rows(
 ) -> ApiResult {
     stream_body(request, move |body| {
         let (_permit, mut attestation) = (permit, selection.attestation);
-        let mut pages = (gateway.replica).read_sensors(
-            &selection.sensors,
-            &selection.range_ms,
-            options.get_detail(),
-        );
-        let mut writer = options.create_writer(BufWriter::new(body.clone()))?;
+        let ranges = (selection.sensors.iter()).flat_map(|sensor| selection.list_ranges(*sensor));
+        let mut pages = gateway.replica.read_ranges(ranges, options.get_detail());
+        let mut writer = options.create_writer(&selection, BufWriter::new(body.clone()))?;
         while let Some(mut page) = body.wait_for(pages.read_page(&mut attestation))?? {
             body.report_attestation(attestation)?;
             for series in &mut page.series {
@@ -275,9 +270,16 @@ async fn read_limited_rows(
     (limit, cursor): (usize, Option<(SensorId, ReadingKey)>),
     parameters: &Parameters,
 ) -> ApiResult {
-    let (mut writer, mut attestation) = (options.create_writer(Vec::new())?, selection.attestation);
+    let (mut writer, mut attestation) = (
+        options.create_writer(selection, Vec::new())?,
+        selection.attestation,
+    );
     let (mut has_more, mut remaining_count, mut last_position) = (false, limit, None);
-    for &sensor in &selection.sensors {
+    let ranges = Vec::from_iter(
+        (selection.sensors.iter()).flat_map(|sensor| selection.list_ranges(*sensor)),
+    );
+    for range in ranges {
+        let sensor = range.sensor;
         let after = match cursor {
             Some((cursor_sensor, _)) if sensor < cursor_sensor => continue,
             Some((cursor_sensor, key)) if sensor == cursor_sensor => Some(key),
@@ -294,8 +296,7 @@ async fn read_limited_rows(
         let scan = LimitedScan {
             sensor,
             definition: selection.catalog.get_sensor(sensor),
-            range_ms: from_ms.clamp(selection.range_ms.start, selection.range_ms.end)
-                ..selection.range_ms.end,
+            range_ms: from_ms.clamp(range.from_ms, range.to_ms)..range.to_ms,
             is_descending: false,
             count: remaining_count + 1,
             detail: options.get_detail(),

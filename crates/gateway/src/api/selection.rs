@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use pastnet_client::rows::SeriesFilter;
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Coordinates, Sensor};
 use pastnet_protocol::SensorId;
 use serde::Deserialize;
@@ -26,7 +28,7 @@ pub struct SensorFilter {
     /// Sensor ids.
     #[param(required = false, example = json!(["sensor-0"]))]
     sensor: Vec<String>,
-    /// Site ids. Selects every device that has served at the site.
+    /// Site ids. Selects the rows that any device took while it was at the site.
     #[param(required = false)]
     site: Vec<String>,
     /// Only this variable, and the sensors that measure it.
@@ -117,13 +119,9 @@ impl SensorFilter {
             (self.attribute.iter())
                 .any(|attribute| attribute.0.name == name && has_value(attribute))
         };
-        self.variable
-            .as_ref()
-            .is_none_or(|variable| has_variable(catalog, id, variable))
-            && self
-                .attribute
-                .iter()
-                .all(|attribute| has_attribute(&attribute.0.name))
+        self.attribute
+            .iter()
+            .all(|attribute| has_attribute(&attribute.0.name))
             && (self.bbox.as_ref()).is_none_or(|bbox| {
                 sensor
                     .coordinates
@@ -132,10 +130,20 @@ impl SensorFilter {
             && self.cell.is_none_or(|cell| cell.0 == id.cell().0)
     }
 
+    /// Returns the filter of the selected sensors' rows.
+    pub fn create_series_filter(&self, catalog: &Catalog) -> ApiResult<SeriesFilter> {
+        let sensors = self.sensor.iter().map(|name| find_sensor(catalog, name));
+        Ok(SeriesFilter {
+            sites: self.site.iter().cloned().collect(),
+            sensors: sensors.collect::<ApiResult<_>>()?,
+            variables: self.variable.iter().cloned().collect(),
+        })
+    }
+
     /// Returns the selected sensors, ascending. A name that nothing has is an error, as a typo would be.
     pub fn find_sensors(&self, catalog: &Catalog) -> ApiResult<Vec<SensorId>> {
-        let mut sensors = (self.sensor.iter().map(|name| find_sensor(catalog, name)))
-            .collect::<ApiResult<BTreeSet<_>>>()?;
+        let series = self.create_series_filter(catalog)?;
+        let mut sensors = series.sensors.clone();
         for name in &self.site {
             let index = (catalog.find_site(name)).ok_or_else(|| {
                 ApiError::not_found(format!("site {name:?} is not in the registry"))
@@ -146,18 +154,17 @@ impl SensorFilter {
             true => sensors.into_iter().collect(),
             false => catalog.registry.list_sensors().map(|(id, _)| id).collect(),
         };
+        if let Some(variable) = &self.variable {
+            sensors.retain(|id| !series.list_spans(&catalog.registry, *id).is_empty());
+            if sensors.is_empty() {
+                return Err(ApiError::not_found(format!(
+                    "no selected sensor measures the variable {variable:?}"
+                )));
+            }
+        }
         let has_any = |is_match: &dyn Fn(&Sensor) -> bool| {
             sensors.iter().any(|id| is_match(catalog.get_sensor(*id)))
         };
-        if let Some(variable) = self.variable.as_ref().filter(|variable| {
-            !sensors
-                .iter()
-                .any(|id| has_variable(catalog, *id, variable))
-        }) {
-            return Err(ApiError::not_found(format!(
-                "no selected sensor measures the variable {variable:?}"
-            )));
-        }
         let mut names = self.attribute.iter().map(|attribute| &attribute.0.name);
         if let Some(name) =
             names.find(|name| !has_any(&|sensor| sensor.attributes.contains_key(*name)))
@@ -205,33 +212,35 @@ impl SensorFilter {
             }
         };
         let mut attestation = gateway.replica.attest_cells(cells).await?;
+        attestation.merge(attest_sites(gateway, &self.site).await?);
         let (catalog, sensors) = find_sensors().await?;
-        if !self.site.is_empty() {
-            // A cell lists every device of its sites, and the gateway may not know those of other cells yet.
-            let devices = self
-                .site
-                .iter()
-                .flat_map(|site| catalog.registry.list_site_devices(site));
-            let other_cells: BTreeSet<_> = devices
-                .filter(|id| catalog.registry.get_sensor(*id).is_none())
-                .map(|id| id.cell())
-                .collect();
-            if !other_cells.is_empty() {
-                attestation.merge(gateway.replica.attest_cells(other_cells).await?);
-                return find_sensors()
-                    .await
-                    .map(|(catalog, sensors)| (catalog, sensors, attestation));
-            }
-        }
         Ok((catalog, sensors, attestation))
     }
 }
 
+/// Obtains a fresh proof of every cell that has a device of one of `sites`. Such a cell lists all
+/// devices of the site, but only a device's own cell knows when it was there.
+pub async fn attest_sites(gateway: &Gateway, sites: &[impl AsRef<str>]) -> ApiResult<Attestation> {
+    let (mut attestation, mut attested_cells) = (Attestation::default(), BTreeSet::new());
+    loop {
+        let registry = gateway.client.get_registry();
+        let devices = (sites.iter()).flat_map(|site| registry.list_site_devices(site.as_ref()));
+        let cells = devices.map(|id| id.cell());
+        let cells = Vec::from_iter(cells.filter(|cell| attested_cells.insert(*cell)));
+        if cells.is_empty() {
+            return Ok(attestation);
+        }
+        attestation.merge(gateway.replica.attest_cells(cells).await?);
+    }
+}
+
+/// The rows that a request selects.
 pub struct Selection {
     pub catalog: Arc<Catalog>,
     /// Ascending.
     pub sensors: Vec<SensorId>,
-    pub variable: Option<String>,
+    /// Which rows of `sensors` are selected.
+    pub series: SeriesFilter,
     pub range_ms: Range<u64>,
     /// Whether quorums attest that no further sensor is selected.
     pub attestation: Attestation,
@@ -246,9 +255,9 @@ impl Selection {
     ) -> ApiResult<Self> {
         let (catalog, sensors, attestation) = filter.resolve(gateway).await?;
         Ok(Self {
+            series: filter.create_series_filter(&catalog)?,
             catalog,
             sensors,
-            variable: filter.variable,
             range_ms,
             attestation,
         })
@@ -273,6 +282,11 @@ impl Selection {
                 limits::MAX_EXPECTED_READINGS
             ))),
         }
+    }
+
+    /// Returns the ranges in which `sensor` has selected rows, ascending.
+    pub fn list_ranges(&self, sensor: SensorId) -> Vec<SensorRange> {
+        (self.series).list_ranges(&self.catalog.registry, sensor, &self.range_ms)
     }
 
     fn count_expected_readings(&self) -> u64 {
@@ -311,18 +325,4 @@ pub async fn resolve_one_sensor(
 pub fn find_sensor(catalog: &Catalog, name: &str) -> ApiResult<SensorId> {
     (catalog.registry.find_sensor(name))
         .ok_or_else(|| ApiError::not_found(format!("sensor {name:?} is not in the registry")))
-}
-
-/// Returns whether `sensor` reports `variable`, or did before an amendment.
-fn has_variable(catalog: &Catalog, sensor: SensorId, variable: &str) -> bool {
-    (catalog.registry.list_sensor_versions(sensor))
-        .any(|(_, version)| find_channel(version, variable).is_some())
-}
-
-/// Returns the channel on which `sensor` reports `variable`.
-pub fn find_channel(sensor: &Sensor, variable: &str) -> Option<usize> {
-    sensor
-        .variables
-        .iter()
-        .position(|known| known.name == variable)
 }

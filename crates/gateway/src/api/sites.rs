@@ -7,12 +7,12 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use pastnet_client::rows::{Format, escape_csv};
+use pastnet_client::rows::{Format, escape_csv, list_channel_spans};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
 
-use super::listings::{Coordinates, Page, PageRequest};
+use super::listings::{ChannelSpan, Coordinates, Page, PageRequest};
 use super::readings::get_content_type;
 use super::selection::SensorFilter;
 use crate::catalog::{self, Catalog};
@@ -43,29 +43,32 @@ struct SiteParameters {
 pub struct Site {
     id: String,
     coordinates: Option<Coordinates>,
-    /// In order of installation.
+    /// The devices that are or were here, in order of their arrival.
     sensors: Vec<String>,
     variables: BTreeSet<String>,
+    /// When each device measured which variable here, in which unit.
+    spans: Vec<ChannelSpan>,
     /// Of each name, the value of the latest device that has it.
     attributes: BTreeMap<String, String>,
 }
 
 impl Site {
     fn new(catalog: &Catalog, site: &catalog::Site) -> Self {
-        let sensors = site
-            .sensors
-            .iter()
-            .map(|sensor| catalog.get_sensor(*sensor));
+        let (registry, sensors) = (&catalog.registry, site.sensors.iter());
+        let spans = (sensors
+            .clone()
+            .flat_map(|id| list_channel_spans(registry, *id)))
+        .filter(|span| span.site == site.name);
+        let spans = Vec::from_iter(spans.map(|span| ChannelSpan::new(catalog, &span)));
         Self {
             id: site.name.clone(),
             coordinates: site.coordinates.map(Into::into),
-            sensors: sensors.clone().map(|sensor| sensor.name.clone()).collect(),
-            variables: (sensors.clone().flat_map(|sensor| sensor.variables.iter()))
-                .map(|variable| variable.name.clone())
+            sensors: sensors
+                .map(|id| catalog.get_sensor(*id).name.clone())
                 .collect(),
-            attributes: sensors
-                .flat_map(|sensor| sensor.attributes.clone())
-                .collect(),
+            variables: spans.iter().map(|span| span.variable.clone()).collect(),
+            spans,
+            attributes: catalog.collect_attributes(site),
         }
     }
 
@@ -143,11 +146,14 @@ pub async fn list_sites(
     let SiteParameters { format } = parameters.take_fields()?;
     parameters.reject_unknown()?;
     let (catalog, selected, _) = filter.resolve(&gateway).await?;
+    let series = filter.create_series_filter(&catalog)?;
     let is_selected = |site: &&catalog::Site| {
-        site.sensors
-            .iter()
-            .any(|sensor| selected.binary_search(sensor).is_ok())
-            && request.matches(&site.name, [])
+        let mut sensors = (site.sensors.iter()).filter(|id| selected.binary_search(id).is_ok());
+        request.matches(&site.name, [])
+            && sensors.any(|id| {
+                (series.list_spans(&catalog.registry, *id).iter())
+                    .any(|span| span.site == site.name)
+            })
     };
     let sites = catalog
         .sites

@@ -1,6 +1,6 @@
 //! Statistics per sensor or site, variable and time interval.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +9,10 @@ use axum::extract::State;
 use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use jiff::tz::TimeZone;
-use pastnet_client::rows::{ChannelLabels, Format, escape_csv, format_timestamp};
+use pastnet_client::rows::{
+    ChannelLabels, Format, Interval, escape_csv, format_timestamp, intersect_ranges,
+    list_descriptions,
+};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::SensorId;
@@ -19,14 +22,12 @@ use tokio::task::{JoinSet, block_in_place};
 use utoipa::{IntoParams, ToSchema};
 
 use super::documentation::RowFiles;
-use super::intervals::Intervals;
+use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::readings::{FormatParameter, get_content_type};
 use super::selection::{Selection, SensorFilter};
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
-use crate::parameters::{
-    Interval, Parameters, Parsed, RangeParameters, VerdictParameters, VerdictSet,
-};
+use crate::parameters::{Parameters, Parsed, RangeParameters, VerdictParameters, VerdictSet};
 use crate::replica::{Detail, HOUR_MS, ROLLUP_LENGTHS_MS};
 use crate::state::Gateway;
 use crate::statistics::Statistics;
@@ -67,12 +68,9 @@ pub enum Grouping {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct SummaryParameters {
-    /// The length of an interval. The default is `1h`.
+    /// `hour`, which is the default, `day`, `week`, `month`, `year`, or a length such as `15m` or `3mo`.
     #[param(value_type = Option<String>, example = "1d")]
     interval: Option<Parsed<Interval>>,
-    /// An IANA time zone, whose days the intervals follow. Otherwise they are aligned to the Unix epoch.
-    #[param(example = "America/Boise")]
-    time_zone: Option<String>,
     /// Whether a row is of one device, which is the default, or of all devices of a site.
     #[param(inline)]
     group: Option<Grouping>,
@@ -85,7 +83,10 @@ type TimedStatistics = Vec<(u64, Vec<Statistics>)>;
 struct Summarizer {
     gateway: Arc<Gateway>,
     selection: Arc<Selection>,
-    intervals: Intervals,
+    interval: Interval,
+    zone: TimeZone,
+    /// The period that was found last.
+    recent_period_ms: Range<u64>,
     verdicts: VerdictSet,
 }
 
@@ -107,16 +108,21 @@ impl Summarizer {
         self.selection.catalog.get_sensor(sensor).sample_period_ms
     }
 
+    fn find_interval(&mut self, time_ms: u64) -> Range<u64> {
+        if !self.recent_period_ms.contains(&time_ms) {
+            self.recent_period_ms = self.interval.find_period(&self.zone, time_ms);
+        }
+        self.recent_period_ms.clone()
+    }
+
     /// Returns the times around `time_ms` that are in one interval and under one description of `sensor`.
     fn find_bucket(&mut self, sensor: SensorId, time_ms: u64) -> Range<u64> {
-        let versions = self.selection.catalog.registry.list_sensor_versions(sensor);
-        versions.fold(
-            self.intervals.find_interval(time_ms),
-            |bucket_ms, (from_ms, _)| match from_ms <= time_ms {
-                true => bucket_ms.start.max(from_ms)..bucket_ms.end,
-                false => bucket_ms.start..bucket_ms.end.min(from_ms),
-            },
-        )
+        let period_ms = self.find_interval(time_ms);
+        list_descriptions(&self.selection.catalog.registry, sensor)
+            .find(|(range_ms, _)| range_ms.contains(&time_ms))
+            .map_or(period_ms.clone(), |(range_ms, _)| {
+                intersect_ranges(&period_ms, &range_ms)
+            })
     }
 
     /// Returns the statistics of each interval of `sensors`, which ascend and are of one cell. Whole
@@ -132,7 +138,8 @@ impl Summarizer {
         let (mut parts, mut ranges) = (BTreeMap::<SensorId, TimedStatistics>::new(), Vec::new());
         let lengths_ms: Vec<u64> = (ROLLUP_LENGTHS_MS.into_iter())
             .filter(|length_ms| {
-                self.verdicts == VerdictSet::VERIFIED && *length_ms <= self.intervals.length_ms()
+                self.verdicts == VerdictSet::VERIFIED
+                    && *length_ms <= self.interval.get_nominal_length_ms()
             })
             .collect();
         block_in_place(|| {
@@ -232,11 +239,16 @@ impl Summarizer {
     /// Summarizes the sensors of `groups`, each cell in a task of its own.
     async fn summarize_batch(
         &self,
-        groups: &[Vec<SensorId>],
+        groups: &[Group],
         attestation: &mut Attestation,
     ) -> ApiResult<BTreeMap<SensorId, TimedStatistics>> {
-        let mut sensors = groups.concat();
+        let mut sensors = Vec::from_iter(
+            groups
+                .iter()
+                .flat_map(|group| group.sensors.iter().copied()),
+        );
         sensors.sort_unstable();
+        sensors.dedup();
         // Dropping the set cancels the tasks if the client disconnects.
         let cells = sensors.chunk_by(|first, second| first.cell() == second.cell());
         let tasks: JoinSet<_> = cells
@@ -262,7 +274,7 @@ impl Summarizer {
         .min();
         let duration_ms = (range_ms.end.min(get_wall_time_ms()))
             .saturating_sub(range_ms.start.max(installed_at_ms.unwrap_or(0)));
-        let interval_count = duration_ms / self.intervals.length_ms() + 1;
+        let interval_count = duration_ms / self.interval.get_nominal_length_ms() + 1;
         ((BATCH_INTERVAL_COUNT / interval_count) as usize).clamp(1, MAX_BATCH_SENSORS)
     }
 
@@ -270,13 +282,14 @@ impl Summarizer {
     fn write_group(
         &mut self,
         output: &mut impl Write,
-        (format, grouping): (Format, Grouping),
-        sensors: Vec<(SensorId, TimedStatistics)>,
+        format: Format,
+        group: &Group,
+        parts: &BTreeMap<SensorId, TimedStatistics>,
     ) -> ApiResult<()> {
         // Devices that have the same labels share a row. An amendment can change them over time.
         let mut channels: Vec<(ChannelLabels, BTreeMap<u64, Statistics>)> = Vec::new();
-        for (sensor, parts) in sensors {
-            for (time_ms, statistics) in parts {
+        for &sensor in &group.sensors {
+            for &(time_ms, ref statistics) in parts.get(&sensor).into_iter().flatten() {
                 for (channel, statistics) in statistics.iter().enumerate() {
                     let mut labels = ChannelLabels::at_time(
                         &self.selection.catalog.registry,
@@ -284,14 +297,11 @@ impl Summarizer {
                         channel,
                         time_ms,
                     )?;
-                    if self
-                        .selection
-                        .variable
-                        .as_ref()
-                        .is_some_and(|variable| *variable != labels.variable)
+                    if !(self.selection.series).matches(sensor, &labels.site, &labels.variable)
+                        || group.site.as_ref().is_some_and(|site| *site != labels.site)
                     {
                         continue;
-                    } else if grouping == Grouping::Site {
+                    } else if group.site.is_some() {
                         labels.sensor.clear();
                     }
                     let index = (channels.iter().position(|(known, _)| *known == labels))
@@ -301,7 +311,7 @@ impl Summarizer {
                         });
                     channels[index]
                         .1
-                        .entry(self.intervals.find_interval(time_ms).start)
+                        .entry(self.find_interval(time_ms).start)
                         .or_default()
                         .add_totals(statistics);
                 }
@@ -316,7 +326,7 @@ impl Summarizer {
                 .map(|text| escape_text(&text));
             for (start_ms, statistics) in rows {
                 let quote = if format == Format::Csv { "" } else { "\"" };
-                let times = [start_ms, self.intervals.find_interval(start_ms).end]
+                let times = [start_ms, self.find_interval(start_ms).end]
                     .map(|time_ms| format!("{quote}{}{quote}", format_timestamp(time_ms)));
                 let texts: [&str; TEXT_COLUMN_COUNT] = std::array::from_fn(|index| {
                     labels
@@ -384,6 +394,7 @@ fn write_row(
         SensorFilter,
         RangeParameters,
         SummaryParameters,
+        TimeZoneParameter,
         VerdictParameters,
         FormatParameter
     ),
@@ -400,14 +411,8 @@ pub async fn get_summaries(
             "format is \"parquet\"; expected csv or jsonl",
         ));
     }
-    let SummaryParameters {
-        interval,
-        time_zone,
-        group,
-    } = parameters.take_fields()?;
-    let time_zone = (time_zone.as_deref().map(TimeZone::get).transpose())
-        .map_err(|error| ApiError::invalid(format!("time_zone is invalid: {error}")))?;
-    let intervals = Intervals::new(interval.map_or(HOUR_MS, |interval| interval.0.0), time_zone)?;
+    let SummaryParameters { interval, group } = parameters.take_fields()?;
+    let zone = take_time_zone(&mut parameters, &gateway.client.get_registry())?;
     let verdicts = (parameters
         .take_fields::<VerdictParameters>()?
         .get_verdicts())
@@ -430,7 +435,9 @@ pub async fn get_summaries(
         let mut summarizer = Summarizer {
             gateway,
             selection,
-            intervals,
+            interval: interval.map_or(Interval::Milliseconds(HOUR_MS), |interval| interval.0),
+            zone,
+            recent_period_ms: 0..0,
             verdicts,
         };
         if format == Format::Csv {
@@ -438,15 +445,10 @@ pub async fn get_summaries(
         }
         body.report_attestation(attestation)?;
         for groups in groups.chunks(summarizer.get_batch_size()) {
-            let mut parts =
-                body.wait_for(summarizer.summarize_batch(groups, &mut attestation))??;
+            let parts = body.wait_for(summarizer.summarize_batch(groups, &mut attestation))??;
             body.report_attestation(attestation)?;
-            for sensors in groups {
-                let sensors = sensors
-                    .iter()
-                    .filter_map(|sensor| parts.remove_entry(sensor))
-                    .collect();
-                summarizer.write_group(&mut output, (format, grouping), sensors)?;
+            for group in groups {
+                summarizer.write_group(&mut output, format, group, &parts)?;
             }
         }
         Ok(output.flush().map(|()| Default::default())?)
@@ -454,18 +456,34 @@ pub async fn get_summaries(
     Ok((get_content_type(format), response.await?).into_response())
 }
 
-/// Returns the selected sensors that share rows, in the order of each group's first sensor.
-fn group_sensors(selection: &Selection, grouping: Grouping) -> Vec<Vec<SensorId>> {
-    let (mut groups, mut site_indices) = (Vec::<Vec<SensorId>>::new(), BTreeMap::new());
+/// The sensors that share rows: one sensor, or the devices that were at `site`.
+struct Group {
+    site: Option<String>,
+    sensors: Vec<SensorId>,
+}
+
+/// Returns the groups of the selected sensors, in the order of each group's first sensor.
+fn group_sensors(selection: &Selection, grouping: Grouping) -> Vec<Group> {
+    let (mut groups, mut site_indices) = (Vec::new(), BTreeMap::new());
     for &sensor in &selection.sensors {
-        let index = match grouping {
-            Grouping::Sensor => groups.len(),
-            Grouping::Site => *site_indices
-                .entry(&selection.catalog.get_sensor(sensor).site)
-                .or_insert(groups.len()),
-        };
-        groups.resize_with(groups.len().max(index + 1), Vec::new);
-        groups[index].push(sensor);
+        if grouping == Grouping::Sensor {
+            groups.push(Group {
+                site: None,
+                sensors: vec![sensor],
+            });
+            continue;
+        }
+        let spans = (selection.series).list_spans(&selection.catalog.registry, sensor);
+        for site in BTreeSet::from_iter(spans.iter().map(|span| span.site)) {
+            let index = *site_indices.entry(site).or_insert_with(|| {
+                groups.push(Group {
+                    site: Some(site.to_owned()),
+                    sensors: Vec::new(),
+                });
+                groups.len() - 1
+            });
+            groups[index].sensors.push(sensor);
+        }
     }
     groups
 }

@@ -48,8 +48,8 @@ pub async fn get_totals(
     sites.sort();
     sites.dedup();
     let selection = Selection::resolve(&gateway, &mut parameters).await?;
-    let variable =
-        (selection.variable.clone()).ok_or_else(|| ApiError::invalid("variable is required"))?;
+    let variable = (selection.series.variables.first().cloned())
+        .ok_or_else(|| ApiError::invalid("variable is required"))?;
     let options = take_totals_options(&mut parameters, variable)?;
     let registry = &selection.catalog.registry;
     let zone = take_time_zone(&mut parameters, registry)?;

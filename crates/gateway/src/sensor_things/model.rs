@@ -1,12 +1,12 @@
 //! The mapping of the registry and readings to SensorThings entities.
 //!
 //! A site is a Thing, a Location and a FeatureOfInterest. A device is a Sensor, a variable name is an
-//! ObservedProperty, one channel of a device is a Datastream, and one row is an Observation.
+//! ObservedProperty, one span of a device's channel is a Datastream, and one row is an Observation.
 
 use std::ops::Range;
 
-use pastnet_client::rows::format_timestamp;
-use pastnet_evidence::{Reading, Variable};
+use pastnet_client::rows::{format_timestamp, intersect_ranges, list_channel_spans};
+use pastnet_evidence::{Reading, Sensor, Variable};
 use pastnet_protocol::{Decimal, SensorId, get_clock_error_ms};
 use serde_json::{Value, json};
 
@@ -163,7 +163,7 @@ impl Kind {
 pub struct Datastream {
     pub sensor: SensorId,
     pub channel: usize,
-    /// An amendment of the variable or the unit starts another datastream. These are its times.
+    /// An amendment of the site, the variable or the unit starts another datastream. These are its times.
     from_ms: u64,
     to_ms: u64,
 }
@@ -190,8 +190,7 @@ impl Datastream {
 
     /// Returns the part of `range_ms` that belongs to this datastream.
     pub fn narrow_range(self, range_ms: Range<u64>) -> Range<u64> {
-        let start_ms = range_ms.start.max(self.from_ms);
-        start_ms..range_ms.end.min(self.to_ms).max(start_ms)
+        intersect_ranges(&range_ms, &(self.from_ms..self.to_ms))
     }
 
     /// Returns whether `reading` has a row in this datastream.
@@ -200,11 +199,13 @@ impl Datastream {
             && get_channel_value(reading, self.channel).is_some()
     }
 
-    fn get_variable(self, catalog: &Catalog) -> &Variable {
-        let definition = catalog.registry.get_sensor_at(self.sensor, self.from_ms);
-        &definition
+    fn get_description(self, catalog: &Catalog) -> &Sensor {
+        (catalog.registry.get_sensor_at(self.sensor, self.from_ms))
             .unwrap_or(catalog.get_sensor(self.sensor))
-            .variables[self.channel]
+    }
+
+    fn get_variable(self, catalog: &Catalog) -> &Variable {
+        &self.get_description(catalog).variables[self.channel]
     }
 
     /// Returns the `value` and the `claimed_value` of `reading` on this channel.
@@ -212,8 +213,15 @@ impl Datastream {
         split_claimed_value(reading, get_channel_value(reading, self.channel).flatten())
     }
 
-    fn get_site(self, catalog: &Catalog) -> Option<usize> {
-        catalog.find_site(&catalog.get_sensor(self.sensor).site)
+    /// Returns the index in [`Catalog::sites`].
+    pub fn get_site(self, catalog: &Catalog) -> Option<usize> {
+        catalog.find_site(&self.get_description(catalog).site)
+    }
+
+    /// Returns the datastreams of the site that has the index `site`.
+    pub fn list_at_site(catalog: &Catalog, site: usize) -> impl Iterator<Item = Self> {
+        Self::list_all(catalog, &catalog.sites[site].sensors)
+            .filter(move |datastream| datastream.get_site(catalog) == Some(site))
     }
 
     /// Returns the datastreams of `sensors`.
@@ -221,22 +229,14 @@ impl Datastream {
         catalog: &'a Catalog,
         sensors: &'a [SensorId],
     ) -> impl Iterator<Item = Self> + 'a {
-        let list_channels = |&sensor| {
-            (0..catalog.get_sensor(sensor).variables.len()).map(move |channel| (sensor, channel))
-        };
-        sensors
-            .iter()
-            .flat_map(list_channels)
-            .flat_map(|(sensor, channel)| {
-                let mut versions: Vec<_> = catalog.registry.list_sensor_versions(sensor).collect();
-                versions.dedup_by_key(|(_, definition)| definition.variables.get(channel));
-                (0..versions.len()).map(move |index| Self {
-                    sensor,
-                    channel,
-                    from_ms: versions[index].0,
-                    to_ms: versions.get(index + 1).map_or(u64::MAX, |next| next.0),
-                })
-            })
+        let spans =
+            (sensors.iter()).flat_map(|sensor| list_channel_spans(&catalog.registry, *sensor));
+        spans.map(|span| Self {
+            sensor: span.sensor,
+            channel: span.channel,
+            from_ms: span.range_ms.start,
+            to_ms: span.range_ms.end,
+        })
     }
 }
 
@@ -349,7 +349,6 @@ impl Entity<'_> {
 
     /// Returns the related entities of kind `target`, which is not [`Kind::Observation`].
     pub fn list_related(self, catalog: &Catalog, target: Kind) -> Vec<Entity<'static>> {
-        let list_datastreams = |sensors| Datastream::list_all(catalog, sensors);
         match (self, target) {
             (Self::Thing(site), Kind::Location) => catalog.sites[site]
                 .coordinates
@@ -357,14 +356,14 @@ impl Entity<'_> {
                 .map(|_| Entity::Location(site))
                 .collect(),
             (Self::Location(site), Kind::Thing) => vec![Entity::Thing(site)],
-            (Self::Thing(site), Kind::Datastream) => list_datastreams(&catalog.sites[site].sensors)
+            (Self::Thing(site), Kind::Datastream) => Datastream::list_at_site(catalog, site)
                 .map(Entity::Datastream)
                 .collect(),
             (Self::Sensor(sensor), Kind::Datastream) => Datastream::list_all(catalog, &[sensor])
                 .map(Entity::Datastream)
                 .collect(),
             (Self::ObservedProperty(variable), Kind::Datastream) => {
-                (list_datastreams(&catalog.sensors))
+                Datastream::list_all(catalog, &catalog.sensors)
                     .filter(|datastream| {
                         datastream.get_variable(catalog).name == catalog.variables[variable]
                     })
@@ -419,7 +418,7 @@ impl Entity<'_> {
                 "clock_error_ms": get_clock_error_ms(&reading.payload),
             }),
             (Self::Datastream(datastream), "name" | "description") => {
-                let sensor = catalog.get_sensor(datastream.sensor);
+                let sensor = datastream.get_description(catalog);
                 format!(
                     "{} at {} ({})",
                     datastream.get_variable(catalog).name,

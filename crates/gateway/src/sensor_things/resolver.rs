@@ -369,9 +369,7 @@ impl<'a> Resolver<'a> {
 fn list_datastreams(catalog: &Catalog, parent: Option<Entity<'_>>) -> Vec<Datastream> {
     match parent {
         Some(Entity::Datastream(datastream)) => vec![datastream],
-        Some(Entity::FeatureOfInterest(site)) => {
-            Datastream::list_all(catalog, &catalog.sites[site].sensors).collect()
-        }
+        Some(Entity::FeatureOfInterest(site)) => Datastream::list_at_site(catalog, site).collect(),
         _ => Datastream::list_all(catalog, &catalog.sensors).collect(),
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
 use indicatif::{ProgressBar, ProgressStyle};
-use pastnet_client::rows::{Format, RowWriter, format_timestamp};
+use pastnet_client::rows::{Format, RowWriter, SeriesFilter, format_timestamp};
 use pastnet_client::{ClientError, Query};
 use pastnet_evidence::Verdict;
 use pastnet_protocol::SensorId;
@@ -38,7 +38,7 @@ pub struct Arguments {
     /// This sensor; repeatable
     #[arg(long = "sensor", value_name = "ID", group = "selection")]
     sensors: Vec<String>,
-    /// Every sensor that has served at this site; repeatable
+    /// The rows that any device took while it was at this site; repeatable
     #[arg(long = "site", value_name = "ID", group = "selection")]
     sites: Vec<String>,
     /// Every sensor
@@ -61,6 +61,16 @@ pub struct Arguments {
     /// Also print the uncertified rows that only declared stations list or a verified reading refutes
     #[arg(long)]
     all_rows: bool,
+}
+
+impl Arguments {
+    fn create_series_filter(&self) -> SeriesFilter {
+        SeriesFilter {
+            sites: self.sites.iter().cloned().collect(),
+            variables: self.variables.iter().cloned().collect(),
+            ..SeriesFilter::default()
+        }
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
@@ -141,10 +151,12 @@ fn list_sensors(connection: &Connection, arguments: &Arguments) -> Result<Vec<Se
         sensors.extend(site_sensors);
     }
     if !arguments.variables.is_empty() {
+        let series = SeriesFilter {
+            variables: BTreeSet::new(),
+            ..arguments.create_series_filter()
+        };
         let list_variables = |sensor: &SensorId| {
-            let versions = registry.list_sensor_versions(*sensor);
-            versions
-                .flat_map(|(_, version)| version.variables.iter().map(|variable| &variable.name))
+            (series.list_spans(&registry, *sensor).into_iter()).map(|span| &span.variable.name)
         };
         let known = BTreeSet::from_iter(sensors.iter().flat_map(list_variables));
         if let Some(name) = arguments
@@ -170,10 +182,8 @@ fn write_rows(
     arguments: &Arguments,
     writer: RowWriter<impl Write + Send>,
 ) -> io::Result<Option<ClientError>> {
-    let mut writer = arguments.variables.iter().fold(
-        writer.with_all_rows(arguments.all_rows),
-        RowWriter::with_variable,
-    );
+    let mut writer =
+        (writer.with_all_rows(arguments.all_rows)).with_series(arguments.create_series_filter());
     if !arguments.verdicts.is_empty() {
         writer = writer.with_verdicts(arguments.verdicts.clone());
     }

@@ -1,68 +1,17 @@
-//! Reduces any number of readings to the buckets of a plot, in bounded memory.
+//! Collects the values of the report's figures.
 
 use std::collections::BTreeMap;
 
 use pastnet_evidence::{Reading, Verdict};
 use pastnet_protocol::{Payload, SensorId};
+use pastnet_rows::Buckets;
+pub(crate) use pastnet_rows::Extent;
 
 /// The most sensors that get plots.
 pub(crate) const MAX_PLOTTED_SENSORS: usize = 24;
-const MAX_BUCKETS: usize = 1500;
 
-/// The extent in time and value of some readings.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Extent {
-    pub first_ms: u64,
-    pub last_ms: u64,
-    pub minimum: f64,
-    pub maximum: f64,
-}
-
-impl Extent {
-    pub fn merge(self, other: Self) -> Self {
-        Self {
-            first_ms: self.first_ms.min(other.first_ms),
-            last_ms: self.last_ms.max(other.last_ms),
-            minimum: self.minimum.min(other.minimum),
-            maximum: self.maximum.max(other.maximum),
-        }
-    }
-}
-
-/// One channel's values in time buckets that double in width whenever there are too many.
-#[derive(Debug, Default)]
-pub(crate) struct Plot {
-    /// A bucket is `2^width_bits` milliseconds wide.
-    width_bits: u32,
-    /// By bucket number and verdict.
-    buckets: BTreeMap<(u64, Verdict), Extent>,
-}
-
-impl Plot {
-    fn add_extent(&mut self, verdict: Verdict, extent: Extent) {
-        let key = (extent.first_ms >> self.width_bits, verdict);
-        match self.buckets.last_entry().filter(|last| *last.key() == key) {
-            Some(mut last) => *last.get_mut() = last.get().merge(extent),
-            None => {
-                self.buckets
-                    .entry(key)
-                    .and_modify(|bucket| *bucket = bucket.merge(extent))
-                    .or_insert(extent);
-            }
-        }
-        if self.buckets.len() > MAX_BUCKETS {
-            self.width_bits += 1;
-            for ((_, verdict), extent) in std::mem::take(&mut self.buckets) {
-                self.add_extent(verdict, extent);
-            }
-        }
-    }
-
-    /// Iterates over the buckets in order of time.
-    pub fn list_buckets(&self) -> impl Iterator<Item = (Verdict, Extent)> {
-        (self.buckets.iter()).map(|((_, verdict), extent)| (*verdict, *extent))
-    }
-}
+/// One channel's values by time bucket and verdict.
+pub(crate) type Plot = Buckets<Verdict, (), 1500>;
 
 /// The plots of an exhibit, by sensor and channel.
 #[derive(Debug, Default)]
@@ -89,15 +38,9 @@ impl Plots {
                 let Some(value) = value.map(|value| value.to_f64()) else {
                     continue;
                 };
-                let time_ms = reading.timestamp_ms;
                 plot.add_extent(
                     reading.verdict,
-                    Extent {
-                        first_ms: time_ms,
-                        last_ms: time_ms,
-                        minimum: value,
-                        maximum: value,
-                    },
+                    Extent::new(reading.timestamp_ms, value, ()),
                 );
             }
         }

@@ -6,12 +6,11 @@ mod units;
 mod volume;
 
 use std::ops::Range;
-use std::str::FromStr;
 
 use anyhow::{Result, ensure};
-use jiff::ToSpan;
 use jiff::tz::TimeZone;
 use pastnet_evidence::Sensor;
+pub use pastnet_rows::Interval;
 use pastnet_rows::escape_csv;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +19,7 @@ pub use units::VolumeUnit;
 
 use self::volume::Volume;
 use crate::UtcOffsets;
-use crate::header::{MAX_TIME_MS, create_timestamp};
+use crate::header::MAX_TIME_MS;
 
 /// The most periods of one request: days in 27 years.
 const MAX_PERIOD_COUNT: usize = 10_000;
@@ -30,25 +29,6 @@ const CSV_HEADER: &str =
 /// Returns the longest time for which a reading of `sensor` holds: 1.5 sample periods.
 pub fn get_max_hold_ms(sensor: &Sensor) -> u64 {
     (sensor.sample_period_ms).saturating_add(sensor.sample_period_ms / 2)
-}
-
-/// The calendar unit by which a range is divided.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Interval {
-    Day,
-    Month,
-}
-
-impl FromStr for Interval {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        match text {
-            "day" | "1d" => Ok(Self::Day),
-            "month" | "1mo" => Ok(Self::Month),
-            _ => Err("expected day or month".to_owned()),
-        }
-    }
 }
 
 /// Which totals to compute.
@@ -69,20 +49,11 @@ impl TotalsRequest {
         interval: Option<Interval>,
         zone: &TimeZone,
     ) -> Result<Self> {
-        let mut boundaries_ms = vec![range_ms.start];
-        if let Some(interval) = interval {
-            let date = zone.to_datetime(create_timestamp(range_ms.start)).date();
-            let dates = match interval {
-                Interval::Day => date.series(1.day()),
-                Interval::Month => date.first_of_month().series(1.month()),
-            };
-            let starts_ms = (dates.skip(1).take(MAX_PERIOD_COUNT))
-                .map_while(|date| date.to_zoned(zone.clone()).ok())
-                .map(|start| start.timestamp().as_millisecond() as u64);
-            boundaries_ms.extend(starts_ms.take_while(|start_ms| *start_ms < range_ms.end));
-            // A zone that moves across the date line skips a day.
-            boundaries_ms.dedup();
-        }
+        let find_end_ms = |start_ms: &u64| {
+            Some(interval?.find_period(zone, *start_ms).end).filter(|end_ms| *end_ms < range_ms.end)
+        };
+        let starts_ms = std::iter::successors(Some(range_ms.start), find_end_ms);
+        let mut boundaries_ms = Vec::from_iter(starts_ms.take(MAX_PERIOD_COUNT + 1));
         boundaries_ms.push(range_ms.end);
         let request = Self {
             variable,

@@ -1,0 +1,131 @@
+//! The definition of a site's series: which rows belong to which site and variable, in which unit.
+//!
+//! A row has the site, variable and unit of its sensor's description at the reading's timestamp.
+//! A site's series of a variable is the rows with that site and that variable, whichever devices
+//! took them. Every output selects and labels rows through this module.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Registry, Sensor, Variable};
+use pastnet_protocol::SensorId;
+
+/// A maximal range of timestamps in which one channel of a device has one site, variable and unit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChannelSpan<'a> {
+    pub sensor: SensorId,
+    /// The index of the value in a reading's payload.
+    pub channel: usize,
+    /// The first span of a channel starts at 0, and the last ends at `u64::MAX`.
+    pub range_ms: Range<u64>,
+    pub site: &'a str,
+    pub variable: &'a Variable,
+}
+
+/// Returns the part of `first` that is in `second`, which can be empty.
+pub fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Range<u64> {
+    let start = first.start.max(second.start);
+    start..first.end.min(second.end).max(start)
+}
+
+/// Iterates over the descriptions of `sensor`, ascending, each with the timestamps that it describes.
+pub fn list_descriptions(
+    registry: &Registry,
+    sensor: SensorId,
+) -> impl Iterator<Item = (Range<u64>, &Sensor)> {
+    let starts_ms = (registry.list_sensor_versions(sensor).skip(1)).map(|(from_ms, _)| from_ms);
+    (registry.list_sensor_versions(sensor))
+        .zip(starts_ms.chain([u64::MAX]))
+        .map(|((from_ms, description), to_ms)| (from_ms..to_ms, description))
+}
+
+/// Returns the spans of `sensor`, ascending by channel and then by time.
+pub fn list_channel_spans(registry: &Registry, sensor: SensorId) -> Vec<ChannelSpan<'_>> {
+    let mut spans = Vec::new();
+    for (range_ms, description) in list_descriptions(registry, sensor) {
+        let channels = description.variables.iter().enumerate();
+        spans.extend(channels.map(|(channel, variable)| ChannelSpan {
+            sensor,
+            channel,
+            range_ms: range_ms.clone(),
+            site: &description.site,
+            variable,
+        }));
+    }
+    spans.sort_by_key(|span| span.channel);
+    spans.dedup_by(|later, earlier| {
+        let is_continuation = (later.channel, later.site, later.variable)
+            == (earlier.channel, earlier.site, earlier.variable);
+        if is_continuation {
+            earlier.range_ms.end = later.range_ms.end;
+        }
+        is_continuation
+    });
+    spans
+}
+
+/// Selects rows by their site and variable. The default selects all.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SeriesFilter {
+    /// Empty for every site.
+    pub sites: BTreeSet<String>,
+    /// The sensors that are selected at every site, in addition to `sites`.
+    pub sensors: BTreeSet<SensorId>,
+    /// Empty for every variable.
+    pub variables: BTreeSet<String>,
+}
+
+impl SeriesFilter {
+    /// Returns the filter of the series of `variable` at `site`.
+    pub fn new(site: &str, variable: &str) -> Self {
+        Self {
+            sites: [site.to_owned()].into(),
+            sensors: BTreeSet::new(),
+            variables: [variable.to_owned()].into(),
+        }
+    }
+
+    pub fn matches_site(&self, sensor: SensorId, site: &str) -> bool {
+        self.sites.is_empty() || self.sites.contains(site) || self.sensors.contains(&sensor)
+    }
+
+    /// Returns whether a row of `sensor` that has `site` and `variable` is selected.
+    pub fn matches(&self, sensor: SensorId, site: &str, variable: &str) -> bool {
+        self.matches_site(sensor, site)
+            && (self.variables.is_empty() || self.variables.contains(variable))
+    }
+
+    /// Returns the selected ones of [`list_channel_spans`].
+    pub fn list_spans<'a>(&self, registry: &'a Registry, sensor: SensorId) -> Vec<ChannelSpan<'a>> {
+        let mut spans = list_channel_spans(registry, sensor);
+        spans.retain(|span| self.matches(sensor, span.site, &span.variable.name));
+        spans
+    }
+
+    /// Returns the parts of `range_ms` in which `sensor` has selected rows. They ascend, and do not
+    /// adjoin.
+    pub fn list_ranges(
+        &self,
+        registry: &Registry,
+        sensor: SensorId,
+        range_ms: &Range<u64>,
+    ) -> Vec<SensorRange> {
+        let mut ranges: Vec<SensorRange> = Vec::new();
+        for (described_ms, description) in list_descriptions(registry, sensor) {
+            let Range { start, end } = intersect_ranges(&described_ms, range_ms);
+            let mut variables = description.variables.iter();
+            if start < end
+                && variables.any(|variable| self.matches(sensor, &description.site, &variable.name))
+            {
+                let adjoining = ranges.pop_if(|last| last.to_ms == start);
+                ranges.push(SensorRange {
+                    sensor,
+                    from_ms: adjoining.map_or(start, |last| last.from_ms),
+                    to_ms: end,
+                });
+            }
+        }
+        ranges
+    }
+}
