@@ -161,7 +161,7 @@ impl Client {
     ) -> Result<Response, ClientError> {
         let registry = self.get_registry();
         let response = self
-            .send_message(&registry, station, &request.encode())
+            .send_message(&registry, station, &request.encode(), false)
             .await?;
         Response::decode(&response).map_err(|error| create_request_error(&registry, station, error))
     }
@@ -191,6 +191,7 @@ impl Client {
         registry: &Registry,
         station: StationId,
         message: &[u8],
+        is_follower: bool,
     ) -> Result<Vec<u8>, ClientError> {
         let definition = registry
             .get_station(station)
@@ -200,10 +201,8 @@ impl Client {
             public_key: definition.transport_key,
         };
         let timeout = Duration::from_millis(self.options.request_timeout_ms);
-        let response = self
-            .transport
-            .send_request(&endpoint, message, timeout)
-            .await;
+        let transport = self.transport.with_priority(is_follower);
+        let response = transport.send_request(&endpoint, message, timeout).await;
         response.map_err(|error| create_request_error(registry, station, error))
     }
 

@@ -43,13 +43,17 @@ impl<O: Operation + Send + 'static> Driver<O> {
             request_id,
             station,
             message,
+            is_follower,
         }) = self.operation.poll_request()
         {
             let (client, registry) = (self.client.clone(), self.operation.get_registry().clone());
             self.requests.spawn(async move {
                 (
                     request_id,
-                    client.send_message(&registry, station, &message).await.ok(),
+                    client
+                        .send_message(&registry, station, &message, is_follower)
+                        .await
+                        .ok(),
                 )
             });
         }

@@ -31,6 +31,8 @@ pub struct OutgoingRequest {
     pub request_id: u64,
     pub station: StationId,
     pub message: Vec<u8>,
+    /// Stations answer such a request ahead of their repairs and of one-off reads.
+    pub is_follower: bool,
 }
 
 /// Timeouts and limits of reads and registry operations.
@@ -93,6 +95,8 @@ pub(crate) type Outcome = Result<Response, Failure>;
 
 /// Assigns request identifiers and matches responses to the sender's tag.
 pub(crate) struct RequestTable<Tag> {
+    /// See [`OutgoingRequest::is_follower`].
+    is_follower: bool,
     next_request_id: u64,
     outgoing: VecDeque<OutgoingRequest>,
     pending: BTreeMap<u64, Tag>,
@@ -101,9 +105,18 @@ pub(crate) struct RequestTable<Tag> {
 impl<Tag> RequestTable<Tag> {
     pub(crate) fn new() -> Self {
         Self {
+            is_follower: false,
             next_request_id: 0,
             outgoing: VecDeque::new(),
             pending: BTreeMap::new(),
+        }
+    }
+
+    /// Returns a table whose requests are those of a follower if `is_follower`.
+    pub(crate) fn with_priority(is_follower: bool) -> Self {
+        Self {
+            is_follower,
+            ..Self::new()
         }
     }
 
@@ -115,6 +128,7 @@ impl<Tag> RequestTable<Tag> {
             request_id,
             station,
             message: request.encode(),
+            is_follower: self.is_follower,
         });
         self.pending.insert(request_id, tag);
         request_id

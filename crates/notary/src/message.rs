@@ -14,9 +14,9 @@ pub use crate::seal::SealMessage;
 pub use crate::sync::{FetchedEvidence, SyncMessage, encode_blocks};
 
 /// The version of the backhaul messages.
-pub const MESSAGE_VERSION: u8 = 1;
+pub const MESSAGE_VERSION: u8 = 2;
 /// The first byte of a message has the traffic class from this bit upwards, and the version below.
-const CLASS_SHIFT: u32 = 6;
+const CLASS_SHIFT: u32 = 5;
 
 /// A message from one station to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -252,7 +252,7 @@ impl<'a> PeerMessage<'a> {
     fn get_class(&self) -> TrafficClass {
         let Self::Cell { message, .. } = self else {
             return match self {
-                Self::Registry(_) => TrafficClass::Testimony,
+                Self::Registry(_) => TrafficClass::Records,
                 _ => TrafficClass::Save,
             };
         };
@@ -361,8 +361,8 @@ mod tests {
 
     #[test]
     fn other_versions_and_trailing_bytes_are_rejected() {
-        assert!(PeerMessage::decode(&[1, 2, 5]).is_some());
-        assert!(PeerMessage::decode(&[2, 2, 5]).is_none());
-        assert!(PeerMessage::decode(&[1, 2, 5, 0]).is_none());
+        assert!(PeerMessage::decode(&[2, 2, 5]).is_some());
+        assert!(PeerMessage::decode(&[1, 2, 5]).is_none());
+        assert!(PeerMessage::decode(&[2, 2, 5, 0]).is_none());
     }
 }

@@ -1,39 +1,46 @@
 //! The priorities of the traffic on a station's uplink.
 
-/// Messages of one class and peer keep their order. An earlier class is sent before a later one.
+/// Messages of one class and connection keep their order. `Save` and `Testimony` are sent at once.
+/// The other classes yield to them, and share the rest of the uplink by their weights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TrafficClass {
-    /// Frames, saves, shares and heartbeats.
+    /// Fresh frames, their saves, shares and heartbeats.
     Save,
-    /// Testimony and registry records.
     Testimony,
-    /// Repairs of recent readings, and short responses to readers.
+    /// Registry records, and short responses to followers.
+    Records,
+    /// Longer responses to followers.
+    Follow,
+    /// Requests and short answers of repair, catch-up and sealing.
     Repair,
-    /// Catch-up copies, segments and long responses to readers.
+    /// Backlogs of frames, catch-up copies and segments.
     Bulk,
+    /// Short responses to one-off reads.
+    ShortRead,
+    LongRead,
 }
 
 impl TrafficClass {
     /// All classes, by descending priority. The index of a class is `class as usize`.
-    pub const ALL: [Self; 4] = [Self::Save, Self::Testimony, Self::Repair, Self::Bulk];
-    /// The longest response to a reader that overtakes the others.
-    const MAX_SHORT_RESPONSE_BYTES: usize = 4096;
+    pub const ALL: [Self; 8] = [
+        Self::Save,
+        Self::Testimony,
+        Self::Records,
+        Self::Follow,
+        Self::Repair,
+        Self::Bulk,
+        Self::ShortRead,
+        Self::LongRead,
+    ];
 
-    /// Returns the class of a response of `length` bytes to a reader.
-    pub fn of_response(length: usize) -> Self {
-        if length <= Self::MAX_SHORT_RESPONSE_BYTES {
-            Self::Repair
-        } else {
-            Self::Bulk
-        }
-    }
-
-    /// Returns the queueing delay on the uplink above which the class yields, or `None` if it never does.
-    pub fn get_max_queueing_delay_ms(self) -> Option<u64> {
+    /// Returns the relative share of a class that yields, or `None` if it never does.
+    pub fn get_weight(self) -> Option<u32> {
         match self {
             Self::Save | Self::Testimony => None,
-            Self::Repair => Some(400),
-            Self::Bulk => Some(200),
+            Self::Records => Some(32),
+            Self::Follow => Some(16),
+            Self::Repair | Self::Bulk => Some(8),
+            Self::ShortRead | Self::LongRead => Some(1),
         }
     }
 }

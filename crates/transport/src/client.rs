@@ -14,17 +14,20 @@ use tokio_rustls::TlsConnector;
 
 use crate::framing::{MessageQueue, MessageReader};
 use crate::socket::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, configure_stream};
-use crate::{Endpoint, MAX_MESSAGE_BYTES, TransportError, TransportKey};
+use crate::{Endpoint, MAX_MESSAGE_BYTES, RequestNumber, TransportError, TransportKey};
 
 /// Callers wait while this many requests for one station are unsent.
 const MAX_UNSENT_REQUESTS: usize = 64;
+/// How soon a station learns that the caller of a request has left.
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(250);
 const IO_CHUNK_BYTES: usize = 16 << 10;
 
 type ResponseSender = oneshot::Sender<Result<Vec<u8>, TransportError>>;
-type PendingResponses = Mutex<HashMap<u32, ResponseSender>>;
+type PendingResponses = Mutex<HashMap<RequestNumber, ResponseSender>>;
 
 struct QueuedRequest {
     message: Vec<u8>,
+    is_follower: bool,
     response: ResponseSender,
 }
 
@@ -42,6 +45,7 @@ struct ConnectionHandle {
 #[derive(Clone)]
 pub struct RequestClient {
     key: TransportKey,
+    is_follower: bool,
     connections: Arc<Mutex<HashMap<Endpoint, ConnectionHandle>>>,
 }
 
@@ -50,7 +54,17 @@ impl RequestClient {
     pub fn new(key: TransportKey) -> Self {
         Self {
             key,
+            is_follower: false,
             connections: Arc::default(),
+        }
+    }
+
+    /// Returns a client on the same connections whose requests are those of a follower if
+    /// `is_follower`. A station answers them ahead of its repairs and of one-off reads.
+    pub fn with_priority(&self, is_follower: bool) -> Self {
+        Self {
+            is_follower,
+            ..self.clone()
         }
     }
 
@@ -71,10 +85,23 @@ impl RequestClient {
             });
         }
         let (connection, is_reused) = self.get_connection(endpoint);
-        match submit_request(endpoint, connection, message, idle_timeout).await {
+        match submit_request(
+            endpoint,
+            connection,
+            (message, self.is_follower),
+            idle_timeout,
+        )
+        .await
+        {
             Err(TransportError::Connection { .. }) if is_reused => {
                 let (connection, _) = self.get_connection(endpoint);
-                submit_request(endpoint, connection, message, idle_timeout).await
+                submit_request(
+                    endpoint,
+                    connection,
+                    (message, self.is_follower),
+                    idle_timeout,
+                )
+                .await
             }
             result => result,
         }
@@ -118,14 +145,22 @@ async fn submit_request(
         requests,
         mut progress,
     }: ConnectionHandle,
-    message: &[u8],
+    (message, is_follower): (&[u8], bool),
     idle_timeout: Duration,
 ) -> Result<Vec<u8>, TransportError> {
     let (response, receiver) = oneshot::channel();
     let message = message.to_vec();
     let exchange = async {
         // A failed send drops `response`, which the receiver reports.
-        drop(requests.send(QueuedRequest { message, response }).await);
+        drop(
+            requests
+                .send(QueuedRequest {
+                    message,
+                    is_follower,
+                    response,
+                })
+                .await,
+        );
         receiver.await.ok()
     };
     let wait_until_idle = async {
@@ -220,18 +255,29 @@ async fn write_requests(
     pending: &PendingResponses,
     progress: &watch::Sender<()>,
 ) -> io::Result<()> {
-    let mut request_number = 0u32;
-    let mut batch = Vec::new();
-    while requests.recv_many(&mut batch, MAX_UNSENT_REQUESTS).await > 0 {
+    let (mut sequence, mut batch) = (0u32, Vec::new());
+    loop {
+        let is_awaiting = !lock_mutex(pending).is_empty();
+        tokio::select! {
+            request_count = requests.recv_many(&mut batch, MAX_UNSENT_REQUESTS) => {
+                if request_count == 0 {
+                    return Ok(());
+                }
+            }
+            () = tokio::time::sleep(CANCELLATION_INTERVAL), if is_awaiting => {}
+        }
         let mut frames = MessageQueue::default();
         {
             let mut pending = lock_mutex(pending);
-            pending.retain(|_, response| !response.is_closed());
+            for (number, _) in pending.extract_if(|_, response| response.is_closed()) {
+                frames.push_numbered_message(TrafficClass::Save, number.to_cancellation(), &[]);
+            }
             for request in batch
                 .drain(..)
                 .filter(|request| !request.response.is_closed())
             {
-                request_number = request_number.wrapping_add(1);
+                sequence = sequence.wrapping_add(1);
+                let request_number = RequestNumber::new(sequence, request.is_follower);
                 frames.push_numbered_message(TrafficClass::Save, request_number, &request.message);
                 pending.insert(request_number, request.response);
             }
@@ -248,7 +294,6 @@ async fn write_requests(
         }
         writer.flush().await?;
     }
-    Ok(())
 }
 
 async fn read_responses(

@@ -1,6 +1,7 @@
-//! Message framing. A frame is a LEB128 header, `length << 3 | is_partial << 2 | class`, and
+//! Message framing. A frame is a LEB128 header, `length << 4 | is_partial << 3 | class`, and
 //! `length` bytes. The frames of a message are consecutive within its class only.
 
+use std::collections::VecDeque;
 use std::io;
 
 use pastnet_protocol::TrafficClass;
@@ -17,8 +18,35 @@ const MAX_IDLE_CAPACITY: usize = 128 << 10;
 /// The frame of an empty message.
 pub(crate) const EMPTY_FRAME: &[u8] = &[0];
 const CLASS_COUNT: usize = TrafficClass::ALL.len();
-const PARTIAL_FLAG: usize = 4;
-const LENGTH_SHIFT: u32 = 3;
+const PARTIAL_FLAG: usize = 8;
+const LENGTH_SHIFT: u32 = 4;
+
+/// Matches a response with its request: `sequence << 2 | is_cancellation << 1 | is_follower`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RequestNumber(pub u32);
+
+impl RequestNumber {
+    const CANCELLATION_FLAG: u32 = 2;
+
+    /// The response to a follower's request has priority over repair and over one-off reads.
+    pub fn new(sequence: u32, is_follower: bool) -> Self {
+        Self(sequence << 2 | u32::from(is_follower))
+    }
+
+    pub fn is_follower(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// Returns the number of the empty request that says that the response is no longer needed.
+    pub fn to_cancellation(self) -> Self {
+        Self(self.0 | Self::CANCELLATION_FLAG)
+    }
+
+    /// Returns the request that this number cancels, if it is a cancellation.
+    pub fn get_cancelled(self) -> Option<Self> {
+        (self == self.to_cancellation()).then_some(Self(self.0 ^ Self::CANCELLATION_FLAG))
+    }
+}
 
 /// A FIFO of bytes.
 #[derive(Debug, Default)]
@@ -66,6 +94,9 @@ impl ByteQueue {
 #[derive(Debug, Default)]
 pub(crate) struct MessageQueue {
     classes: [ByteQueue; CLASS_COUNT],
+    /// The number and the queued frame bytes of each request or response. No class has both these
+    /// and other messages.
+    numbered: [VecDeque<(RequestNumber, usize)>; CLASS_COUNT],
 }
 
 impl MessageQueue {
@@ -79,6 +110,11 @@ impl MessageQueue {
 
     pub fn count_class_bytes(&self, class: TrafficClass) -> usize {
         self.classes[class as usize].len()
+    }
+
+    /// Iterates over the classes that have frames, by descending priority.
+    pub fn list_classes(&self) -> impl Iterator<Item = TrafficClass> {
+        (TrafficClass::ALL.into_iter()).filter(|class| self.count_class_bytes(*class) > 0)
     }
 
     pub fn push_message(&mut self, class: TrafficClass, mut message: &[u8]) {
@@ -102,8 +138,41 @@ impl MessageQueue {
     }
 
     /// Queues a request or a response.
-    pub fn push_numbered_message(&mut self, class: TrafficClass, number: u32, message: &[u8]) {
-        self.push_message(class, &[&number.to_le_bytes(), message].concat());
+    pub fn push_numbered_message(
+        &mut self,
+        class: TrafficClass,
+        number: RequestNumber,
+        message: &[u8],
+    ) {
+        let start = self.count_class_bytes(class);
+        self.push_message(class, &[&number.0.to_le_bytes(), message].concat());
+        let byte_count = self.count_class_bytes(class) - start;
+        self.numbered[class as usize].push_back((number, byte_count));
+    }
+
+    /// Removes the frames of the message `number`. The first of a class may be partly sent, so
+    /// its next frame remains and ends it.
+    pub fn remove_numbered_message(&mut self, class: TrafficClass, number: RequestNumber) {
+        let (queue, numbered) = (
+            &mut self.classes[class as usize],
+            &mut self.numbered[class as usize],
+        );
+        let Some(index) = numbered.iter().position(|entry| entry.0 == number) else {
+            return;
+        };
+        let start = queue.offset + numbered.range(..index).map(|entry| entry.1).sum::<usize>();
+        let mut kept_bytes = 0;
+        if let (0, Ok(Some(header))) = (index, FrameHeader::parse(queue.as_slice())) {
+            queue.bytes[start] &= !(PARTIAL_FLAG as u8);
+            kept_bytes = header.header_bytes + header.body_bytes;
+        }
+        queue
+            .bytes
+            .drain(start + kept_bytes..start + numbered[index].1);
+        match kept_bytes {
+            0 => drop(numbered.remove(index)),
+            _ => numbered[index].1 = kept_bytes,
+        }
     }
 
     /// Removes whole frames of `class` until they amount to at least `min_bytes`, or none is left.
@@ -119,6 +188,13 @@ impl MessageQueue {
         {
             byte_count += header.header_bytes + header.body_bytes;
         }
+        let (numbered, mut unassigned_bytes) = (&mut self.numbered[class as usize], byte_count);
+        while let Some(entry) = numbered.pop_front_if(|entry| entry.1 <= unassigned_bytes) {
+            unassigned_bytes -= entry.1;
+        }
+        if let Some(entry) = numbered.front_mut() {
+            entry.1 -= unassigned_bytes;
+        }
         queue.pop_bytes(byte_count)
     }
 
@@ -129,7 +205,7 @@ impl MessageQueue {
 
 /// Reassembles messages from a stream of frames.
 #[derive(Debug, Default)]
-pub(crate) struct MessageReader {
+pub struct MessageReader {
     frames: ByteQueue,
     /// The start of the next message of each class.
     partial_messages: [Vec<u8>; CLASS_COUNT],
@@ -139,7 +215,7 @@ pub(crate) struct MessageReader {
 
 impl MessageReader {
     /// Returns the number of buffered bytes.
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.frames.len() + self.partial_messages.iter().map(Vec::len).sum::<usize>()
     }
 
@@ -179,14 +255,17 @@ impl MessageReader {
     }
 
     /// Removes the next complete request or response, and returns its number and its message.
-    pub fn pop_numbered_message(&mut self) -> io::Result<Option<(u32, Vec<u8>)>> {
+    pub fn pop_numbered_message(&mut self) -> io::Result<Option<(RequestNumber, Vec<u8>)>> {
         let Some(bytes) = self.pop_message()? else {
             return Ok(None);
         };
         let (number, message) = bytes
             .split_first_chunk::<REQUEST_NUMBER_BYTES>()
             .ok_or_else(|| build_data_error("message is shorter than a request number"))?;
-        Ok(Some((u32::from_le_bytes(*number), message.to_vec())))
+        Ok(Some((
+            RequestNumber(u32::from_le_bytes(*number)),
+            message.to_vec(),
+        )))
     }
 
     pub fn release_memory(&mut self) {
@@ -267,11 +346,27 @@ mod tests {
     }
 
     #[test]
+    fn cancelled_responses_end_early_and_leave_the_others_intact() {
+        let (mut queue, class) = (MessageQueue::default(), TrafficClass::LongRead);
+        for number in 0..4 {
+            queue.push_numbered_message(class, RequestNumber(number), &[7; 5000]);
+        }
+        let mut stream = queue.pop_frames(class, 1).to_vec();
+        for number in [2, 0, 9] {
+            queue.remove_numbered_message(class, RequestNumber(number));
+        }
+        stream.extend(queue.pop_frames(class, usize::MAX));
+        let messages = read_messages(&stream, 100).unwrap();
+        let outline = Vec::from_iter(messages.iter().map(|message| (message[0], message.len())));
+        assert_eq!(outline, [(0, 2560), (1, 5004), (3, 5004)]);
+    }
+
+    #[test]
     fn invalid_headers_fail_before_the_body_arrives() {
         for header in [
             &[0xff; 5][..],
-            &[0xa8, 0x80, 0x80, 0x40],
-            &[3 << 3, 0, 0, 0],
+            &[0xd0, 0x80, 0x80, 0x80, 0x01],
+            &[3 << 4, 0, 0, 0],
         ] {
             let mut reader = MessageReader::default();
             reader.push_bytes(header);

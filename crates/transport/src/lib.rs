@@ -10,7 +10,8 @@ mod connection;
 mod directory;
 mod error;
 mod framing;
-mod send_window;
+mod scheduler;
+mod send_queue;
 mod socket;
 mod tls;
 
@@ -18,6 +19,8 @@ pub use backhaul::{Backhaul, BackhaulCounters, FIRST_BACKHAUL_TOKEN, ReaderReque
 pub use client::RequestClient;
 pub use directory::{Directory, Endpoint, Identity, PeerId, PublicKey};
 pub use error::TransportError;
-pub use framing::MAX_MESSAGE_BYTES;
-pub use socket::bind_listener;
+pub use framing::{MAX_MESSAGE_BYTES, MessageReader, RequestNumber};
+pub use scheduler::{Connections, Scheduler};
+pub use send_queue::SendQueue;
+pub use socket::{TcpStatistics, bind_listener};
 pub use tls::TransportKey;

@@ -51,11 +51,9 @@ pub(crate) fn configure_stream(socket: SockRef<'_>) -> io::Result<()> {
 
 /// What the kernel knows about the sending side of a connection.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct TcpStatistics {
+pub struct TcpStatistics {
     /// The bytes that are acknowledged, cumulatively or selectively.
     pub delivered_bytes: u64,
-    /// The payload of a full segment.
-    pub segment_bytes: u64,
     /// Zero until it has been measured.
     pub min_round_trip: Duration,
     /// The smoothed round trip.
@@ -96,7 +94,6 @@ pub(crate) fn read_statistics(socket: &impl std::os::fd::AsRawFd) -> Option<TcpS
     let min_round_trip_us = read_field(MIN_RTT).filter(|value| *value != u32::MAX);
     Some(TcpStatistics {
         delivered_bytes: acknowledged_bytes + u64::from(read_field(SACKED)?) * segment_bytes,
-        segment_bytes,
         min_round_trip: Duration::from_micros(min_round_trip_us.unwrap_or(0).into()),
         round_trip: Duration::from_micros(read_field(RTT)?.into()),
         sent_segment_count: read_field(SEGS_OUT)?.into(),

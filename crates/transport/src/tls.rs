@@ -19,7 +19,7 @@ use zeroize::Zeroizing;
 use crate::PublicKey;
 
 /// The ALPN identifier, which versions the framing.
-const PROTOCOL_NAME: &[u8] = b"pastnet/2";
+const PROTOCOL_NAME: &[u8] = b"pastnet/3";
 /// The DER that precedes an Ed25519 seed in a PKCS #8 document (RFC 8410, section 7).
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";

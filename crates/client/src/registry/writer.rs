@@ -50,7 +50,7 @@ impl RegistryWriter {
         let mut writer = Self {
             registry: Arc::clone(&registry),
             options,
-            requests: RequestTable::new(),
+            requests: RequestTable::with_priority(true),
             uploads: BTreeMap::new(),
             member_lists: BTreeSet::new(),
             deadline: None,

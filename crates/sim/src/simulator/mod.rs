@@ -18,6 +18,7 @@ use pastnet_deployment::Change;
 use pastnet_notary::Output;
 use pastnet_protocol::StationId;
 use pastnet_storage::MemoryFileSystem;
+use pastnet_transport::RequestNumber;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -79,7 +80,7 @@ struct World {
     deployment: Arc<SimulatedDeployment>,
     /// The client, as in [`Self::get_client`], its request id and the station of each request in progress.
     requests: BTreeMap<u64, (usize, u64, StationId)>,
-    next_request_id: u64,
+    request_count: u32,
     /// When each station last answered a request.
     response_times_ms: BTreeMap<StationId, u64>,
     may_finish: Arc<AtomicBool>,
@@ -147,7 +148,7 @@ impl World {
             certificates: Default::default(),
             deployment: deployment.clone(),
             requests: BTreeMap::new(),
-            next_request_id: 0,
+            request_count: 0,
             response_times_ms: BTreeMap::new(),
             may_finish,
             context,
@@ -300,19 +301,15 @@ impl World {
             client.handle_timeout(now_ms);
         }
         while let Some(request) = self.get_client(position).poll_request() {
-            self.next_request_id += 1;
-            self.events.push(
-                now_ms + REQUEST_IDLE_TIMEOUT_MS,
-                Event::CheckRequest(self.next_request_id),
-            );
-            self.requests.insert(
-                self.next_request_id,
-                (position, request.request_id, request.station),
-            );
-            self.send_event(Event::Deliver(
-                request.station,
-                Packet::Request(self.next_request_id, request.message),
-            ));
+            self.request_count += 1;
+            // Each client's followers share one connection, and so do its one-off reads.
+            let connection = 2 * position as u64 + u64::from(request.is_follower);
+            let number = RequestNumber::new(self.request_count, request.is_follower);
+            let id = connection << 32 | u64::from(number.0);
+            (self.events).push(now_ms + REQUEST_IDLE_TIMEOUT_MS, Event::CheckRequest(id));
+            (self.requests).insert(id, (position, request.request_id, request.station));
+            let packet = Packet::Request(id, request.message);
+            self.send_event(Event::Deliver(request.station, packet));
         }
     }
 

@@ -60,6 +60,7 @@ impl Environment {
             request_id,
             station,
             message,
+            is_follower: false,
         });
         receiver.map(|response| response.ok().flatten())
     }
@@ -81,6 +82,7 @@ impl Environment {
                 request_id,
                 station,
                 message,
+                ..
             }) = operation.poll_request()
             {
                 responses.push(

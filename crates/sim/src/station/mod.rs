@@ -92,6 +92,7 @@ impl FaultyStation {
                 self.uplink.reset_connection(station);
                 false
             }
+            Input::Request { request_id, .. } => self.uplink.handle_cancellation(request_id),
             Input::Timeout => self.node.get_next_timeout() > now.monotonic_ms,
             _ => false,
         };
@@ -158,7 +159,8 @@ impl FaultyStation {
 
     fn release_arrivals(&mut self, now: Now) {
         let link = self.timeline.get_link(self.station, now.wall_ms);
-        while let Some(output) = self.uplink.poll_arrival(now.monotonic_ms, link) {
+        let slowdown_ms = self.timeline.get_slowdown_ms(self.station, now.wall_ms);
+        while let Some(output) = (self.uplink).poll_arrival(now.monotonic_ms, link, slowdown_ms) {
             match output {
                 Output::Peer { station, .. } if self.is_message_lost(now) => {
                     self.disconnect_peer(station)

@@ -1,10 +1,14 @@
-//! A model of a station's uplink and of the reliable connections that share it.
+//! A model of a station's modem and of TCP, under the production [`Scheduler`].
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use pastnet_notary::Output;
 use pastnet_notary::message::get_traffic_class;
-use pastnet_protocol::{StationId, TrafficClass};
+use pastnet_protocol::StationId;
+use pastnet_transport::{
+    Connections, MessageReader, RequestNumber, Scheduler, SendQueue, TcpStatistics,
+};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -20,38 +24,96 @@ const RETRANSMISSION_DELAY_FACTOR: u64 = 4;
 /// Above this queue length the transport closes a peer's connection.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 
-/// The remote end of a connection. All readers share `None`.
-type Destination = Option<StationId>;
+/// The modem of an overloaded uplink holds this much time's packets.
+const MODEM_QUEUE_MS: u64 = 1_000;
+/// The id of a connection is the peer's number, or this and the upper half of a reader's request ids.
+const READER_FLAG: u32 = 1 << 31;
 
-/// Sends packets by class and, within one class, to each destination in turn.
+/// Sends a packet of each connection in turn.
 pub(super) struct Uplink {
     random: ChaCha8Rng,
-    connections: BTreeMap<Destination, Connection>,
-    /// The destinations with queued messages, by class.
-    turns: [VecDeque<Destination>; TrafficClass::ALL.len()],
+    scheduler: Scheduler,
+    sockets: Sockets,
+    /// The connections that may have output.
+    turns: VecDeque<u32>,
     /// The time at which the modem's queue is empty.
     idle_at_us: u64,
-    /// Each with the generation of its connection.
-    in_flight: Schedule<(Destination, u32, Output)>,
+    /// Each with its connection, and the generation of that.
+    in_flight: Schedule<(u32, u32, Output)>,
+}
+
+#[derive(Default)]
+struct Sockets {
+    now_ms: u64,
+    connections: BTreeMap<u32, Connection>,
+    /// The round trip that a handshake would measure now.
+    handshake_ms: u64,
 }
 
 #[derive(Default)]
 struct Connection {
     /// Counts the resets.
     generation: u32,
-    /// By class, each message with its unsent length.
-    queues: [VecDeque<(usize, Output)>; TrafficClass::ALL.len()],
-    queued_bytes: usize,
+    queue: SendQueue,
+    receiver: MessageReader,
     /// The arrival time of the last packet, which later ones do not overtake.
     arrival_ms: u64,
+    /// The time, the bytes and the round trip of each coming acknowledgement, in order of time.
+    acknowledgements: VecDeque<(u64, usize, u64)>,
+    statistics: Option<TcpStatistics>,
+}
+
+impl Connection {
+    fn update_statistics(&mut self, now_ms: u64, handshake_ms: u64) -> TcpStatistics {
+        let statistics = self.statistics.get_or_insert(TcpStatistics {
+            min_round_trip: Duration::from_millis(handshake_ms),
+            round_trip: Duration::from_millis(handshake_ms),
+            ..TcpStatistics::default()
+        });
+        while let Some((_, byte_count, round_trip_ms)) =
+            (self.acknowledgements).pop_front_if(|entry| entry.0 <= now_ms)
+        {
+            let round_trip = Duration::from_millis(round_trip_ms);
+            statistics.delivered_bytes += byte_count as u64;
+            statistics.min_round_trip = statistics.min_round_trip.min(round_trip);
+            statistics.round_trip = (7 * statistics.round_trip + round_trip) / 8;
+        }
+        *statistics
+    }
+}
+
+impl Connections for Sockets {
+    fn poll_connection(&mut self, id: u32) -> Option<(&mut SendQueue, TcpStatistics)> {
+        let connection = self.connections.get_mut(&id)?;
+        let statistics = connection.update_statistics(self.now_ms, self.handshake_ms);
+        Some((&mut connection.queue, statistics))
+    }
+
+    fn get_queue(&mut self, id: u32) -> &mut SendQueue {
+        &mut self.connections.entry(id).or_default().queue
+    }
+
+    fn list_peer_statistics(&mut self) -> Vec<TcpStatistics> {
+        (self.connections.range_mut(..READER_FLAG))
+            .map(|(_, connection)| connection.update_statistics(self.now_ms, self.handshake_ms))
+            .collect()
+    }
+}
+
+fn split_request_id(request_id: u64) -> (u32, RequestNumber) {
+    (
+        (request_id >> 32) as u32 | READER_FLAG,
+        RequestNumber(request_id as u32),
+    )
 }
 
 impl Uplink {
     pub fn new(random: ChaCha8Rng) -> Self {
         Self {
             random,
-            connections: BTreeMap::new(),
-            turns: Default::default(),
+            scheduler: Scheduler::default(),
+            sockets: Sockets::default(),
+            turns: VecDeque::new(),
             idle_at_us: 0,
             in_flight: Schedule::default(),
         }
@@ -59,86 +121,98 @@ impl Uplink {
 
     /// Queues a peer message or a response, and returns the peer whose queue is now too long.
     pub fn queue_output(&mut self, output: Output) -> Option<StationId> {
-        let (destination, class, length) = match &output {
+        let id = match output {
             Output::Peer { station, message } => {
-                (Some(*station), get_traffic_class(message), message.len())
+                let queue = self.sockets.get_queue(station.0.into());
+                if queue.count_bytes() > MAX_QUEUED_BYTES {
+                    return Some(station);
+                }
+                queue.push_message(get_traffic_class(&message), &message);
+                station.0.into()
             }
-            Output::Response { message, .. } => {
-                let class = TrafficClass::of_response(message.len());
-                (None, class, message.len())
+            Output::Response {
+                request_id,
+                message,
+            } => {
+                let (id, number) = split_request_id(request_id);
+                self.sockets.get_queue(id).push_response(number, &message);
+                id
             }
             _ => unreachable!("only peer messages and responses use the uplink"),
         };
-        let connection = self.connections.entry(destination).or_default();
-        if connection.queued_bytes > MAX_QUEUED_BYTES && destination.is_some() {
-            return destination;
-        }
-        let queue = &mut connection.queues[class as usize];
-        if queue.is_empty() {
-            self.turns[class as usize].push_back(destination);
-        }
-        queue.push_back((length, output));
-        connection.queued_bytes += length;
+        self.scheduler.notify_output(id, self.sockets.get_queue(id));
+        self.add_turn(id);
         None
+    }
+
+    /// Returns true, and discards the response that it names, if `request_id` is a cancellation.
+    pub fn handle_cancellation(&mut self, request_id: u64) -> bool {
+        let (id, number) = split_request_id(request_id);
+        let cancelled = number.get_cancelled();
+        cancelled
+            .inspect(|number| self.sockets.get_queue(id).cancel_response(*number))
+            .is_some()
     }
 
     /// Discards every message for `peer` that has not arrived.
     pub fn reset_connection(&mut self, peer: StationId) {
-        if let Some(connection) = self.connections.get_mut(&Some(peer)) {
+        if let Some(connection) = self.sockets.connections.get_mut(&peer.0.into()) {
             *connection = Connection {
                 generation: connection.generation + 1,
                 ..Connection::default()
             };
-            for turns in &mut self.turns {
-                turns.retain(|destination| *destination != Some(peer));
-            }
+            self.turns.retain(|id| *id != u32::from(peer.0));
         }
     }
 
     /// Sends the packets that `link` admits at `now_ms`, and returns a message that has arrived.
-    pub fn poll_arrival(&mut self, now_ms: u64, link: Link) -> Option<Output> {
-        while let Some((class, _)) = self.find_next_class().filter(|next| next.1 <= now_ms) {
-            self.send_packet(now_ms, class, link);
+    /// `slowdown_ms` is the part of the link's delay that arises in the process, unseen by TCP.
+    pub fn poll_arrival(&mut self, now_ms: u64, link: Link, slowdown_ms: u64) -> Option<Output> {
+        let path_ms = 2 * (link.delay_ms - slowdown_ms);
+        self.sockets.now_ms = now_ms;
+        self.sockets.handshake_ms = path_ms + (self.idle_at_us / 1000).saturating_sub(now_ms);
+        for id in (self.scheduler).release_frames(now_ms as f64 / 1000.0, &mut self.sockets) {
+            self.add_turn(id);
+        }
+        while self.get_send_time_ms() <= now_ms
+            && let Some(id) = self.turns.pop_front()
+        {
+            self.send_packet(id, link, path_ms);
+            self.add_turn(id);
         }
         std::iter::from_fn(|| self.in_flight.pop_due(now_ms))
-            .find(|(destination, generation, _)| {
-                self.connections[destination].generation == *generation
-            })
+            .find(|(id, generation, _)| self.sockets.connections[id].generation == *generation)
             .map(|(_, _, output)| output)
     }
 
     /// Returns the time at which to call [`Self::poll_arrival`].
     pub fn get_next_timeout(&self) -> u64 {
-        let send_ms = self.find_next_class().map_or(u64::MAX, |next| next.1);
-        send_ms.min(self.in_flight.get_next_due_ms())
+        let send_ms = self.turns.front().map(|_| self.get_send_time_ms());
+        let release_ms =
+            (self.scheduler.get_next_timeout()).map(|due_s| (due_s * 1000.0) as u64 + 1);
+        (send_ms.into_iter().chain(release_ms)).fold(self.in_flight.get_next_due_ms(), u64::min)
     }
 
-    /// Returns the first class with a queued message, and the earliest time at which it may send.
-    fn find_next_class(&self) -> Option<(TrafficClass, u64)> {
-        let class = (TrafficClass::ALL.into_iter())
-            .find(|class| !self.turns[*class as usize].is_empty())?;
-        // The modem of an overloaded uplink holds one second of packets.
-        let max_delay_ms = class.get_max_queueing_delay_ms().unwrap_or(1_000);
-        Some((class, (self.idle_at_us / 1000).saturating_sub(max_delay_ms)))
+    fn get_send_time_ms(&self) -> u64 {
+        (self.idle_at_us / 1000).saturating_sub(MODEM_QUEUE_MS)
     }
 
-    fn send_packet(&mut self, now_ms: u64, class: TrafficClass, link: Link) {
-        let turns = &mut self.turns[class as usize];
-        let destination = turns.pop_front().expect("the class has a queued message");
-        let connection = self.connections.entry(destination).or_default();
-        let queue = &mut connection.queues[class as usize];
-        let (mut payload_bytes, mut completed) = (0, Vec::new());
-        while let Some((unsent_bytes, _)) = queue.front_mut() {
-            let byte_count = (*unsent_bytes).min(PACKET_PAYLOAD_BYTES - payload_bytes);
-            *unsent_bytes -= byte_count;
-            payload_bytes += byte_count;
-            if *unsent_bytes > 0 {
-                turns.push_back(destination);
-                break;
-            }
-            completed.extend(queue.pop_front().map(|(_, output)| output));
+    fn add_turn(&mut self, id: u32) {
+        if self.sockets.get_queue(id).has_output() && !self.turns.contains(&id) {
+            self.turns.push_back(id);
         }
-        connection.queued_bytes -= payload_bytes;
+    }
+
+    fn send_packet(&mut self, id: u32, link: Link, path_ms: u64) {
+        let now_ms = self.sockets.now_ms;
+        let connection = self.sockets.connections.entry(id).or_default();
+        connection.update_statistics(now_ms, self.sockets.handshake_ms);
+        let stream = connection.queue.peek_stream();
+        let payload_bytes = stream.len().min(PACKET_PAYLOAD_BYTES);
+        connection.receiver.push_bytes(&stream[..payload_bytes]);
+        connection
+            .queue
+            .advance_stream(payload_bytes, payload_bytes);
 
         let mut loss_count = 0;
         while link.loss > 0.0 && self.random.random_bool(link.loss) {
@@ -149,25 +223,45 @@ impl Uplink {
             + (link.uplink_kbit).map_or(0, |uplink_kbit| bit_count * 1000 / uplink_kbit);
         let delay_ms = link.delay_ms * (1 + RETRANSMISSION_DELAY_FACTOR * loss_count);
         connection.arrival_ms = connection.arrival_ms.max(self.idle_at_us / 1000 + delay_ms);
-        for output in completed {
-            let arrival = (destination, connection.generation, output);
-            self.in_flight.push(connection.arrival_ms, arrival);
+
+        // The packets behind a lost one are acknowledged selectively.
+        let round_trip_ms = self.idle_at_us / 1000 - now_ms + path_ms;
+        let due_ms =
+            now_ms + round_trip_ms + RETRANSMISSION_DELAY_FACTOR * loss_count * path_ms / 2;
+        let index = (connection.acknowledgements).partition_point(|entry| entry.0 <= due_ms);
+        (connection.acknowledgements).insert(index, (due_ms, payload_bytes, round_trip_ms));
+        while let Some(output) = pop_output(id, &mut connection.receiver) {
+            (self.in_flight).push(connection.arrival_ms, (id, connection.generation, output));
         }
     }
 }
 
+fn pop_output(id: u32, receiver: &mut MessageReader) -> Option<Output> {
+    const VALID_FRAMES: &str = "the send queue writes valid frames";
+    if let Ok(station) = id.try_into().map(StationId) {
+        let message = receiver.pop_message().expect(VALID_FRAMES)?.to_vec();
+        return Some(Output::Peer { station, message });
+    }
+    let (number, message) = receiver.pop_numbered_message().expect(VALID_FRAMES)?;
+    let request_id = u64::from(id ^ READER_FLAG) << 32 | u64::from(number.0);
+    Some(Output::Response {
+        request_id,
+        message,
+    })
+}
+
 #[cfg(test)]
 mod tests {
-    use pastnet_notary::message::PeerMessage;
+    use pastnet_notary::message::{MESSAGE_VERSION, PeerMessage};
+    use pastnet_protocol::TrafficClass;
     use rand::SeedableRng;
+    use strum::VariantArray;
 
     use super::*;
+    use crate::scenario::LinkProfile;
 
-    const LINK: Link = Link {
-        uplink_kbit: Some(256),
-        delay_ms: 100,
-        loss: 0.0,
-    };
+    const MESSAGE_BYTES: usize = 8_000;
+    const DURATION_MS: u64 = 120_000;
 
     fn create_save_output() -> Output {
         Output::Peer {
@@ -176,39 +270,85 @@ mod tests {
         }
     }
 
-    fn create_busy_uplink() -> Uplink {
-        let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
-        uplink.queue_output(Output::Response {
-            request_id: 0,
-            message: vec![0; 100 * PACKET_PAYLOAD_BYTES],
-        });
-        uplink
+    fn create_response(connection: u64, is_follower: bool) -> Output {
+        Output::Response {
+            request_id: connection << 32 | u64::from(RequestNumber::new(0, is_follower).0),
+            message: vec![0; MESSAGE_BYTES],
+        }
     }
 
-    fn list_arrival_times(uplink: &mut Uplink, times_ms: std::ops::Range<u64>) -> Vec<u64> {
-        times_ms
-            .filter(|now_ms| uplink.poll_arrival(*now_ms, LINK).is_some())
-            .collect()
+    fn create_bulk_output() -> Output {
+        Output::Peer {
+            station: StationId(2),
+            message: vec![(TrafficClass::Bulk as u8) << 5 | MESSAGE_VERSION; MESSAGE_BYTES],
+        }
+    }
+
+    /// Keeps eight copies of each of `sources` under way, and sends a save every second. Returns
+    /// each source's share of `link`, and the median time by which a save exceeds its delay.
+    fn saturate_uplink(link: Link, sources: &[Output]) -> (Vec<f64>, u64) {
+        let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
+        for output in sources.iter().cycle().take(8 * sources.len()) {
+            uplink.queue_output(output.clone());
+        }
+        let (mut shares, mut delays_ms) = (vec![0.0; sources.len()], Vec::new());
+        let capacity_bytes = link.uplink_kbit.unwrap() * DURATION_MS / 8;
+        for now_ms in 0..DURATION_MS {
+            if now_ms % 1000 == 0 {
+                uplink.queue_output(create_save_output());
+            }
+            while let Some(output) = uplink.poll_arrival(now_ms, link, 0) {
+                if let Some(index) = sources.iter().position(|source| *source == output) {
+                    shares[index] += MESSAGE_BYTES as f64 / capacity_bytes as f64;
+                    uplink.queue_output(output);
+                } else {
+                    delays_ms.push(now_ms - 1000 * delays_ms.len() as u64 - link.delay_ms);
+                }
+            }
+        }
+        delays_ms.sort_unstable();
+        (shares, delays_ms[delays_ms.len() / 2])
     }
 
     #[test]
-    fn save_overtakes_a_response_that_fills_the_uplink() {
-        let mut uplink = create_busy_uplink();
-        assert_eq!(list_arrival_times(&mut uplink, 0..1_000), [0; 0]);
-        uplink.queue_output(create_save_output());
-        let arrival_times_ms = list_arrival_times(&mut uplink, 1_000..10_000);
-        // 200 ms of queue, one packet of 45 ms and the delay; then 100 packets in all.
-        assert!((1_300..1_350).contains(&arrival_times_ms[0]));
-        assert!((4_590..4_610).contains(&arrival_times_ms[1]));
+    fn follower_keeps_its_share_among_many_readers_and_saves_wait_little() {
+        for link in LinkProfile::VARIANTS.iter().copied().map(Link::from) {
+            for reader_count in [1, 10] {
+                let mut sources = vec![create_response(0, true), create_bulk_output()];
+                sources.extend((1..=reader_count).map(|number| create_response(number, false)));
+                let (shares, delay_ms) = saturate_uplink(link, &sources);
+                let context = format!("{link:?}: {shares:.3?}, {delay_ms} ms");
+                assert!(shares.iter().sum::<f64>() > 0.75, "{context}");
+                assert!(shares[0] > 0.3 && shares[1] > 0.2, "{context}");
+                assert!(shares[2..].iter().all(|share| *share > 0.0), "{context}");
+                assert!(delay_ms < 300 + link.delay_ms / 2, "{context}");
+            }
+        }
+    }
+
+    #[test]
+    fn rate_recovers_when_the_path_becomes_longer() {
+        let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
+        (0..1000).for_each(|_| assert_eq!(uplink.queue_output(create_response(0, true)), None));
+        let mut count_arrivals = |times_ms: std::ops::Range<u64>, profile: LinkProfile| {
+            (times_ms.filter_map(|now_ms| uplink.poll_arrival(now_ms, profile.into(), 0))).count()
+        };
+        count_arrivals(0..10_000, LinkProfile::Cellular);
+        count_arrivals(10_000..50_000, LinkProfile::Satellite);
+        let byte_count = MESSAGE_BYTES * count_arrivals(50_000..60_000, LinkProfile::Satellite);
+        assert!(byte_count > 400_000, "{byte_count}");
     }
 
     #[test]
     fn reset_discards_only_the_earlier_messages_of_its_peer() {
-        let mut uplink = create_busy_uplink();
+        let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
+        let link = LinkProfile::Narrow.into();
+        uplink.queue_output(create_response(0, false));
         uplink.queue_output(create_save_output());
-        assert_eq!(uplink.poll_arrival(0, LINK), None);
+        assert_eq!(uplink.poll_arrival(0, link, 0), None);
         uplink.reset_connection(StationId(1));
         uplink.queue_output(create_save_output());
-        assert_eq!(list_arrival_times(&mut uplink, 1..10_000).len(), 2);
+        let arrivals = (1..10_000).filter_map(|now_ms| uplink.poll_arrival(now_ms, link, 0));
+        assert_eq!(arrivals.count(), 2);
     }
 }

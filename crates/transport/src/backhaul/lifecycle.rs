@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind};
 use std::time::Instant;
 
 use mio::net::TcpStream;
-use pastnet_protocol::TrafficClass;
 use rustls::ServerConnection;
 
 use super::{Backhaul, ConnectionId, DEFERRED_QUEUE_TOKEN, Link, LinkState, lock_directory};
@@ -159,7 +158,8 @@ impl Backhaul {
         }
         let expired_ids = self.select_links(|link| match link.state {
             LinkState::Peer(_) | LinkState::Reader => {
-                link.idle_round_count > MAX_IDLE_ROUND_COUNT && link.connection.output.is_empty()
+                link.idle_round_count > MAX_IDLE_ROUND_COUNT
+                    && link.connection.output.count_bytes() == 0
             }
             _ if link.connection.has_received_bytes => now > link.state_since + HANDSHAKE_TIMEOUT,
             _ => now > link.state_since + CONNECT_TIMEOUT,
@@ -207,12 +207,12 @@ impl Backhaul {
             let is_inbound = link.state == LinkState::Accepting;
             link.state = LinkState::Peer(peer_id);
             link.state_since = Instant::now();
-            link.connection.output = std::mem::take(&mut peer.backlog);
+            link.connection.output.messages = std::mem::take(&mut peer.backlog);
             if is_inbound {
-                link.connection.send_confirmation();
+                link.connection.output.push_confirmation();
             }
         }
-        self.schedule_output(id, TrafficClass::Bulk);
+        self.schedule_output(id);
         if let Some(previous_id) = previous_id {
             self.close_link(previous_id, &"replaced by an inbound connection");
         }
@@ -239,7 +239,6 @@ impl Backhaul {
             has_buffered_messages: false,
             is_in_read_queue: false,
             is_in_write_queue: false,
-            is_throttled: false,
             is_deferrable: false,
         };
         link.register_socket(id, &self.poll_registry)?;

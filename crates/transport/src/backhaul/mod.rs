@@ -3,8 +3,6 @@
 mod deferral;
 mod dialing;
 mod lifecycle;
-mod reader_rate;
-mod throttle;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -20,7 +18,10 @@ use rustc_hash::FxHashMap;
 use self::deferral::DeferredQueue;
 use self::dialing::Peer;
 use crate::connection::Connection;
-use crate::{Directory, MAX_MESSAGE_BYTES, PeerId, PublicKey, TransportKey, bind_listener};
+use crate::{
+    Connections, Directory, MAX_MESSAGE_BYTES, PeerId, PublicKey, RequestNumber, Scheduler,
+    SendQueue, TcpStatistics, TransportKey, bind_listener,
+};
 
 /// The backhaul uses this `mio` token and all higher ones.
 pub const FIRST_BACKHAUL_TOKEN: Token = Token(1024);
@@ -72,8 +73,8 @@ pub struct BackhaulCounters {
 
 impl BackhaulCounters {
     fn add_traffic(&mut self, link: &Link) {
-        let (payload_bytes, segment_count) = link.connection.get_sent_totals();
-        let wire_bytes = payload_bytes + segment_count * SEGMENT_HEADER_BYTES;
+        let segment_count = link.connection.read_statistics().sent_segment_count;
+        let wire_bytes = link.connection.output.sent_bytes + segment_count * SEGMENT_HEADER_BYTES;
         if link.state == LinkState::Reader {
             self.reader_wire_bytes += wire_bytes;
         } else {
@@ -108,8 +109,6 @@ struct Link {
     has_buffered_messages: bool,
     is_in_read_queue: bool,
     is_in_write_queue: bool,
-    /// Whether the link is in [`Backhaul::throttled_links`].
-    is_throttled: bool,
     /// Whether the socket is registered with the [`DeferredQueue`].
     is_deferrable: bool,
 }
@@ -142,11 +141,9 @@ pub struct Backhaul {
     /// Readers that may have a request, in round-robin order.
     reader_queue: VecDeque<ConnectionId>,
     write_queue: Vec<ConnectionId>,
-    /// Links with throttled output or an unacknowledged probe, in the order in which they may probe.
-    throttled_links: Vec<ConnectionId>,
-    /// When to release throttled output, if there is any.
-    next_release_at: Option<Instant>,
-    reader_rate: reader_rate::ReaderRate,
+    scheduler: Scheduler,
+    /// The origin of the times of `scheduler`.
+    started_at: Instant,
     scratch: Box<[u8]>,
     next_maintenance_at: Instant,
     counters: BackhaulCounters,
@@ -187,9 +184,8 @@ impl Backhaul {
             read_queue: VecDeque::new(),
             reader_queue: VecDeque::new(),
             write_queue: Vec::new(),
-            throttled_links: Vec::new(),
-            next_release_at: None,
-            reader_rate: reader_rate::ReaderRate::new(Instant::now()),
+            scheduler: Scheduler::default(),
+            started_at: Instant::now(),
             scratch: vec![0; READ_QUANTUM_BYTES].into(),
             next_maintenance_at: Instant::now() + MAINTENANCE_INTERVAL,
             counters: BackhaulCounters::default(),
@@ -252,7 +248,7 @@ impl Backhaul {
                 continue;
             };
             link.is_in_read_queue = false;
-            link.has_buffered_messages = link.connection.output.len() > MAX_QUEUED_BYTES;
+            link.has_buffered_messages = link.connection.output.count_bytes() > MAX_QUEUED_BYTES;
             if link.has_buffered_messages {
                 continue;
             }
@@ -261,7 +257,11 @@ impl Backhaul {
                     link.idle_round_count = 0;
                     link.is_in_read_queue = true;
                     self.reader_queue.push_back(id);
-                    let request_id = u64::from(id) << 32 | u64::from(number);
+                    if let Some(cancelled) = number.get_cancelled() {
+                        link.connection.output.cancel_response(cancelled);
+                        continue;
+                    }
+                    let request_id = u64::from(id) << 32 | u64::from(number.0);
                     return Some(ReaderRequest {
                         request_id,
                         message,
@@ -282,7 +282,7 @@ impl Backhaul {
             .and_then(|id| Some((id, self.links.get_mut(&id)?))))
         .filter(|(_, link)| link.state == LinkState::Peer(peer_id));
         let (id, queue) = match link {
-            Some((id, link)) => (Some(id), &mut link.connection.output),
+            Some((id, link)) => (Some(id), &mut link.connection.output.messages),
             None => {
                 if peer.link.is_none() {
                     self.waiting_peers.insert(peer_id);
@@ -306,7 +306,7 @@ impl Backhaul {
         self.counters.peer_message_bytes += message.len() as u64;
         queue.push_message(class, message);
         if let Some(id) = id {
-            self.schedule_output(id, class);
+            self.schedule_output(id);
         }
     }
 
@@ -318,15 +318,17 @@ impl Backhaul {
             .get_mut(&id)
             .filter(|link| link.state == LinkState::Reader)
         {
-            let class = TrafficClass::of_response(message.len());
-            (link.connection.output).push_numbered_message(class, request_id as u32, message);
-            self.schedule_output(id, class);
+            (link.connection.output).push_response(RequestNumber(request_id as u32), message);
+            self.schedule_output(id);
         }
     }
 
     /// Writes the queued output with one call per connection, starts dials and enforces timeouts.
     pub fn flush_output(&mut self, now: Instant) {
-        self.release_throttled_output(now);
+        let now_s = (now.saturating_duration_since(self.started_at)).as_secs_f64();
+        for id in self.scheduler.release_frames(now_s, &mut self.links) {
+            self.schedule_writing(id);
+        }
         while let Some(id) = self.write_queue.pop() {
             let Some(link) = self.links.get_mut(&id) else {
                 continue;
@@ -334,7 +336,8 @@ impl Backhaul {
             link.is_in_write_queue = false;
             if let Err(error) = link.connection.write_output() {
                 self.close_link(id, &error);
-            } else if link.has_buffered_messages && link.connection.output.len() <= MAX_QUEUED_BYTES
+            } else if link.has_buffered_messages
+                && link.connection.output.count_bytes() <= MAX_QUEUED_BYTES
             {
                 self.schedule_reading(id);
             }
@@ -355,10 +358,12 @@ impl Backhaul {
         {
             return Duration::ZERO;
         }
+        let release_at = (self.scheduler.get_next_timeout())
+            .map(|due_s| self.started_at + Duration::from_secs_f64(due_s));
         self.waiting_peers
             .iter()
             .filter_map(|peer_id| self.peers.get(peer_id)?.next_dial_at)
-            .chain(self.next_release_at)
+            .chain(release_at)
             .fold(self.next_maintenance_at + MAINTENANCE_SLACK, Instant::min)
             .saturating_duration_since(now)
     }
@@ -412,18 +417,12 @@ impl Backhaul {
         }
     }
 
-    /// Has the next flush consider the new output of `class`.
-    fn schedule_output(&mut self, id: ConnectionId, class: TrafficClass) {
+    /// Has the next flush consider the new output of `id`.
+    fn schedule_output(&mut self, id: ConnectionId) {
         self.schedule_writing(id);
-        let Some(link) = self.links.get_mut(&id) else {
-            return;
-        };
-        link.idle_round_count = 0;
-        if class.get_max_queueing_delay_ms().is_some() {
-            self.next_release_at = Some(link.state_since);
-            if !std::mem::replace(&mut link.is_throttled, true) {
-                self.throttled_links.push(id);
-            }
+        if let Some(link) = self.links.get_mut(&id) {
+            link.idle_round_count = 0;
+            self.scheduler.notify_output(id, &link.connection.output);
         }
     }
 
@@ -463,6 +462,29 @@ impl Backhaul {
     }
 }
 
+impl Connections for FxHashMap<ConnectionId, Link> {
+    fn poll_connection(&mut self, id: u32) -> Option<(&mut SendQueue, TcpStatistics)> {
+        let connection = &mut self.get_mut(&id)?.connection;
+        let statistics = connection.read_statistics();
+        Some((&mut connection.output, statistics))
+    }
+
+    fn get_queue(&mut self, id: u32) -> &mut SendQueue {
+        &mut (self
+            .get_mut(&id)
+            .expect("the connection is open")
+            .connection)
+            .output
+    }
+
+    fn list_peer_statistics(&mut self) -> Vec<TcpStatistics> {
+        let peers = (self.values()).filter(|link| matches!(link.state, LinkState::Peer(_)));
+        peers
+            .map(|link| link.connection.read_statistics())
+            .collect()
+    }
+}
+
 impl Link {
     fn register_socket(&mut self, id: ConnectionId, registry: &mio::Registry) -> io::Result<()> {
         let interest = Interest::READABLE | Interest::WRITABLE;
@@ -474,7 +496,7 @@ impl Link {
 fn read_request(
     connection: &mut Connection,
     scratch: &mut [u8],
-) -> io::Result<Option<(u32, Vec<u8>)>> {
+) -> io::Result<Option<(RequestNumber, Vec<u8>)>> {
     if let Some(request) = connection.input.pop_numbered_message()? {
         return Ok(Some(request));
     }

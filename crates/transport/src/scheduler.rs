@@ -1,0 +1,272 @@
+//! Shares what saves and testimony leave of a station's uplink among the other traffic classes,
+//! without IO. The simulator runs this code too. See `journal/uplink-scheduler.md`.
+//!
+//! The modem's queue has no priorities, so it must stay short. One `rate` serves all connections:
+//! each byte in flight uses `1 / target round trip` of it. A delivery that is faster than the
+//! target raises the rate, and a slower one lowers it. Weighted fair queueing picks the class, and
+//! the connections of a class take turns.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use pastnet_protocol::TrafficClass;
+
+use crate::{SendQueue, TcpStatistics};
+
+/// The queueing delay to aim for, in addition to a quarter of the path's round trip.
+const TARGET_DELAY_S: f64 = 0.2;
+/// In bytes per second.
+const INITIAL_RATE: f64 = 16_000.0;
+const MIN_RATE: f64 = 2_000.0;
+/// A connection whose oldest frame exceeds the target by this gets no more, and uses no rate.
+const STALL_DELAY_S: f64 = 1.0;
+/// If every delivery is late for this long although the rate is near [`MIN_RATE`], the cause is
+/// the path and not the queue of these classes.
+const PATH_CHANGE_S: f64 = 10.0;
+/// The queueing delay of the peers' connections that one-off reads disregard.
+const PEER_DELAY_SLACK_S: f64 = 0.2;
+const PEER_DELAY_INTERVAL_S: f64 = 0.5;
+/// The bounds of the interval at which deliveries are polled while output waits.
+const MIN_POLL_INTERVAL_S: f64 = 0.001;
+const MAX_POLL_INTERVAL_S: f64 = 0.05;
+/// One turn releases at least a frame, and this time's worth of the rate.
+const QUANTUM_S: f64 = 0.005;
+
+/// The connections of one station, as its driver holds them.
+pub trait Connections {
+    /// Returns the queue and the present statistics of `id`, unless it is closed.
+    fn poll_connection(&mut self, id: u32) -> Option<(&mut SendQueue, TcpStatistics)>;
+    /// Returns the queue of `id`, which [`Self::poll_connection`] has just found open.
+    fn get_queue(&mut self, id: u32) -> &mut SendQueue;
+    /// Returns the statistics of the connections to other stations.
+    fn list_peer_statistics(&mut self) -> Vec<TcpStatistics>;
+}
+
+/// Released frames that the receiver has not acknowledged.
+#[derive(Debug)]
+struct Flight {
+    class: TrafficClass,
+    byte_count: usize,
+    end_offset: u64,
+    sent_s: f64,
+}
+
+/// The scheduler's state for one connection.
+#[derive(Debug, Default)]
+pub(crate) struct Flow {
+    flights: VecDeque<Flight>,
+    /// The round trip without queueing.
+    path_round_trip_s: f64,
+    /// A lower bound of `path_round_trip_s` after a change of the path, which the kernel's
+    /// minimum hides for minutes.
+    changed_round_trip_s: f64,
+    /// Since when every delivery has been late, and the shortest of their round trips.
+    lateness: Option<(f64, f64)>,
+    /// For each class, the value of [`Scheduler::turn_count`] at its last turn.
+    turns: [u64; TrafficClass::ALL.len()],
+}
+
+impl Flow {
+    fn get_target_s(&self) -> f64 {
+        1.25 * self.path_round_trip_s + TARGET_DELAY_S
+    }
+
+    fn record_round_trip(&mut self, round_trip_s: f64, now_s: f64, rate: f64) {
+        self.changed_round_trip_s = self.changed_round_trip_s.min(round_trip_s);
+        let (since_s, min_s) = self.lateness.take().unwrap_or((now_s, round_trip_s));
+        if round_trip_s > self.get_target_s() && rate < 2.0 * MIN_RATE {
+            match now_s - since_s < PATH_CHANGE_S {
+                true => self.lateness = Some((since_s, min_s.min(round_trip_s))),
+                false => self.changed_round_trip_s = min_s,
+            }
+        }
+    }
+}
+
+/// Times are monotonic seconds from any origin.
+pub struct Scheduler {
+    /// The connections with queued or unacknowledged frames of a class that yields.
+    active_ids: BTreeSet<u32>,
+    rate: f64,
+    /// No frame is released before this time, which spreads a window over the path's round trip.
+    paced_until_s: f64,
+    /// The released bytes of each class divided by its weight, and the value of the last turn.
+    virtual_times: [f64; TrafficClass::ALL.len()],
+    virtual_time: f64,
+    turn_count: u64,
+    polled_s: f64,
+    /// True if the last poll left frames waiting for `rate`, which may grow only then.
+    is_limited: bool,
+    next_timeout_s: Option<f64>,
+    /// When the peers' queueing delay was measured, and its value.
+    peer_delay: (f64, f64),
+}
+
+impl Default for Scheduler {
+    fn default() -> Self {
+        Self {
+            active_ids: BTreeSet::new(),
+            rate: INITIAL_RATE,
+            paced_until_s: 0.0,
+            virtual_times: Default::default(),
+            virtual_time: 0.0,
+            turn_count: 0,
+            polled_s: 0.0,
+            is_limited: false,
+            next_timeout_s: None,
+            peer_delay: (f64::MIN, 0.0),
+        }
+    }
+}
+
+impl Scheduler {
+    /// Must follow each addition to the `queue` of the connection `id`.
+    pub fn notify_output(&mut self, id: u32, queue: &SendQueue) {
+        if list_yielding_classes(queue).next().is_some() {
+            self.active_ids.insert(id);
+            if !self.is_limited {
+                self.next_timeout_s = Some(0.0);
+            }
+        }
+    }
+
+    /// Returns when to call [`Self::release_frames`], if any frames wait.
+    pub fn get_next_timeout(&self) -> Option<f64> {
+        self.next_timeout_s
+    }
+
+    /// Moves the frames that may be sent at `now_s` to their streams. Returns their connections.
+    pub fn release_frames(&mut self, now_s: f64, connections: &mut impl Connections) -> Vec<u32> {
+        let mut served_ids = Vec::new();
+        if self.next_timeout_s.is_none_or(|due_s| now_s < due_s) {
+            return served_ids;
+        }
+        // The waiting classes of the connections that may send, each with its last turn.
+        let mut waiting: Vec<(TrafficClass, u64, u32)> = Vec::new();
+        let (mut load, mut poll_interval_s) = (0.0, f64::INFINITY);
+        for id in std::mem::take(&mut self.active_ids) {
+            let Some(()) = self.record_deliveries(now_s, connections, id) else {
+                continue;
+            };
+            let queue = connections.get_queue(id);
+            let (flow, has_frames) = (&queue.flow, list_yielding_classes(queue).next().is_some());
+            let age_s = (flow.flights.front()).map_or(0.0, |flight| now_s - flight.sent_s);
+            if age_s < flow.get_target_s() + STALL_DELAY_S {
+                let byte_count: usize = flow.flights.iter().map(|flight| flight.byte_count).sum();
+                load += byte_count as f64 / flow.get_target_s();
+                let classes = list_yielding_classes(queue);
+                waiting.extend(classes.map(|class| (class, flow.turns[class as usize], id)));
+            }
+            if has_frames || !flow.flights.is_empty() {
+                self.active_ids.insert(id);
+                poll_interval_s = poll_interval_s.min(flow.path_round_trip_s.max(age_s) / 8.0);
+            }
+        }
+        poll_interval_s = poll_interval_s.clamp(MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S);
+        self.paced_until_s = self.paced_until_s.max(now_s);
+        while load < self.rate
+            && self.paced_until_s < now_s + poll_interval_s
+            && let Some(index) = self.choose_turn(&waiting)
+        {
+            let (class, _, id) = waiting[index];
+            let queue = connections.get_queue(id);
+            load += self.serve_turn(now_s, class, queue);
+            waiting[index].1 = self.turn_count;
+            if queue.messages.count_class_bytes(class) == 0 {
+                waiting.swap_remove(index);
+            }
+            served_ids.push(id);
+        }
+        (self.polled_s, self.is_limited) = (now_s, !waiting.is_empty());
+        let has_frames =
+            |id: &u32| (list_yielding_classes(connections.get_queue(*id)).next()).is_some();
+        self.next_timeout_s =
+            (self.active_ids.iter().any(has_frames)).then_some(now_s + poll_interval_s);
+        served_ids
+    }
+
+    /// Adjusts the rate for the flights of `id` that have arrived. Returns `None` if it is closed.
+    fn record_deliveries(
+        &mut self,
+        now_s: f64,
+        connections: &mut impl Connections,
+        id: u32,
+    ) -> Option<()> {
+        let (queue, statistics) = connections.poll_connection(id)?;
+        let is_reading = |flight: &Flight| flight.class >= TrafficClass::ShortRead;
+        if now_s >= self.peer_delay.0 + PEER_DELAY_INTERVAL_S
+            && queue.flow.flights.iter().any(is_reading)
+        {
+            self.peer_delay = (
+                now_s,
+                find_median_delay_s(&connections.list_peer_statistics()),
+            );
+        }
+        let flow = &mut connections.get_queue(id).flow;
+        flow.path_round_trip_s =
+            (flow.changed_round_trip_s).max(statistics.min_round_trip.as_secs_f64());
+        // Nothing is polled while no frames wait, so a late observation is no late delivery.
+        let delivered_s = now_s.min(self.polled_s + 2.0 * MAX_POLL_INTERVAL_S);
+        while let Some(flight) =
+            (flow.flights).pop_front_if(|flight| flight.end_offset <= statistics.delivered_bytes)
+        {
+            let mut round_trip_s = (delivered_s - flight.sent_s).max(MIN_POLL_INTERVAL_S);
+            if delivered_s == now_s {
+                flow.record_round_trip(round_trip_s, now_s, self.rate);
+            }
+            // A reader that connects while the modem has a queue takes that queue for its path.
+            if is_reading(&flight) {
+                let delay_s = (self.peer_delay.1 - PEER_DELAY_SLACK_S).min(round_trip_s);
+                round_trip_s = round_trip_s.max(flow.path_round_trip_s + delay_s);
+            }
+            let gain = (flow.get_target_s() / round_trip_s - 1.0).min(f64::from(self.is_limited));
+            self.rate =
+                MIN_RATE.max(self.rate + gain * flight.byte_count as f64 / flow.get_target_s());
+        }
+        Some(())
+    }
+
+    /// Returns the index in `waiting` of the class that is furthest behind its share, and within
+    /// it of the connection that has waited longest.
+    fn choose_turn(&self, waiting: &[(TrafficClass, u64, u32)]) -> Option<usize> {
+        (0..waiting.len()).min_by_key(|index| {
+            let (class, turn, _) = waiting[*index];
+            let start = self.virtual_times[class as usize].max(self.virtual_time);
+            (start as u64, class, turn)
+        })
+    }
+
+    /// Releases one quantum of `class`, and returns the part of the rate that it uses.
+    fn serve_turn(&mut self, now_s: f64, class: TrafficClass, queue: &mut SendQueue) -> f64 {
+        let (byte_count, end_offset) =
+            queue.release_frames(class, (self.rate * QUANTUM_S) as usize);
+        let flow = &mut queue.flow;
+        flow.flights.push_back(Flight {
+            class,
+            byte_count,
+            end_offset,
+            sent_s: now_s,
+        });
+        self.turn_count += 1;
+        flow.turns[class as usize] = self.turn_count;
+        let class_time = &mut self.virtual_times[class as usize];
+        self.virtual_time = self.virtual_time.max(*class_time);
+        *class_time =
+            self.virtual_time + byte_count as f64 / f64::from(class.get_weight().unwrap_or(1));
+        let load = byte_count as f64 / flow.get_target_s();
+        self.paced_until_s += load / self.rate * flow.path_round_trip_s;
+        load
+    }
+}
+
+fn list_yielding_classes(queue: &SendQueue) -> impl Iterator<Item = TrafficClass> {
+    (queue.messages.list_classes()).filter(|class| class.get_weight().is_some())
+}
+
+/// This station's uplink delays all of its `peers`, and a peer's own uplink only one.
+fn find_median_delay_s(peers: &[TcpStatistics]) -> f64 {
+    let mut delays = Vec::from_iter(
+        (peers.iter()).map(|peer| peer.round_trip.saturating_sub(peer.min_round_trip)),
+    );
+    delays.sort_unstable();
+    (delays.get(delays.len() / 2)).map_or(0.0, |delay| delay.as_secs_f64())
+}
