@@ -24,7 +24,7 @@ from exhibit_encoding import (
 )
 
 ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator"}
-ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit"}
+ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit", "migration"}
 OPERATOR_KINDS = {"reader", "sensor_range", "declaration", "withdrawal", "sites", "amendment"}
 OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone"}
 
@@ -40,7 +40,7 @@ class Record(NamedTuple):
     value: Any
     entries: list[Any]  # The value of each entry, or WITHHELD.
     supersedes: str | None
-    proof: Json | None = None  # The claim and the statements of a declaration that a cell made.
+    proof: Json | None = None  # The claim and the statements of a record that a cell made.
 
 
 WITHHELD = object()
@@ -61,6 +61,14 @@ def convert_version_1(kind: str, value: JsonValue) -> tuple[str, Any, list[Any]]
     return kind, value, [item["stations"] for item in value] if kind == "cells" else []
 
 
+def list_listed_records(kind: str, value: JsonValue) -> list[str]:
+    """Returns the ids that a migration, replacement or recovery keeps effective."""
+    if kind in ("replacement", "recovery"):
+        changes = value.get("changes", [value.get("change")])
+        return [item for change in changes for item in change.get("listed_records", [])]
+    return list(value["listed_records"]) if kind == "migration" else []
+
+
 def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str, Any, list[Any]]]:
     """Returns a record's id, its skeleton, and its kind, header and entries."""
     skeleton, texts = content, []
@@ -72,8 +80,9 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         ((kind, value),) = document["body"].items()
         record_id = hash_parts(b"pastnet/record-id/v1", signer, content)
         return record_id, document, convert_version_1(kind, value)
-    require(document["version"] == 2, "a record has an unknown version")
     ((kind, value),) = document["header"].items()
+    version = 3 if kind == "migration" or list_listed_records(kind, value) else 2
+    require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
     for text in texts:
         if match := re.fullmatch(rb'\{"digest":"([0-9a-fA-F]{64})"\}', text):
@@ -86,11 +95,19 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
     return record_id, document, (kind, value, entries)
 
 
-def parse_cell_declaration(content: bytes) -> Record:
-    """Returns an ordinary declaration with its proof, whose signatures are not yet verified."""
+def parse_cell_record(content: bytes) -> Record:
+    """Returns an attestation or a declaration with its proof, which is not yet verified."""
     document = parse_json(content)
+    if document["version"] == 3:
+        value = document["header"]["attestation"]
+        proof = value | {"endorsements": document["body"]["attestation"]}
+        fields = value["cell"].to_bytes(2), value["at_ms"].to_bytes(8)
+        ids = map(bytes.fromhex, value["records"])
+        record_id = hash_parts(b"pastnet/attestation/v3", *fields, *ids).hex()
+        return Record(value["at_ms"], record_id, "", False, "attestation", value, [], None, proof)
     require(document["version"] == 2, "a record has an unknown version")
     proof = document["header"]["cell_declaration"] | document["body"]["cell_declaration"]
+    proof["cell"] = proof["sensor"] >> 20
     proof["subject"] = proof["sensor"].to_bytes(4) + bytes([CAUSES.index(proof["cause"])])
     times = proof["since_ms"].to_bytes(8), proof["at_ms"].to_bytes(8)
     record_id = hash_parts(b"pastnet/cell-declaration/v2", proof["subject"], *times).hex()
@@ -106,7 +123,7 @@ def parse_records(text: bytes, fingerprint: bytes) -> Iterator[Record]:
         signer_hex, signature_hex, content = line.split(b" ", 2)
         signer, signature = (bytes.fromhex(text.decode()) for text in (signer_hex, signature_hex))
         if signer == bytes(32):
-            yield parse_cell_declaration(content)
+            yield parse_cell_record(content)
             continue
         record_id, document, body = parse_content(signer, content)
         verify_ed25519(signer, hash_parts(b"pastnet/record/v1", fingerprint, record_id), signature)
@@ -160,14 +177,14 @@ class Registry:
     def __init__(self, records: Iterable[Record], fingerprint: bytes) -> None:
         self.fingerprint = fingerprint
         self.records: dict[str, Record] = {}
+        cell_records: list[Record] = []
         for record in records:
-            if record.proof and record.id in self.records:
-                continue
+            if record.proof:
+                cell_records.append(record)
             copies = zip(self.records.get(record.id, record).entries, record.entries, strict=True)
             entries = [second if first is WITHHELD else first for first, second in copies]
             self.records[record.id] = record._replace(entries=entries)
         self.effective = sorted(self.records.values())
-        self.known_ids = {*self.records, *(item.supersedes for item in self.effective)}
         self.check_authority()
         retained = {
             item["key"]: item["retained_records"] for item in self.list_values("revocation")
@@ -177,6 +194,10 @@ class Registry:
             for record in self.effective
             if record.signer not in retained or record.id in retained[record.signer]
         ]
+        self.is_migrated = bool(self.list_records("migration"))
+        self.listed_ids = {
+            item for record in self.effective for item in list_listed_records(*record[4:6])
+        }
         require(self.list_values("parameters"), "the registry has no parameters record")
         parameters = self.list_values("parameters")[-1]
         f, self.k = parameters["quorum"]["f"], parameters["quorum"]["k"]
@@ -190,6 +211,7 @@ class Registry:
             for record in self.list_records("cells")
             for item, members in zip(record.value, record.entries, strict=True)
         }
+        self.known_ids = {*self.records, *(item.supersedes for item in self.records.values())}
         self.list_versions = cache(self.compute_versions)
         self.list_deadlines = cache(self.compute_deadlines)
         self.compromise_times: dict[int, int] = defaultdict(lambda: NEVER)
@@ -198,6 +220,7 @@ class Registry:
         for record in self.list_records("declaration"):
             if record.id not in self.withdrawn_ids and not record.proof:
                 self.apply_declaration(record.value["subject"], record.value["at_ms"])
+        self.remove_ineffective_records(cell_records)
         self.apply_cell_declarations()
 
     def list_records(self, kind: str) -> list[Record]:
@@ -206,11 +229,42 @@ class Registry:
     def list_values(self, kind: str) -> list[Any]:
         return [record.value for record in self.list_records(kind)]
 
-    def list_activated(self, kind: str) -> list[tuple[int, Record]]:
-        """Returns the records of kind in force that have a stored time, each with that time."""
-        times: dict[str, int] = defaultdict(lambda: NEVER)
+    def remove_ineffective_records(self, cell_records: list[Record]) -> None:
+        """Applies the rules for activations, and for each copy of a record that a cell made."""
+        kept_ids = set(self.listed_ids)
+        if self.is_migrated:
+            withdrawals = (item for item in self.records.values() if item.kind == "withdrawal")
+            kept_ids.update(item.value["declaration"] for item in withdrawals)
+        kept_ids.update(record.id for record in cell_records if self.verify_proof(record))
+        void_records = [record for record in cell_records if record.id not in kept_ids]
+        # A summary that names one of them shows that another copy exists.
+        self.known_ids -= {
+            record.id for record in void_records if self.is_migrated or record.kind == "attestation"
+        }
+        self.effective = [
+            record
+            for record in self.effective
+            if record.id in kept_ids
+            or not (record.proof or (self.is_migrated and record.kind == "activation"))
+        ]
+
+    def has_unattested_activation(self) -> bool:
+        activations = self.list_records("activation")
+        return not self.is_migrated and not all(record.is_root for record in activations)
+
+    def list_stored(self, kind: str, cell: int) -> list[tuple[int, Record]]:
+        """Returns the records of kind in force that have a stored time in cell, each with it."""
+        attested: dict[str, list[int]] = defaultdict(list)
+        for item in self.list_values("attestation"):
+            for record_id in item["records"] if item["cell"] == cell else []:
+                attested[record_id].append(item["at_ms"])
+        activated: dict[str, int] = defaultdict(lambda: NEVER)
         for item in self.list_values("activation"):
-            times[item["record"]] = min(times[item["record"]], item["at_ms"])
+            activated[item["record"]] = min(activated[item["record"]], item["at_ms"])
+        times = {
+            record_id: max(at_ms for at_ms in candidates if at_ms < min(candidates) + HOUR_MS)
+            for record_id, candidates in attested.items()
+        } | activated
         return [
             (max(times[record.id], record.issued_at_ms), record)
             for record in self.list_records(kind)
@@ -294,14 +348,15 @@ class Registry:
                 times = cleared_ms[proof["sensor"]], withdrawal.issued_at_ms, proof["at_ms"]
                 cleared_ms[proof["sensor"]] = max(times)
         for record in self.list_records("declaration"):
-            if (proof := record.proof) and self.verify_proof(bytes.fromhex(record.id), proof):
+            if proof := record.proof:
                 is_current = proof["since_ms"] >= cleared_ms[proof["sensor"]]
                 if is_current and record.id not in self.withdrawn_ids:
                     self.apply_declaration(record.value["subject"], proof["at_ms"])
 
-    def verify_proof(self, record_id: bytes, proof: Json) -> bool:
-        """Raises ValueError unless proof is valid, and returns whether it is effective."""
-        tenures, at_ms = self.compute_tenures(proof["sensor"] >> 20), proof["at_ms"]
+    def verify_proof(self, record: Record) -> bool:
+        """Raises ValueError unless record is valid. Returns whether its keys make it effective."""
+        proof, is_attestation = record.proof or {}, record.kind == "attestation"
+        tenures, at_ms = self.compute_tenures(proof["cell"]), proof["at_ms"]
 
         def verify_hex(signature: Json, digest: bytes) -> None:
             keys = "key_proof", "bytes"
@@ -310,29 +365,33 @@ class Registry:
             }
             self.verify_signature(signature | encoded, digest)
 
-        def has_honest_slot(signatures: list[Json]) -> bool:
+        def has_enough_slots(signatures: list[Json]) -> bool:
             stations = tenures.keys() & {item["station"] for item in signatures}
-            return bool(len({tenures[station].slot for station in stations}) > self.k)
+            slot_count = len({tenures[station].slot for station in stations})
+            return bool(slot_count >= (self.q if is_attestation else self.k + 1))
 
-        for item in proof["findings"]:
+        for item in proof.get("findings", []):
             require(item["dated_ms"] > proof["since_ms"], "a finding precedes its claim")
             fields = proof["subject"], item["index"].to_bytes(4), item["dated_ms"].to_bytes(8)
             digest = hash_parts(b"pastnet/finding/v2", self.fingerprint, *fields)
             verify_hex(item["signature"], digest)
         for item in proof["endorsements"]:
-            require(abs(item["period"] - at_ms // HOUR_MS) <= 1, "an endorsement is out of period")
+            age = at_ms // HOUR_MS - item["period"]
+            require(age in (0, 1) or (age == -1 and not is_attestation), "a key is out of period")
+            record_id = bytes.fromhex(record.id)
             verify_hex(item, hash_parts(b"pastnet/record/v1", self.fingerprint, record_id))
-        groups = [item["signature"] for item in proof["findings"]], proof["endorsements"]
-        require(all(map(has_honest_slot, groups)), "a cell's declaration has too few signers")
-        serving = [
-            item
-            for item in proof["endorsements"]
-            if item["station"] in tenures and at_ms < tenures[item["station"]].until_ms + 60_000
+        groups = [proof["endorsements"]]
+        groups += [] if is_attestation else [[item["signature"] for item in proof["findings"]]]
+        require(all(map(has_enough_slots, groups)), "a cell's record has too few signers")
+        known = [item for item in proof["endorsements"] if item["station"] in tenures]
+        unretired = [
+            item for item in known if item["period"] < tenures[item["station"]].retirement_period
         ]
-        return has_honest_slot(serving) and any(
-            item["period"] < tenures[item["station"]].retirement_period
-            and not self.is_declared(item)
-            for item in serving
+        if self.is_migrated or is_attestation:
+            return has_enough_slots(unretired)
+        serving = [item for item in known if at_ms < tenures[item["station"]].until_ms + 60_000]
+        return has_enough_slots(serving) and any(
+            item in unretired and not self.is_declared(item) for item in serving
         )
 
     def compute_versions(self, sensor: int) -> list[tuple[int, Sensor]]:
@@ -347,7 +406,7 @@ class Registry:
             return []
         name, site, variables, sample_period_ms, _, installed_at_ms = candidates[0][:6]
         fields: list[tuple[int, str, Any]] = []
-        for stored_ms, record in sorted(self.list_activated("amendment")):
+        for stored_ms, record in sorted(self.list_stored("amendment", sensor >> 20)):
             if sensor in record.value["sensors"]:
                 changes = record.entries[1 + record.value["sensors"].index(sensor)]
                 from_ms = record.value["corrected_from_ms"]
@@ -390,10 +449,10 @@ class Registry:
         """Returns the ends of service and the delivery limits, latest first, with stored times."""
         ends = [
             (stored_ms, record.value["at_ms"])
-            for stored_ms, record in self.list_activated("end_of_service")
+            for stored_ms, record in self.list_stored("end_of_service", sensor >> 20)
             if record.value["device"] == {"sensor": sensor}
         ]
-        limits = self.list_activated("delivery_limit")[::-1]
+        limits = self.list_stored("delivery_limit", sensor >> 20)[::-1]
         return ends, [(stored_ms, record.value["max_delay_ms"]) for stored_ms, record in limits]
 
     def classify(self, sensor: int, timestamp_ms: int, received_s: int) -> Timeliness:

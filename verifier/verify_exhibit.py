@@ -141,6 +141,8 @@ class Exhibit:
         self.records = list(parse_records(self.source.read_file("registry.txt"), fingerprint))
         self.registry = Registry(self.records, fingerprint)
         self.registry.check_disclosure(set(self.ranges))
+        is_unattested = self.version > 2 and self.registry.has_unattested_activation()
+        require(not is_unattested, "the time of an activation rests on an operator key alone")
         self.claim: Json = claim if self.version > 1 else {}
         sites, request = self.claim.get("sites", []), self.claim.get("totals")
         require(len(set(sites)) == len(sites), "a site is named twice")

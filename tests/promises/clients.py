@@ -134,19 +134,19 @@ class Clients:
         if result.returncode:
             self.cluster.record_violation("liveness", f"`log` failed: {result.stderr}")
         records = [json.loads(line) for line in result.stdout.splitlines()]
-        activations = [r["description"].split() for r in records if r["kind"] == "activation"]
+        attestations = [record for record in records if record["kind"] == "attestation"]
         for record in records:
             if record["signer"] == "cell":
                 (sensor,), at_ms = record["subjects"], parse_time_ms(record["at"])
                 self.declared_names.add(sensor)
                 self.cluster.record_event("declared_by_cell", sensor=sensor, compromise_ms=at_ms)
             elif record["kind"] == "end_of_service":
-                times = (at for _, prefix, _, at in activations if record["id"].startswith(prefix))
+                times = (item["at"] for item in attestations if record["id"] in item["records"])
                 self.cluster.record_event(
                     "activated",
                     id=self.retirement_ids[record["description"].split('"')[1]],
                     end_ms=parse_time_ms(record["at"]),
-                    stored_ms=min(map(parse_time_ms, times), default=NEVER_MS),
+                    stored_ms=max(map(parse_time_ms, times), default=NEVER_MS),
                 )
 
     def change_deployment(self, *arguments: str) -> subprocess.CompletedProcess[str]:

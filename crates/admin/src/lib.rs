@@ -3,8 +3,8 @@
 //! Each operation builds its records with `pastnet-deployment`, commits them locally, and then
 //! publishes them to the stations. [`Session::publish_changes`] completes an interrupted one.
 
-mod activation;
 mod addition;
+mod attestation;
 mod keys;
 mod outbox;
 mod replacement;

@@ -121,7 +121,7 @@ impl Session {
 
     /// Completes every committed change, and returns how many there were: stops and retires the
     /// local stations that were replaced, starts the new local ones, and writes the records to a
-    /// quorum of each affected cell and activates them. A change without a quorum stays queued, and the result is an
+    /// quorum of each affected cell and awaits their attestation. A change without a quorum stays queued, and the result is an
     /// error once the others are done.
     pub fn publish_changes(&self) -> Result<usize> {
         let changes = self.deployment.list_unpublished_changes()?;
@@ -162,9 +162,11 @@ impl Session {
             tracing::warn!("station {name} is still catching up");
         }
         failures.extend(
-            self.activate_records()
-                .err()
-                .map(|error| format!("{error:#}")),
+            (self
+                .await_attestations()
+                .context("a record does not apply yet"))
+            .err()
+            .map(|error| format!("{error:#}")),
         );
         ensure!(
             failures.is_empty(),

@@ -54,10 +54,8 @@ impl Session {
         Ok(records)
     }
 
-    /// Sets the maximum delivery delay of the readings that arrive from now on. Needs the root and
-    /// operator keys.
+    /// Sets the maximum delivery delay of the readings that arrive from now on. Needs the root key.
     pub fn set_delivery_limit(&self, limit: DeliveryLimit) -> Result<()> {
-        self.deployment.load_operator_key()?;
         self.publish_record(
             self.deployment.load_root_key()?,
             RecordBody::DeliveryLimit(limit),
@@ -72,13 +70,14 @@ impl Session {
         )
     }
 
-    /// Reissues the unsalted definitions, and returns their number. The caller refreshes all
-    /// scopes first. Needs the root key.
-    pub fn migrate_definitions(&self) -> Result<usize> {
+    /// Reissues the unsalted definitions and ends the rules of release 0.2. Returns the number of the
+    /// former, and the records that it exempts. The caller refreshes all scopes first. Needs the root key.
+    pub fn migrate_registry(&self) -> Result<(usize, Vec<Record>)> {
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
         let count = builder.migrate_definitions()?;
+        let exempt_records = builder.migrate_rules()?;
         self.commit_change(builder.finish())?;
         self.publish_changes()?;
-        Ok(count)
+        Ok((count, exempt_records))
     }
 }

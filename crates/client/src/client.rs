@@ -179,7 +179,9 @@ impl Client {
         if !new_records.is_empty() {
             (self.save_records)(&new_records);
         }
-        if registry.len() + new_records.len() == other.len() {
+        let is_held = |record: &Record| other.get_record(&record.id()).is_some();
+        if registry.len() + new_records.len() == other.len() && registry.list_records().all(is_held)
+        {
             *registry = Arc::clone(other);
         } else if !new_records.is_empty() {
             Arc::make_mut(&mut registry).insert_valid(new_records);

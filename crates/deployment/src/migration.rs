@@ -1,11 +1,40 @@
-//! Reissues the definitions of record version 1 with salted entries.
+//! Brings the registry of an earlier release under the present rules.
 
 use anyhow::Result;
-use pastnet_evidence::{Record, RecordBody, Registry, SensorBatch};
+use pastnet_evidence::{Migration, Record, RecordBody, Registry, SensorBatch};
 
 use crate::ChangeBuilder;
 
+/// Keeps a migration record at about 270 KB.
+const MAX_LISTED_RECORDS: usize = 4096;
+
 impl ChangeBuilder {
+    /// Ends the rules of release 0.2, and returns the records that it exempts from the present ones:
+    /// the effective activations, and all declarations of cells, also those that a replacement has
+    /// ended. Needs the root key.
+    pub fn migrate_rules(&mut self) -> Result<Vec<Record>> {
+        let registry = self.get_registry();
+        if registry.is_migrated() {
+            return Ok(Vec::new());
+        }
+        let is_exempt = |record: &&Record| match record.get_body() {
+            RecordBody::Activation(_) => registry.is_record_effective(record),
+            _ => record.get_compromise_proof().is_some(),
+        };
+        let records = Vec::from_iter(registry.list_records().filter(is_exempt).cloned());
+        let mut chunks = records.chunks(MAX_LISTED_RECORDS);
+        let chunks = [chunks.next().unwrap_or_default()]
+            .into_iter()
+            .chain(chunks);
+        let bodies = chunks.map(|chunk| {
+            RecordBody::Migration(Migration {
+                listed_records: chunk.iter().map(Record::id).collect(),
+            })
+        });
+        self.add_records(bodies.collect())?;
+        Ok(records)
+    }
+
     /// Supersedes each unsalted definition, adds the missing device lists, and returns the number of
     /// superseded records. No verdict or description changes. Needs the root key.
     pub fn migrate_definitions(&mut self) -> Result<usize> {

@@ -1,7 +1,7 @@
 //! Creates all keys and records of a new deployment in memory.
 
 use anyhow::{Context, Result, ensure};
-use pastnet_evidence::{Activation, NamedKey, RecordBody, RecordKey, Registry};
+use pastnet_evidence::{Activation, Migration, NamedKey, RecordBody, RecordKey, Registry};
 use pastnet_protocol::StationId;
 use pastnet_storage::FileSystem;
 use rand::rngs::{OsRng, StdRng};
@@ -85,10 +85,13 @@ fn provision_with_placement(
     ])?;
     // Every station's first registry holds the limit, so it needs no time to be stored.
     let limit = builder.add_record(RecordBody::DeliveryLimit(spec.delivery_limit))?;
-    builder.add_record(RecordBody::Activation(Activation {
+    let activation = builder.add_record(RecordBody::Activation(Activation {
         record: limit.id(),
         scope: limit.scope(),
         at_ms: 0,
+    }))?;
+    builder.add_record(RecordBody::Migration(Migration {
+        listed_records: vec![activation.id()],
     }))?;
     let station_ids = builder.add_stations(&spec.stations, rng)?;
     match placement_rng {

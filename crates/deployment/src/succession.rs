@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{
     Record, RecordBody, Recovery, Registry, RekeyMessage, Rekeys, Replacement, Revocation,
-    RootList, SigningHistory, SlotChange, Station, get_exposure_limit, list_station_cells,
+    RootList, SigningHistory, SlotChange, Station, get_exposure_limit, get_key_period,
+    list_station_cells,
 };
 use pastnet_protocol::{CellId, StationId, seal_rekey};
 use rand::CryptoRng;
@@ -220,6 +221,14 @@ impl ChangeBuilder {
         let limit = get_exposure_limit(registry, succession.retired, self.now_ms);
         let (last_proven_period, roots) =
             succession.history.get_exposure(cell, limit, default_period);
+        // A key endorses times up to the end of the next period, and earlier keys are erased.
+        let may_rest_on_retired_key = |record: &&Record| {
+            get_key_period(record.get_issued_at_ms()).saturating_add(1) >= last_proven_period
+        };
+        let endorsed = registry
+            .list_endorsed_records(cell)
+            .filter(may_rest_on_retired_key);
+        let listed_records = endorsed.map(Record::id).collect();
         let mut chunks = roots.chunks(MAX_RECORD_ROOTS).map(<[_]>::to_vec);
         let listed_roots = chunks.next().unwrap_or_default();
         let first_index = self.change.records.len();
@@ -232,6 +241,7 @@ impl ChangeBuilder {
             since_ms,
             last_proven_period,
             listed_roots,
+            listed_records,
             listed_by: succession.history.list_sources(cell),
             root_list_ids: self.change.records[first_index..]
                 .iter()

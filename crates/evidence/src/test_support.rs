@@ -124,6 +124,15 @@ pub fn create_sensor(name: &str) -> Sensor {
     }
 }
 
+/// Returns the unattested statement that the cell had stored `record` by `at_ms`.
+pub fn create_activation(record: &Record, at_ms: u64) -> RecordBody {
+    RecordBody::Activation(Activation {
+        record: record.id(),
+        scope: record.scope(),
+        at_ms,
+    })
+}
+
 fn encode_neighbour_leaf(sensor: SensorId) -> Vec<u8> {
     encode_leaf(
         sensor,
@@ -277,17 +286,23 @@ impl TestCell {
         CompromiseProof {
             claim,
             findings: signers
-                .clone()
                 .map(|signer| Finding {
                     index,
                     dated_ms,
                     signature: signer.sign(&digest),
                 })
                 .collect(),
-            endorsements: signers
-                .map(|signer| signer.sign(&claim.compute_digest(&fingerprint)))
-                .collect(),
         }
+    }
+
+    /// Returns the endorsements of `claim` by `stations`.
+    pub fn endorse_claim(&self, stations: Range<usize>, claim: &impl Claim) -> Vec<Signature> {
+        let digest = compute_endorsement_digest(&self.registry.fingerprint(), &claim.compute_id());
+        Vec::from_iter(
+            self.signers[stations]
+                .iter()
+                .map(|signer| signer.sign(&digest)),
+        )
     }
 
     /// Inserts the record of [`Self::sign_fork_proof`].
@@ -297,17 +312,41 @@ impl TestCell {
         since_ms: u64,
         at_ms: u64,
     ) -> Record {
-        let proof = self.sign_fork_proof(stations, since_ms, at_ms);
-        self.insert_record(proof.create_record().expect("the proof is well-formed"))
+        let proof = self.sign_fork_proof(stations.clone(), since_ms, at_ms);
+        let endorsements = self.endorse_claim(stations, &proof.claim);
+        self.insert_record(
+            proof
+                .create_record(endorsements)
+                .expect("the proof is well-formed"),
+        )
     }
 
-    /// States with the operator key that the cell had stored `record` by `at_ms`.
-    pub fn activate_record(&mut self, record: &Record, at_ms: u64) -> Record {
-        self.add_operator_record(RecordBody::Activation(Activation {
-            record: record.id(),
-            scope: record.scope(),
+    /// Returns the attestation by `stations` that they stored `record` before `at_ms`.
+    pub fn sign_attestation(&self, stations: Range<usize>, record: &Record, at_ms: u64) -> Record {
+        let attestation = Attestation {
+            cell: CELL,
             at_ms,
+            records: vec![record.id()],
+        };
+        let endorsements = self.endorse_claim(stations, &attestation);
+        (attestation.create_record(endorsements)).expect("the attestation is well-formed")
+    }
+
+    /// Inserts the result of [`Self::sign_attestation`] for the first `q` stations.
+    pub fn attest_record(&mut self, record: &Record, at_ms: u64) -> Record {
+        self.insert_record(self.sign_attestation(0..5, record, at_ms))
+    }
+
+    /// Ends the rules of release 0.2, except for `listed`.
+    pub fn migrate_registry(&mut self, listed: &[&Record]) -> Record {
+        self.add_root_record(RecordBody::Migration(Migration {
+            listed_records: listed.iter().map(|record| record.id()).collect(),
         }))
+    }
+
+    /// Dates `record` with the root key. That counts only until [`Self::migrate_registry`].
+    pub fn activate_record(&mut self, record: &Record, at_ms: u64) -> Record {
+        self.add_root_record(create_activation(record, at_ms))
     }
 
     /// Withdraws `declaration` with the operator key.
@@ -350,6 +389,7 @@ impl TestCell {
             last_proven_period: self.signers[usize::from(member.station.0)].period(),
             root_list_ids: Vec::new(),
             listed_by: Vec::new(),
+            listed_records: Vec::new(),
             listed_roots: listed
                 .iter()
                 .map(|excerpt| excerpt.statement.root)

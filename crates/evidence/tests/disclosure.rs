@@ -88,7 +88,7 @@ fn create_populated_cell() -> TestCell {
         ),
     ] {
         let record = cell.add_root_record(body);
-        cell.activate_record(&record, START_MS + 1000);
+        cell.add_operator_record(create_activation(&record, START_MS + 1000));
     }
     cell
 }
@@ -228,7 +228,7 @@ fn only_the_root_key_supersedes_or_corrects_the_past() {
 }
 
 #[test]
-fn amendment_applies_from_its_activation_and_a_correction_from_its_own_time() {
+fn amendment_applies_from_its_stored_time_and_a_correction_from_its_own_time() {
     let mut cell = TEST_CELL.clone();
     let describe_versions = |registry: &Registry| -> Vec<String> {
         let describe = |(from_ms, sensor): (u64, &Sensor)| {
@@ -247,16 +247,16 @@ fn amendment_applies_from_its_activation_and_a_correction_from_its_own_time() {
     ));
     assert_eq!(describe_versions(&cell.registry), ["0 site of sensor-5 m"]);
     assert_eq!(
-        Vec::from_iter(cell.registry.list_inactive_records()),
+        Vec::from_iter(cell.registry.list_unattested_records(CELL)),
         [&record]
     );
-    cell.activate_record(&record, START_MS + 100);
+    cell.attest_record(&record, START_MS + 100);
     let correction = cell.add_root_record(create_amendment(
         SENSOR,
         FieldValue::Site("weir".to_owned()),
         Some(0),
     ));
-    cell.activate_record(&correction, START_MS + 200);
+    cell.attest_record(&correction, START_MS + 200);
     assert_eq!(
         describe_versions(&cell.registry),
         ["0 weir m", "100 weir ft"]
@@ -286,22 +286,6 @@ fn amendment_applies_from_its_activation_and_a_correction_from_its_own_time() {
         describe_versions(&reversed),
         describe_versions(&cell.registry)
     );
-}
-
-#[test]
-fn backdated_amendment_is_recognized() {
-    let mut cell = TEST_CELL.clone();
-    let amendment = cell.add_operator_record(create_amendment(
-        SENSOR,
-        FieldValue::Site("weir".to_owned()),
-        None,
-    ));
-    let records = [cell.activate_record(&amendment, START_MS), amendment];
-    let is_backdated =
-        |registry: &Registry, age_ms| registry.has_backdated_amendment(&records, START_MS + age_ms);
-    assert!(!is_backdated(&TEST_CELL.registry, 60_000));
-    assert!(is_backdated(&TEST_CELL.registry, 60_001));
-    assert!(!is_backdated(&cell.registry, 60_001));
 }
 
 #[test]

@@ -182,7 +182,7 @@ impl Cause {
             }
             Self::ReplacedSensorInService => "Replaced sensors whose new readings still verify",
             Self::RecordUnpublished => "Records that do not apply yet",
-            Self::RecordUnmigrated => "Records that an exhibit could only disclose whole",
+            Self::RecordUnmigrated => "Records under the rules of an earlier release",
         }
     }
 }

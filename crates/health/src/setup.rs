@@ -1,7 +1,9 @@
 //! Problems of the registry and of the operator's machine, which no station reports.
 
+use std::collections::BTreeSet;
+
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{Device, Registry};
+use pastnet_evidence::{Device, Record, Registry};
 
 use crate::{ArchiveProgress, Cause, Health};
 
@@ -21,8 +23,13 @@ impl Health {
         if registry.list_delivery_limits().next().is_none() {
             self.add_problem(Cause::DeliveryLimitMissing, "max-delivery-delay");
         }
-        for record in registry.list_inactive_records() {
-            self.add_problem(Cause::RecordUnpublished, &hex::encode(&record.id()[..6]));
+        let cells = registry.list_cells().into_iter();
+        let unattested = cells.flat_map(|cell| registry.list_unattested_records(cell));
+        for id in BTreeSet::from_iter(unattested.map(Record::id)) {
+            self.add_problem(Cause::RecordUnpublished, &hex::encode(&id[..6]));
+        }
+        if !registry.is_migrated() {
+            self.add_problem(Cause::RecordUnmigrated, "registry");
         }
         for record in registry.list_unmigrated_records() {
             self.add_problem(Cause::RecordUnmigrated, &hex::encode(&record.id()[..6]));

@@ -10,24 +10,22 @@ use std::io;
 
 use pastnet_evidence::read::{SensorRange, is_listed_time};
 use pastnet_evidence::{
-    CompromiseCause, CompromiseClaim, CompromiseProof, Finding, LeafRef, LeafWriter, Record,
-    Signature, Signer, UNCERTIFIED,
+    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Hash, LeafRef, LeafWriter,
+    Record, Signature, Signer, UNCERTIFIED,
 };
 use pastnet_protocol::SensorId;
 use pastnet_storage::SegmentStore;
 use serde::{Deserialize, Serialize};
 
 use crate::context::{Actions, Context};
+use crate::endorsement::{Endorsements, ROUND_MS, compute_claim_time_ms};
 use crate::ledger::{Ledger, SuspectReading, SuspectRun};
 use crate::message::CellMessage;
 use crate::read::find_contradictions;
 use crate::store::Store;
 
-/// The claims' times are multiples of this, so that slots with slightly different clocks agree.
-const ROUND_MS: u64 = 5_000;
-const MAX_LEAD_MS: u64 = 30_000;
-/// The endorsements that are kept of one slot for one case.
-const MAX_KEPT_ENDORSEMENTS: usize = 8;
+/// The claims that this slot remembers of one case.
+const MAX_KEPT_CLAIMS: usize = 8;
 /// The most suspects that are confirmed, and the most messages that are sent, in one second.
 const MAX_CASES_PER_RUN: usize = 4;
 /// A case that makes no progress is sent again after a delay that doubles up to this.
@@ -44,16 +42,17 @@ pub struct AlarmMessage {
     pub sensor: SensorId,
     pub cause: CompromiseCause,
     pub findings: Vec<Finding>,
-    /// The sender's, with the claim's `since_ms` and `at_ms`.
-    pub endorsement: Option<(u64, u64, Signature)>,
+    /// The sender's, with the id of its claim.
+    pub endorsement: Option<(Hash, Signature)>,
 }
 
 #[derive(Default)]
 struct Case {
     /// By slot. The signatures are valid.
     findings: BTreeMap<u8, Finding>,
-    /// By slot, oldest first. The signatures are valid.
-    endorsements: BTreeMap<u8, Vec<(CompromiseClaim, Signature)>>,
+    endorsements: Endorsements,
+    /// The latest claims of this slot, oldest first.
+    claims: Vec<CompromiseClaim>,
     /// The monotonic time of the next message.
     send_ms: u64,
     /// The messages sent since the case last gained a finding.
@@ -121,24 +120,15 @@ impl Alarms {
             }
             case.add_finding(signer_slot, finding);
         }
-        if let Some((since_ms, at_ms, signature)) = message.endorsement {
-            let claim = CompromiseClaim {
-                sensor,
-                cause,
-                since_ms,
-                at_ms,
-            };
-            if signature.station != context.membership.get_station(slot)
-                || store
-                    .verifier
-                    .verify(registry, &claim.compute_digest(&fingerprint), &signature)
-                    .is_err()
-            {
-                return actions.report_invalid(slot);
-            }
-            if claim.may_be_endorsed_by(&signature) && !registry.is_signature_declared(&signature) {
-                case.add_endorsement(slot, claim, signature);
-            }
+        if let Some(endorsement) = message.endorsement
+            && !(case.endorsements).add_peer_endorsement(
+                context,
+                &mut store.verifier,
+                slot,
+                endorsement,
+            )
+        {
+            actions.report_invalid(slot);
         }
     }
 
@@ -166,13 +156,12 @@ impl Alarms {
         let mut sent_count = 0;
         for (subject, case) in &mut self.cases {
             if sent_count < MAX_CASES_PER_RUN
-                && let Some(message) = case.poll_message(context, signer, *subject)
+                && let Some(message) = case.poll_message(context, *subject)
             {
                 actions.broadcast(CellMessage::Alarm(message));
                 sent_count += 1;
             }
-            let proof = case.assemble_proof(context, *subject);
-            records.extend(proof.and_then(|proof| proof.create_record().ok()));
+            records.extend(case.assemble_record(context));
         }
         records
     }
@@ -296,40 +285,21 @@ impl Case {
         self.send_ms = 0;
     }
 
-    fn add_endorsement(&mut self, slot: u8, claim: CompromiseClaim, signature: Signature) {
-        let kept = self.endorsements.entry(slot).or_default();
-        if kept.iter().all(|(other, _)| *other != claim) {
-            kept.drain(..kept.len().saturating_sub(MAX_KEPT_ENDORSEMENTS - 1));
-            kept.push((claim, signature));
-        }
-    }
-
-    /// Returns the proof of the earliest current claim that `k + 1` slots have endorsed.
-    fn assemble_proof(
-        &self,
-        context: &Context<'_>,
-        (sensor, _): Subject,
-    ) -> Option<CompromiseProof> {
-        let k = usize::from(context.quorum().k);
-        let since_ms = context.registry.get_cleared_time_ms(sensor);
-        let mut claims = BTreeMap::<CompromiseClaim, Vec<Signature>>::new();
-        for (claim, signature) in self
-            .endorsements
-            .values()
-            .flatten()
-            .filter(|_| self.findings.len() > k)
-        {
-            claims.entry(*claim).or_default().push(signature.clone());
-        }
-        let (claim, endorsements) = claims.into_iter().find(|(claim, signatures)| {
-            claim.since_ms == since_ms
-                && signatures.len() > k
-                && context.registry.get_record(&claim.compute_id()).is_none()
-        })?;
-        Some(CompromiseProof {
-            claim,
-            findings: self.findings.values().cloned().collect(),
-            endorsements,
+    /// Returns the declaration of the earliest current claim that `k + 1` slots have endorsed.
+    fn assemble_record(&self, context: &Context<'_>) -> Option<Record> {
+        let (registry, k) = (context.registry, usize::from(context.quorum().k));
+        let mut claims = self.claims.iter().filter(|claim| {
+            claim.since_ms == registry.get_cleared_time_ms(claim.sensor)
+                && registry.get_record(&claim.compute_id()).is_none()
+        });
+        claims.find_map(|&claim| {
+            let mut endorsements = self.endorsements.list_signatures(context, &claim);
+            endorsements.retain(|signature| !registry.is_signature_declared(signature));
+            (endorsements.len() > k && self.findings.len() > k).then_some(())?;
+            let findings = self.findings.values().cloned().collect();
+            CompromiseProof { claim, findings }
+                .create_record(endorsements)
+                .ok()
         })
     }
 
@@ -337,7 +307,6 @@ impl Case {
     fn poll_message(
         &mut self,
         context: &Context<'_>,
-        signer: &Signer,
         (sensor, cause): Subject,
     ) -> Option<AlarmMessage> {
         let (now, slot, k) = (
@@ -356,21 +325,16 @@ impl Case {
         };
         let mut doubling_count = self.send_count;
         if self.findings.len() > k {
-            // The time leaves room for the endorsements to arrive, so no verified reading changes.
-            let lead_ms = 2 * (context.parameters().clock_tolerance_ms + context.get_transit_ms());
-            let at_ms = (now.wall_ms + lead_ms.min(MAX_LEAD_MS)).next_multiple_of(ROUND_MS);
-            let since_ms = context.registry.get_cleared_time_ms(sensor);
             let claim = CompromiseClaim {
                 sensor,
                 cause,
-                since_ms,
-                at_ms,
+                since_ms: context.registry.get_cleared_time_ms(sensor),
+                at_ms: compute_claim_time_ms(context),
             };
-            let signature = signer.sign(&claim.compute_digest(&context.registry.fingerprint()));
-            if claim.may_be_endorsed_by(&signature) {
-                self.add_endorsement(slot, claim, signature.clone());
-                message.endorsement = Some((since_ms, at_ms, signature));
-            }
+            let signature = self.endorsements.endorse_claim(context, &claim);
+            message.endorsement = signature.map(|signature| (claim.compute_id(), signature));
+            (self.claims).drain(..self.claims.len().saturating_sub(MAX_KEPT_CLAIMS - 1));
+            self.claims.push(claim);
             message
                 .findings
                 .extend(self.findings.values().take(k + 1).cloned());

@@ -8,6 +8,7 @@ mod alarm;
 mod clock;
 mod context;
 mod diagnosis;
+mod endorsement;
 mod follow;
 pub mod frame_list;
 mod keys;

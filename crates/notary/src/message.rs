@@ -111,6 +111,8 @@ pub enum CellMessage<'a> {
     Seal(SealMessage),
     Sync(#[serde(borrow)] SyncMessage<'a>),
     Alarm(AlarmMessage),
+    /// The sender's endorsement of the attestation with this id.
+    Endorsement(pastnet_evidence::Hash, Signature),
 }
 
 /// The frames that an origin collected in one window.
@@ -260,7 +262,9 @@ impl<'a> PeerMessage<'a> {
             CellMessage::Save(_) | CellMessage::Shares { .. } | CellMessage::Heartbeat(_) => {
                 TrafficClass::Save
             }
-            CellMessage::Testimony { .. } | CellMessage::Alarm(_) => TrafficClass::Testimony,
+            CellMessage::Testimony { .. }
+            | CellMessage::Alarm(_)
+            | CellMessage::Endorsement(..) => TrafficClass::Testimony,
             CellMessage::Seal(message) => message.get_class(),
             CellMessage::Sync(message) => message.get_class(),
         }

@@ -193,28 +193,7 @@ impl Node {
                 ));
             }
             Request::PutRecords { records } => {
-                let now_ms = self.shared.now.wall_ms;
-                if self
-                    .shared
-                    .registry()
-                    .has_backdated_amendment(&records, now_ms)
-                {
-                    let reason = "the activation of an amendment is dated in the past".to_owned();
-                    return Ok(Response::Refused(Refusal::Invalid(reason)));
-                }
-                let mut effective_records = records.clone();
-                effective_records
-                    .retain(|record| self.shared.registry().is_record_effective(record));
-                let rejection = self
-                    .shared
-                    .replica
-                    .store_records(effective_records)?
-                    .or_else(|| {
-                        let is_effective = records
-                            .iter()
-                            .all(|record| self.shared.registry().is_record_effective(record));
-                        (!is_effective).then(|| "the record's signing key is revoked".to_owned())
-                    });
+                let rejection = self.shared.replica.store_client_records(&records)?;
                 let is_declaration =
                     |record: &Record| matches!(record.get_body(), RecordBody::Declaration(_));
                 if rejection.is_none()

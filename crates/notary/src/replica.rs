@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pastnet_evidence::read::TARGET_RESPONSE_BYTES;
 use pastnet_evidence::{
-    Hash, Record, Registry, RootFingerprint, Scope, decode_records, encode_records,
+    Hash, Record, RecordBody, Registry, RootFingerprint, Scope, decode_records, encode_records,
 };
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::key_files::REGISTRY_FILE;
@@ -76,8 +76,7 @@ impl Replica {
             synchronized: BTreeSet::new(),
             has_lost_records,
         };
-        let records: Vec<Record> = replica.registry.list_records().cloned().collect();
-        replica.update_digests(&records);
+        replica.update_digests();
         Ok(replica)
     }
 
@@ -96,15 +95,44 @@ impl Replica {
     }
 
     /// Makes the valid ones of `records` durable, and returns the reason if any was rejected.
-    pub fn store_records(&mut self, records: Vec<Record>) -> Result<Option<String>> {
+    pub fn store_records(&mut self, mut records: Vec<Record>) -> Result<Option<String>> {
+        records.retain(|record| !self.registry.needs_retiring_endorser(record));
         let (new_records, error) = self.registry.insert_valid(records);
         if !new_records.is_empty() {
             self.log.append(&encode_records(&new_records));
             self.log.commit()?;
             self.marks.record_registry_commit(self.log.sequence())?;
-            self.update_digests(&new_records);
+            self.update_digests();
         }
         Ok(error.map(|error| error.to_string()))
+    }
+
+    /// Like [`Self::store_records`], but also rejects the records that would have no effect.
+    pub fn store_client_records(&mut self, records: &[Record]) -> Result<Option<String>> {
+        let registry = &self.registry;
+        let is_admitted = |record: &&Record| {
+            let is_held = registry.get_record(&record.id()).is_some();
+            // Peers still pass on the activations from before an upgrade, but no client adds one.
+            let is_activation = matches!(record.get_body(), RecordBody::Activation(_));
+            is_held
+                || registry.is_record_effective(record)
+                    && (!is_activation || registry.is_migrated())
+        };
+        let rejection =
+            self.store_records(records.iter().filter(is_admitted).cloned().collect())?;
+        let is_stored = |record: &&Record| {
+            (self.registry.get_record(&record.id()))
+                .is_some_and(|held| self.registry.is_record_effective(held))
+        };
+        Ok(rejection.or_else(|| {
+            let record = records.iter().find(|record| !is_stored(record))?;
+            let cause = match (record.get_claim(), record.get_body()) {
+                (Some(_), _) => "the record rests on the key of a revoked or retired station",
+                (_, RecordBody::Activation(_)) => "no migration lists the activation",
+                _ => "the record's signing key is revoked",
+            };
+            Some(cause.to_owned())
+        }))
     }
 
     /// Returns the held records among `ids`, up to the size of one response.
@@ -210,14 +238,21 @@ impl Replica {
                 }
             }
             RegistryMessage::Records { scope, records } => {
-                if self
-                    .pulls
-                    .get(&(peer, scope))
-                    .is_some_and(|pull| pull.missing.is_some())
+                if let Some(Pull {
+                    missing: Some(missing),
+                    ..
+                }) = self.pulls.get_mut(&(peer, scope))
                 {
-                    let record_count = self.registry.len();
+                    let (record_count, missing_count) = (self.registry.len(), missing.len());
+                    // The replacement waits for this member, so this member must not wait for them.
+                    for record in &records {
+                        if self.registry.needs_retiring_endorser(record) {
+                            missing.retain(|id| *id != record.id());
+                        }
+                    }
+                    let has_skipped = missing.len() < missing_count;
                     self.store_records(records)?;
-                    if self.registry.len() > record_count {
+                    if self.registry.len() > record_count || has_skipped {
                         self.continue_pull(peer, scope, monotonic_ms, outbox);
                     }
                 }
@@ -287,8 +322,10 @@ impl Replica {
         self.digests.get(&scope).copied().unwrap_or(0)
     }
 
-    fn update_digests(&mut self, new_records: &[Record]) {
-        for record in new_records {
+    /// Derives all digests again, because a replacement can void the copy of a cell's record.
+    fn update_digests(&mut self) {
+        self.digests.clear();
+        for record in self.registry.list_records() {
             let id = record.id();
             *self.digests.entry(record.scope()).or_default() ^=
                 u64::from_le_bytes(std::array::from_fn(|byte_index| id[byte_index]));

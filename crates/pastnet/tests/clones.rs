@@ -149,6 +149,30 @@ fn fork_is_declared_until_an_operator_withdraws_it() {
 }
 
 #[test]
+fn declaration_outlasts_the_replacement_of_its_endorsers() {
+    let cluster = Cluster::start(7, 1, &PARAMETERS);
+    cluster.run_fleet("1s");
+    fork_sensor(&cluster);
+    let declaration = wait_for_declaration(&cluster);
+    // The two remaining stations are too few for any copy of the record.
+    for number in 0..5 {
+        cluster.run_ok(&["sensor", "--id", "sensor-0", "--duration", "1s"]);
+        let id = format!("--id=station-{number}");
+        cluster.run_ok(&[
+            "replace-station",
+            &id,
+            "--no-wait",
+            "--reason=test",
+            "--yes",
+        ]);
+    }
+    assert_eq!(wait_for_declaration(&cluster)["id"], declaration["id"]);
+    let at = declaration["at"].as_str().unwrap();
+    let (rows, _) = cluster.query_rows(&["--sensor", "sensor-0", "--from", at]);
+    assert!(!rows.is_empty() && rows.iter().all(|row| row["verdict"] == "tainted"));
+}
+
+#[test]
 fn opened_sensor_is_declared_and_its_last_readings_verify() {
     let cluster = Cluster::start(7, 1, &PARAMETERS);
     let relays = cluster.run_ok(&["sensor", "--id", "sensor-0", "--export", "state"]);

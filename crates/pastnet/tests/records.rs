@@ -7,7 +7,9 @@ use std::process::Command;
 
 use common::{Cluster, EXECUTABLE, parse_json_lines};
 use ed25519_dalek::{Signer, SigningKey};
-use pastnet_evidence::{Record, RecordBody, encode_records};
+use pastnet_evidence::{
+    Activation, Amendment, FieldValue, Record, RecordBody, SensorAmendment, encode_records,
+};
 use pastnet_protocol::SensorId;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -33,7 +35,9 @@ fn convert_to_version_1(cluster: &Cluster) {
     let registry = deployment.load_registry().unwrap();
     let convert_record = |record: &Record| {
         let body = match record.get_body() {
-            RecordBody::DeliveryLimit(_) | RecordBody::Activation(_) => return None,
+            RecordBody::DeliveryLimit(_) | RecordBody::Activation(_) | RecordBody::Migration(_) => {
+                return None;
+            }
             RecordBody::Stations(stations) => {
                 let mut stations = json!(stations);
                 for station in stations.as_array_mut().unwrap() {
@@ -308,4 +312,47 @@ fn real_hosts_need_offline_keys_and_an_anchor() {
     )
     .unwrap();
     assert_eq!(list_causes(&remote), (Value::Null, false));
+}
+
+#[test]
+fn operator_key_cannot_date_an_amendment_in_the_past() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let history = cluster.run_fleet("1s");
+    cluster.assert_all_verified(&history);
+    let (expected_rows, _) = cluster.query_rows(&["--all"]);
+    let deployment = cluster.open_deployment();
+    let sign_record = |body| {
+        let key = deployment.load_operator_key().unwrap();
+        key.sign_record(&deployment.get_root_fingerprint(), 0, body)
+            .unwrap()
+    };
+    let amendment = sign_record(RecordBody::Amendment(Amendment {
+        sensors: vec![SensorAmendment {
+            sensor: SensorId(0),
+            changes: vec![FieldValue::Unit(0, "cfs".to_owned())],
+        }],
+        corrected_from_ms: None,
+        reason: "relabelled".to_owned(),
+    }));
+    let activation = sign_record(RecordBody::Activation(Activation {
+        record: amendment.id(),
+        scope: amendment.scope(),
+        at_ms: 1,
+    }));
+    let path = cluster.get_path("deployment/registry");
+    let bytes = [
+        fs::read(&path).unwrap(),
+        encode_records([&amendment, &activation]),
+    ];
+    fs::write(path, bytes.concat()).unwrap();
+    assert_eq!(cluster.query_rows(&["--all"]).0, expected_rows);
+
+    // Once published, it applies from the time that the cell attests.
+    cluster.run_ok(&["publish"]);
+    assert_eq!(cluster.query_rows(&["--all"]).0, expected_rows);
+    cluster.run_fleet("1s");
+    let (rows, _) = cluster.query_rows(&["--all"]);
+    let (earlier, later) = rows.split_at(expected_rows.len());
+    assert_eq!(earlier, expected_rows);
+    assert!(!later.is_empty() && later.iter().all(|row| row["unit"] == "cfs"));
 }

@@ -68,9 +68,16 @@ pub enum Event {
         id: String,
         subject: Subject,
         compromise_ms: u64,
-        /// If present, the record is an end of service at `compromise_ms`, with this stored time.
+        /// If present, the record is an end of service at `compromise_ms`, with this stored time
+        /// unless an [`Event::Attested`] states one.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         stored_ms: Option<u64>,
+        at_ms: u64,
+    },
+    /// A reader or the operator holds attestations that give the end of service `id` this stored time.
+    Attested {
+        id: String,
+        stored_ms: u64,
         at_ms: u64,
     },
     /// The declaration `id` was acknowledged.
@@ -274,6 +281,7 @@ impl Event {
             | Self::Usage(Usage { at_ms, .. })
             | Self::RadioTraffic(RadioTraffic { at_ms, .. })
             | Self::Acked { at_ms, .. }
+            | Self::Attested { at_ms, .. }
             | Self::Certified { at_ms, .. }
             | Self::SweepTraffic { at_ms, .. }
             | Self::Skipped { at_ms, .. }

@@ -71,6 +71,14 @@ impl Exhibit {
         registry
             .check_disclosure(&header.list_sensors())
             .context(REGISTRY_FILE)?;
+        if let Some(record) =
+            (registry.list_unattested_activations().next()).filter(|_| header.version > 2)
+        {
+            anyhow::bail!(
+                "the time of activation {} rests on an operator key alone; the holder of the root key must run `pastnet migrate` before this exhibit is made",
+                hex::encode(record.id())
+            );
+        }
         let end_ms = header
             .ranges
             .iter()

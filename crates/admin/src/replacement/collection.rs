@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use futures::future::{Either, select};
 use futures::stream::{FuturesUnordered, StreamExt};
 use pastnet_evidence::read::{Request, Response, StatementCursor, StatementQuery};
-use pastnet_evidence::{SignatureVerifier, SigningHistory, get_exposure_limit};
+use pastnet_evidence::{Scope, SignatureVerifier, SigningHistory, get_exposure_limit};
 use pastnet_protocol::{CellId, StationId};
 
 use super::OperatorEnvironment;
@@ -57,6 +57,7 @@ pub(super) async fn fetch_list(
         };
         history.add_statements(&registry, &mut verifier, signer, &statements);
         if !has_more {
+            fetch_cell_records(environment, cell, member).await?;
             history.add_source(cell, member);
             return Ok(history);
         }
@@ -66,6 +67,38 @@ pub(super) async fn fetch_list(
             query.after.is_some() && length <= MAX_LIST_LENGTH,
             "its list has an empty page or more than {MAX_LIST_LENGTH} entries"
         );
+    }
+}
+
+/// Adds to the operator's registry the records of `cell` that `member` holds, so that the record
+/// that retires a station can list those that the cell made.
+async fn fetch_cell_records(
+    environment: &impl OperatorEnvironment,
+    cell: CellId,
+    member: StationId,
+) -> Result<()> {
+    let request = Request::ListRecords {
+        scope: Scope::Cell(cell),
+    };
+    let Response::RecordIds(mut ids) = environment.send_request(member, &request).await? else {
+        bail!("it does not list its records");
+    };
+    let mut previous_count = usize::MAX;
+    loop {
+        let registry = environment.get_registry();
+        ids.retain(|id| registry.get_record(id).is_none());
+        if ids.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            ids.len() < previous_count,
+            "it does not deliver its records"
+        );
+        previous_count = ids.len();
+        let request = Request::GetRecords { ids: ids.clone() };
+        if let Response::Records(delivered) = environment.send_request(member, &request).await? {
+            environment.insert_records(delivered);
+        }
     }
 }
 
@@ -130,7 +163,7 @@ mod tests {
 
     use pastnet_deployment::{Change, ChangeBuilder};
     use pastnet_evidence::test_support::{CELL, TestCell};
-    use pastnet_evidence::{Registry, Scope, Statement, StatementKind, hash_leaf};
+    use pastnet_evidence::{Record, Registry, Statement, StatementKind, hash_leaf};
     use tokio::time::Instant;
 
     use super::*;
@@ -170,7 +203,10 @@ mod tests {
             tokio::time::sleep(Duration::from_millis(duration_ms)).await;
         }
 
-        async fn send_request(&self, station: StationId, _: &Request) -> Result<Response> {
+        async fn send_request(&self, station: StationId, request: &Request) -> Result<Response> {
+            if let Request::ListRecords { .. } = request {
+                return Ok(Response::RecordIds(Vec::new()));
+            }
             let answer = (self.get_answer)(station.0);
             self.sleep(answer.delay_ms).await;
             let sign_root = |number: usize| {
@@ -196,6 +232,10 @@ mod tests {
 
         async fn refresh_registry(&self, _: &[Scope]) -> Result<()> {
             unreachable!("the collection reads no record")
+        }
+
+        fn insert_records(&self, _: Vec<Record>) {
+            unreachable!("the members list no record")
         }
 
         fn start_change(&self) -> Result<ChangeBuilder> {

@@ -14,11 +14,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Registry, Scope};
+use pastnet_evidence::{Record, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
 
 pub use self::procedure::{NewStation, Procedure, ReplacementOptions};
-pub(crate) use self::readiness::fetch_statuses;
 
 /// What an operator with the root key has at hand.
 #[expect(async_fn_in_trait, reason = "the futures are polled on one thread")]
@@ -31,6 +30,8 @@ pub trait OperatorEnvironment {
     fn get_registry(&self) -> Arc<Registry>;
     /// Fetches the acknowledged records of `scopes`.
     async fn refresh_registry(&self, scopes: &[Scope]) -> Result<()>;
+    /// Adds the valid ones of `records`, which a station holds, to the registry.
+    fn insert_records(&self, records: Vec<Record>);
     /// Starts a change that the root key signs.
     fn start_change(&self) -> Result<ChangeBuilder>;
     /// Adds `change` to the registry and queues it for [`Self::publish_changes`].

@@ -7,7 +7,7 @@ use anyhow::Result;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Registry, Scope};
+use pastnet_evidence::{Record, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -91,6 +91,12 @@ impl OperatorEnvironment for Session {
 
     async fn refresh_registry(&self, scopes: &[Scope]) -> Result<()> {
         self.refresh_registry(scopes)
+    }
+
+    fn insert_records(&self, records: Vec<Record>) {
+        let mut registry = Registry::clone(&self.get_registry());
+        registry.insert_valid(records);
+        self.client.merge_registry(&Arc::new(registry));
     }
 
     fn start_change(&self) -> Result<ChangeBuilder> {

@@ -8,7 +8,9 @@ use pastnet_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::stations::{self, validate_backhaul_addresses};
-use super::{AddressChange, Amendment, Scope, SensorBatch, SiteList, Station, hex_list};
+use super::{
+    AddressChange, Amendment, Attestation, Scope, SensorBatch, SiteList, Station, hex_list,
+};
 use crate::{Hash, get_key_period};
 
 /// What a record states. An operator key may sign only the kinds before `Parameters`: none of them
@@ -41,6 +43,10 @@ pub enum RecordBody {
     Recovery(Recovery),
     Rekeys(Rekeys),
     RootList(RootList),
+    Migration(Migration),
+    /// Only a cell makes one.
+    #[serde(skip_deserializing)]
+    Attestation(Attestation),
 }
 
 /// The settings that all stations and readers of a deployment share.
@@ -121,8 +127,16 @@ impl Default for DeliveryLimit {
     }
 }
 
-/// States that a quorum of every affected cell had stored `record` by `at_ms`. A record can be
-/// signed offline and published days later, so its own time does not show that.
+/// Ends the rules of release 0.2, under which an [`Activation`] needed no attestation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Migration {
+    /// The activations and the cells' declarations that stay effective.
+    #[serde(with = "hex_list")]
+    pub listed_records: Vec<Hash>,
+}
+
+/// Its signer's statement that every affected cell had stored `record` by `at_ms`. In a registry
+/// with a [`Migration`] it counts only if that lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activation {
     #[serde(with = "hex")]
@@ -248,6 +262,9 @@ pub struct SlotChange {
     /// The members whose final lists the roots include. Empty in a record of format version 1.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub listed_by: Vec<StationId>,
+    /// The records that the cell made and that stay effective, whichever keys endorsed them.
+    #[serde(with = "hex_list", default, skip_serializing_if = "Vec::is_empty")]
+    pub listed_records: Vec<Hash>,
 }
 
 /// Holds roots that do not fit into the record of their [`SlotChange`].
@@ -318,7 +335,30 @@ impl RecordBody {
             Self::Recovery(_) => "recovery",
             Self::Rekeys(_) => "rekeys",
             Self::RootList(_) => "root_list",
+            Self::Migration(_) => "migration",
+            Self::Attestation(_) => "attestation",
         }
+    }
+
+    /// Returns the least format version that can express this body.
+    pub(super) fn get_version(&self) -> u8 {
+        let is_new_kind = matches!(self, Self::Migration(_) | Self::Attestation(_));
+        match is_new_kind || self.list_listed_records().next().is_some() {
+            true => 3,
+            false => 2,
+        }
+    }
+
+    /// Iterates over the ids that a migration, replacement or recovery keeps effective.
+    pub(crate) fn list_listed_records(&self) -> impl Iterator<Item = &Hash> {
+        let migrated = match self {
+            Self::Migration(migration) => migration.listed_records.as_slice(),
+            _ => &[],
+        };
+        let changes = self.get_slot_changes().iter();
+        changes
+            .flat_map(|change| &change.listed_records)
+            .chain(migrated)
     }
 
     /// Returns whether only the root key may sign this body.
@@ -343,8 +383,9 @@ impl RecordBody {
         matches!(self, Self::Declaration(_) | Self::EndOfService(_))
     }
 
-    /// Returns whether this body has no effect without an [`Activation`].
-    pub fn needs_activation(&self) -> bool {
+    /// Returns whether this body applies from its stored time, and has no effect without one. The
+    /// notaries attest every such record, and summaries list its attestations.
+    pub fn needs_stored_time(&self) -> bool {
         match self {
             Self::DeliveryLimit(_) | Self::Amendment(_) => true,
             Self::EndOfService(end) => matches!(end.device, Device::Sensor(_)),
@@ -392,6 +433,7 @@ impl RecordBody {
             Self::Amendment(amendment) => (amendment.sensors.first())
                 .map_or(Scope::Global, |first| Scope::Cell(first.sensor.cell())),
             Self::Activation(activation) => activation.scope,
+            Self::Attestation(attestation) => Scope::Cell(attestation.cell),
             Self::Sites(list) => Scope::Cell(list.cell),
             Self::Rekeys(rekeys) => Scope::Cell(rekeys.cell),
             _ => Scope::Global,

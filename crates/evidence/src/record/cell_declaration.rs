@@ -1,21 +1,15 @@
 //! The declaration that a cell makes when it has proof that a sensor is compromised.
-//!
-//! Its id covers only the claim, so every set of signatures for one claim is the same record, and a
-//! captured station cannot multiply records.
 
-use pastnet_protocol::{MAX_SLOTS, SensorId, StationId};
+use pastnet_protocol::{CellId, MAX_SLOTS, SensorId};
 use serde::{Deserialize, Serialize};
 
 use super::content::{Content, FORMAT};
-use super::{Declaration, Envelope, ParsedRecord, Record, RecordBody, Subject};
+use super::endorsed::{EndorsedText, SignatureFields, SignatureText};
+use super::{Claim, Declaration, Envelope, ParsedRecord, Record, RecordBody, Subject};
 use crate::hash::hash_parts;
-use crate::{Error, Hash, Result, RootFingerprint, Signature, get_key_period};
+use crate::{Error, Hash, Result, RootFingerprint, Signature};
 
-/// Stands in the place of a signer's key and signature.
-pub(crate) const CELL_SIGNER: [u8; 32] = [0; 32];
-const VERSION: u8 = 2;
-/// Above the size with every slot's finding and endorsement.
-const MAX_CONTENT_BYTES: usize = 64 << 10;
+pub(super) const VERSION: u8 = 2;
 
 /// What proves the compromise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,9 +62,8 @@ pub struct CompromiseClaim {
     pub at_ms: u64,
 }
 
-impl CompromiseClaim {
-    /// Returns the id of the claim's record.
-    pub fn compute_id(&self) -> Hash {
+impl Claim for CompromiseClaim {
+    fn compute_id(&self) -> Hash {
         hash_parts(&[
             b"pastnet/cell-declaration/v2",
             &self.sensor.0.to_be_bytes(),
@@ -80,78 +73,33 @@ impl CompromiseClaim {
         ])
     }
 
-    /// Returns whether the key of `signature` is of the claim's key period or an adjacent one.
-    pub fn may_be_endorsed_by(&self, signature: &Signature) -> bool {
-        signature.period.abs_diff(get_key_period(self.at_ms)) <= 1
+    fn get_cell(&self) -> CellId {
+        self.sensor.cell()
     }
 
-    /// Returns what a notary signs to endorse the claim.
-    pub fn compute_digest(&self, fingerprint: &RootFingerprint) -> Hash {
-        super::hash_signed_message(fingerprint, &self.compute_id())
+    fn get_at_ms(&self) -> u64 {
+        self.at_ms
     }
 }
 
-/// A claim with its signed statements.
+/// A claim with the findings that it rests on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CompromiseProof {
     pub claim: CompromiseClaim,
     pub findings: Vec<Finding>,
-    /// A notary endorses only a time that is still to come, and only while it holds and passes on
-    /// `k + 1` findings. Nobody can therefore keep a proof and publish it later with an old time.
-    pub endorsements: Vec<Signature>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct SignatureText {
-    station: StationId,
-    period: u32,
-    #[serde(with = "hex")]
-    key_proof: Vec<u8>,
-    #[serde(with = "hex")]
-    bytes: [u8; 64],
-}
-
-impl From<&Signature> for SignatureText {
-    fn from(signature: &Signature) -> Self {
-        let Signature {
-            station,
-            period,
-            key_proof,
-            bytes,
-        } = signature.clone();
-        Self {
-            station,
-            period,
-            key_proof,
-            bytes,
-        }
-    }
-}
-
-impl From<SignatureText> for Signature {
-    fn from(
-        SignatureText {
-            station,
-            period,
-            key_proof,
-            bytes,
-        }: SignatureText,
-    ) -> Self {
-        Self {
-            station,
-            period,
-            key_proof,
-            bytes,
-        }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct FindingText {
+#[serde(remote = "Finding")]
+struct FindingFields {
     index: u32,
     dated_ms: u64,
-    signature: SignatureText,
+    #[serde(with = "SignatureFields")]
+    signature: Signature,
 }
+
+#[derive(Serialize, Deserialize)]
+struct FindingText(#[serde(with = "FindingFields")] Finding);
 
 #[derive(Serialize, Deserialize)]
 struct Statements {
@@ -165,27 +113,19 @@ struct Kind<T> {
     cell_declaration: T,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ProofText {
-    version: u8,
-    header: Kind<CompromiseClaim>,
-    body: Kind<Statements>,
-}
+type ProofText = EndorsedText<Kind<CompromiseClaim>, Kind<Statements>>;
 
 impl CompromiseProof {
     /// Returns the record. [`crate::Registry`] checks its signatures.
-    pub fn create_record(&self) -> Result<Record> {
-        let findings = self.findings.iter().map(|finding| FindingText {
-            index: finding.index,
-            dated_ms: finding.dated_ms,
-            signature: (&finding.signature).into(),
-        });
+    ///
+    /// A notary endorses only while it holds and passes on `k + 1` findings, and only a time that is
+    /// still to come. Nobody can therefore keep a proof and publish it later with an old time.
+    pub fn create_record(self, endorsements: Vec<Signature>) -> Result<Record> {
         let statements = Statements {
-            findings: findings.collect(),
-            endorsements: self.endorsements.iter().map(SignatureText::from).collect(),
+            findings: self.findings.into_iter().map(FindingText).collect(),
+            endorsements: endorsements.into_iter().map(SignatureText).collect(),
         };
-        let text = ProofText {
+        let text: ProofText = EndorsedText {
             version: VERSION,
             header: Kind {
                 cell_declaration: self.claim,
@@ -194,9 +134,7 @@ impl CompromiseProof {
                 cell_declaration: statements,
             },
         };
-        let content =
-            serde_json::to_string(&text).map_err(|error| Error::malformed(FORMAT, error))?;
-        Record::from_parts(CELL_SIGNER, [0; 64], content)
+        text.create_record()
     }
 
     /// Returns the finding with the median date. It is what most signers saw.
@@ -207,45 +145,19 @@ impl CompromiseProof {
     }
 }
 
-/// Parses a record whose signer is [`CELL_SIGNER`]. Its body is an ordinary declaration.
+/// The record's body is an ordinary declaration.
 pub(super) fn parse(envelope: Envelope) -> Result<ParsedRecord> {
-    if envelope.content.len() > MAX_CONTENT_BYTES || envelope.content.contains('\t') {
-        return Err(Error::malformed(
-            FORMAT,
-            "a cell's declaration is too long or has entries",
-        ));
-    }
     let text: ProofText =
         serde_json::from_str(&envelope.content).map_err(|error| Error::malformed(FORMAT, error))?;
-    let (
-        claim,
-        Statements {
-            findings,
-            endorsements,
-        },
-    ) = (text.header.cell_declaration, text.body.cell_declaration);
-    if text.version != VERSION {
-        return Err(Error::UnsupportedVersion {
-            format: FORMAT,
-            version: text.version,
-        });
-    }
+    let (claim, statements) = (text.header.cell_declaration, text.body.cell_declaration);
+    let findings = Vec::from_iter(statements.findings.into_iter().map(|text| text.0));
+    let endorsements = Vec::from_iter(statements.endorsements.into_iter().map(|text| text.0));
     if findings.len().max(endorsements.len()) > MAX_SLOTS {
         return Err(Error::malformed(
             FORMAT,
             "a cell's declaration has more signers than slots",
         ));
     }
-    let findings = findings.into_iter().map(|finding| Finding {
-        index: finding.index,
-        dated_ms: finding.dated_ms,
-        signature: finding.signature.into(),
-    });
-    let proof = CompromiseProof {
-        claim,
-        findings: findings.collect(),
-        endorsements: endorsements.into_iter().map(Signature::from).collect(),
-    };
     let reason = match claim.cause {
         CompromiseCause::Fork => {
             "The stations found two incompatible readings made with this sensor's keys"
@@ -262,6 +174,7 @@ pub(super) fn parse(envelope: Envelope) -> Result<ParsedRecord> {
         envelope,
         content: Content::new(claim.at_ms, None, RecordBody::Declaration(declaration)),
         has_withheld_entries: false,
-        proof: Some(Box::new(proof)),
+        endorsements,
+        proof: Some(Box::new(CompromiseProof { claim, findings })),
     })
 }

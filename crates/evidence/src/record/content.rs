@@ -1,4 +1,4 @@
-//! The text of a record's content. In version 2 it has a header, which is always shown, and a body
+//! The text of a record's content. From version 2 on it has a header, which is always shown, and a body
 //! of salted entries. The record's id covers each entry through its digest, so a copy of the record
 //! can hold the digest in place of the entry and keep its id and signature.
 
@@ -11,7 +11,6 @@ use crate::hash::hash_parts;
 use crate::{Error, Hash, Result};
 
 pub(super) const FORMAT: &str = "record";
-const VERSION: u8 = 2;
 /// A tab precedes each entry. It is white space to a JSON parser, and occurs nowhere else.
 const ENTRY_SEPARATOR: &str = ",\t";
 const ENTRIES_SUFFIX: &str = "]}}";
@@ -24,7 +23,13 @@ struct VersionField {
     version: u8,
 }
 
-/// The content of version 2 without its entries.
+pub(super) fn parse_version(text: &str) -> Result<u8> {
+    let field: VersionField =
+        serde_json::from_str(text).map_err(|error| Error::malformed(FORMAT, error))?;
+    Ok(field.version)
+}
+
+/// The content of version 2 or 3 without its entries.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Skeleton<H, B> {
@@ -47,7 +52,7 @@ pub(super) struct Content {
 impl Content {
     pub fn new(issued_at_ms: u64, supersedes: Option<Hash>, body: RecordBody) -> Self {
         Self {
-            version: VERSION,
+            version: body.get_version(),
             issued_at_ms,
             supersedes,
             body,
@@ -160,15 +165,18 @@ impl<'a> ContentText<'a> {
 
     pub fn parse(&self) -> Result<Content> {
         let convert_error = |error| Error::malformed(FORMAT, error);
-        let VersionField { version } =
-            serde_json::from_str(&self.skeleton).map_err(convert_error)?;
+        let version = parse_version(&self.skeleton)?;
         match version {
             1 if self.entries.is_empty() => version_1::parse(&self.skeleton).map_err(convert_error),
             1 => Err(Error::malformed(FORMAT, "version 1 has no entries")),
-            VERSION => {
+            2 | 3 => {
                 let skeleton: Skeleton<RecordBody, IgnoredAny> =
                     serde_json::from_str(&self.skeleton).map_err(convert_error)?;
                 let mut body = skeleton.header;
+                if body.get_version() != version {
+                    let cause = format!("its content is not of version {version}");
+                    return Err(Error::malformed(FORMAT, cause));
+                }
                 body.decode_entries(&self.entries).map_err(convert_error)?;
                 Ok(Content::new(
                     skeleton.issued_at_ms,

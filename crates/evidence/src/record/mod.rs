@@ -1,9 +1,11 @@
 //! Signed registry records. The signed content is JSON, so that any language can read it.
 
 mod amendments;
+mod attestation;
 mod body;
 mod cell_declaration;
 mod content;
+mod endorsed;
 mod entries;
 mod file;
 mod hex_list;
@@ -22,9 +24,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
 pub use amendments::{Amendment, FieldValue, SensorAmendment, Site, SiteList};
+pub use attestation::{Attestation, MAX_ATTESTED_RECORDS};
 pub use body::*;
-pub(crate) use cell_declaration::CELL_SIGNER;
 pub use cell_declaration::{CompromiseCause, CompromiseClaim, CompromiseProof, Finding};
+pub(crate) use endorsed::CELL_SIGNER;
+pub use endorsed::{Claim, compute_endorsement_digest};
 pub(crate) use entries::EntrySubject;
 pub use file::{decode_records, encode_records};
 pub use sensors::{MAX_BATCH_SENSORS, Sensor, SensorBatch, Variable};
@@ -33,7 +37,7 @@ pub use time_confirmation::TimeConfirmation;
 
 use crate::hash::hash_parts;
 use crate::signature::is_ed25519_valid;
-use crate::{Error, Hash, Result, RootFingerprint};
+use crate::{Error, Hash, Result, RootFingerprint, Signature};
 use content::{Content, ContentText, Entry, FORMAT};
 
 /// The longest content that a record may have.
@@ -60,6 +64,7 @@ struct ParsedRecord {
     envelope: Envelope,
     content: Content,
     has_withheld_entries: bool,
+    endorsements: Vec<Signature>,
     proof: Option<Box<CompromiseProof>>,
 }
 
@@ -88,7 +93,7 @@ impl Record {
             return Err(Error::malformed(FORMAT, "the content contains a line feed"));
         }
         if envelope.signer == CELL_SIGNER {
-            return Ok(Self(Arc::new(cell_declaration::parse(envelope)?)));
+            return Ok(Self(Arc::new(endorsed::parse(envelope)?)));
         }
         let text = ContentText::split(&envelope.content);
         let content = text.parse()?;
@@ -101,6 +106,7 @@ impl Record {
             has_withheld_entries: text.entries.iter().any(|entry| entry.get_text().is_none()),
             envelope,
             content,
+            endorsements: Vec::new(),
             proof: None,
         })))
     }
@@ -140,7 +146,20 @@ impl Record {
         &self.0.envelope.content
     }
 
-    /// Returns the signed statements of a declaration that a cell made.
+    /// Returns what the endorsers state, if a cell made this record.
+    pub fn get_claim(&self) -> Option<&dyn Claim> {
+        match self.get_body() {
+            RecordBody::Attestation(attestation) => Some(attestation),
+            _ => Some(&self.get_compromise_proof()?.claim),
+        }
+    }
+
+    /// Returns the signatures that this copy has of [`Self::get_claim`].
+    pub fn get_endorsements(&self) -> &[Signature] {
+        &self.0.endorsements
+    }
+
+    /// Returns the findings of a declaration that a cell made.
     pub fn get_compromise_proof(&self) -> Option<&CompromiseProof> {
         self.0.proof.as_deref()
     }

@@ -66,7 +66,7 @@ impl Registry {
             .filter(|record| self.is_record_effective(record))
         {
             if let RecordBody::Amendment(amendment) = record.get_body()
-                && let Some(stored_ms) = self.get_stored_time_ms(record)
+                && let Some(stored_ms) = self.get_stored_time_ms(record, sensor.cell())
             {
                 amendments.push((stored_ms, record, amendment));
             }

@@ -25,10 +25,10 @@ impl Registry {
                 dependency,
             })
         };
-        if let Some(proof) = record.get_compromise_proof() {
-            return match self.is_proof_valid(proof) {
+        if let Some(claim) = record.get_claim() {
+            return match self.are_endorsements_valid(record, claim) {
                 true => Ok(()),
-                false => reject("it lacks valid statements of k + 1 known members of its cell"),
+                false => reject("it lacks valid signatures of enough known members of its cell"),
             };
         }
         if !record.is_signature_valid(&self.fingerprint) {
@@ -64,7 +64,7 @@ impl Registry {
             {
                 reject("only the root key may withdraw a record of the root key")
             }
-            (RecordBody::Activation(_), Some(parent)) if !parent.get_body().needs_activation() => {
+            (RecordBody::Activation(_), Some(parent)) if !parent.get_body().needs_stored_time() => {
                 reject("it names a record that needs no activation")
             }
             (RecordBody::Revocation(revocation), _) if self.is_root_key(&revocation.key) => {
@@ -91,10 +91,16 @@ impl Registry {
     }
 
     /// Returns false if `record`'s signer is revoked and its latest revocation does not retain
-    /// the record. A station should refuse such a record from a client.
+    /// the record, if it rests on retired keys, or if it is an activation that no migration lists. A station should refuse such a record from a client.
     pub fn is_record_effective(&self, record: &Record) -> bool {
-        if let Some(proof) = record.get_compromise_proof() {
-            return self.is_proof_effective(proof);
+        if let Some(claim) = record.get_claim() {
+            return self.are_endorsements_effective(record, claim);
+        }
+        if let RecordBody::Activation(_) = record.get_body()
+            && self.is_migrated()
+            && !self.listed_ids.contains(&record.id())
+        {
+            return false;
         }
         match self
             .revocations
@@ -117,7 +123,7 @@ impl Registry {
             && !withdrawals.any(|withdrawal| self.is_record_effective(withdrawal))
     }
 
-    /// Returns `root` for the root key, `cell` for a cell's declaration, and the certified name for an
+    /// Returns `root` for the root key, `cell` for a cell's record, and the certified name for an
     /// operator key.
     pub fn get_signer_name(&self, key: &[u8; 32]) -> Option<&str> {
         if self.is_root_key(key) {

@@ -74,7 +74,7 @@ impl Registry {
 
     /// Returns whether the registry holds the record `id` or one that supersedes it.
     pub fn holds_or_supersedes(&self, id: &Hash) -> bool {
-        self.records.contains_key(id) || self.superseding_records.contains_key(id)
+        self.get_record(id).is_some() || self.superseding_records.contains_key(id)
     }
 
     /// Iterates over the unsalted definitions that no record supersedes.

@@ -6,12 +6,13 @@ mod authority;
 mod cell_declarations;
 mod declarations;
 mod disclosure;
+mod endorsements;
 mod membership;
 mod sensors;
 mod service;
 mod stations;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
 use pastnet_protocol::{CellId, SensorId, StationId};
@@ -38,9 +39,10 @@ const MAX_REJECTIONS_PER_INSERT: usize = 256;
 pub struct Registry {
     fingerprint: RootFingerprint,
     records: HashMap<Hash, Record>,
+    insertion_count: usize,
     scope_ids: BTreeMap<Scope, BTreeSet<Hash>>,
     accepts_withheld_entries: bool,
-    /// The parameters, delivery limit, operator and revocation records, which affect every verdict.
+    /// The parameters, delivery limit, operator, revocation and migration records, which affect every verdict.
     common_ids: Vec<Hash>,
     parameters: Parameters,
     parameters_record: Option<Record>,
@@ -64,7 +66,11 @@ pub struct Registry {
     sensor_declarations: HashMap<SensorId, Vec<Record>>,
     station_declarations: HashMap<StationId, Vec<Record>>,
     withdrawals: HashMap<Hash, Vec<Record>>,
-    activations: HashMap<Hash, Vec<Record>>,
+    /// The attestations and activations, by the id of each record that they name.
+    stored_times: HashMap<Hash, Vec<Record>>,
+    /// The ids that a migration, replacement or recovery lists.
+    listed_ids: HashSet<Hash>,
+    has_migration: bool,
     /// By the id of the superseded record.
     superseding_records: HashMap<Hash, Record>,
 }
@@ -81,7 +87,9 @@ fn push_record<K: std::hash::Hash + Eq>(
     key: K,
     record: &Record,
 ) {
-    records.entry(key).or_default().push(record.clone());
+    let records = records.entry(key).or_default();
+    records.retain(|copy| copy != record);
+    records.push(record.clone());
 }
 
 /// Returns a key that sorts each record after the records that it can depend on.
@@ -90,8 +98,9 @@ fn get_dependency_rank(record: &Record) -> u8 {
         RecordBody::Parameters(_)
         | RecordBody::DeliveryLimit(_)
         | RecordBody::Operator(_)
-        | RecordBody::Revocation(_) => 0,
-        RecordBody::Declaration(_) => 2,
+        | RecordBody::Revocation(_)
+        | RecordBody::Migration(_) => 0,
+        RecordBody::Declaration(_) | RecordBody::Attestation(_) => 2,
         RecordBody::Withdrawal(_) | RecordBody::Activation(_) => 3,
         _ => 1,
     }
@@ -114,6 +123,7 @@ impl Registry {
         Self {
             fingerprint,
             records: HashMap::new(),
+            insertion_count: 0,
             scope_ids: BTreeMap::new(),
             accepts_withheld_entries: false,
             common_ids: Vec::new(),
@@ -136,7 +146,9 @@ impl Registry {
             sensor_declarations: HashMap::new(),
             station_declarations: HashMap::new(),
             withdrawals: HashMap::new(),
-            activations: HashMap::new(),
+            stored_times: HashMap::new(),
+            listed_ids: HashSet::new(),
+            has_migration: false,
             superseding_records: HashMap::new(),
         }
     }
@@ -161,9 +173,9 @@ impl Registry {
         records.sort_by_key(get_dependency_rank);
         let (mut first_error, mut rejection_count) = (None, 0);
         records.retain(|record| {
-            if rejection_count == MAX_REJECTIONS_PER_INSERT
-                || self.records.contains_key(&record.id())
-            {
+            let is_held = (self.records.get(&record.id()))
+                .is_some_and(|held| !self.is_copy_void(held) || self.is_copy_void(record));
+            if rejection_count == MAX_REJECTIONS_PER_INSERT || is_held {
                 return false;
             }
             let result = self
@@ -179,6 +191,11 @@ impl Registry {
 
     fn apply_record(&mut self, record: &Record) {
         self.records.insert(record.id(), record.clone());
+        self.insertion_count += 1;
+        (self.listed_ids).extend(record.get_body().list_listed_records());
+        if !record.get_body().get_slot_changes().is_empty() {
+            self.sensor_views = Arc::default();
+        }
         self.scope_ids
             .entry(record.scope())
             .or_default()
@@ -239,13 +256,25 @@ impl Registry {
                 push_record(&mut self.service_ends, end.device, record)
             }
             RecordBody::Activation(activation) => {
-                push_record(&mut self.activations, activation.record, record);
-                if let RecordBody::Amendment(_) = self.records[&activation.record].get_body() {
-                    self.sensor_views = Arc::default();
-                }
+                push_record(&mut self.stored_times, activation.record, record);
+                self.sensor_views = Arc::default();
             }
-            RecordBody::Amendment(amendment) => (amendment.sensors.iter())
-                .for_each(|amended| push_record(&mut self.amendments, amended.sensor, record)),
+            RecordBody::Attestation(attestation) => {
+                for id in &attestation.records {
+                    push_record(&mut self.stored_times, *id, record);
+                }
+                self.sensor_views = Arc::default();
+            }
+            RecordBody::Migration(_) => {
+                self.has_migration = true;
+                self.sensor_views = Arc::default();
+            }
+            RecordBody::Amendment(amendment) => {
+                for amended in &amendment.sensors {
+                    push_record(&mut self.amendments, amended.sensor, record);
+                }
+                self.sensor_views = Arc::default();
+            }
             RecordBody::Sites(list) => {
                 for (index, site) in list.sites.iter().enumerate() {
                     for device in site.devices.iter().filter(|id| id.cell() == list.cell) {
@@ -263,9 +292,9 @@ impl Registry {
         self.fingerprint
     }
 
-    /// Returns the number of records, which grows with every change.
+    /// Returns the number of inserted records, replaced copies included. It grows with every change.
     pub fn len(&self) -> usize {
-        self.records.len()
+        self.insertion_count
     }
 
     /// Returns whether the registry holds no record.
@@ -296,12 +325,12 @@ impl Registry {
 
     /// Returns the record with this id.
     pub fn get_record(&self, id: &Hash) -> Option<&Record> {
-        self.records.get(id)
+        (self.records.get(id)).filter(|record| !self.is_copy_void(record))
     }
 
     /// Iterates over those of `ids` that are not in the registry.
     pub fn list_missing_ids<'a>(&self, ids: &'a [Hash]) -> impl Iterator<Item = &'a Hash> {
-        ids.iter().filter(|id| !self.records.contains_key(*id))
+        ids.iter().filter(|id| self.get_record(id).is_none())
     }
 
     /// Iterates over all records, by scope and then by id.
@@ -309,7 +338,7 @@ impl Registry {
         self.scope_ids
             .values()
             .flatten()
-            .map(|id| &self.records[id])
+            .filter_map(|id| self.get_record(id))
     }
 
     /// Iterates over the records of `scope`, by id.
@@ -318,17 +347,12 @@ impl Registry {
             .get(&scope)
             .into_iter()
             .flatten()
-            .map(|id| &self.records[id])
+            .filter_map(|id| self.get_record(id))
     }
 
     /// Returns the ids of the records of `scope`, ascending.
     pub fn list_record_ids(&self, scope: Scope) -> Vec<Hash> {
-        self.scope_ids
-            .get(&scope)
-            .into_iter()
-            .flatten()
-            .copied()
-            .collect()
+        self.list_scope_records(scope).map(Record::id).collect()
     }
 
     /// Returns, ascending, the ids of all records that can affect the rows of `sensors`, which
@@ -359,12 +383,11 @@ impl Registry {
             .chain(stations.flat_map(|station| self.list_station_declarations(station)))
             .chain(&self.delivery_limits);
         for id in parents.map(Record::id) {
-            let children = self
-                .list_withdrawals(&id)
-                .iter()
-                .chain(self.list_activations(&id));
+            let stored_times = self.list_stored_times(&id, cell).map(|(record, _)| record);
+            let children = self.list_withdrawals(&id).iter().chain(stored_times);
             ids.extend(children.map(Record::id).chain([id]));
         }
+        ids.retain(|id| self.get_record(id).is_some());
         ids.sort_unstable();
         ids.dedup();
         ids
@@ -412,7 +435,7 @@ impl Registry {
 
     /// Returns the record that a withdrawal or an activation names.
     pub fn get_parent(&self, record: &Record) -> Option<&Record> {
-        self.get_record(&record.get_body().get_parent_id()?)
+        self.records.get(&record.get_body().get_parent_id()?)
     }
 
     /// Returns the records that another registry needs in order to accept `record`: its signer's

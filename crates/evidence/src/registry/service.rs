@@ -1,68 +1,70 @@
 //! The records that apply from when a cell stored them: delivery limits and ends of service.
 
-use std::collections::HashMap;
-
-use pastnet_protocol::{SensorId, StationId};
+use pastnet_protocol::{CellId, SensorId, StationId};
 
 use super::Registry;
-use crate::{DeliveryLimit, Device, EndOfService, Hash, Record, RecordBody, Scope};
-
-/// How long an activation may be in transit, with the difference between two clocks.
-const MAX_ACTIVATION_AGE_MS: u64 = 60_000;
+use crate::{DeliveryLimit, Device, EndOfService, Hash, KEY_PERIOD_MS, Record, RecordBody, Scope};
 
 impl Registry {
-    /// Returns whether `records`, which a client sends at `now_ms`, would newly apply an amendment
-    /// to past readings. Only the root key may relabel those. After a recovery, an activation from
-    /// before it can be one that only the archive kept.
-    pub fn has_backdated_amendment(&self, records: &[Record], now_ms: u64) -> bool {
-        let sent: HashMap<Hash, &Record> =
-            records.iter().map(|record| (record.id(), record)).collect();
-        records.iter().any(|record| {
-            let (RecordBody::Activation(activation), Scope::Cell(cell)) =
-                (record.get_body(), record.scope())
-            else {
-                return false;
-            };
-            let parent = self
-                .get_parent(record)
-                .or(sent.get(&activation.record).copied());
-            parent.is_some_and(|parent| matches!(parent.get_body(), RecordBody::Amendment(_)))
-                && activation.at_ms.saturating_add(MAX_ACTIVATION_AGE_MS) < now_ms
-                && self.get_record(&record.id()).is_none()
-                && self
-                    .list_recoveries(cell)
-                    .all(|recovery| recovery.at_ms < activation.at_ms)
-        })
-    }
-
-    /// Returns all activations of `record`, effective or not, in no specified order.
-    pub fn list_activations(&self, record: &Hash) -> &[Record] {
-        self.activations.get(record).map_or(&[], Vec::as_slice)
-    }
-
-    /// Returns the time by which every affected cell had stored `record`: the least time of its
-    /// effective activations, but not before its issue. Without one the record has no effect.
-    pub fn get_stored_time_ms(&self, record: &Record) -> Option<u64> {
-        let activations = self.list_activations(&record.id()).iter();
-        let times = activations.filter_map(|activation| match activation.get_body() {
-            RecordBody::Activation(body) if self.is_record_effective(activation) => {
-                Some(body.at_ms)
-            }
+    /// Iterates over the attestations by `cell` and the activations that name `record`, effective
+    /// or not, each with its time.
+    pub fn list_stored_times(
+        &self,
+        record: &Hash,
+        cell: CellId,
+    ) -> impl Iterator<Item = (&Record, u64)> + use<'_> {
+        let records = self.stored_times.get(record).into_iter().flatten();
+        records.filter_map(move |record| match record.get_body() {
+            RecordBody::Activation(body) => Some((record, body.at_ms)),
+            RecordBody::Attestation(body) if body.cell == cell => Some((record, body.at_ms)),
             _ => None,
-        });
-        Some(times.min()?.max(record.get_issued_at_ms()))
-    }
-
-    /// Iterates over the records in force that lack the activation that they need.
-    pub fn list_inactive_records(&self) -> impl Iterator<Item = &Record> {
-        self.list_records().filter(|record| {
-            record.get_body().needs_activation()
-                && self.is_record_in_force(record)
-                && self.get_stored_time_ms(record).is_none()
         })
     }
 
-    /// Iterates over the delivery limits, activated or not, in ascending order of precedence.
+    /// Returns the time from which `record` applies in `cell`, which is not before its issue. Without
+    /// one the record has no effect.
+    ///
+    /// Slots that miss an attestation make another, so the latest applies: one that surfaces late
+    /// must not retire a verified reading. The limit of one key period after the earliest keeps
+    /// stations that are captured later from moving the time.
+    pub fn get_stored_time_ms(&self, record: &Record, cell: CellId) -> Option<u64> {
+        let list_times = |is_attested: bool| {
+            let times = self.list_stored_times(&record.id(), cell);
+            times.filter_map(move |(record, at_ms)| {
+                (record.get_claim().is_some() == is_attested && self.is_record_effective(record))
+                    .then_some(at_ms)
+            })
+        };
+        let at_ms = list_times(false).min().or_else(|| {
+            let earliest_ms = list_times(true).min()?;
+            (list_times(true).filter(|at_ms| at_ms - earliest_ms < KEY_PERIOD_MS)).max()
+        })?;
+        Some(at_ms.max(record.get_issued_at_ms()))
+    }
+
+    /// Iterates over the records in force that await an attestation by `cell`, by scope and id.
+    pub fn list_unattested_records(&self, cell: CellId) -> impl Iterator<Item = &Record> {
+        let scopes = [Scope::Global, Scope::Cell(cell)].into_iter();
+        let records = scopes.flat_map(|scope| self.list_scope_records(scope));
+        records.filter(move |record| {
+            record.get_body().needs_stored_time()
+                && self.is_record_in_force(record)
+                && self.get_stored_time_ms(record, cell).is_none()
+        })
+    }
+
+    /// Iterates over the activations whose time rests on an operator key alone. A registry that
+    /// [`Self::is_migrated`] has none.
+    pub fn list_unattested_activations(&self) -> impl Iterator<Item = &Record> {
+        self.list_records().filter(|record| {
+            matches!(record.get_body(), RecordBody::Activation(_))
+                && !self.is_migrated()
+                && !self.is_root_key(record.get_signer())
+                && self.is_record_effective(record)
+        })
+    }
+
+    /// Iterates over the delivery limits, attested or not, in ascending order of precedence.
     pub fn list_delivery_limits(
         &self,
     ) -> impl DoubleEndedIterator<Item = (&Record, &DeliveryLimit)> {
@@ -90,7 +92,7 @@ impl Registry {
         })
     }
 
-    /// Iterates over the ends of service in force for `sensor`, activated or not.
+    /// Iterates over the ends of service in force for `sensor`, attested or not.
     pub fn list_service_ends(
         &self,
         sensor: SensorId,

@@ -2,6 +2,7 @@
 //! `generate_cases` writes them out for other verifiers.
 
 pub mod builder;
+mod cell_records;
 mod dispute;
 mod genuine;
 mod random;
@@ -105,6 +106,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     };
     genuine::add_cases(&mut writer);
     tampered::add_cases(&mut writer);
+    cell_records::add_cases(&mut writer);
     sites::add_cases(&mut writer);
     writer.add_case(
         "dispute",

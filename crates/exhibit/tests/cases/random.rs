@@ -2,6 +2,7 @@
 //! verdicts in combinations that no case lists.
 
 use std::path::Path;
+use std::sync::LazyLock;
 
 use pastnet_evidence::read::{FORKED, SensorRange};
 use pastnet_evidence::test_support::*;
@@ -37,6 +38,13 @@ pub fn add_cases(cases: &mut CaseWriter<'_>) {
     }
 }
 
+/// Inserts an attestation by the keys that the cell had at [`START_MS`].
+fn attest_record(cell: &mut TestCell, record: &pastnet_evidence::Record, at_ms: u64) {
+    static FIRST_KEYS: LazyLock<TestCell> = LazyLock::new(|| TestCell::new(1));
+    let attestation = FIRST_KEYS.sign_attestation(0..5, record, at_ms);
+    cell.registry.insert_all(vec![attestation]).unwrap();
+}
+
 fn add_random_records(cell: &mut TestCell, random: &mut impl Rng) {
     let mut draw_time_ms = |from_s: u64| {
         (random.random_bool(0.6)).then(|| START_MS + random.random_range(from_s * 1000..150_000))
@@ -48,7 +56,7 @@ fn add_random_records(cell: &mut TestCell, random: &mut impl Rng) {
         let record = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit {
             max_delay_ms: 20_000,
         }));
-        cell.activate_record(&record, stored_ms);
+        attest_record(cell, &record, stored_ms);
     }
     if let Some(at_ms) = draw_time_ms(40) {
         let end = EndOfService {
@@ -57,7 +65,8 @@ fn add_random_records(cell: &mut TestCell, random: &mut impl Rng) {
             reason: "removed".to_owned(),
         };
         let record = cell.add_operator_record(RecordBody::EndOfService(end));
-        cell.activate_record(&record, at_ms + 5000);
+        attest_record(cell, &record, at_ms + 5000);
+        attest_record(cell, &record, at_ms + 15_000);
     }
     // Stations 0 to 2 stay undeclared, so that the summaries prove completeness.
     cell.declare_stations(random.random_range(3..8)..7, START_MS, None);

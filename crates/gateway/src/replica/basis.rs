@@ -45,7 +45,12 @@ impl Basis {
     pub fn new(registry: &Registry, cell: CellBasis, sensor: SensorId) -> Self {
         let service_ends = registry.list_service_ends(sensor);
         let mut service_ends: Vec<_> = service_ends
-            .map(|(record, end)| (end.at_ms, registry.get_stored_time_ms(record)))
+            .map(|(record, end)| {
+                (
+                    end.at_ms,
+                    registry.get_stored_time_ms(record, sensor.cell()),
+                )
+            })
             .collect();
         service_ends.sort_unstable();
         Self {

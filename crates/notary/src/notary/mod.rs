@@ -11,6 +11,7 @@ use crate::alarm::Alarms;
 use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
 use crate::context::{Actions, Context, Membership};
 use crate::diagnosis::Diagnosis;
+use crate::endorsement::Attester;
 use crate::follow::FollowServer;
 use crate::ledger::{Ledger, Rules};
 use crate::message::{CellMessage, Heartbeat, SealMessage};
@@ -63,6 +64,7 @@ pub(crate) struct Notary {
     saver: Saver,
     testifier: Testifier,
     alarms: Alarms,
+    attester: Attester,
     follow_server: FollowServer,
     sealer: Sealer,
     sync: Synchronizer,
@@ -135,6 +137,7 @@ impl Notary {
             saver: Saver::default(),
             testifier: Testifier::default(),
             alarms: Alarms::new(shared.now.wall_ms),
+            attester: Attester::default(),
             follow_server: FollowServer::default(),
             sealer: Sealer::new(cell, parameters),
             sync: Synchronizer::new(
@@ -288,6 +291,13 @@ impl Notary {
             CellMessage::Alarm(message) => self
                 .alarms
                 .handle_message(context, store, actions, slot, message),
+            CellMessage::Endorsement(id, signature) => (self.attester).handle_endorsement(
+                context,
+                &mut store.verifier,
+                actions,
+                slot,
+                (id, signature),
+            ),
             CellMessage::Heartbeat(heartbeat) => self.handle_heartbeat(shared, slot, heartbeat)?,
             CellMessage::Testimony {
                 statement,
@@ -388,10 +398,11 @@ impl Notary {
         self.testifier.schedule_vouching(shared.now.monotonic_ms);
         self.sealer
             .run_maintenance(context, &mut self.store, &mut self.actions)?;
-        let declarations = self
+        let mut records = self
             .alarms
             .run_maintenance(context, &mut self.store, &mut self.actions);
-        shared.replica.store_records(declarations)?;
+        records.extend(self.attester.run_maintenance(context, &mut self.actions));
+        shared.replica.store_records(records)?;
         self.perform_actions(shared)
     }
 

@@ -165,6 +165,10 @@ fn format_json(registry: &Registry, record: &Record) -> String {
                 .map(describe_change)
                 .collect();
         }
+        RecordBody::Attestation(attestation) => {
+            object["records"] = attestation.records.iter().map(hex::encode).collect();
+            object["at"] = format_timestamp(attestation.at_ms).into();
+        }
         RecordBody::EndOfService(end) => object["at"] = format_timestamp(end.at_ms).into(),
         RecordBody::Withdrawal(withdrawal) => {
             object["declaration"] = hex::encode(withdrawal.declaration).into()
@@ -191,11 +195,13 @@ fn list_changes<'a>(registry: &'a Registry, record: &Record) -> Vec<(SensorId, &
 }
 
 fn get_state(registry: &Registry, record: &Record) -> &'static str {
+    let is_unattested = |cell| registry.get_stored_time_ms(record, cell).is_none();
     if !registry.is_record_effective(record) {
         "revoked"
     } else if !registry.is_record_in_force(record) {
         "withdrawn"
-    } else if record.get_body().needs_activation() && registry.get_stored_time_ms(record).is_none()
+    } else if record.get_body().needs_stored_time()
+        && (registry.list_affected_cells(record).into_iter()).any(is_unattested)
     {
         "inactive"
     } else if registry.get_superseding_record(&record.id()).is_some() {
@@ -271,6 +277,15 @@ pub(super) fn describe_record(registry: &Registry, record: &Record) -> String {
             format_short_id(&activation.record),
             format_timestamp(activation.at_ms)
         ),
+        RecordBody::Attestation(attestation) => format!(
+            "of {} at {} by cell {}",
+            Vec::from_iter(attestation.records.iter().map(format_short_id)).join(","),
+            format_timestamp(attestation.at_ms),
+            attestation.cell
+        ),
+        RecordBody::Migration(migration) => {
+            format!("keeps {} record(s)", migration.listed_records.len())
+        }
         RecordBody::Amendment(amendment) => {
             let sensors = amendment.sensors.iter().map(|amended| amended.sensor);
             let mut changes = list_changes(registry, record);

@@ -7,12 +7,16 @@ use anyhow::Context;
 use pastnet_admin::Session;
 use pastnet_deployment::Deployment;
 
+use super::log::describe_record;
 use crate::arguments::DeploymentArgument;
+use crate::record_id::format_short_id;
 
-/// Reissue the definitions of a deployment from before record version 2
+/// Bring the registry of an earlier release under the present rules
 ///
-/// Afterwards an exhibit can withhold the other sensors and the stations' locations. No verdict
-/// changes, and earlier exhibits still verify. Upgrade every station first. Needs the root key.
+/// Afterwards only a cell can date an amendment or a retirement, only a withdrawal ends a cell's
+/// declaration, and an exhibit can withhold the other sensors. The earlier dates and declarations
+/// stay in force and are printed. Earlier exhibits still verify. Upgrade every station first. Needs
+/// the root key.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  pastnet migrate")]
 pub struct Arguments {
@@ -25,6 +29,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     session
         .refresh_all_scopes()
         .context("the migration needs a quorum of every cell")?;
-    println!("Reissued {} records.", session.migrate_definitions()?);
+    let (reissued_count, exempt_records) = session.migrate_registry()?;
+    let registry = session.get_registry();
+    for record in &exempt_records {
+        let (id, kind) = (format_short_id(&record.id()), record.get_body().get_kind());
+        println!("Kept {id}  {kind}  {}", describe_record(&registry, record));
+    }
+    println!("Reissued {reissued_count} records.");
     Ok(ExitCode::SUCCESS)
 }

@@ -1,6 +1,6 @@
 //! Which declarations a query must, and may, have taken into account.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
 
@@ -12,6 +12,8 @@ pub(super) struct Declaration {
     compromise_ms: u64,
     /// Present for an end of service, which is at `compromise_ms`.
     stored_ms: Option<u64>,
+    /// The stored times that clients have seen, which replace `stored_ms`.
+    pub attested_ms: BTreeSet<u64>,
     started_ms: u64,
     pub acked_ms: Option<u64>,
     pub withdrawal_started_ms: Option<u64>,
@@ -78,6 +80,7 @@ impl Declarations {
             subject: subject.clone(),
             compromise_ms,
             stored_ms,
+            attested_ms: BTreeSet::new(),
             started_ms,
             acked_ms: None,
             withdrawal_started_ms: None,
@@ -128,15 +131,20 @@ impl Declarations {
     /// Returns the ends of service that `query` may have seen.
     pub fn list_service_ends(&self, query: &Query) -> Vec<ServiceEnd> {
         let entries = self.list_entries(self.by_sensor.get(&query.sensor));
-        let create_end = |entry: &Declaration| {
-            Some(ServiceEnd {
+        // A time before the submission excuses no `retired`, and the latest time binds.
+        let list_ends = |entry: &Declaration| {
+            let stored_ms = entry.stored_ms?;
+            let times_ms = [entry.attested_ms.first(), entry.attested_ms.last()];
+            Some([0, 1].map(|index| ServiceEnd {
                 end_ms: entry.compromise_ms,
-                stored_ms: entry.stored_ms?,
-                is_certain: entry.is_certain(query),
-            })
+                stored_ms:
+                    times_ms[index].map_or(stored_ms, |time_ms| entry.started_ms.max(*time_ms)),
+                is_certain: index == 1 && entry.is_certain(query),
+            }))
         };
         (entries.filter(|entry| entry.is_possible(query)))
-            .filter_map(create_end)
+            .filter_map(list_ends)
+            .flatten()
             .collect()
     }
 

@@ -127,6 +127,12 @@ impl Checker {
                     *at_ms,
                 );
             }
+            Event::Attested { id, stored_ms, .. } => {
+                self.declarations
+                    .get_mut(id)?
+                    .attested_ms
+                    .insert(*stored_ms);
+            }
             Event::Declared { id, at_ms } => {
                 let declaration = self.declarations.get_mut(id)?;
                 declaration.acked_ms = Some(*at_ms);

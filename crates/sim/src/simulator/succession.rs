@@ -174,6 +174,10 @@ impl OperatorEnvironment for Environment {
         Ok(())
     }
 
+    fn insert_records(&self, records: Vec<Record>) {
+        Arc::make_mut(&mut self.registry.borrow_mut()).insert_valid(records);
+    }
+
     fn start_change(&self) -> Result<ChangeBuilder> {
         let provisioned = &self.deployment.provisioned;
         Ok(ChangeBuilder::new(

@@ -1,8 +1,7 @@
 //! The records that a scenario's `declare` and `retire` faults make the operator submit.
 
 use pastnet_evidence::{
-    Activation, Declaration, Device, EndOfService, Record, RecordBody, RecordKey, Subject,
-    Withdrawal,
+    Declaration, Device, EndOfService, Record, RecordBody, RecordKey, Registry, Subject, Withdrawal,
 };
 use pastnet_protocol::{CellId, SensorId};
 
@@ -11,8 +10,6 @@ use crate::history;
 use crate::scenario::FaultKind;
 use crate::timeline::NEVER;
 use crate::topology::SensorPlan;
-
-const ACTIVATION_DELAY_MS: u64 = 5_000;
 
 /// A declaration or a withdrawal to submit.
 #[derive(Clone)]
@@ -25,9 +22,28 @@ pub struct Submission {
     pub sensors: Vec<SensorId>,
     /// `None` for a withdrawal.
     pub compromise_ms: Option<u64>,
-    /// The stored time of an end of service, whose time is `compromise_ms`.
-    pub stored_ms: Option<u64>,
+    /// True for an end of service, whose time is `compromise_ms`, until `records` has its attestation.
+    pub awaits_attestation: bool,
     pub is_retry: bool,
+}
+
+/// Records the stored time of each end of service of `sensor` that `registry` has one for.
+pub fn record_stored_times(
+    context: &RunContext,
+    registry: &Registry,
+    sensor: SensorId,
+    at_ms: u64,
+) {
+    for (record, _) in registry.list_service_ends(sensor) {
+        if let Some(stored_ms) = registry.get_stored_time_ms(record, sensor.cell()) {
+            let id = hex::encode(&record.id()[..8]);
+            (context.recorder).record_event(history::Event::Attested {
+                id,
+                stored_ms,
+                at_ms,
+            });
+        }
+    }
 }
 
 /// Signs the submissions of the operator of `cell`, each with its due time.
@@ -100,7 +116,7 @@ pub fn create_submissions(
                     .collect(),
                 compromise_ms: Some(compromise_ms),
                 sensors,
-                stored_ms: None,
+                awaits_attestation: false,
                 is_retry: false,
             };
             submissions.push((fault.start_ms, declaration.clone()));
@@ -134,19 +150,13 @@ fn create_service_end(
         at_ms,
         reason: "retired".to_owned(),
     }))?;
-    let stored_ms = at_ms + ACTIVATION_DELAY_MS;
-    let activation = sign_record(RecordBody::Activation(Activation {
-        record: end.id(),
-        scope: end.scope(),
-        at_ms: stored_ms,
-    }))?;
     let subject = history::Subject::Sensor(sensor.name.clone());
     Ok(Submission {
         subjects: vec![(hex::encode(&end.id()[..8]), subject)],
-        records: vec![end, activation],
+        records: vec![end],
         sensors: vec![sensor.id],
         compromise_ms: Some(at_ms),
-        stored_ms: Some(stored_ms),
+        awaits_attestation: true,
         is_retry: false,
     })
 }

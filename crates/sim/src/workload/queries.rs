@@ -86,6 +86,12 @@ impl QueryLog {
                     .record_violation(Rule::Soundness, detail, now_ms);
             }
             query.is_complete &= page.has_quorum;
+            super::declarations::record_stored_times(
+                context,
+                &page.registry,
+                series.sensor,
+                now_ms,
+            );
             let declaration = page.registry.find_cell_declaration(series.sensor);
             query
                 .cell_declarations_ms

@@ -5,18 +5,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pastnet_client::{
-    CellReader, Operation, OutgoingRequest, Page, Query, ReaderOptions, RegistryWriter,
+    CellReader, Operation, OutgoingRequest, Page, Query, ReaderOptions, RegistrySync,
+    RegistryWriter,
 };
-use pastnet_evidence::{RecordKey, Registry};
+use pastnet_evidence::{RecordKey, Registry, Scope};
 use pastnet_protocol::{CellId, SensorId, StationId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::RunContext;
-use super::declarations::{Submission, create_submissions};
+use super::declarations::{Submission, create_submissions, record_stored_times};
 use super::queries::{Purpose, QueryLog};
 use crate::history::{Event, Rule};
 use crate::schedule::Schedule;
+use crate::timeline::NEVER;
 
 /// The sweep interval after the workload has ended, if the scenario's is longer.
 const SETTLE_SWEEP_INTERVAL_MS: u64 = 12_000;
@@ -31,6 +33,7 @@ enum Action {
     Sweep,
     PointQuery,
     Submit(Submission),
+    FetchAttestation(Submission),
     /// A cut link has lost the request with this id, or its response.
     FailRequest(u64),
 }
@@ -38,6 +41,7 @@ enum Action {
 enum Task {
     Read(Box<CellReader>, QueryLog),
     Write(Box<RegistryWriter>, Submission),
+    FetchAttestation(Box<RegistrySync>, Submission),
 }
 
 impl Task {
@@ -45,6 +49,7 @@ impl Task {
         match self {
             Self::Read(reader, _) => &mut **reader,
             Self::Write(writer, _) => &mut **writer,
+            Self::FetchAttestation(sync, _) => &mut **sync,
         }
     }
 }
@@ -263,7 +268,7 @@ impl CellReaders {
                         id,
                         subject,
                         compromise_ms,
-                        stored_ms: submission.stored_ms,
+                        stored_ms: submission.awaits_attestation.then_some(NEVER),
                         at_ms: now_ms,
                     },
                     None => Event::Withdrawing { id, at_ms: now_ms },
@@ -286,6 +291,9 @@ impl CellReaders {
             Task::Write(writer, submission) => writer
                 .poll_result()
                 .map(|result| self.finish_submission(now_ms, submission, result.is_ok()))
+                .is_some(),
+            Task::FetchAttestation(sync, submission) => (sync.poll_result())
+                .map(|_| self.submit_attestation(now_ms, sync.get_registry(), submission.clone()))
                 .is_some(),
         };
         while let Some(request) = task.get_operation().poll_request() {
@@ -368,15 +376,29 @@ impl CellReaders {
         }
     }
 
-    fn finish_submission(&mut self, now_ms: u64, submission: &Submission, is_acknowledged: bool) {
+    /// Writes back the attestations of an end of service, as `retire` does, or starts over.
+    fn submit_attestation(&mut self, now_ms: u64, registry: &Registry, mut submission: Submission) {
+        let attestations = registry.list_stored_times(&submission.records[0].id(), self.cell);
+        let attestations = attestations.filter(|(record, _)| registry.is_record_effective(record));
+        (submission.records).extend(attestations.map(|(record, _)| record.clone()));
+        record_stored_times(&self.context, registry, submission.sensors[0], now_ms);
+        submission.awaits_attestation = submission.records.len() == 1;
+        submission.is_retry = true;
+        self.actions.push(now_ms, Action::Submit(submission));
+    }
+
+    fn finish_submission(&mut self, now_ms: u64, submission: &Submission, is_stored: bool) {
+        let is_acknowledged = is_stored && !submission.awaits_attestation;
         if !is_acknowledged && now_ms < self.context.timeline.deadline_ms {
             let retry = Submission {
                 is_retry: true,
                 ..submission.clone()
             };
-            return self
-                .actions
-                .push(now_ms + RETRY_DELAY_MS, Action::Submit(retry));
+            let action = match is_stored {
+                true => Action::FetchAttestation(retry),
+                false => Action::Submit(retry),
+            };
+            return self.actions.push(now_ms + RETRY_DELAY_MS, action);
         }
         // The records change verdicts that the sweeps have passed.
         let sensors = self.context.topology.list_cell_sensors(self.cell).iter();
@@ -437,6 +459,11 @@ impl Operation for CellReaders {
                 Action::Sweep => self.start_sweep(now_ms),
                 Action::PointQuery => self.start_point_query(now_ms),
                 Action::FailRequest(request_id) => self.complete_request(now_ms, request_id, None),
+                Action::FetchAttestation(submission) => {
+                    let sync =
+                        RegistrySync::new(self.registry.clone(), vec![Scope::Cell(self.cell)]);
+                    self.start_task(now_ms, Task::FetchAttestation(Box::new(sync), submission));
+                }
                 Action::Submit(submission) => self.start_submission(now_ms, submission),
             }
         }
@@ -450,6 +477,7 @@ impl Operation for CellReaders {
         let task_timeouts = self.tasks.values().filter_map(|task| match task {
             Task::Read(reader, _) => reader.get_next_timeout(),
             Task::Write(writer, _) => writer.get_next_timeout(),
+            Task::FetchAttestation(sync, _) => sync.get_next_timeout(),
         });
         task_timeouts
             .chain([self.actions.get_next_due_ms()])

@@ -326,7 +326,10 @@ pub(super) fn collect_facts<'a>(
         max_captured_count: parameters.quorum.k,
         witness_retention_ms: parameters.witness_retention_ms,
         delivery_limit_ms: (registry.list_delivery_limits())
-            .rfind(|(record, _)| registry.get_stored_time_ms(record).is_some())
+            .rfind(|(record, _)| {
+                let mut cells = registry.list_cells().into_iter();
+                cells.any(|cell| registry.get_stored_time_ms(record, cell).is_some())
+            })
             .map(|(_, limit)| limit.max_delay_ms),
         from_ms: range_ms.start,
         to_ms: range_ms.end,

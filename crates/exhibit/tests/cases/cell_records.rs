@@ -1,0 +1,178 @@
+//! Exhibits whose rows depend on a declaration or an attestation that the cell made.
+
+use std::path::Path;
+
+use pastnet_evidence::test_support::*;
+use pastnet_evidence::*;
+
+use super::CaseWriter;
+use super::builder::*;
+
+/// The start of the third day.
+const AT_MS: u64 = START_MS + 2 * DAY_MS;
+
+fn append_records(directory: &Path, records: &[&Record]) {
+    let text = String::from_utf8(encode_records(records.iter().copied())).unwrap();
+    edit_lines(directory, "registry.txt", |lines| {
+        lines.extend(text.lines().map(str::to_owned))
+    });
+}
+
+/// Returns the cell of the history with the keys of [`AT_MS`].
+fn create_earlier_cell() -> TestCell {
+    let mut cell = TestCell::new(1);
+    cell.evolve_keys(AT_MS);
+    cell
+}
+
+fn add_service_end(cell: &mut TestCell) -> Record {
+    cell.add_operator_record(RecordBody::EndOfService(EndOfService {
+        device: Device::Sensor(SENSOR),
+        at_ms: START_MS,
+        reason: "removed".to_owned(),
+    }))
+}
+
+/// Retires the keys that station 6 has had since before [`AT_MS`].
+fn replace_station(cell: &mut TestCell, listed: &[&Record]) {
+    let change = SlotChange {
+        last_proven_period: get_key_period(AT_MS),
+        listed_records: listed.iter().map(|record| record.id()).collect(),
+        ..cell.create_change(6, 7, END_MS, &[])
+    };
+    cell.add_root_record(RecordBody::Replacement(Replacement {
+        cell: CELL,
+        change,
+        reason: "flooded".to_owned(),
+    }));
+}
+
+pub fn add_cases(cases: &mut CaseWriter<'_>) {
+    add_attestation_cases(cases);
+    add_declaration_cases(cases);
+}
+
+fn add_attestation_cases(cases: &mut CaseWriter<'_>) {
+    let expected = (1, "rests on an operator key alone");
+    cases.add_case(
+        "unattested-activation",
+        expected,
+        |directory, mut history| {
+            history.write(directory);
+            let end = add_service_end(&mut history.cell);
+            let activation = history
+                .cell
+                .add_operator_record(create_activation(&end, END_MS));
+            append_records(directory, &[&end, &activation]);
+            None
+        },
+    );
+    for (name, is_listed, text) in [
+        ("unlisted-activation", false, "72 verified"),
+        ("listed-activation", true, "48 verified"),
+    ] {
+        cases.add_case(name, (0, text), |directory, mut history| {
+            let end = add_service_end(&mut history.cell);
+            let activation = history
+                .cell
+                .add_operator_record(create_activation(&end, AT_MS));
+            history
+                .cell
+                .migrate_registry(&[&activation][..usize::from(is_listed)]);
+            history.write(directory);
+            None
+        });
+    }
+    let expected = (1, "lacks valid signatures of enough");
+    cases.add_case("short-attestation", expected, |directory, mut history| {
+        let end = add_service_end(&mut history.cell);
+        history.write(directory);
+        append_records(
+            directory,
+            &[&history.cell.sign_attestation(0..4, &end, END_MS)],
+        );
+        None
+    });
+    cases.add_case(
+        "backdated-attestation",
+        expected,
+        |directory, mut history| {
+            let end = add_service_end(&mut history.cell);
+            history.write(directory);
+            append_records(
+                directory,
+                &[&history.cell.sign_attestation(0..7, &end, END_MS - 1)],
+            );
+            None
+        },
+    );
+    for (name, is_listed, text) in [
+        ("attestation-by-retired-key", false, "72 verified"),
+        ("listed-attestation", true, "48 verified"),
+    ] {
+        cases.add_case(name, (0, text), |directory, mut history| {
+            let end = add_service_end(&mut history.cell);
+            let attestation = create_earlier_cell().sign_attestation(2..7, &end, AT_MS);
+            history
+                .cell
+                .registry
+                .insert_all(vec![attestation.clone()])
+                .unwrap();
+            replace_station(&mut history.cell, &[&attestation][..usize::from(is_listed)]);
+            history.write(directory);
+            if !is_listed {
+                append_records(directory, &[&attestation]);
+                let root = history.cell.registry.fingerprint();
+                pastnet_verify::write_derived_files(directory, root).unwrap();
+                pastnet_verify::write_manifest(directory, &read_header(directory)).unwrap();
+            }
+            None
+        });
+    }
+}
+
+fn read_header(directory: &Path) -> pastnet_verify::Header {
+    serde_json::from_slice(&std::fs::read(directory.join("exhibit.json")).unwrap()).unwrap()
+}
+
+fn add_declaration_cases(cases: &mut CaseWriter<'_>) {
+    let declare_sensor = |history: &mut History, stations| {
+        let record = create_earlier_cell().add_fork_declaration(stations, 0, AT_MS);
+        history.cell.migrate_registry(&[]);
+        history
+            .cell
+            .registry
+            .insert_all(vec![record.clone()])
+            .unwrap();
+        record
+    };
+    cases.add_case(
+        "listed-declaration",
+        (0, "24 tainted"),
+        |directory, mut history| {
+            let record = declare_sensor(&mut history, 4..7);
+            replace_station(&mut history.cell, &[&record]);
+            history.write(directory);
+            None
+        },
+    );
+    // The maker swaps the cell's declaration for a copy that a retired key completes.
+    let expected = (1, "which is omitted");
+    cases.add_case(
+        "void-copy-of-declaration",
+        expected,
+        |directory, mut history| {
+            declare_sensor(&mut history, 0..3);
+            replace_station(&mut history.cell, &[]);
+            history.write(directory);
+            edit_lines(directory, "registry.txt", |lines| {
+                lines.retain(|line| !line.contains("cell_declaration"))
+            });
+            append_records(
+                directory,
+                &[&create_earlier_cell().add_fork_declaration(4..7, 0, AT_MS)],
+            );
+            None
+        },
+    );
+}

@@ -1,0 +1,162 @@
+//! The rounds in which the slots of a cell endorse a time that is still to come.
+//!
+//! A slot endorses one time in each round and sends the signature to its peers, until enough slots
+//! have endorsed the same one. Whoever keeps those signatures to itself therefore gains seconds.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use pastnet_evidence::{
+    Attestation, Claim, Hash, MAX_ATTESTED_RECORDS, Record, Signature, SignatureVerifier,
+    compute_endorsement_digest,
+};
+
+use crate::context::{Actions, Context};
+use crate::message::CellMessage;
+
+/// The claims' times are multiples of this, so that slots with slightly different clocks agree.
+pub const ROUND_MS: u64 = 5_000;
+const MAX_LEAD_MS: u64 = 30_000;
+/// The endorsements that are kept of one slot: more than the rounds in the longest lead.
+const MAX_KEPT_ENDORSEMENTS: usize = 16;
+/// The lead of an attestation grows by one round after this many that failed.
+const ROUNDS_PER_LEAD_STEP: u64 = 4;
+
+/// Returns the time to endorse now. The lead leaves room for the endorsements to arrive, so that no
+/// verified reading changes.
+pub fn compute_claim_time_ms(context: &Context<'_>) -> u64 {
+    let lead_ms = 2 * (context.parameters().clock_tolerance_ms + context.get_transit_ms());
+    (context.now.wall_ms + lead_ms.min(MAX_LEAD_MS)).next_multiple_of(ROUND_MS)
+}
+
+/// Each slot's latest valid endorsements, oldest first, with the ids of their claims.
+#[derive(Default)]
+pub struct Endorsements(BTreeMap<u8, VecDeque<(Hash, Signature)>>);
+
+impl Endorsements {
+    /// Keeps the endorsement of the claim `id` that `slot` sent. Returns false if it is invalid.
+    pub fn add_peer_endorsement(
+        &mut self,
+        context: &Context<'_>,
+        verifier: &mut SignatureVerifier,
+        slot: u8,
+        (id, signature): (Hash, Signature),
+    ) -> bool {
+        let digest = compute_endorsement_digest(&context.registry.fingerprint(), &id);
+        let is_valid = signature.station == context.membership.get_station(slot)
+            && (verifier.verify(context.registry, &digest, &signature)).is_ok();
+        if is_valid {
+            self.insert_endorsement(slot, id, signature);
+        }
+        is_valid
+    }
+
+    /// Signs and keeps this slot's endorsement of `claim`, if its key may make one.
+    pub fn endorse_claim(
+        &mut self,
+        context: &Context<'_>,
+        claim: &impl Claim,
+    ) -> Option<Signature> {
+        let id = claim.compute_id();
+        let digest = compute_endorsement_digest(&context.registry.fingerprint(), &id);
+        let signature = context.get_signer()?.sign(&digest);
+        claim.may_be_endorsed_by(&signature).then(|| {
+            self.insert_endorsement(context.membership.slot, id, signature.clone());
+            signature
+        })
+    }
+
+    fn insert_endorsement(&mut self, slot: u8, id: Hash, signature: Signature) {
+        let kept = self.0.entry(slot).or_default();
+        if kept.iter().all(|(other_id, _)| *other_id != id) {
+            kept.drain(..kept.len().saturating_sub(MAX_KEPT_ENDORSEMENTS - 1));
+            kept.push_back((id, signature));
+        }
+    }
+
+    /// Returns the endorsements of `claim`, at most one of each slot, without those of retiring members.
+    pub fn list_signatures(&self, context: &Context<'_>, claim: &impl Claim) -> Vec<Signature> {
+        let claim_id = claim.compute_id();
+        let signatures = self.0.values().flatten().filter(|(id, signature)| {
+            *id == claim_id
+                && claim.may_be_endorsed_by(signature)
+                && !context.registry.is_station_revoked(signature.station)
+        });
+        signatures.map(|(_, signature)| signature.clone()).collect()
+    }
+}
+
+/// Attests the records that apply from when the cell stored them.
+#[derive(Default)]
+pub struct Attester {
+    endorsements: Endorsements,
+    /// The ids of the first records that await an attestation.
+    records: Vec<Hash>,
+    /// [`pastnet_evidence::Registry::len`] when `records` was derived.
+    registry_length: usize,
+    /// The times that this slot has endorsed for `records` and that are still to come.
+    times_ms: Vec<u64>,
+    /// The number of times endorsed for `records`.
+    round_count: u64,
+}
+
+impl Attester {
+    /// Keeps an endorsement from `slot`. It may precede the records that its claim names.
+    pub fn handle_endorsement(
+        &mut self,
+        context: &Context<'_>,
+        verifier: &mut SignatureVerifier,
+        actions: &mut Actions,
+        slot: u8,
+        endorsement: (Hash, Signature),
+    ) {
+        if !(self.endorsements).add_peer_endorsement(context, verifier, slot, endorsement) {
+            actions.report_invalid(slot);
+        }
+    }
+
+    /// Endorses the time of the present round. Returns the attestation to store, once `q` slots have
+    /// endorsed a time that has not passed.
+    pub fn run_maintenance(
+        &mut self,
+        context: &Context<'_>,
+        actions: &mut Actions,
+    ) -> Option<Record> {
+        self.update_records(context);
+        let (cell, quorum_size) = (context.membership.cell, context.quorum().size());
+        if self.records.is_empty() || context.live_slots.len() < quorum_size {
+            return None;
+        }
+        let create_claim = |at_ms| Attestation {
+            cell,
+            at_ms,
+            records: self.records.clone(),
+        };
+        self.times_ms.retain(|at_ms| *at_ms > context.now.wall_ms);
+        for claim in self.times_ms.iter().copied().map(create_claim) {
+            let signatures = self.endorsements.list_signatures(context, &claim);
+            if signatures.len() >= quorum_size {
+                return claim.create_record(signatures).ok();
+            }
+        }
+        let extra_lead_ms = (self.round_count / ROUNDS_PER_LEAD_STEP * ROUND_MS).min(MAX_LEAD_MS);
+        let claim = create_claim(compute_claim_time_ms(context) + extra_lead_ms);
+        if !self.times_ms.contains(&claim.at_ms) {
+            let signature = self.endorsements.endorse_claim(context, &claim)?;
+            actions.broadcast(CellMessage::Endorsement(claim.compute_id(), signature));
+            self.times_ms.push(claim.at_ms);
+            self.round_count += 1;
+        }
+        None
+    }
+
+    fn update_records(&mut self, context: &Context<'_>) {
+        let registry = context.registry;
+        if std::mem::replace(&mut self.registry_length, registry.len()) != registry.len() {
+            let records = registry.list_unattested_records(context.membership.cell);
+            let ids = Vec::from_iter(records.map(Record::id).take(MAX_ATTESTED_RECORDS));
+            if ids != self.records {
+                (self.records, self.times_ms, self.round_count) = (ids, Vec::new(), 0);
+            }
+        }
+    }
+}
