@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pastnet_deployment::{DeploymentSpec, SensorClass};
 use pastnet_evidence::Registry;
 use pastnet_fleet::{AckedReading, Pace, SensorConfig, SensorInfo, TakenReading, Workload};
-use pastnet_protocol::{Decimal, SensorId, get_default_window_length};
+use pastnet_protocol::{Decimal, SensorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::latency::LatencyHistogram;
@@ -19,6 +19,8 @@ const BUSY_STATION_SHARE: f64 = 0.02;
 const QUIET_PERIOD_MS: u64 = 10_000;
 /// The registered period of the saturating sensors, which only the planner uses.
 const SATURATING_PERIOD_MS: u64 = 100;
+/// Fixed, so that the figures of different releases measure the same load.
+const SATURATED_WINDOW_LENGTH: u8 = 5;
 /// How long after the kill the acks are also recorded separately.
 const KILL_WINDOW_MS: u64 = 10_000;
 
@@ -45,9 +47,7 @@ pub(crate) fn build_spec(options: &BenchOptions) -> DeploymentSpec {
                 .collect()
         }
         Load::Saturated => {
-            let window_length = options
-                .window_length
-                .or(Some(get_default_window_length(QUIET_PERIOD_MS)));
+            let window_length = options.window_length.or(Some(SATURATED_WINDOW_LENGTH));
             vec![
                 create_class(total.div_ceil(2), SATURATING_PERIOD_MS, window_length),
                 create_class(total / 2, QUIET_PERIOD_MS, window_length),

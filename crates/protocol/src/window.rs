@@ -9,9 +9,11 @@ pub const MIN_WITNESS_LENGTH: usize = 4;
 /// The longest witness in bytes.
 pub const MAX_WITNESS_LENGTH: usize = 16;
 
-/// The largest `window_length` whose witnesses follow a reading within 40 s.
+/// The largest `window_length` whose witnesses follow a reading within 20 s. Up to a period of 40 s it
+/// is at least 2, because the buffer would not hold a 20-minute jam otherwise.
 pub const fn get_default_window_length(sample_period_ms: u64) -> u8 {
-    match 40_000u64.checked_div(sample_period_ms) {
+    match 20_000u64.checked_div(sample_period_ms) {
+        Some(0) if sample_period_ms <= 40_000 => 2,
         Some(period_count) if period_count < MAX_WINDOW_LENGTH as u64 => period_count as u8 + 1,
         _ => MAX_WINDOW_LENGTH as u8,
     }
@@ -20,8 +22,9 @@ pub const fn get_default_window_length(sample_period_ms: u64) -> u8 {
 /// The schedule of one sensor's witnesses.
 ///
 /// A window of slot `j` ends at each index congruent to `j * window_length / slot_count` modulo
-/// `window_length`, so a slot's first window can be shorter than the others. The methods other
-/// than [`Self::validate`] require a valid layout.
+/// `window_length`, so a slot's first window can be shorter than the others. To save buffer space a
+/// sensor may *defer* the witnesses of a block: it sends zeros, and each of those slots' next witness
+/// covers a *double window*. The methods other than [`Self::validate`] require a valid layout.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct WindowLayout {
     pub slot_count: u8,
@@ -46,6 +49,30 @@ impl WindowLayout {
         let offset = u32::from(slot) * length / u32::from(self.slot_count);
         let last = index.checked_add((offset + length - index % length) % length)?;
         Some((last.saturating_sub(length - 1), last))
+    }
+
+    /// Whether the layout has double windows. They multiply the combinations that forged blocks can
+    /// make a notary try, which a witness below 8 bytes does not allow.
+    pub fn has_double_windows(&self) -> bool {
+        (2..=MAX_WINDOW_LENGTH / 2).contains(&self.window_length.into()) && self.witness_length >= 8
+    }
+
+    /// The most readings that one witness covers.
+    pub fn get_max_window_length(&self) -> u8 {
+        self.window_length << u8::from(self.has_double_windows())
+    }
+
+    /// Whether the witnesses that are due at `index` may be deferred.
+    pub fn can_defer(&self, index: u32) -> bool {
+        self.has_double_windows() && (index / u32::from(self.window_length)).is_multiple_of(2)
+    }
+
+    /// The first and last index of the double window of which the window that ends at `last_index`
+    /// is a half.
+    pub fn get_double_window(&self, last_index: u32) -> Option<(u32, u32)> {
+        let length = u32::from(self.window_length);
+        let last = last_index.checked_add(length * u32::from(self.can_defer(last_index)))?;
+        (self.has_double_windows()).then_some((last.saturating_sub(2 * length - 1), last))
     }
 
     /// The slots whose windows end at `index`.

@@ -2,10 +2,13 @@
 //!
 //! An entry is a header byte, the fields that differ from the previous entry's (the timestamp
 //! interval and the payload's first byte), the rest of the payload, and the witnesses. A regular
-//! reading with a 2-byte value therefore takes 3 bytes plus its witnesses.
+//! reading with a 2-byte value therefore takes 3 bytes plus its witnesses. Deferred witnesses are
+//! not stored.
 
 use pastnet_protocol::bytes::{ByteReader, ByteWriter, get_varint_length};
-use pastnet_protocol::{BlockRef, MAX_PAYLOAD_BYTES, Payload, ReadingRef, WindowLayout};
+use pastnet_protocol::{
+    BlockRef, MAX_PAYLOAD_BYTES, MAX_SLOTS, MAX_WITNESS_LENGTH, Payload, ReadingRef, WindowLayout,
+};
 
 pub(crate) const FLAG_ACKED: u8 = 0x80;
 pub(crate) const FLAG_IN_CUSTODY: u8 = 0x40;
@@ -14,6 +17,10 @@ const FLAG_FIRST_BYTE: u8 = 0x10;
 /// The header's low nibble is the length of the rest of the payload; this value means that a
 /// length byte follows.
 const LONG_LENGTH: u8 = 0x0f;
+/// Precedes the length byte of an entry from which on [`Context::is_deferring`] is inverted.
+const DEFERRAL_MARK: u8 = 0xff;
+const _: () = assert!(MAX_PAYLOAD_BYTES < DEFERRAL_MARK as usize);
+static DEFERRED_WITNESSES: [u8; MAX_SLOTS * MAX_WITNESS_LENGTH] = [0; _];
 
 /// The fields that the next entry is encoded against.
 #[derive(Clone, Copy)]
@@ -23,6 +30,8 @@ pub(crate) struct Context {
     pub timestamp_ms: u64,
     pub interval_ms: u64,
     pub first_byte: u8,
+    /// Whether witnesses are deferred wherever [`WindowLayout::can_defer`].
+    pub is_deferring: bool,
 }
 
 impl Context {
@@ -33,6 +42,7 @@ impl Context {
             timestamp_ms: 0,
             interval_ms: 0,
             first_byte: 0,
+            is_deferring: false,
         }
     }
 }
@@ -56,6 +66,7 @@ pub(crate) struct Entry<'a> {
     first_byte: u8,
     payload_tail: &'a [u8],
     witnesses: &'a [u8],
+    is_deferred: bool,
 }
 
 impl<'a> Entry<'a> {
@@ -66,6 +77,10 @@ impl<'a> Entry<'a> {
     /// Whether the block is acked or in custody.
     pub fn is_delivered(&self) -> bool {
         self.has_flag(FLAG_ACKED | FLAG_IN_CUSTODY)
+    }
+
+    pub fn get_stored_witness_bytes(&self) -> usize {
+        usize::from(!self.is_deferred) * self.witnesses.len()
     }
 
     pub fn has_values(&self) -> bool {
@@ -114,7 +129,13 @@ impl Cursor {
             context.first_byte = reader.read_u8().ok()?;
         }
         let tail_length = match flags & LONG_LENGTH {
-            LONG_LENGTH => reader.read_u8().ok()?,
+            LONG_LENGTH => match reader.read_u8().ok()? {
+                DEFERRAL_MARK => {
+                    context.is_deferring ^= true;
+                    reader.read_u8().ok()?
+                }
+                length => length,
+            },
             length => length,
         };
         if usize::from(tail_length) >= MAX_PAYLOAD_BYTES {
@@ -123,13 +144,19 @@ impl Cursor {
         let index = context.next_index;
         context.next_index = index.checked_add(1)?;
         context.timestamp_ms = context.timestamp_ms.checked_add(context.interval_ms)?;
+        let witness_bytes = layout.get_witness_bytes(index);
+        let is_deferred = context.is_deferring && layout.can_defer(index);
         let entry = Entry {
+            is_deferred,
             index,
             flags,
             timestamp_ms: context.timestamp_ms,
             first_byte: context.first_byte,
             payload_tail: reader.read_bytes(tail_length.into()).ok()?,
-            witnesses: reader.read_bytes(layout.get_witness_bytes(index)).ok()?,
+            witnesses: match is_deferred {
+                true => &DEFERRED_WITNESSES[..witness_bytes],
+                false => reader.read_bytes(witness_bytes).ok()?,
+            },
         };
         self.context = context;
         self.offset = bytes.len() - reader.remaining().len();
@@ -180,28 +207,41 @@ impl Buffer {
     }
 
     /// The size of the entry that [`Self::push`] would write for `reading`.
-    pub fn get_entry_bytes(&self, reading: &ReadingRef<'_>, layout: &WindowLayout) -> usize {
+    pub fn get_entry_bytes(
+        &self,
+        reading: &ReadingRef<'_>,
+        layout: &WindowLayout,
+        is_deferring: bool,
+    ) -> usize {
+        let has_mark = is_deferring != self.back.is_deferring;
+        let has_witnesses = !(is_deferring && layout.can_defer(reading.index));
         let interval_ms = reading.timestamp_ms - self.back.timestamp_ms;
         usize::from(interval_ms != self.back.interval_ms) * get_varint_length(interval_ms)
             + usize::from(reading.payload[0] != self.back.first_byte)
-            + usize::from(reading.payload.len() > LONG_LENGTH.into())
+            + usize::from(has_mark)
+            + usize::from(has_mark || reading.payload.len() > LONG_LENGTH.into())
             + reading.payload.len()
-            + layout.get_witness_bytes(reading.index)
+            + usize::from(has_witnesses) * layout.get_witness_bytes(reading.index)
     }
 
     /// Appends the block with the next index. It must fit, and its timestamp must not be earlier
-    /// than the newest entry's.
-    pub fn push(&mut self, memory: &mut [u8], block: BlockRef<'_>) {
+    /// than the newest entry's. `block.witnesses` is empty if they are deferred.
+    pub fn push(&mut self, memory: &mut [u8], block: BlockRef<'_>, is_deferring: bool) {
         let payload_tail = &block.reading.payload[1..];
         let context = Context {
             next_index: block.reading.index + 1,
             timestamp_ms: block.reading.timestamp_ms,
             interval_ms: block.reading.timestamp_ms - self.back.timestamp_ms,
             first_byte: block.reading.payload[0],
+            is_deferring,
         };
         let has_interval = context.interval_ms != self.back.interval_ms;
         let has_first_byte = context.first_byte != self.back.first_byte;
-        let short_length = LONG_LENGTH.min(payload_tail.len() as u8);
+        let has_mark = is_deferring != self.back.is_deferring;
+        let short_length = match has_mark {
+            true => LONG_LENGTH,
+            false => LONG_LENGTH.min(payload_tail.len() as u8),
+        };
         let flags =
             FLAG_INTERVAL * u8::from(has_interval) + FLAG_FIRST_BYTE * u8::from(has_first_byte);
         let mut writer = ByteWriter::new(&mut memory[self.used_bytes.into()..]);
@@ -211,6 +251,9 @@ impl Buffer {
         }
         if has_first_byte {
             writer.write_u8(context.first_byte);
+        }
+        if has_mark {
+            writer.write_u8(DEFERRAL_MARK);
         }
         if short_length == LONG_LENGTH {
             writer.write_u8(payload_tail.len() as u8);

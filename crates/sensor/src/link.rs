@@ -42,6 +42,7 @@ pub(crate) enum AttemptState {
 
 /// One transmitted frame that asks for an ack.
 #[derive(Clone, Copy)]
+#[repr(Rust, packed)]
 pub(crate) struct Attempt {
     /// What the shares are computed over.
     pub digest: FrameDigest,

@@ -78,7 +78,7 @@ impl Sensor {
     pub fn can_take_reading(&self, channel_count: usize) -> bool {
         let layout = self.config.layout();
         let max_payload_bytes = (7 + 11 * channel_count).min(MAX_PAYLOAD_BYTES);
-        let max_entry_bytes = 9 + max_payload_bytes + layout.get_witness_bytes(self.next_index());
+        let max_entry_bytes = 11 + max_payload_bytes + layout.get_witness_bytes(self.next_index());
         let used_bytes = usize::from(self.buffer.used_bytes);
         self.check_can_measure().is_ok()
             && used_bytes + max_entry_bytes <= self.get_buffer_capacity()
@@ -153,7 +153,9 @@ impl Sensor {
         match result {
             Ok(_) => {
                 self.skipped_count = 0;
-                self.open_block_count = self.config.window_length - 1;
+                let is_deferred = self.buffer.back.is_deferring
+                    && self.config.layout().can_defer(self.next_index() - 1);
+                self.open_block_count = self.config.window_length - u8::from(!is_deferred);
                 self.is_closing = self.is_exhausted();
                 self.emit_closing_blocks(now);
             }
@@ -206,8 +208,9 @@ impl Sensor {
         self.advance_time_chains(timestamp_ms);
 
         let (layout, capacity) = (self.config.layout(), self.get_buffer_capacity());
+        let is_deferring = !values.is_empty() && self.needs_deferral();
         let regions = self.memory.split_mut(&layout);
-        let entry_bytes = self.buffer.get_entry_bytes(&reading, &layout);
+        let entry_bytes = self.buffer.get_entry_bytes(&reading, &layout, is_deferring);
         let has_space = usize::from(self.buffer.used_bytes) + entry_bytes <= capacity;
         let free_bytes = entry_bytes + regions.buffer.len() - capacity;
         // A closing block carries no data, so it never justifies an eviction.
@@ -232,11 +235,17 @@ impl Sensor {
             accumulate,
         );
         advance_chains(regions.index_chains, index, index + 1);
-        let due_slots = layout.get_due_slots(index);
+        let due_slots = match is_deferring && layout.can_defer(index) {
+            true => 0..0,
+            false => layout.get_due_slots(index),
+        };
         let witnesses = &mut regions.accumulators[usize::from(due_slots.start) * witness_length..]
             [..due_slots.len() * witness_length];
-        self.buffer
-            .push(regions.buffer, BlockRef { reading, witnesses });
+        self.buffer.push(
+            regions.buffer,
+            BlockRef { reading, witnesses },
+            is_deferring,
+        );
         witnesses.fill(0);
         self.is_dirty = true;
         Ok(TakenReading {

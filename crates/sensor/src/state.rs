@@ -12,9 +12,9 @@ use crate::{Error, Result, Sensor, SensorConfig};
 /// The limit on both the size of a [`Sensor`] in memory and its stored form.
 pub const MAX_STATE_BYTES: usize = 4_096;
 
-/// Version 1 lacks the last four settings and the last two fields.
-const VERSION: u8 = 2;
-const FIELD_COUNT: usize = 29;
+/// Version 2 lacks the last field. Version 1 also lacks the two before it and the last four settings.
+const VERSION: u8 = 3;
+const FIELD_COUNT: usize = 30;
 const CHECKSUM_BYTES: usize = 4;
 const _: () = assert!(1 + FIELD_COUNT * 10 + 16 + MEMORY_BYTES + CHECKSUM_BYTES <= MAX_STATE_BYTES);
 /// Each stored state reserves this many attempt counter values, so a retransmission needs no write.
@@ -84,6 +84,7 @@ impl Sensor {
             self.rekey_chain.key_epoch.into(),
             self.service_end_period.into(),
             self.is_tampered.into(),
+            front.is_deferring.into(),
         ];
         let used_bytes = get_secret_bytes(&config.layout()) + usize::from(self.buffer.used_bytes);
         let mut header = [0; 1 + FIELD_COUNT * 10];
@@ -127,11 +128,12 @@ impl Sensor {
 
     fn read_fields(&mut self, mut reader: ByteReader<'_>, version: u8) -> Result<()> {
         let config = read_config(&mut reader, version)?;
-        let front = Context {
+        let mut front = Context {
             next_index: reader.read_varint()?,
             timestamp_ms: reader.read_varint()?,
             interval_ms: reader.read_varint()?,
             first_byte: reader.read_varint()?,
+            is_deferring: false,
         };
         let time_period = reader.read_varint()?;
         let skipped_count = reader.read_varint()?;
@@ -143,6 +145,7 @@ impl Sensor {
             1 => (0, false),
             _ => (reader.read_varint()?, reader.read_u8()? != 0),
         };
+        front.is_deferring = version >= 3 && reader.read_u8()? != 0;
         let rekey_chain = RekeyChain {
             key_epoch,
             key: reader.read_array()?,

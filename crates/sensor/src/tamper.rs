@@ -6,9 +6,9 @@ use zeroize::Zeroize;
 use crate::{Error, Result, Sensor};
 
 const SERVICE_MS: u64 = 3_600_000;
-/// A buffer entry without its witnesses: of a closing block with a new interval and first byte, and
+/// A buffer entry without its witnesses: of a closing block with a new interval, first byte and deferral mark, and
 /// of the event with every channel.
-const MAX_CLOSING_ENTRY_BYTES: usize = 9;
+const MAX_CLOSING_ENTRY_BYTES: usize = 11;
 const MAX_EVENT_ENTRY_BYTES: usize = MAX_CLOSING_ENTRY_BYTES + 7 + MAX_CHANNELS;
 
 /// The buffer bytes for the event and for closing the windows before and after it. Each half carries

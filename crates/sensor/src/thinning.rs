@@ -1,4 +1,4 @@
-//! Spreads the buffer over a night in which no station answers. See `journal/sensor-state.md`.
+//! Spreads the buffer over an outage in which no station answers. See `journal/sensor-state.md`.
 
 use crate::Sensor;
 use crate::buffer::FLAG_IN_CUSTODY;
@@ -18,6 +18,40 @@ pub(crate) enum SampleRate {
 }
 
 impl Sensor {
+    /// Whether the next reading's witnesses are deferred where the layout allows it. With custody
+    /// receipts the buffer needs no space, and an evicted block that is lost would strand more readings.
+    pub(crate) fn needs_deferral(&self) -> bool {
+        self.config.layout().has_double_windows()
+            && self.link.is_failing()
+            && !self.is_tampered
+            && usize::from(self.buffer.used_bytes) >= self.get_stream_capacity()
+            && (self.iter_buffer().next()).is_some_and(|oldest| !oldest.is_delivered())
+    }
+
+    /// The bytes that streamed blocks may take. The rest of the buffer is kept for an outage.
+    pub(crate) fn get_stream_capacity(&self) -> usize {
+        match self.config.layout().has_double_windows() {
+            true => self.get_buffer_capacity() / 4,
+            false => self.get_buffer_capacity() / 6,
+        }
+    }
+
+    /// The number of further blocks like the buffered ones that fit in `free_bytes`.
+    fn count_fitting_blocks(&self, free_bytes: u64) -> u64 {
+        let (layout, block_count) = (self.config.layout(), self.buffer.block_count());
+        let entries = self.iter_buffer();
+        let witness_bytes: usize = entries.map(|entry| entry.get_stored_witness_bytes()).sum();
+        let reading_bytes = u64::from(self.buffer.used_bytes) - witness_bytes as u64;
+        let mut added_witness_bytes = 0;
+        let fits = |&(count, index): &(u64, u32)| {
+            if !(self.buffer.back.is_deferring && layout.can_defer(index)) {
+                added_witness_bytes += layout.get_witness_bytes(index) as u64;
+            }
+            added_witness_bytes + (count * reading_bytes).div_ceil(block_count.into()) <= free_bytes
+        };
+        ((1..).zip(self.next_index()..=u32::MAX).take_while(fits)).count() as u64
+    }
+
     /// Samples are thinned once the free blocks only just cover the rest of the night.
     pub(crate) fn get_sample_rate(&self, timestamp_ms: u64) -> SampleRate {
         let capacity = self.get_buffer_capacity() as u64;
@@ -34,13 +68,11 @@ impl Sensor {
         let streamed_ms = u64::from(self.config.blocks_per_ack - 1) * period_ms;
         let outage_ms = timestamp_ms.saturating_sub(oldest.timestamp_ms + streamed_ms);
         let remaining_ms = NIGHT_MS.saturating_sub(outage_ms);
-        let count_blocks = |bytes: u64| bytes * u64::from(self.buffer.block_count()) / used_bytes;
-        let free_count = count_blocks(capacity.saturating_sub(used_bytes));
-        let mut reserved_count = remaining_ms.div_ceil(THINNED_INTERVAL_MS.max(period_ms)) + 1;
-        if outage_ms <= JAM_MS {
-            reserved_count = reserved_count.min(count_blocks(capacity / JAM_RESERVE_DIVISOR));
-        }
-        if free_count > reserved_count {
+        let free_bytes = capacity.saturating_sub(used_bytes);
+        let free_count = self.count_fitting_blocks(free_bytes);
+        let is_jam = outage_ms <= JAM_MS && free_bytes > capacity / JAM_RESERVE_DIVISOR;
+        let reserved_count = remaining_ms.div_ceil(THINNED_INTERVAL_MS.max(period_ms)) + 1;
+        if is_jam || free_count > reserved_count {
             return SampleRate::Full;
         }
         let interval_ms = (remaining_ms / free_count.max(1)).max(THINNED_INTERVAL_MS);

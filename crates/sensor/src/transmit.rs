@@ -18,8 +18,6 @@ use crate::route::ORIGIN_TURN_MS;
 const REPEAT_DELAY_MS: u32 = 2_500;
 /// A retransmission with more blocks behind it is part of a backlog.
 const MAX_REGULAR_BLOCKS: u32 = 4;
-/// Streamed blocks fill at most this fraction of the buffer, which keeps the rest for an outage.
-const STREAM_BUFFER_DIVISOR: usize = 6;
 
 /// A frame to broadcast. If it exceeds the radio's limit, the driver sends the packets of
 /// [`Sensor::split_frame`].
@@ -156,8 +154,7 @@ impl Sensor {
             && selection.first_index == self.unsent_index
             && selection.max_block_count > 0
             && self.config.min_blocks_per_frame == 1
-            && usize::from(self.buffer.used_bytes)
-                < self.get_buffer_capacity() / STREAM_BUFFER_DIVISOR
+            && usize::from(self.buffer.used_bytes) < self.get_stream_capacity()
             && !(self.is_ack_urgent || self.is_closing || self.is_tampered)
             && !(self.link.is_retrying() || self.clock.needs_synchronization())
     }

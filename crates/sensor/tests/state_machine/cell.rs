@@ -17,6 +17,10 @@ pub struct StoredBlock {
 }
 
 impl StoredBlock {
+    pub fn is_deferred(&self) -> bool {
+        self.witnesses.iter().all(|byte| *byte == 0)
+    }
+
     pub fn decode_payload(&self) -> Payload<'_> {
         Payload::decode(&self.payload).unwrap()
     }
@@ -150,10 +154,18 @@ impl MockCell {
         let mut cursor = self.secrets[usize::from(slot)].derive_cursor(sensor);
         let mut times = BTreeMap::new();
         for (&last, block) in &self.blocks {
-            let Some(witness) = layout.get_witness(slot, last, &block.witnesses) else {
+            let witness = layout.get_witness(slot, last, &block.witnesses);
+            let Some(witness) = witness.filter(|_| !block.is_deferred()) else {
                 continue;
             };
-            let window = layout.get_window(slot, last).unwrap().0.max(first_index)..=last;
+            let mut first = layout.get_window(slot, last).unwrap().0;
+            let previous = first
+                .checked_sub(1)
+                .and_then(|index| self.blocks.get(&index));
+            if previous.is_some_and(StoredBlock::is_deferred) {
+                first = layout.get_double_window(last).unwrap().0;
+            }
+            let window = first.max(first_index)..=last;
             let xor = self
                 .blocks
                 .range(window.clone())

@@ -44,7 +44,7 @@ fn witnesses_arrive_promptly_with_loss_and_two_faulty_slots() {
             "dead {dead_slots:b}, corrupt {corrupt_slots:b}: p99 {p99}, p99.99 {p9999}, {frames_per_reading:.2} frames"
         );
         assert!(
-            p99 <= 42_000 && p9999 <= 55_000,
+            p99 <= 22_000 && p9999 <= 35_000,
             "p99 is {p99} ms and p99.99 is {p9999} ms"
         );
     }
@@ -157,6 +157,7 @@ fn frames_respect_the_size_limit() {
     let mut harness = Harness::with_config(
         SensorConfig {
             max_frame_bytes: 51,
+            window_length: 5,
             ..create_config()
         },
         0,
@@ -170,7 +171,11 @@ fn frames_respect_the_size_limit() {
 
 #[test]
 fn seven_thousand_readings_take_seconds() {
-    let mut harness = Harness::new();
+    let config = SensorConfig {
+        window_length: 5,
+        ..create_config()
+    };
+    let mut harness = Harness::with_config(config, 0);
     harness.is_sampling = false;
     harness.run_for(1_000);
     let start_ms = harness.wall_ms;

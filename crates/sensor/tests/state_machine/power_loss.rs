@@ -45,10 +45,14 @@ fn corrupt_and_truncated_states_are_rejected() {
 
 #[test]
 fn the_version_1_state_still_loads() {
-    let mut harness = Harness::new();
+    let config = SensorConfig {
+        window_length: 5,
+        ..create_streaming_config()
+    };
+    let mut harness = Harness::with_config(config, 0);
     harness.flash = include_bytes!("state-v1.bin").to_vec();
     harness.restart(300_000);
-    assert_eq!(*harness.sensor.config(), create_streaming_config());
+    assert_eq!(*harness.sensor.config(), config);
     harness.shut_down();
     assert!(harness.acked.iter().copied().eq(0..20));
     assert!((0..7).all(|slot| harness.cell.list_vouch_times(slot, 0).len() >= 20));

@@ -20,14 +20,23 @@ fn get_radio_cost(harness: &Harness) -> [f64; 3] {
 }
 
 #[test]
-fn a_day_in_the_tenth_year_costs_one_uplink_and_under_32_bytes_per_reading() {
-    for reply_delay_ms in [120, 3_400] {
-        let mut harness = create_harness();
+fn a_day_in_the_tenth_year_costs_one_uplink_and_under_39_bytes_per_reading() {
+    for (window_length, max_bytes, reply_delay_ms) in [
+        (3, 39.0, 120),
+        (3, 39.0, 3_400),
+        (5, 31.5, 120),
+        (5, 31.5, 3_400),
+    ] {
+        let config = SensorConfig {
+            window_length,
+            ..create_streaming_config()
+        };
+        let mut harness = Harness::with_config(config, 31_000_000);
         harness.reply_delay_ms = reply_delay_ms;
         harness.run_for(86_400_000);
         harness.assert_all_verified();
         let [uplinks, downlinks, bytes] = get_radio_cost(&harness);
-        assert!(uplinks < 1.001 && downlinks < 0.04 && bytes < 31.5);
+        assert!(uplinks < 1.001 && downlinks < 0.04 && bytes < max_bytes);
     }
 }
 

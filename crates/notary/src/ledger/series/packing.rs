@@ -178,7 +178,7 @@ impl Series {
     fn pack_rows(&mut self, quorum: Quorum, aged_until_ms: u64) {
         let is_packable = |index_rows: &[Row]| matches!(index_rows, [row] if row.is_certified(quorum) && !row.has(flag::USES_QUOTA) && !row.has_repeated_testimony() && row.timestamp_ms <= aged_until_ms);
         // These rows at each end of a run complete the windows, and bound the timestamps, of its neighbours.
-        let edge_length = usize::from(self.layout.window_length - 1).max(1);
+        let edge_length = usize::from(self.layout.get_max_window_length() - 1).max(1);
         let mut runs: Vec<std::ops::Range<usize>> = Vec::new();
         let mut row_offset = 0;
         for index_rows in self.rows.chunk_by(|left, right| left.index == right.index) {

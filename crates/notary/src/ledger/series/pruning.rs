@@ -33,7 +33,7 @@ pub fn mark_sealed(series: &mut Series, state: &mut CellState, leaf: &LeafRef<'_
             let row_offset = match series.find_reading_near(reading, next_row_offset) {
                 Ok(row_offset) => row_offset,
                 Err(row_offset)
-                    if range.is_near_edge(reading.index, series.layout.window_length) =>
+                    if range.is_near_edge(reading.index, series.layout.get_max_window_length()) =>
                 {
                     series.insert_row(
                         row_offset,
@@ -189,10 +189,9 @@ pub fn count_raised_certificates(series: &Series, quorum: Quorum) -> usize {
 /// Returns true if `row` is sealed, and no window can need it together with an open index.
 fn is_prunable(series: &Series, row: &Row) -> bool {
     row.has(flag::SEALED)
-        && series
-            .closed
-            .find(row.index)
-            .is_some_and(|range| !range.is_near_edge(row.index, series.layout.window_length))
+        && series.closed.find(row.index).is_some_and(|range| {
+            !range.is_near_edge(row.index, series.layout.get_max_window_length())
+        })
 }
 
 /// A forged block can carry any timestamp, so a row without a vouch also expires by its storage time.
@@ -202,7 +201,8 @@ fn is_expired(series: &Series, row: &Row, expiry_ms: u64, quorum: Quorum) -> boo
         && u64::from(row.stored_s) * 1000 < expiry_ms
         && !row.has(flag::VOUCHED | flag::INHERITED);
     let is_in_last_windows = series.layout.window_length > 1
-        && row.index.abs_diff(series.last_binding_index) < series.layout.window_length.into();
+        && row.index.abs_diff(series.last_binding_index)
+            < series.layout.get_max_window_length().into();
     !is_in_last_windows
         && !row.needs_uncertified_seal()
         && !row.is_settled(quorum)

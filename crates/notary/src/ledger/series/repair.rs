@@ -135,7 +135,7 @@ pub fn list_offers<'a>(series: &'a Series, rules: &Rules, range: IndexRange) -> 
 /// Returns the rows of `series` that a notary with an empty disk cannot get from testimony or
 /// segments: those without a certificate, and those whose witnesses can still complete a window.
 pub fn list_unsettled_rows(series: &Series, rules: Rules) -> impl Iterator<Item = &Row> {
-    let reach = u32::from(series.layout.window_length) - 1;
+    let reach = u32::from(series.layout.get_max_window_length()) - 1;
     series.rows.iter().filter(move |row| {
         let first_index = row.index.saturating_sub(reach);
         let is_index_settled = |index| {

@@ -135,6 +135,25 @@ fn live_sensor_gets_the_storage_time_of_each_reading() {
 }
 
 #[test]
+fn double_window_is_vouched_for_whichever_half_arrives_last_and_only_if_intact() {
+    let mut blocks = create_window(&[4, 5, 6, 7, 8, 9].map(get_sample), 1);
+    blocks[2] = Row::new(blocks[2].reading(), Some(&[0; 24]), Source::Origin(1), 0);
+    let forged = create_window(&[(5, START_MS + 50_000, 2)], 2);
+    for halves in [[&blocks[..3], &blocks[3..]], [&blocks[3..], &blocks[..3]]] {
+        let mut ledger = create_ledger();
+        deliver(&mut ledger, &forged, START_MS + 100_000);
+        for block in halves.concat().chunks(1).filter(|row| row[0].index != 5) {
+            deliver(&mut ledger, block, START_MS + 100_000);
+        }
+        assert_eq!(take_vouches(&mut ledger), []);
+        deliver(&mut ledger, &blocks[1..2], START_MS + 101_000);
+        let expected_vouches = [4, 5, 6, 7, 8, 9].map(|index| (index, 101));
+        assert_eq!(take_vouches(&mut ledger), expected_vouches);
+        assert!(ledger.series[0].open_windows.is_empty());
+    }
+}
+
+#[test]
 fn planted_reading_gets_the_time_of_its_late_witness() {
     let mut ledger = create_started_ledger();
     let blocks = create_window(&[1, 2, 3].map(get_sample), 1);

@@ -50,7 +50,7 @@ impl<'a> SeriesView<'a> {
 
     /// Returns true if `reading` is certified or sealed, as is every row that a witness in its block covers.
     pub fn is_block_redundant(&self, reading: ReadingRef<'_>, quorum: Quorum) -> bool {
-        let earlier_count = u32::from(self.layout.window_length) - 1;
+        let earlier_count = u32::from(self.layout.get_max_window_length()) - 1;
         let first_index = reading.index.saturating_sub(earlier_count);
         let is_index_settled = |index| {
             let rows = self.get_rows(index, index);

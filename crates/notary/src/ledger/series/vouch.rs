@@ -43,7 +43,7 @@ pub fn vouch_changed_windows(table: &mut [Series], state: &mut CellState, wall_m
             let series = &mut table[number];
             series.is_queued = false;
             let mut windows = std::mem::take(&mut series.open_windows);
-            let mut hint = usize::MAX;
+            let (mut hint, mut double_windows) = (usize::MAX, Vec::new());
             windows.retain(|window| {
                 if !window.is_changed {
                     return true;
@@ -60,14 +60,48 @@ pub fn vouch_changed_windows(table: &mut [Series], state: &mut CellState, wall_m
                 let run = own_runs.first_mut().filter(|run| {
                     run.row_offsets.start <= range.start && range.len() == window.count_indices()
                 });
-                let outcome =
+                let mut outcome =
                     evaluate_window(series, state, (window, range), (run, &tags), wall_ms);
+                if matches!(outcome, Outcome::AwaitingBlocks) {
+                    outcome = evaluate_double_window(series, state, window, wall_ms);
+                    if matches!(outcome, Outcome::Closed) {
+                        double_windows.push(series.layout.get_double_window(window.last_index));
+                    }
+                }
                 window.is_changed = matches!(outcome, Outcome::Deferred);
                 !matches!(outcome, Outcome::Closed)
             });
+            if !double_windows.is_empty() {
+                let layout = series.layout;
+                windows.retain(|half| {
+                    !double_windows.contains(&layout.get_double_window(half.last_index))
+                });
+            }
             series.open_windows = windows;
         }
     }
+}
+
+/// Checks `half` together with the other half of its double window, unless that has its own witness.
+fn evaluate_double_window(
+    series: &mut Series,
+    state: &mut CellState,
+    half: &OpenWindow,
+    wall_ms: u64,
+) -> Outcome {
+    let Some((first_index, last_index)) = series.layout.get_double_window(half.last_index) else {
+        return Outcome::AwaitingBlocks;
+    };
+    let range = series.find_range(first_index, last_index);
+    if (series.rows[range.clone()].iter()).any(|row| row.has(flag::VOUCHED)) {
+        return Outcome::AwaitingBlocks;
+    }
+    let window = OpenWindow {
+        first_index,
+        last_index,
+        ..*half
+    };
+    evaluate_window(series, state, (&window, range), (None, &[]), wall_ms)
 }
 
 /// Checks `window`, whose rows are at `range`, and vouches for it if that is allowed.
