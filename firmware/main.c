@@ -70,7 +70,8 @@ static void receive_state(void) {
     for (int symbol; (symbol = wait_for_symbol()) != END_OF_MESSAGE;) {
         store_append_byte((uint8_t)symbol);
     }
-    store_commit_copy();
+    /* After a failure the caller finds no state, and asks again. */
+    (void)store_commit_copy();
 }
 
 static void report_ack(void *context, uint32_t index) {

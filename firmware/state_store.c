@@ -1,5 +1,5 @@
 /* States are appended to the current segment. A record is a header, which is programmed last, and
- * the state. Once it is complete the previous state is programmed to zeros, or its segment is erased
+ * the state. Once both read back, the previous state is programmed to zeros, or its segment is erased
  * if the new record began the next one. A reset can therefore leave keys only in the current
  * segment and its two neighbours, and loading erases all three. */
 #include "state_store.h"
@@ -20,6 +20,8 @@ typedef struct {
 static record current, pending;
 /* Whether the current segment may hold an interrupted record after the current one. */
 static bool is_segment_closed;
+/* Whether every word of the pending record has read back correctly so far. */
+static bool is_pending_intact;
 static uint32_t chunk[CHUNK_WORDS];
 
 static uint32_t round_up_to_word(uint32_t length) { return (length + 3) & ~3u; }
@@ -78,15 +80,15 @@ bool store_load_state(pastnet_sensor *sensor) {
             current = last;
         }
     }
+    if (!load_record(sensor, current)) return false;
     /* An interrupted erasure can read as complete, so these are erased without a check. */
     flash_erase_segment(get_later_segment(flash_segment_count - 1));
     flash_erase_segment(get_later_segment(1));
-    if (!load_record(sensor, current)) return false;
     store_save_state(sensor);
     return true;
 }
 
-/* Only a segment that was never used can fail this. */
+/* Only a segment that was never used, or whose last write failed, can fail this. */
 static bool is_segment_erased(uint32_t segment) {
     for (uint32_t offset = 0; offset < FLASH_SEGMENT_BYTES; offset += CHUNK_BYTES) {
         flash_read(segment * FLASH_SEGMENT_BYTES + offset, chunk, CHUNK_BYTES);
@@ -105,12 +107,25 @@ void store_begin_copy(void) {
         if (!is_segment_erased(pending.segment)) flash_erase_segment(pending.segment);
     }
     clear_words(chunk, CHUNK_WORDS);
+    is_pending_intact = true;
+}
+
+/* Programs at most CHUNK_BYTES of the pending record and reads them back, unless it is damaged. */
+static void program_and_verify(uint32_t address, const uint32_t *words, uint32_t length) {
+    uint32_t stored_words[CHUNK_WORDS];
+    if (!is_pending_intact) return;
+    flash_program(address, words, length);
+    flash_read(address, stored_words, length);
+    for (uint32_t word = 0; word < length / 4; word++) {
+        is_pending_intact &= stored_words[word] == words[word];
+    }
+    clear_words(stored_words, CHUNK_WORDS);
 }
 
 /* Programs the `length` bytes in `chunk`, which end the pending state so far. */
 static void program_chunk(uint32_t length) {
     uint32_t address = get_state_address(pending) + pending.length - length;
-    flash_program(address, chunk, round_up_to_word(length));
+    program_and_verify(address, chunk, round_up_to_word(length));
     clear_words(chunk, CHUNK_WORDS);
 }
 
@@ -120,10 +135,12 @@ void store_append_byte(uint8_t byte) {
     if (pending.length % CHUNK_BYTES == 0) program_chunk(CHUNK_BYTES);
 }
 
-void store_commit_copy(void) {
+bool store_commit_copy(void) {
     program_chunk(pending.length % CHUNK_BYTES);
     uint32_t header = encode_header(pending.length);
-    flash_program(get_state_address(pending) - HEADER_BYTES, &header, HEADER_BYTES);
+    program_and_verify(get_state_address(pending) - HEADER_BYTES, &header, HEADER_BYTES);
+    is_segment_closed = !is_pending_intact;
+    if (!is_pending_intact) return false;
     if (pending.segment != current.segment) {
         flash_erase_segment(current.segment);
     } else {
@@ -134,7 +151,7 @@ void store_commit_copy(void) {
         }
     }
     current = pending;
-    is_segment_closed = false;
+    return true;
 }
 
 static void append_bytes(void *context, const uint8_t *bytes, size_t length) {
@@ -143,7 +160,8 @@ static void append_bytes(void *context, const uint8_t *bytes, size_t length) {
 }
 
 void store_save_state(pastnet_sensor *sensor) {
-    store_begin_copy();
-    pastnet_save_state(sensor, append_bytes, NULL);
-    store_commit_copy();
+    do {
+        store_begin_copy();
+        pastnet_save_state(sensor, append_bytes, NULL);
+    } while (!store_commit_copy());
 }

@@ -1,5 +1,6 @@
 /* Runs the firmware's store and SPI driver on a model of a W25Q16JV that loses power at any command,
- * leaving it partly done. The sensor library is replaced by states that are easy to find. */
+ * leaving it partly done, or whose supply sags so that programming fails silently.
+ * The sensor library is replaced by states that are easy to find. */
 #include <assert.h>
 #include <setjmp.h>
 #include <stdio.h>
@@ -19,6 +20,10 @@ static unsigned erase_counts[CHIP_BYTES / SECTOR_BYTES], command_length;
 static bool is_write_enabled;
 /* Power fails during the write after this many more. Negative means never. */
 static long writes_until_failure = -1;
+/* Programming fails silently from the write after this many more. Negative means never. */
+static long writes_until_sag = -1;
+/* The number of writes for which a sag lasts. */
+static long sag_length;
 static jmp_buf reset;
 static size_t state_length;
 
@@ -48,6 +53,8 @@ void board_select_flash(bool is_selected) {
     is_write_enabled = command[0] == 0x06;
     if (is_write_enabled) return;
     bool is_interrupted = writes_until_failure-- == 0;
+    writes_until_sag -= writes_until_sag > 0;
+    bool is_sagging = writes_until_sag == 0 && sag_length-- > 0;
     int density = rand() % 9;
     uint32_t address = get_command_address();
     if (command[0] == 0x20) {
@@ -59,7 +66,8 @@ void board_select_flash(bool is_selected) {
         assert(command[0] == 0x02);
         for (unsigned index = 4; index < length; index++) {
             uint32_t target = address - address % PAGE_BYTES + (address + index - 4) % PAGE_BYTES;
-            chip[target] &= command[index] | (uint8_t)~get_reached_bits(is_interrupted, density);
+            uint8_t reached_bits = get_reached_bits(is_interrupted || is_sagging, density);
+            chip[target] &= command[index] | (uint8_t)~reached_bits;
         }
     }
     if (is_interrupted) longjmp(reset, 1);
@@ -123,6 +131,29 @@ static void test_power_failures(void) {
     }
 }
 
+/* The supply sags during a save, and then recovers or fails. No completed save may be lost. */
+static void test_sagging_supply(void) {
+    static uint64_t saved_count;
+    static int round;
+    state_length = 1100;
+    provision_sensor(0xFF);
+    for (round = 0; round < 2000; round++) {
+        for (int save = 0; save < round % 14; save++) store_save_state(&sensor);
+        saved_count = sensor.opaque[0];
+        writes_until_sag = rand() % 30;
+        sag_length = 1 + rand() % 40;
+        writes_until_failure = round % 2 ? -1 : rand() % 100;
+        if (setjmp(reset) == 0) {
+            store_save_state(&sensor);
+            saved_count = sensor.opaque[0];
+        }
+        writes_until_sag = writes_until_failure = -1;
+        assert(store_load_state(&sensor));
+        assert(sensor.opaque[0] > saved_count);
+        assert_only_key_in_flash(sensor.opaque[0]);
+    }
+}
+
 static void test_wear(size_t length) {
     state_length = length;
     provision_sensor(0xFF);
@@ -138,6 +169,7 @@ static void test_wear(size_t length) {
 
 int main(void) {
     test_power_failures();
+    test_sagging_supply();
     test_wear(1350);
     test_wear(3800);
 }
