@@ -87,11 +87,6 @@ void pastnet_save_state(pastnet_sensor *sensor, pastnet_write_callback write_byt
 
 /* The options are stored with the state. */
 pastnet_status pastnet_set_options(pastnet_sensor *sensor, const pastnet_options *options);
-/* Does nothing: a device's own clock is no proof, so only the cell's acks set the Unix time. */
-static inline void pastnet_set_clock(pastnet_sensor *sensor, uint64_t now, uint64_t wall_ms,
-                                     uint32_t uncertainty_ms) {
-    (void)sensor, (void)now, (void)wall_ms, (void)uncertainty_ms;
-}
 
 uint32_t pastnet_get_next_index(const pastnet_sensor *sensor);
 uint64_t pastnet_get_next_sample_time(const pastnet_sensor *sensor);
