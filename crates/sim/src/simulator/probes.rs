@@ -103,6 +103,8 @@ impl SecretScanner {
             block
                 .witnesses
                 .chunks(registry.parameters().witness_length.into())
+                // Zeros stand for a deferred witness.
+                .filter(|witness| witness.iter().any(|byte| *byte != 0))
                 .for_each(|witness| self.add_secret(witness));
         }
     }
