@@ -50,10 +50,7 @@ pub fn run_benchmark(executable: &Path, options: &BenchOptions) -> Result<BenchR
     let runtime = tokio::runtime::Runtime::new()?;
     let mut fleet = Fleet::issue_volatile(&cluster.deployment, &cluster.registry, None)?;
     fleet.reconfigure(|_, config| traffic.configure_sensor(config))?;
-    if options.load == Load::Saturated {
-        // The peers of this figure receive each reading once, too.
-        fleet.keep_one_relay();
-    }
+    fleet.limit_relays(options.get_relay_count());
 
     tracing::info!("running the load for {:?}", options.duration);
     let observer = Observer::start(&runtime, &client, options);
@@ -92,6 +89,7 @@ fn run_load(
         thread_count: options.get_thread_count(),
         radio_loss: options.radio_loss,
         max_unacked_blocks: options.get_max_unacked_blocks(),
+        starts_at_once: options.starts_at_once,
         stop: options.stop.clone(),
         ..RunOptions::default()
     };

@@ -1,5 +1,6 @@
 //! The settings of a benchmark run.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -35,6 +36,8 @@ pub struct BenchOptions {
     pub poll_interval: Duration,
     pub thread_count: Option<usize>,
     pub max_unacked_blocks: Option<usize>,
+    pub starts_at_once: bool,
+    pub relay_count: Option<NonZeroUsize>,
     /// The lines of every station's tuning file.
     pub tuning: Vec<String>,
     /// The parent of the temporary deployment.
@@ -86,6 +89,14 @@ impl BenchOptions {
                 readings_per_second,
             } => (readings_per_second / 20_000.0).ceil() as usize,
             Load::Saturated => (self.station_count / 3).min(core_count / 3).max(1),
+        })
+    }
+
+    /// The peers of the saturated figure receive each reading once, too.
+    pub(crate) fn get_relay_count(&self) -> NonZeroUsize {
+        self.relay_count.unwrap_or(match self.load {
+            Load::Paced { .. } => NonZeroUsize::MAX,
+            Load::Saturated => NonZeroUsize::MIN,
         })
     }
 

@@ -149,11 +149,12 @@ impl Fleet {
         })
     }
 
-    /// Lets only one of its audible stations hear each sensor, until the fleet is opened again.
-    pub fn keep_one_relay(&mut self) {
+    /// Lets at most `count` of its audible stations hear each sensor, until the fleet is opened again.
+    pub fn limit_relays(&mut self, count: NonZeroUsize) {
         for device in &mut self.devices {
             let index = device.info.id.number() as usize % device.relays.len();
-            device.relays = [device.relays[index]].into();
+            device.relays.rotate_left(index);
+            device.relays = device.relays.iter().copied().take(count.get()).collect();
         }
     }
 

@@ -22,8 +22,10 @@ pub struct RunOptions {
     pub radio_loss: f64,
     /// A file to which `taken` and `acked` events are appended as JSON Lines.
     pub history: Option<PathBuf>,
-    /// Sensors at [`crate::Pace::Saturate`] wait while the fleet has this many unacked blocks.
+    /// Sensors at [`crate::Pace::Saturate`] wait while they have this many unacked blocks together.
     pub max_unacked_blocks: usize,
+    /// Whether all sensors start, and close their windows, at once instead of 100 a second.
+    pub starts_at_once: bool,
     /// Setting it ends the readings as `duration` does.
     pub stop: Arc<AtomicBool>,
 }
@@ -37,6 +39,7 @@ impl Default for RunOptions {
             radio_loss: 0.0,
             history: None,
             max_unacked_blocks: 20_000,
+            starts_at_once: false,
             stop: Arc::default(),
         }
     }
@@ -78,6 +81,8 @@ define_report! {
     gap_report_count,
     custody_receipt_count,
     rekey_count,
+    /// Sensors that took no reading, because no ack proved the time.
+    unsynchronized_sensor_count,
     /// Sensors that ended with unacked blocks or open windows.
     undrained_sensor_count,
     /// The blocks that those sensors still buffer.
@@ -85,7 +90,7 @@ define_report! {
 }
 
 impl RunReport {
-    /// Fails unless every sensor closed its windows and every block was acked.
+    /// Fails unless every sensor got the time and closed its windows and every block was acked.
     pub fn require_drained(&self) -> Result<()> {
         ensure!(
             self.undrained_sensor_count == 0,
@@ -94,6 +99,13 @@ impl RunReport {
             self.undrained_sensor_count,
             self.sensor_count,
             self.unacked_block_count
+        );
+        ensure!(
+            self.unsynchronized_sensor_count == 0,
+            "timeout: {} of {} sensors got no ack that proves the time, and took no reading. \
+             Check the stations with `pastnet status`",
+            self.unsynchronized_sensor_count,
+            self.sensor_count
         );
         ensure!(
             self.evicted_count == 0,

@@ -9,7 +9,7 @@ use crate::device::Device;
 pub(crate) enum Phase {
     /// Sends its first frame at [`Schedule::next_action_at`].
     Starting,
-    /// Waits for the cell to prove the time.
+    /// Waits for the cell to prove the time, until [`Schedule::next_action_at`].
     Synchronizing,
     Measuring,
     /// Closes its windows at [`Schedule::next_action_at`].
@@ -74,9 +74,9 @@ impl Schedule {
     /// The time at which the device next starts, measures, stops or closes its windows.
     pub fn get_next_action_time(&self, sensor: &Sensor) -> u64 {
         match self.phase {
-            Phase::Starting | Phase::Stopping => self.next_action_at,
+            Phase::Starting | Phase::Synchronizing | Phase::Stopping => self.next_action_at,
             Phase::Measuring => self.get_next_reading_time(sensor).unwrap_or(self.end_at),
-            Phase::Synchronizing | Phase::Closing | Phase::Drained => u64::MAX,
+            Phase::Closing | Phase::Drained => u64::MAX,
         }
     }
 

@@ -26,6 +26,9 @@ const MAX_SATURATION_BATCH: usize = 256;
 /// The sensors of a fleet start, and close their windows, at this rate or over `MAX_SPREAD_MS`.
 const SPREAD_SENSORS_PER_S: u64 = 100;
 const MAX_SPREAD_MS: u64 = 10_000;
+/// A sensor waits this long plus the run's duration for the cell to prove the time, unless it samples
+/// on its grid without end.
+const MIN_SYNCHRONIZATION_WAIT_MS: u64 = 60_000;
 
 /// What the workers of one run share.
 pub(crate) struct RunContext<'a> {
@@ -66,6 +69,7 @@ pub(crate) struct Worker<'a, W> {
     last_closing_at: u64,
     measuring_count: usize,
     undrained_count: usize,
+    /// Of the saturating devices.
     unacked_block_count: usize,
     report: RunReport,
 }
@@ -80,7 +84,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         let options = context.options;
         let (now, device_count) = (get_now(), devices.len() as u64);
         let spread_ms = (device_count * context.worker_count as u64 * 1000 / SPREAD_SENSORS_PER_S)
-            .min(MAX_SPREAD_MS);
+            .min(MAX_SPREAD_MS * u64::from(!options.starts_at_once));
         let start_device = |(device, index): (&Device, u64)| {
             let pace = if device.is_idle || options.duration == Some(Duration::ZERO) {
                 Pace::Idle
@@ -139,7 +143,9 @@ impl<'a, W: Workload> Worker<'a, W> {
             radio.wait(self.get_wait_time(drain_deadline))?;
         }
         self.report.undrained_sensor_count = self.undrained_count as u64;
-        self.report.unacked_block_count = self.unacked_block_count as u64;
+        self.report.unacked_block_count = (self.schedules.iter())
+            .map(|schedule| u64::from(schedule.block_count))
+            .sum();
         if let Some(log) = self.log {
             log.finish(self.devices)?;
         }
@@ -208,8 +214,11 @@ impl<'a, W: Workload> Worker<'a, W> {
         let block_count = self.devices[device_index].sensor.buffered_block_count();
         let previous_count =
             std::mem::replace(&mut self.schedules[device_index].block_count, block_count);
-        self.unacked_block_count =
-            self.unacked_block_count + block_count as usize - previous_count as usize;
+        // The blocks that other sensors stream stay unacked for minutes, and are no load.
+        if matches!(self.schedules[device_index].pace, Pace::Saturate { .. }) {
+            self.unacked_block_count =
+                self.unacked_block_count + block_count as usize - previous_count as usize;
+        }
     }
 
     fn get_next_action_time(&self, device_index: usize) -> u64 {
@@ -236,7 +245,21 @@ impl<'a, W: Workload> Worker<'a, W> {
             let schedule = &mut self.schedules[device_index];
             let sensor = &self.devices[device_index].sensor;
             match (schedule.phase, schedule.pace) {
-                (Phase::Starting, _) => schedule.phase = Phase::Synchronizing,
+                (Phase::Starting, pace) => {
+                    let options = self.context.options;
+                    schedule.phase = Phase::Synchronizing;
+                    schedule.next_action_at = match (pace, options.duration) {
+                        (Pace::Grid, None) => u64::MAX,
+                        (_, duration) => add_duration(
+                            now + MIN_SYNCHRONIZATION_WAIT_MS,
+                            duration.unwrap_or_default(),
+                        ),
+                    };
+                }
+                (Phase::Synchronizing, _) => {
+                    self.report.unsynchronized_sensor_count += 1;
+                    self.stop_device(device_index, now);
+                }
                 (Phase::Measuring, _) if schedule.get_next_reading_time(sensor).is_none() => {
                     self.stop_device(device_index, now);
                 }

@@ -63,6 +63,8 @@ pub(crate) struct Entry<'a> {
     pub index: u32,
     flags: u8,
     pub timestamp_ms: u64,
+    /// The time since the previous block.
+    pub interval_ms: u64,
     first_byte: u8,
     payload_tail: &'a [u8],
     witnesses: &'a [u8],
@@ -151,6 +153,7 @@ impl Cursor {
             index,
             flags,
             timestamp_ms: context.timestamp_ms,
+            interval_ms: context.interval_ms,
             first_byte: context.first_byte,
             payload_tail: reader.read_bytes(tail_length.into()).ok()?,
             witnesses: match is_deferred {

@@ -26,8 +26,12 @@ const MIN_BACKOFF_LIMIT_MS: u32 = 4_000;
 /// On LoRa, whose channel all sensors share, the backoff reaches the sample period up to this.
 const MAX_SHARED_CHANNEL_TIMEOUT_MS: u64 = 900_000;
 const TIMEOUT_UNIT_MS: u32 = 20;
-/// After this many, about 35 s, a sensor without a clock stops waiting for one.
-const SYNCHRONIZATION_FAILURES: u8 = 6;
+/// A sensor without a clock waits about this long for one, and for at least
+/// [`MIN_SYNCHRONIZATION_FAILURES`] timeouts. With 40% loss each way and two dead origins, one restart
+/// in a million takes longer.
+const SYNCHRONIZATION_WAIT_MS: u32 = 480_000;
+const MIN_SYNCHRONIZATION_FAILURES: u32 = 6;
+const MAX_SYNCHRONIZATION_TIMEOUT_MS: u32 = 10_000;
 const EXCLUSION_S: u16 = 600;
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -88,12 +92,16 @@ impl Attempt {
     }
 }
 
+fn get_backoff_period_ms(config: &SensorConfig) -> u32 {
+    config.sample_period_ms.min(MAX_SHARED_CHANNEL_TIMEOUT_MS) as u32
+}
+
 #[derive(Clone)]
 pub(crate) struct Link {
     pub attempts: [Attempt; MAX_IN_FLIGHT],
     pub router: Router,
-    /// The local time in seconds up to which backoffs and exclusions have been counted down.
-    advanced_to_s: u32,
+    /// The local time in seconds, modulo 2^16, up to which backoffs and exclusions have been counted down.
+    advanced_to_s: u16,
     round_trip: RoundTrip,
     excluded_slots: u16,
     exclusion_s: u16,
@@ -119,8 +127,14 @@ impl Link {
         self.failure_count >= OUTAGE_FAILURES
     }
 
-    pub fn has_synchronization_failed(&self) -> bool {
-        self.failure_count >= SYNCHRONIZATION_FAILURES
+    pub fn has_synchronization_failed(&self, config: &SensorConfig) -> bool {
+        let timeout_ms = match config.spreading_factor {
+            _ if config.emulates_release_0_2 => SYNCHRONIZATION_WAIT_MS,
+            0 => MAX_SYNCHRONIZATION_TIMEOUT_MS,
+            _ => get_backoff_period_ms(config).max(MAX_SYNCHRONIZATION_TIMEOUT_MS),
+        };
+        u32::from(self.failure_count)
+            >= (SYNCHRONIZATION_WAIT_MS / timeout_ms).max(MIN_SYNCHRONIZATION_FAILURES)
     }
 
     /// Whether the last request failed.
@@ -184,12 +198,12 @@ impl Link {
 
     /// Counts backoffs and exclusions down and times attempts out.
     pub fn advance(&mut self, now: u64) {
-        let now_s = (now / 1000) as u32;
+        let now_s = (now / 1000) as u16;
         let elapsed_s = now_s.wrapping_sub(self.advanced_to_s);
         if elapsed_s > 0 {
             self.advanced_to_s = now_s;
             self.router.advance(elapsed_s.min(255) as u8);
-            self.exclusion_s = u32::from(self.exclusion_s).saturating_sub(elapsed_s) as u16;
+            self.exclusion_s = self.exclusion_s.saturating_sub(elapsed_s);
             if self.exclusion_s == 0 {
                 self.excluded_slots = 0;
             }
@@ -210,14 +224,15 @@ impl Link {
     /// LoRa the frame's last receive window ends after `window_ms`, which is 0 otherwise.
     pub fn start_attempt(&mut self, attempt: Attempt, window_ms: u32, config: &SensorConfig) {
         // With its jitter the timeout still ends before the next sample.
-        let period_ms = config.sample_period_ms.min(MAX_SHARED_CHANNEL_TIMEOUT_MS) as u32;
+        let period_ms = get_backoff_period_ms(config);
         let max_window_ms = (period_ms * 3 / 4).max(window_ms);
         let min_timeout_ms =
             (window_ms << self.failure_count.min(OUTAGE_FAILURES)).min(max_window_ms);
         let base_ms = self.round_trip.get_timeout_ms()
             + INDIVIDUAL_SHARES_DELAY_MS * u32::from(self.requests_individual_shares);
         let backoff_limit_ms = match attempt.block_count {
-            0 => MAX_BACKOFF_TIMEOUT_MS,
+            0 if config.emulates_release_0_2 => MAX_BACKOFF_TIMEOUT_MS,
+            0 => MAX_SYNCHRONIZATION_TIMEOUT_MS,
             _ => (2 * period_ms).clamp(MIN_BACKOFF_LIMIT_MS, MAX_BACKOFF_TIMEOUT_MS),
         };
         // Each timeout that random loss does not explain adds half.
@@ -262,10 +277,16 @@ impl Link {
     }
 
     /// Records the valid ack of an attempt.
-    pub fn complete_attempt(&mut self, attempt_index: usize, round_trip_ms: u64, valid_slots: u16) {
+    pub fn complete_attempt(
+        &mut self,
+        attempt_index: usize,
+        round_trip_ms: u64,
+        valid_slots: u16,
+        config: &SensorConfig,
+    ) {
         let attempt = &mut self.attempts[attempt_index];
         attempt.state = AttemptState::Unused;
-        self.router.record_ack(attempt.origin, valid_slots);
+        self.router.record_ack(attempt.origin, valid_slots, config);
         self.round_trip.record_sample(round_trip_ms);
         self.requests_individual_shares = false;
         self.resume();

@@ -149,7 +149,7 @@ impl Sensor {
         }
         let round_trip_ms = now.saturating_sub(attempt.sent_at);
         self.link
-            .complete_attempt(attempt_index, round_trip_ms, valid_slots);
+            .complete_attempt(attempt_index, round_trip_ms, valid_slots, &self.config);
         if ack.has_individual_shares {
             (self.link).update_exclusions(valid_slots, ack.slots & !valid_slots, quorum.f - 1);
         }

@@ -89,13 +89,19 @@ impl Router {
         self.backoff_s[usize::from(origin)] = 0;
     }
 
+    /// Whether exactly one ack has arrived since the restart.
+    pub fn has_one_ack(&self) -> bool {
+        self.recent_slots[1] == 0
+    }
+
     /// Records a valid ack from `origin` with the shares of `valid_slots`.
-    pub fn record_ack(&mut self, origin: u8, valid_slots: u16) {
+    pub fn record_ack(&mut self, origin: u8, valid_slots: u16, config: &SensorConfig) {
         self.record_success(origin);
-        self.recent_slots = [
-            valid_slots & !(1 << origin),
-            self.recent_slots[0],
-            self.recent_slots[1],
-        ];
+        // The first ack stands for all three, because a sensor that streams gets few.
+        if self.recent_slots[0] == u16::MAX && !config.emulates_release_0_2 {
+            self.recent_slots = [0; 3];
+        }
+        self.recent_slots.rotate_right(1);
+        self.recent_slots[0] = valid_slots & !(1 << origin);
     }
 }

@@ -64,12 +64,12 @@ impl Sensor {
         result
     }
 
-    /// Takes a reading off the grid, at the present time, and asks for its ack at once.
-    /// Otherwise like [`Self::take_sample`].
+    /// Takes a reading off the grid, at the present time. It asks for its ack at once, unless it
+    /// continues a burst of such readings, which is streamed. Otherwise like [`Self::take_sample`].
     pub fn take_reading(&mut self, now: u64, values: &[Option<Decimal>]) -> Result<TakenReading> {
         self.ensure_started(now);
         self.check_can_measure()?;
-        self.is_ack_urgent = true;
+        self.is_ack_urgent = !(self.stream.record_burst_reading(now) && self.can_stream_bursts());
         self.append_values(now, self.clock.get_estimate_ms(now), values)
     }
 
@@ -104,7 +104,7 @@ impl Sensor {
 
     /// Whether the sensor still waits for its first ack before it marks readings `clock_unknown`.
     pub fn is_synchronizing(&self) -> bool {
-        !self.clock.is_known && !self.link.has_synchronization_failed()
+        !self.clock.is_known && !self.link.has_synchronization_failed(&self.config)
     }
 
     fn check_can_measure(&self) -> Result<()> {

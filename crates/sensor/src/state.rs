@@ -187,6 +187,7 @@ fn read_config(reader: &mut ByteReader<'_>, version: u8) -> Result<SensorConfig>
         spreading_factor: 0,
         duty_cycle_permille: 0,
         has_tamper_input: false,
+        emulates_release_0_2: false,
     };
     if version == 1 {
         let defaults = SensorConfig::new(config.sensor, config.quorum, config.sample_period_ms);

@@ -1,11 +1,15 @@
 //! The blocks that were sent without asking for an ack, and the repetition of their frames while the
 //! radio loses some. See `journal/cumulative-acks.md`.
 
+use core::ops::Range;
+
 /// After a loss this many frames are sent twice.
 const FIRST_REPEAT_COUNT: u8 = 64;
 /// The same after a loss that follows another, during the repetitions or within [`ALERT_FRAMES`].
 const SUSTAINED_REPEAT_COUNT: u8 = u8::MAX - ALERT_FRAMES;
 const ALERT_FRAMES: u8 = 32;
+/// A frame that follows another sooner could overtake it, and cause a false gap report.
+pub(crate) const MIN_FRAME_INTERVAL_MS: u64 = 5_000;
 const RECORDED_ORIGINS: u32 = u32::BITS / 4;
 
 #[derive(Clone, Copy)]
@@ -19,6 +23,10 @@ pub(crate) struct Stream {
     pub repeat_at: u64,
     /// Counts streamed frames down after a loss. Those above [`ALERT_FRAMES`] are repeated.
     loss_countdown: u8,
+    /// The number of blocks in the newest frame.
+    frame_block_count: u8,
+    /// The local time of the last reading off the grid, in seconds modulo 2^16.
+    burst_reading_s: u16,
 }
 
 impl Stream {
@@ -27,15 +35,30 @@ impl Stream {
         origins: 0,
         repeat_at: u64::MAX,
         loss_countdown: 0,
+        frame_block_count: 0,
+        burst_reading_s: u16::MAX / 2,
     };
 
-    /// Records the frame of the block at `index`, to be repeated at `repeat_at` while losses last.
-    pub fn push(&mut self, index: u32, origin: u8, repeat_at: u64) {
-        self.end_index = index + 1;
-        self.origins = self.origins << 4 | u32::from(origin);
+    /// Records the frame of the blocks at `indices`, to be repeated at `repeat_at` while losses last.
+    pub fn push(&mut self, indices: Range<u32>, origin: u8, repeat_at: u64) {
+        (self.end_index, self.frame_block_count) = (indices.end, indices.len() as u8);
+        self.origins = indices.fold(self.origins, |origins, _| origins << 4 | u32::from(origin));
         let is_repeated = self.loss_countdown > ALERT_FRAMES;
         self.repeat_at = if is_repeated { repeat_at } else { u64::MAX };
         self.loss_countdown = self.loss_countdown.saturating_sub(1);
+    }
+
+    /// The indices of the newest frame, unless [`Self::truncate`] or [`Self::extend`] followed it.
+    pub fn get_frame_indices(&self) -> Range<u32> {
+        self.end_index.saturating_sub(self.frame_block_count.into())..self.end_index
+    }
+
+    /// Records a reading off the grid. Returns whether it closely follows another.
+    pub fn record_burst_reading(&mut self, now: u64) -> bool {
+        let now_s = (now / 1000) as u16;
+        let elapsed_s = now_s.wrapping_sub(self.burst_reading_s);
+        self.burst_reading_s = now_s;
+        u64::from(elapsed_s) * 1000 < MIN_FRAME_INTERVAL_MS
     }
 
     /// The origin of the streamed block at `index`, if that is recent enough to be known.

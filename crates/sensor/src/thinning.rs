@@ -18,10 +18,14 @@ pub(crate) enum SampleRate {
 }
 
 impl Sensor {
+    fn can_defer(&self) -> bool {
+        self.config.layout().has_double_windows() && !self.config.emulates_release_0_2
+    }
+
     /// Whether the next reading's witnesses are deferred where the layout allows it. With custody
     /// receipts the buffer needs no space, and an evicted block that is lost would strand more readings.
     pub(crate) fn needs_deferral(&self) -> bool {
-        self.config.layout().has_double_windows()
+        self.can_defer()
             && self.link.is_failing()
             && !self.is_tampered
             && usize::from(self.buffer.used_bytes) >= self.get_stream_capacity()
@@ -30,7 +34,7 @@ impl Sensor {
 
     /// The bytes that streamed blocks may take. The rest of the buffer is kept for an outage.
     pub(crate) fn get_stream_capacity(&self) -> usize {
-        match self.config.layout().has_double_windows() {
+        match self.can_defer() {
             true => self.get_buffer_capacity() / 4,
             false => self.get_buffer_capacity() / 6,
         }

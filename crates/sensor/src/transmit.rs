@@ -13,6 +13,7 @@ use crate::Sensor;
 use crate::buffer::{Entry, FLAG_ACKED, FLAG_IN_CUSTODY};
 use crate::link::Attempt;
 use crate::route::ORIGIN_TURN_MS;
+use crate::stream::MIN_FRAME_INTERVAL_MS;
 
 /// A frame is repeated at least this long after its first transmission, and up to 1 s more.
 const REPEAT_DELAY_MS: u32 = 2_500;
@@ -27,7 +28,7 @@ pub struct Transmission {
     pub length: usize,
     /// Whether the frame is empty or starts with a block that was sent before.
     pub is_retransmission: bool,
-    /// The index of the frame's block, if the frame asks for no ack.
+    /// The index of the frame's last block, if the frame asks for no ack.
     pub streamed_index: Option<u32>,
 }
 
@@ -76,10 +77,8 @@ impl Sensor {
             return None;
         }
         let is_repeat_due = now >= self.stream.repeat_at;
-        match self.select_blocks() {
-            Some(selection) if self.can_stream(&selection) => {
-                Some(self.stream_block(now, selection.first_index, output))
-            }
+        match self.select_blocks(now) {
+            Some(selection) if self.can_stream(&selection) => Some(self.stream_blocks(now, output)),
             Some(selection) => Some(self.request_ack(now, &selection, output)),
             None if is_repeat_due => self.repeat_frame(now, output),
             None => None,
@@ -137,8 +136,11 @@ impl Sensor {
 
     /// The local time at which a frame that is due, or a repetition, gets its airtime.
     pub(crate) fn get_transmit_timeout(&self) -> u64 {
-        let is_waiting = self.config.duty_cycle_permille > 0 && self.select_blocks().is_some();
-        let due_at = if is_waiting { 0 } else { self.stream.repeat_at };
+        let due_at = match self.get_burst_frame_time() {
+            _ if self.config.duty_cycle_permille > 0 && self.select_blocks(0).is_some() => 0,
+            Some(time) if self.select_blocks(time).is_some() => time.min(self.stream.repeat_at),
+            _ => self.stream.repeat_at,
+        };
         due_at.max(self.duty_cycle.get_next_time_ms())
     }
 
@@ -146,11 +148,43 @@ impl Sensor {
         (self.stream.end_index).saturating_sub(self.buffer.front.next_index)
     }
 
-    /// Whether `selection` is one new sample that follows the streamed blocks and needs no ack yet.
+    /// Whether the radio carries all blocks that may be streamed in one frame.
+    pub(crate) fn can_stream_bursts(&self) -> bool {
+        let config = &self.config;
+        (2..=config.max_blocks_per_frame).contains(&config.blocks_per_ack)
+            && usize::from(config.max_frame_bytes) >= MAX_FRAME_BYTES
+            && !config.emulates_release_0_2
+    }
+
+    /// The local time until which the unsent blocks wait for further ones, if they belong to a burst.
+    fn get_burst_frame_time(&self) -> Option<u64> {
+        let may_wait = self.unsent_index < self.next_index()
+            && self.can_stream_bursts()
+            && self.clock.is_known
+            && !self.is_ack_urgent;
+        let entry = (may_wait.then(|| self.iter_buffer())?)
+            .find(|entry| entry.index == self.unsent_index)
+            .filter(|entry| entry.interval_ms < MIN_FRAME_INTERVAL_MS)?;
+        Some(
+            self.clock
+                .to_local_time(entry.timestamp_ms + MIN_FRAME_INTERVAL_MS),
+        )
+    }
+
+    /// The first range after a restart is shorter, by an amount that depends on the sensor. Sensors
+    /// that start together would otherwise ask for all their acks together.
+    fn get_blocks_per_ack(&self) -> u32 {
+        let block_count = u32::from(self.config.blocks_per_ack);
+        let is_first = self.link.router.has_one_ack();
+        block_count - u32::from(is_first) * (self.config.sensor.number() % block_count)
+    }
+
+    /// Whether `selection` is the new blocks that follow the streamed ones, and needs no ack yet.
     fn can_stream(&self, selection: &Selection) -> bool {
-        let streamed_count = self.get_streamed_count();
-        streamed_count + 1 < self.config.blocks_per_ack.into()
-            && streamed_count + 1 == self.buffer.block_count()
+        let new_count = self.next_index() - self.unsent_index;
+        self.buffer.block_count() < self.get_blocks_per_ack()
+            && self.get_streamed_count() + new_count == self.buffer.block_count()
+            && (new_count == 1 || self.can_stream_bursts())
             && selection.first_index == self.unsent_index
             && selection.max_block_count > 0
             && self.config.min_blocks_per_frame == 1
@@ -159,24 +193,28 @@ impl Sensor {
             && !(self.link.is_retrying() || self.clock.needs_synchronization())
     }
 
-    fn stream_block(
-        &mut self,
-        now: u64,
-        index: u32,
-        output: &mut [u8; MAX_FRAME_BYTES],
-    ) -> Transmission {
-        let origin = (self.link).choose_origin(self.clock.get_estimate_ms(now), &self.config);
-        let frame = self.encode_streamed_frame(index, origin, output);
+    /// Chooses the origin of the next frame. All sensors may start, close, recover or see an event
+    /// at once, which would be too much for one origin's uplink, so `is_burst` spreads them.
+    fn choose_origin(&mut self, now: u64, is_burst: bool) -> u8 {
+        let turn_count = u64::from(is_burst) * u64::from(self.config.sensor.number());
+        let time_ms = self.clock.get_estimate_ms(now) + turn_count * ORIGIN_TURN_MS;
+        self.link.choose_origin(time_ms, &self.config)
+    }
+
+    fn stream_blocks(&mut self, now: u64, output: &mut [u8; MAX_FRAME_BYTES]) -> Transmission {
+        let indices = self.unsent_index..self.next_index();
+        let origin = self.choose_origin(now, indices.len() > 1);
+        let frame = self.encode_streamed_frame(indices.clone(), origin, output);
         let delay_ms = self
             .charge_airtime(now, &output[..frame.length])
             .max(REPEAT_DELAY_MS)
             + 4 * u32::from(frame.link_tag[0]);
-        self.stream.push(index, origin, now + u64::from(delay_ms));
-        self.unsent_index = index + 1;
+        self.unsent_index = indices.end;
+        self.stream.push(indices, origin, now + u64::from(delay_ms));
         Transmission {
             length: frame.length,
             is_retransmission: false,
-            streamed_index: Some(index),
+            streamed_index: Some(self.unsent_index - 1),
         }
     }
 
@@ -191,7 +229,8 @@ impl Sensor {
         if self.get_streamed_count() == 0 || !self.duty_cycle.has_spare_airtime(now) {
             return None;
         }
-        let frame = self.encode_streamed_frame(index, self.stream.get_origin(index)?, output);
+        let origin = self.stream.get_origin(index)?;
+        let frame = self.encode_streamed_frame(self.stream.get_frame_indices(), origin, output);
         self.charge_airtime(now, &output[..frame.length]);
         Some(Transmission {
             length: frame.length,
@@ -202,12 +241,13 @@ impl Sensor {
 
     fn encode_streamed_frame(
         &self,
-        index: u32,
+        indices: Range<u32>,
         origin: u8,
         output: &mut [u8; MAX_FRAME_BYTES],
     ) -> EncodedFrame {
         let link_key = self.get_link_key(origin);
-        let checked_indices = index.saturating_sub(GapCheck::MAX_BLOCKS.into())..index;
+        let checked_indices =
+            indices.start.saturating_sub(GapCheck::MAX_BLOCKS.into())..indices.start;
         let check = GapCheck::compute(&link_key, self.iter_block_digests(checked_indices));
         let header = FrameHeader {
             sensor: self.config.sensor,
@@ -217,7 +257,10 @@ impl Sensor {
             ..FrameHeader::default()
         };
         let mut writer = FrameWriter::new(output, header);
-        if let Some(entry) = self.iter_buffer().find(|entry| entry.index == index) {
+        for entry in self
+            .iter_buffer()
+            .filter(|entry| indices.contains(&entry.index))
+        {
             writer.push(entry.to_block(&mut [0; MAX_PAYLOAD_BYTES]));
         }
         writer.finish(&link_key)
@@ -230,14 +273,13 @@ impl Sensor {
         output: &mut [u8; MAX_FRAME_BYTES],
     ) -> Transmission {
         let first_index = selection.first_index;
-        // All sensors start, close or recover at once, which would be too much for one origin's uplink.
         let is_burst = self.is_closing
             || selection.max_block_count == 0
+            || ((self.is_ack_urgent || self.next_index() - self.unsent_index > 1)
+                && self.can_stream_bursts())
             || (first_index < self.unsent_index
                 && self.next_index() - first_index > MAX_REGULAR_BLOCKS);
-        let turn_count = u64::from(is_burst) * u64::from(self.config.sensor.number());
-        let time_ms = self.clock.get_estimate_ms(now) + turn_count * ORIGIN_TURN_MS;
-        let origin = self.link.choose_origin(time_ms, &self.config);
+        let origin = self.choose_origin(now, is_burst);
         // A frame that starts with an unsent block is unique without a counter.
         let is_retransmission = selection.max_block_count == 0 || first_index < self.unsent_index;
         let has_challenge = self.clock.needs_challenge(now);
@@ -337,7 +379,7 @@ impl Sensor {
             && !self.link.is_in_flight(entry.index)
     }
 
-    fn select_blocks(&self) -> Option<Selection> {
+    fn select_blocks(&self, now: u64) -> Option<Selection> {
         if !self.link.has_capacity() {
             return None;
         }
@@ -351,7 +393,7 @@ impl Sensor {
         // During an outage, blocks without a custody receipt go first, so that they get one.
         let first_entry = (pending_entries.clone())
             .find(|entry| !self.link.is_down() || !entry.has_flag(FLAG_IN_CUSTODY));
-        if let Some(entry) = first_entry.filter(|entry| !self.is_batching(entry.index)) {
+        if let Some(entry) = first_entry.filter(|entry| !self.is_batching(now, entry.index)) {
             // One block is enough to probe for a station.
             let is_probe = self.link.is_silent();
             let max_block_count = if is_probe {
@@ -373,9 +415,10 @@ impl Sensor {
     }
 
     /// Whether the blocks from `first_index` on wait for more blocks to share their frame.
-    fn is_batching(&self, first_index: u32) -> bool {
+    fn is_batching(&self, now: u64, first_index: u32) -> bool {
         first_index >= self.unsent_index
-            && self.next_index() - first_index < self.config.min_blocks_per_frame.into()
+            && (self.next_index() - first_index < self.config.min_blocks_per_frame.into()
+                || self.get_burst_frame_time().is_some_and(|time| now < time))
             && usize::from(self.buffer.used_bytes) < self.get_buffer_capacity() / 2
             && !(self.is_closing || self.is_tampered)
     }

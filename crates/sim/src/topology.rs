@@ -14,7 +14,7 @@ pub fn create_deployment_spec(scenario: &Scenario) -> Result<DeploymentSpec> {
     let convert_class = |class: &SensorClass| pastnet_deployment::SensorClass {
         count: class.count,
         sample_period_ms: class.sample_period.ms,
-        window_length: class.window_length,
+        window_length: class.get_window_length(),
         variable_count: class.channels,
         audible_station_count: class.audible_stations,
     };

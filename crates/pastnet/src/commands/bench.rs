@@ -1,5 +1,6 @@
 //! `pastnet bench`
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -68,6 +69,12 @@ pub struct Arguments {
     /// Readings in flight at saturation [default: 1000 per station]
     #[arg(long, value_name = "N", requires = "saturate")]
     max_unacked: Option<usize>,
+    /// Synchronize and close all sensors at once [default: 100 a second, within 10 s]
+    #[arg(long)]
+    start_at_once: bool,
+    /// Stations that hear each sensor [default: 3, or 1 with --saturate]
+    #[arg(long, value_name = "N")]
+    relays: Option<NonZeroUsize>,
     /// A setting of every station's tuning.toml, such as batch_window_ms=50; repeatable
     #[arg(long, value_name = "KEY=VALUE")]
     tuning: Vec<String>,
@@ -100,6 +107,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         poll_interval: Duration::from_millis(arguments.poll_interval),
         thread_count: arguments.threads,
         max_unacked_blocks: arguments.max_unacked,
+        starts_at_once: arguments.start_at_once,
+        relay_count: arguments.relays,
         tuning: arguments.tuning,
         directory: arguments.directory.unwrap_or_else(std::env::temp_dir),
         stop: Arc::default(),

@@ -68,6 +68,12 @@ pub struct RunArguments {
     /// Take readings as fast as they are acked, with at most N in flight, to measure capacity
     #[arg(long, value_name = "N")]
     saturate: Option<NonZeroUsize>,
+    /// Start all sensors at once, as after a regional power cut [default: 100 a second, within 10 s]
+    #[arg(long)]
+    start_at_once: bool,
+    /// Let at most N of its audible stations hear each sensor [default: all]
+    #[arg(long, value_name = "N")]
+    relays: Option<NonZeroUsize>,
     /// Print the totals as JSON
     #[arg(long)]
     json: bool,
@@ -101,6 +107,7 @@ impl RunArguments {
             thread_count,
             radio_loss: self.radio_loss,
             history: self.history,
+            starts_at_once: self.start_at_once,
             ..RunOptions::default()
         };
         let mut pace = Pace::Grid;
@@ -116,6 +123,7 @@ impl RunArguments {
                 .context("cannot handle signals")?;
         }
         let mut fleet = open_fleet()?;
+        fleet.limit_relays(self.relays.unwrap_or(NonZeroUsize::MAX));
         fleet.reconfigure(|_, config| {
             config.min_blocks_per_frame = self.blocks_per_frame;
             config.blocks_per_ack = self.blocks_per_ack.unwrap_or(config.blocks_per_ack);

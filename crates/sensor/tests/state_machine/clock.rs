@@ -3,7 +3,7 @@
 use pastnet_protocol::{Frame, KEY_PERIOD_MS, Quorum, STATED_TIME_UNIT_MS, get_clock_error_ms};
 use pastnet_sensor::{Error, ReplyOutcome, SensorConfig};
 
-use crate::harness::{Harness, START_MS, create_config, get_value};
+use crate::harness::{Harness, START_MS, create_config, create_harnesses, get_value};
 
 fn get_clock_offset_ms(harness: &Harness) -> i64 {
     harness.sensor.get_wall_ms(harness.get_now()).unwrap() as i64 - harness.wall_ms as i64
@@ -85,7 +85,9 @@ fn readings_are_clock_unknown_only_while_synchronization_fails() {
     let mut harness = Harness::new();
     harness.restart(3_600_000);
     harness.loss = 1.0;
-    harness.run_for(120_000);
+    harness.run_for(480_000);
+    assert!(harness.taken.is_empty());
+    harness.run_for(160_000);
     let unknown_count = harness.taken.len();
     assert!(unknown_count >= 8);
     harness.loss = 0.0;
@@ -98,6 +100,19 @@ fn readings_are_clock_unknown_only_while_synchronization_fails() {
         .map(|block| get_clock_error_ms(&block.payload).is_some())
         .collect();
     assert!(is_known.is_sorted() && !is_known[unknown_count - 1] && is_known[unknown_count + 3]);
+}
+
+#[test]
+fn a_sensor_that_can_reach_its_cell_waits_for_the_time() {
+    for mut harness in create_harnesses(2_000) {
+        harness.restart(3_600_000);
+        (harness.loss, harness.cell.dead_slots) = (0.4, 0b1100);
+        while harness.cell.blocks.is_empty() {
+            harness.run_for(10_000);
+        }
+        let mut blocks = harness.cell.blocks.values();
+        assert!(blocks.all(|block| get_clock_error_ms(&block.payload).is_some()));
+    }
 }
 
 #[test]

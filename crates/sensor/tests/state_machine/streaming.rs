@@ -1,12 +1,22 @@
 //! Frames without an ack, cumulative acks, gap reports and fragments.
 
-use pastnet_protocol::{Frame, Quorum, SlotSecret, encode_gap_report, seal_rekey, split_datagram};
+use pastnet_protocol::{
+    CellId, Frame, Quorum, SensorId, SlotSecret, encode_gap_report, seal_rekey, split_datagram,
+};
 use pastnet_sensor::{ReplyOutcome, SensorConfig};
 
-use crate::harness::{Harness, REKEY_SECRET, create_streaming_config};
+use crate::harness::{Harness, REKEY_SECRET, create_streaming_config, get_value};
 
+/// The first range of sensor 918 has the full length.
 fn create_harness() -> Harness {
-    Harness::with_config(create_streaming_config(), 31_000_000)
+    let sensor = SensorId::new(CellId(42), 918);
+    Harness::with_config(
+        SensorConfig {
+            sensor,
+            ..create_streaming_config()
+        },
+        31_000_000,
+    )
 }
 
 /// The uplinks, the downlinks and their bytes per reading.
@@ -63,6 +73,49 @@ fn losses_are_repaired_in_time_with_few_downlinks() {
 }
 
 #[test]
+fn sensors_that_start_together_ask_for_their_acks_at_different_times() {
+    let get_first_range = |number| {
+        let sensor = SensorId::new(CellId(42), number);
+        let mut harness = Harness::with_config(
+            SensorConfig {
+                sensor,
+                ..create_streaming_config()
+            },
+            0,
+        );
+        while harness.acked.is_empty() {
+            harness.run_for(1_000);
+        }
+        harness.acked.len()
+    };
+    assert!((0..27).map(get_first_range).eq((1..=27).rev()));
+}
+
+#[test]
+fn a_burst_is_streamed_in_frames_that_are_5_s_apart() {
+    for loss in [0.0, 0.1] {
+        let mut harness = create_harness();
+        harness.run_for(60_000);
+        harness.loss = loss;
+        let (packet_count, reply_count) = (harness.packets.len(), harness.reply_lengths.len());
+        for _ in 0..400 {
+            harness.take_reading(&[get_value(0)]).unwrap();
+            harness.run_for(2_500);
+        }
+        assert!(harness.reply_lengths.len() - reply_count < 40);
+        let packets = &harness.packets[packet_count + 1..];
+        assert!(loss > 0.0 || packets.is_sorted_by(|left, right| left.0 + 5_000 <= right.0));
+        harness.assert_all_verified();
+        assert!(
+            harness
+                .list_verification_delays()
+                .iter()
+                .all(|ms| *ms < 30_000)
+        );
+    }
+}
+
+#[test]
 fn repetition_ends_after_the_losses() {
     let mut harness = create_harness();
     harness.loss = 0.1;
@@ -108,7 +161,7 @@ fn forged_gap_reports_cost_at_most_one_retransmission_per_block() {
     (harness.loss, harness.is_sampling) = (1.0, false);
     let frame_count = harness.frames.len();
     for offset in (0..3).flat_map(|_| (0..40).rev()) {
-        let report = encode_gap_report(create_streaming_config().sensor, 30_999_990 + offset);
+        let report = encode_gap_report(harness.sensor.config().sensor, 30_999_990 + offset);
         harness.deliver_datagram(&report);
         harness.run_for(1);
     }

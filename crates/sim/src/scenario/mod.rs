@@ -97,6 +97,16 @@ pub struct SensorClass {
     pub blocks_per_ack: Option<u8>,
     /// The radio's largest packet.
     pub max_frame_bytes: Option<u16>,
+    /// Whether the sensors run the firmware of release 0.2.0, with that release's default window.
+    pub emulates_release_0_2: bool,
+}
+
+impl SensorClass {
+    /// Returns the window length to register, or `None` for the present default.
+    pub fn get_window_length(&self) -> Option<u8> {
+        let released_length = (40_000 / self.sample_period.ms.max(1) + 1).min(7) as u8;
+        (self.window_length).or(self.emulates_release_0_2.then_some(released_length))
+    }
 }
 
 impl Default for SensorClass {
@@ -112,6 +122,7 @@ impl Default for SensorClass {
             first_index: 0,
             blocks_per_ack: None,
             max_frame_bytes: None,
+            emulates_release_0_2: false,
         }
     }
 }

@@ -32,7 +32,7 @@ pub fn get_deployment(scenario: &Scenario) -> Result<Arc<SimulatedDeployment>> {
             class.count,
             class.sample_period,
             class.channels,
-            class.window_length,
+            class.get_window_length(),
             class.audible_stations,
         )
     });

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, StationId};
-use pastnet_sensor::{Error, MAX_STATE_BYTES, RequestTimer, Sensor, TakenReading};
+use pastnet_sensor::{Error, MAX_STATE_BYTES, RequestTimer, Sensor, SensorConfig, TakenReading};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -81,7 +81,11 @@ impl Device {
     pub fn power_on(&mut self, now_ms: u64, local_ms: u64) -> Result<()> {
         self.steps_until_power_loss = None;
         if self.sensor.is_none() && !self.is_destroyed {
-            let sensor = Box::new(self.read_flash()?);
+            let mut sensor = Box::new(self.read_flash()?);
+            sensor.reconfigure(SensorConfig {
+                emulates_release_0_2: self.plan.class.emulates_release_0_2,
+                ..*sensor.config()
+            })?;
             self.local_boot_ms = local_ms;
             (self.sensor, self.boot_ms, self.is_closed) = (Some(sensor), now_ms, false);
         }

@@ -68,6 +68,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             first_index,
             blocks_per_ack,
             max_frame_bytes,
+            emulates_release_0_2: seed % 5 == 4,
         };
     let scenario = Scenario {
         version: SCENARIO_VERSION,
