@@ -53,7 +53,7 @@ pub use reply::{
 pub use traffic::TrafficClass;
 pub use window::{
     MAX_WINDOW_LENGTH, MAX_WITNESS_LENGTH, MIN_WITNESS_LENGTH, WindowLayout,
-    get_default_window_length,
+    get_default_window_length, get_long_window_length,
 };
 pub use wire::CompactHeader;
 pub use witness::{WitnessCursor, compute_slot_tags};

@@ -12,8 +12,15 @@ pub const MAX_WITNESS_LENGTH: usize = 16;
 /// The largest `window_length` whose witnesses follow a reading within 20 s. Up to a period of 40 s it
 /// is at least 2, because the buffer would not hold a 20-minute jam otherwise.
 pub const fn get_default_window_length(sample_period_ms: u64) -> u8 {
-    match 20_000u64.checked_div(sample_period_ms) {
-        Some(0) if sample_period_ms <= 40_000 => 2,
+    match sample_period_ms {
+        ..=20_000 => get_long_window_length(2 * sample_period_ms),
+        _ => get_long_window_length(sample_period_ms),
+    }
+}
+
+/// The largest `window_length` whose witnesses follow a reading within 40 s, which saves airtime.
+pub const fn get_long_window_length(sample_period_ms: u64) -> u8 {
+    match 40_000u64.checked_div(sample_period_ms) {
         Some(period_count) if period_count < MAX_WINDOW_LENGTH as u64 => period_count as u8 + 1,
         _ => MAX_WINDOW_LENGTH as u8,
     }

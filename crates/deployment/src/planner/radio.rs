@@ -156,9 +156,10 @@ impl RadioPlan {
             let period_ms = sensor.sample_period_ms.max(min_period_ms);
             let mut config = SensorConfig::new(id, registry.parameters().quorum, period_ms);
             config.witness_length = registry.parameters().witness_length;
-            if period_ms == sensor.sample_period_ms {
-                config.window_length = sensor.window_length;
-            }
+            config.window_length = match period_ms == sensor.sample_period_ms {
+                true => sensor.window_length,
+                false => pastnet_protocol::get_long_window_length(period_ms),
+            };
             let period_s = period_ms as f64 / 1000.0;
             let ack_period_s =
                 period_s * f64::from(settings.configure_sensor(config).blocks_per_ack);

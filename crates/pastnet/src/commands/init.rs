@@ -88,7 +88,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .witness_retention
             .unwrap_or(defaults.witness_retention_ms),
     };
-    let inventory = arguments.inventory.load(None)?;
+    let mut inventory = arguments.inventory.load(None)?;
+    if arguments.spreading_factor.is_some() {
+        for sensor in &mut inventory.sensors {
+            let long_length = pastnet_protocol::get_long_window_length(sensor.sample_period_ms);
+            sensor.window_length.get_or_insert(long_length);
+        }
+    }
     let spec = DeploymentSpec {
         parameters,
         delivery_limit: Default::default(),

@@ -104,7 +104,7 @@ pub struct SensorClass {
 impl SensorClass {
     /// Returns the window length to register, or `None` for the present default.
     pub fn get_window_length(&self) -> Option<u8> {
-        let released_length = (40_000 / self.sample_period.ms.max(1) + 1).min(7) as u8;
+        let released_length = pastnet_protocol::get_long_window_length(self.sample_period.ms);
         (self.window_length).or(self.emulates_release_0_2.then_some(released_length))
     }
 }
