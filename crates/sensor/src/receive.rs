@@ -143,6 +143,7 @@ impl Sensor {
             },
         );
         self.buffer.release(regions.buffer, &layout, 0);
+        self.stream.has_acked_block |= attempt.block_count > 0;
 
         for origin in (attempt.indices()).filter_map(|index| self.stream.get_origin(index)) {
             self.link.router.record_success(origin);

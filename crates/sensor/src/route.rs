@@ -89,11 +89,6 @@ impl Router {
         self.backoff_s[usize::from(origin)] = 0;
     }
 
-    /// Whether exactly one ack has arrived since the restart.
-    pub fn has_one_ack(&self) -> bool {
-        self.recent_slots[1] == 0
-    }
-
     /// Records a valid ack from `origin` with the shares of `valid_slots`.
     pub fn record_ack(&mut self, origin: u8, valid_slots: u16, config: &SensorConfig) {
         self.record_success(origin);

@@ -27,6 +27,8 @@ pub(crate) struct Stream {
     frame_block_count: u8,
     /// The local time of the last reading off the grid, in seconds modulo 2^16.
     burst_reading_s: u16,
+    /// Whether any block has been acked since the restart.
+    pub has_acked_block: bool,
 }
 
 impl Stream {
@@ -37,6 +39,7 @@ impl Stream {
         loss_countdown: 0,
         frame_block_count: 0,
         burst_reading_s: u16::MAX / 2,
+        has_acked_block: false,
     };
 
     /// Records the frame of the blocks at `indices`, to be repeated at `repeat_at` while losses last.

@@ -175,7 +175,7 @@ impl Sensor {
     /// that start together would otherwise ask for all their acks together.
     fn get_blocks_per_ack(&self) -> u32 {
         let block_count = u32::from(self.config.blocks_per_ack);
-        let is_first = self.link.router.has_one_ack();
+        let is_first = !(self.stream.has_acked_block || self.config.emulates_release_0_2);
         block_count - u32::from(is_first) * (self.config.sensor.number() % block_count)
     }
 

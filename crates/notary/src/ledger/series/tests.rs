@@ -296,7 +296,7 @@ fn pruned_readings_still_exclude_forks_and_backdating() {
     let sealed = create_window(&(0..=9).map(get_sample).collect::<Vec<_>>(), 1);
     ledger.mark_sealed(&LeafRef::parse(&encode_leaf(&sealed, 5)).unwrap());
     ledger.prune_sealed();
-    assert_eq!(ledger.row_count(), 2);
+    assert_eq!(ledger.row_count(), 5);
     let fork = create_window(&[4, 5, 6].map(|index| (index, get_sample(index).1, 2)), 2);
     let backdated = create_window(&[13, 14, 15].map(|index| (index, get_sample(8).1, 1)), 2);
     deliver(&mut ledger, &fork, START_MS + 200_000);
@@ -422,7 +422,7 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
     ledger.prune_sealed();
     assert_eq!(
         (ledger.certified_count(), ledger.row_count()),
-        (0, 2 + fork.len())
+        (0, 5 + fork.len())
     );
 }
 
@@ -451,7 +451,7 @@ fn seals_applied_during_catch_up_leave_constant_state() {
             series.rows.len(),
             series.open_windows.len()
         ),
-        (1, 2, 1)
+        (1, 5, 2)
     );
 }
 
