@@ -1,69 +1,75 @@
 //! Whether quorums stand behind an answer, and as of when.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, IntoResponseParts, Response, ResponseParts};
 use pastnet_client::Page;
 use pastnet_client::rows::format_timestamp;
+use pastnet_protocol::CellId;
 
 /// The time as of which quorums attest that the answer misses no reading and no declaration.
 pub const AS_OF_HEADER: HeaderName = HeaderName::from_static("pastnet-as-of");
+/// `CELL=AS_OF` for each cell of the answer, in Unix milliseconds or as `pending`. It is compact
+/// because proxies limit the headers to a few KiB.
+pub const CELLS_HEADER: HeaderName = HeaderName::from_static("pastnet-cells");
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Attestation {
-    lacks_quorum: bool,
-    as_of_ms: Option<u64>,
-}
+/// The as-of time of each cell of an answer, or `None` if some part of it had no quorum.
+#[derive(Clone, Debug, Default)]
+pub struct Attestation(BTreeMap<CellId, Option<u64>>);
 
 impl Attestation {
     /// Adds a part of the answer with its as-of time, or with `None` if it has no quorum.
-    pub fn add_time(&mut self, as_of_ms: Option<u64>) {
-        self.merge(Self {
-            lacks_quorum: as_of_ms.is_none(),
-            as_of_ms,
-        });
+    pub fn add_time(&mut self, cell: CellId, as_of_ms: Option<u64>) {
+        let earliest_ms = self.0.entry(cell).or_insert(as_of_ms);
+        *earliest_ms = as_of_ms.min(*earliest_ms);
     }
 
     pub fn add_page(&mut self, page: &Page) {
-        self.add_time(page.has_quorum.then_some(page.as_of_ms));
+        self.add_time(page.cell, page.has_quorum.then_some(page.as_of_ms));
     }
 
-    pub fn merge(&mut self, other: Self) {
-        self.lacks_quorum |= other.lacks_quorum;
-        self.as_of_ms = self.as_of_ms.into_iter().chain(other.as_of_ms).min();
+    pub fn merge(&mut self, other: &Self) {
+        (other.list_times()).for_each(|(cell, as_of_ms)| self.add_time(cell, as_of_ms));
+    }
+
+    pub fn list_times(&self) -> impl Iterator<Item = (CellId, Option<u64>)> {
+        self.0.iter().map(|(cell, as_of_ms)| (*cell, *as_of_ms))
     }
 
     pub fn has_quorum(&self) -> bool {
-        !self.lacks_quorum
+        self.0.values().all(Option::is_some)
     }
 
-    /// Returns the earliest as-of time of the parts that have a quorum.
+    /// Returns the earliest as-of time of the cells that have a quorum.
     pub fn format_as_of(&self) -> Option<String> {
-        self.as_of_ms.map(format_timestamp)
+        (self.0.values().flatten().min().copied()).map(format_timestamp)
     }
 
     /// Returns `body` with status 200, or with 503 if it holds only pending results for some cell.
-    pub fn create_response(self, body: impl IntoResponse) -> Response {
-        let status = if self.lacks_quorum {
-            StatusCode::SERVICE_UNAVAILABLE
-        } else {
-            StatusCode::OK
+    pub fn create_response(&self, body: impl IntoResponse) -> Response {
+        let status = match self.has_quorum() {
+            true => StatusCode::OK,
+            false => StatusCode::SERVICE_UNAVAILABLE,
         };
         (status, self, body).into_response()
     }
 }
 
-impl IntoResponseParts for Attestation {
+impl IntoResponseParts for &Attestation {
     type Error = Infallible;
 
     fn into_response_parts(self, mut parts: ResponseParts) -> Result<ResponseParts, Infallible> {
-        let value = self
-            .format_as_of()
-            .and_then(|text| HeaderValue::try_from(text).ok());
-        parts
-            .headers_mut()
-            .extend(value.map(|value| (AS_OF_HEADER, value)));
+        let cells = Vec::from_iter(self.list_times().map(|(cell, as_of_ms)| match as_of_ms {
+            Some(as_of_ms) => format!("{}={as_of_ms}", cell.0),
+            None => format!("{}=pending", cell.0),
+        }));
+        let cells = (!cells.is_empty()).then(|| cells.join(","));
+        for (name, text) in [(AS_OF_HEADER, self.format_as_of()), (CELLS_HEADER, cells)] {
+            let value = text.and_then(|text| HeaderValue::try_from(text).ok());
+            parts.headers_mut().extend(value.map(|value| (name, value)));
+        }
         Ok(parts)
     }
 }

@@ -18,6 +18,9 @@ pub struct Config {
     /// Replaces the address in `deployment.toml`. It is not a setting of the file.
     #[serde(skip)]
     pub listen: Option<SocketAddr>,
+    /// The numbers of the cells to follow, serve and archive. The default is all.
+    #[serde(default)]
+    pub cells: Vec<u16>,
     /// A PEM certificate chain.
     pub tls_certificate: Option<PathBuf>,
     /// The PEM private key of `tls_certificate`.

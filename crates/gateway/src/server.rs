@@ -35,7 +35,7 @@ use utoipa_axum::routes;
 use crate::access::{AccessPolicy, read_secret_file};
 use crate::api::documentation::{Document, complete_document};
 use crate::archiver::Archiver;
-use crate::attestation::AS_OF_HEADER;
+use crate::attestation::{AS_OF_HEADER, CELLS_HEADER};
 use crate::error::ApiError;
 use crate::replica::Replica;
 use crate::state::Gateway;
@@ -78,15 +78,11 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         deployment.get_directory(),
     );
     let client = Client::open(deployment)?;
-    // An additional gateway on this machine has a replica of its own.
-    let replica_name = (config.listen).map_or("replica".to_owned(), |address| {
-        format!("replica-{}", address.port())
-    });
     let replica = Arc::new(Replica::open(
         client.clone(),
         archive.clone(),
         &deployment.get_gateway_directory(),
-        &replica_name,
+        config,
     )?);
     let gateway = Arc::new(Gateway::new(
         client,
@@ -172,6 +168,7 @@ fn create_cors_layer(origins: &[String]) -> CorsLayer {
         .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE])
         .expose_headers([
             AS_OF_HEADER,
+            CELLS_HEADER,
             OMITTED_ROWS_HEADER,
             header::LINK,
             header::CONTENT_DISPOSITION,

@@ -105,13 +105,13 @@ impl Gateway {
         catalog.clone()
     }
 
-    /// Returns the catalog after a fresh proof of every cell, or its failure.
+    /// Returns the catalog after a fresh proof of every served cell, or its failure.
     pub async fn refresh_catalog(&self) -> ApiResult<(Arc<Catalog>, Attestation)> {
         loop {
-            let cells = self.client.get_registry().list_cells();
+            let cells = self.replica.list_cell_ids();
             let attestation = self.replica.attest_cells(cells.iter().copied()).await?;
             let catalog = self.get_catalog();
-            if catalog.registry.list_cells() == cells {
+            if self.replica.list_cell_ids() == cells {
                 return Ok((catalog, attestation));
             }
         }

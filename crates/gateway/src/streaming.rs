@@ -43,8 +43,8 @@ impl BodyWriter {
 
     /// Adds to what the status and the as-of header state. Once a status of 200 has been sent, a
     /// missing quorum aborts the response.
-    pub fn report_attestation(&self, attestation: Attestation) -> io::Result<()> {
-        self.send_message(Message::Attestation(attestation))
+    pub fn report_attestation(&self, attestation: &Attestation) -> io::Result<()> {
+        self.send_message(Message::Attestation(attestation.clone()))
     }
 
     /// Runs `future` on the producer's thread, unless the client goes first.
@@ -95,7 +95,7 @@ pub async fn stream_body(
             .ok_or_else(|| ApiError::internal("the response producer stopped"))?
         {
             Message::Chunk(chunk) => prefix.extend_from_slice(&chunk),
-            Message::Attestation(part) => attestation.merge(part),
+            Message::Attestation(part) => attestation.merge(&part),
             Message::End(result) => {
                 return result.map(|fields| attestation.create_response((fields, prefix)));
             }
@@ -109,13 +109,14 @@ pub async fn stream_body(
             message,
         ));
     }
+    let has_quorum = attestation.has_quorum();
     let remainder = stream::try_unfold(Some(receiver), move |receiver| async move {
         let Some(mut receiver) = receiver else {
             return Ok(None);
         };
         let cause = match receiver.recv().await {
             Some(Message::Chunk(chunk)) => return Ok(Some((Frame::data(chunk), Some(receiver)))),
-            Some(Message::Attestation(part)) if part.has_quorum() || !attestation.has_quorum() => {
+            Some(Message::Attestation(part)) if part.has_quorum() || !has_quorum => {
                 return Ok(Some((Frame::data(Bytes::new()), Some(receiver))));
             }
             Some(Message::End(Ok(fields))) => return Ok(Some((Frame::trailers(fields), None))),
@@ -167,8 +168,8 @@ mod tests {
         let (version, large) = (Version::HTTP_11, 3 * BUFFERED_BYTES);
         let lose_quorum = |writer: BodyWriter| {
             let mut attestation = Attestation::default();
-            attestation.add_time(None);
-            Ok(writer.report_attestation(attestation)?)
+            attestation.add_time(pastnet_protocol::CellId(0), None);
+            Ok(writer.report_attestation(&attestation)?)
         };
         let fail = |_| Err(ApiError::internal("failure"));
         assert_eq!(run_producer(version, 10, |_| Ok(())).await, (200, Some(10)));

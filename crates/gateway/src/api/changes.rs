@@ -138,8 +138,7 @@ impl Feed {
         position: Option<CellPosition>,
         reading_count: usize,
     ) -> ApiResult<Option<CellChanges>> {
-        let cell =
-            (self.gateway.replica.get_cell(sensors[0].cell())).map_err(ApiError::internal)?;
+        let cell = self.gateway.replica.get_cell(sensors[0].cell())?;
         let mut attestation = Attestation::default();
         cell.take_snapshot(&mut attestation).await;
         if !attestation.has_quorum() {
@@ -250,7 +249,7 @@ impl Feed {
             position.batch = (sent_count >= reading_count).then_some(batch);
         }
         if changes.is_some() && logged_as_of_ms.is_some() {
-            attestation.add_time(logged_as_of_ms);
+            attestation.add_time(cell.id, logged_as_of_ms);
         }
         // The earlier responses of a resumed batch lack what has changed since.
         let is_behind = is_resumed
@@ -336,7 +335,7 @@ pub async fn get_changes(
             continue;
         };
         cursor.cells.insert(cell, changes.position);
-        attestation.merge(changes.attestation);
+        attestation.merge(&changes.attestation);
         (has_more, omitted_row_count) = (
             has_more || changes.has_more,
             omitted_row_count + changes.omitted_row_count,

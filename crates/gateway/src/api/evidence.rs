@@ -98,7 +98,7 @@ pub async fn get_evidence(
     let (mut items, mut attestation) = (Vec::new(), Attestation::default());
     while let Some(result) = pages.next().await {
         if let Err(ClientError::NoQuorum { .. }) = result {
-            attestation.add_time(None);
+            attestation.add_time(sensor.cell(), None);
             break;
         }
         let page = result?;

@@ -12,7 +12,7 @@ use super::documentation::RowFiles;
 use super::readings::{FormatParameter, RowOptions, finish_rows, get_content_type};
 use super::selection::{Selection, SensorFilter};
 use crate::attestation::Attestation;
-use crate::error::{ApiError, ApiResult};
+use crate::error::ApiResult;
 use crate::parameters::{Parameters, VerdictSet};
 use crate::replica::{Detail, has_verified_row};
 use crate::scan::LimitedScan;
@@ -67,12 +67,12 @@ pub async fn get_latest(
         );
         let registry = gateway.client.get_registry();
         for (readings, cell_attestation, _) in cells {
-            attestation.merge(cell_attestation);
+            attestation.merge(&cell_attestation);
             for (sensor, reading) in readings {
                 writer.write_readings(&registry, sensor, reading.as_slice())?;
             }
         }
-        let (fields, body) = finish_rows(&gateway, writer, attestation)?;
+        let (fields, body) = finish_rows(&gateway, writer, &attestation)?;
         Ok(attestation.create_response((get_content_type(options.format), fields, body)))
     })
 }
@@ -84,10 +84,7 @@ async fn find_latest_readings(
     sensors: &[SensorId],
 ) -> ApiResult<(LatestReadings, Attestation, bool)> {
     let (cell, mut attestation) = (
-        gateway
-            .replica
-            .get_cell(sensors[0].cell())
-            .map_err(ApiError::internal)?,
+        gateway.replica.get_cell(sensors[0].cell())?,
         Attestation::default(),
     );
     let snapshot = &cell.take_snapshot(&mut attestation).await;
@@ -142,7 +139,7 @@ async fn find_latest_readings(
     .await?;
     let has_searched = !found.is_empty();
     for (sensor, reading, search_attestation) in found {
-        attestation.merge(search_attestation);
+        attestation.merge(&search_attestation);
         readings.push((sensor, reading));
     }
     readings.sort_by_key(|(sensor, _)| *sensor);

@@ -97,7 +97,7 @@ impl RowOptions {
 pub fn finish_rows<W: Write + Send>(
     gateway: &Gateway,
     mut writer: RowWriter<W>,
-    attestation: Attestation,
+    attestation: &Attestation,
 ) -> ApiResult<(HeaderMap, W)> {
     if let Some(as_of) = attestation
         .format_as_of()
@@ -244,19 +244,19 @@ async fn stream_rows(
     request: &Parts,
 ) -> ApiResult {
     stream_body(request, move |body| {
-        let (_permit, mut attestation) = (permit, selection.attestation);
+        let (_permit, mut attestation) = (permit, selection.attestation.clone());
         let ranges = (selection.sensors.iter()).flat_map(|sensor| selection.list_ranges(*sensor));
         let mut pages = gateway.replica.read_ranges(ranges, options.get_detail());
         let mut writer = options.create_writer(&selection, BufWriter::new(body.clone()))?;
         while let Some(mut page) = body.wait_for(pages.read_page(&mut attestation))?? {
-            body.report_attestation(attestation)?;
+            body.report_attestation(&attestation)?;
             for series in &mut page.series {
                 (series.readings).retain(|reading| options.verdicts.contains(reading.verdict));
             }
             page.write_rows(&mut writer)?;
         }
-        body.report_attestation(attestation)?;
-        let (fields, mut output) = finish_rows(&gateway, writer, attestation)?;
+        body.report_attestation(&attestation)?;
+        let (fields, mut output) = finish_rows(&gateway, writer, &attestation)?;
         Ok(output.flush().map(|()| fields)?)
     })
     .await
@@ -272,7 +272,7 @@ async fn read_limited_rows(
 ) -> ApiResult {
     let (mut writer, mut attestation) = (
         options.create_writer(selection, Vec::new())?,
-        selection.attestation,
+        selection.attestation.clone(),
     );
     let (mut has_more, mut remaining_count, mut last_position) = (false, limit, None);
     let ranges = Vec::from_iter(
@@ -315,7 +315,7 @@ async fn read_limited_rows(
             break;
         }
     }
-    let (mut fields, body) = finish_rows(gateway, writer, attestation)?;
+    let (mut fields, body) = finish_rows(gateway, writer, &attestation)?;
     if let Some(position) = last_position.filter(|_| has_more && attestation.has_quorum()) {
         let query = parameters.encode_with("cursor", &encode_cursor(&position));
         let link = format!("</api/v1/readings?{query}>; rel=\"next\"");

@@ -206,13 +206,13 @@ impl SensorFilter {
                 .map(|_| [pastnet_protocol::CellId(cell)].into())?,
             None => {
                 let (_, attestation) = gateway.refresh_catalog().await?;
-                return find_sensors()
-                    .await
-                    .map(|(catalog, sensors)| (catalog, sensors, attestation));
+                let (catalog, mut sensors) = find_sensors().await?;
+                sensors.retain(|sensor| gateway.replica.is_served(sensor.cell()));
+                return Ok((catalog, sensors, attestation));
             }
         };
         let mut attestation = gateway.replica.attest_cells(cells).await?;
-        attestation.merge(attest_sites(gateway, &self.site).await?);
+        attestation.merge(&attest_sites(gateway, &self.site).await?);
         let (catalog, sensors) = find_sensors().await?;
         Ok((catalog, sensors, attestation))
     }
@@ -230,7 +230,7 @@ pub async fn attest_sites(gateway: &Gateway, sites: &[impl AsRef<str>]) -> ApiRe
         if cells.is_empty() {
             return Ok(attestation);
         }
-        attestation.merge(gateway.replica.attest_cells(cells).await?);
+        attestation.merge(&gateway.replica.attest_cells(cells).await?);
     }
 }
 

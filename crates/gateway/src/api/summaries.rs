@@ -131,8 +131,7 @@ impl Summarizer {
         mut self,
         sensors: Vec<SensorId>,
     ) -> ApiResult<(BTreeMap<SensorId, TimedStatistics>, Attestation)> {
-        let cell =
-            (self.gateway.replica.get_cell(sensors[0].cell())).map_err(ApiError::internal)?;
+        let cell = self.gateway.replica.get_cell(sensors[0].cell())?;
         let (mut attestation, range_ms) = (Attestation::default(), self.selection.range_ms.clone());
         let snapshot = cell.take_snapshot(&mut attestation).await;
         let (mut parts, mut ranges) = (BTreeMap::<SensorId, TimedStatistics>::new(), Vec::new());
@@ -257,7 +256,7 @@ impl Summarizer {
         let mut parts = BTreeMap::new();
         for result in tasks.join_all().await {
             let (mut cell_parts, cell_attestation) = result?;
-            attestation.merge(cell_attestation);
+            attestation.merge(&cell_attestation);
             parts.append(&mut cell_parts);
         }
         Ok(parts)
@@ -428,7 +427,7 @@ pub async fn get_summaries(
     let response = stream_body(&request, move |body| {
         let (_permit, mut attestation, mut output) = (
             permit,
-            selection.attestation,
+            selection.attestation.clone(),
             BufWriter::with_capacity(1 << 16, body.clone()),
         );
         let groups = group_sensors(&selection, grouping);
@@ -443,10 +442,10 @@ pub async fn get_summaries(
         if format == Format::Csv {
             writeln!(output, "{}", COLUMN_NAMES.join(","))?;
         }
-        body.report_attestation(attestation)?;
+        body.report_attestation(&attestation)?;
         for groups in groups.chunks(summarizer.get_batch_size()) {
             let parts = body.wait_for(summarizer.summarize_batch(groups, &mut attestation))??;
-            body.report_attestation(attestation)?;
+            body.report_attestation(&attestation)?;
             for group in groups {
                 summarizer.write_group(&mut output, format, group, &parts)?;
             }

@@ -18,6 +18,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pastnet_archive::Archive;
 use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_evidence::Scope;
 use pastnet_health::ArchiveProgress;
 use pastnet_protocol::CellId;
 use tokio::time::sleep;
@@ -116,7 +117,14 @@ impl Archiver {
 
     /// Returns whether every step succeeded.
     async fn run_pass(&self, cells: &mut BTreeMap<CellId, CellProgress>) -> bool {
-        let has_quorum = self.gateway.client.refresh_all_scopes().await.is_ok();
+        let cell_scopes = self
+            .gateway
+            .replica
+            .list_cell_ids()
+            .into_iter()
+            .map(Scope::Cell);
+        let scopes = Vec::from_iter(cell_scopes.chain([Scope::Global]));
+        let has_quorum = self.gateway.client.refresh_registry(&scopes).await.is_ok();
         let catalog = self.gateway.get_catalog();
         let save_registry = async {
             self.save_registry().await?;
@@ -133,9 +141,10 @@ impl Archiver {
             .seal_interval_ms
             .saturating_mul(RECENT_SEAL_INTERVALS);
         let now_ms = get_wall_time_ms();
-        let jobs: Vec<_> = catalog
-            .registry
-            .list_cells()
+        let jobs: Vec<_> = self
+            .gateway
+            .replica
+            .list_cell_ids()
             .into_iter()
             .map(|cell| (cell, *cells.entry(cell).or_default()))
             .collect();

@@ -24,7 +24,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use axum::http::StatusCode;
 use futures::future::join_all;
 use pastnet_archive::Archive;
 use pastnet_client::Client;
@@ -37,6 +38,7 @@ pub use self::cell::Cell;
 pub use self::history::{HOUR_MS, ROLLUP_LENGTHS_MS};
 pub use self::read::Detail;
 pub use self::series::has_verified_row;
+use crate::Config;
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
 
@@ -72,6 +74,8 @@ pub struct Replica {
     client: Client,
     directory: PathBuf,
     key: Seed,
+    /// Empty if every cell is served.
+    served_cells: Vec<CellId>,
     cells: Mutex<BTreeMap<CellId, Arc<Cell>>>,
     archive: Option<Archive>,
     backfills: Arc<Semaphore>,
@@ -96,13 +100,22 @@ fn load_key(path: &Path) -> Result<Seed> {
 }
 
 impl Replica {
-    /// Opens the directory `name` in `gateway_directory`, and starts to follow the known cells.
+    /// Opens the replica in `gateway_directory`, and starts to follow the known cells.
     pub fn open(
         client: Client,
         archive: Option<Archive>,
         gateway_directory: &Path,
-        name: &str,
+        config: &Config,
     ) -> Result<Self> {
+        let served_cells = Vec::from_iter(config.cells.iter().copied().map(CellId));
+        let known_cells = client.get_registry().list_cells();
+        if let Some(cell) = served_cells.iter().find(|cell| !known_cells.contains(cell)) {
+            bail!("cells has {}, which is not a cell of the registry", cell.0);
+        }
+        // An additional gateway on this machine has a replica of its own.
+        let name = (config.listen).map_or("replica".to_owned(), |address| {
+            format!("replica-{}", address.port())
+        });
         let directory = gateway_directory.join(name);
         std::fs::create_dir_all(&directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -110,16 +123,39 @@ impl Replica {
             client,
             directory,
             key: load_key(&gateway_directory.join(KEY_FILE_NAME))?,
+            served_cells,
             cells: Mutex::default(),
             archive,
             stale_reads: Arc::new(Semaphore::new(MAX_BACKFILLS)),
             backfills: Arc::new(Semaphore::new(MAX_BACKFILLS)),
         };
-        replica.list_cells().map(|_| replica)
+        (replica.list_cells()).map_err(|error| anyhow::anyhow!(error.message))?;
+        Ok(replica)
+    }
+
+    pub fn is_served(&self, id: CellId) -> bool {
+        self.served_cells.is_empty() || self.served_cells.contains(&id)
+    }
+
+    /// Returns the served cells of the registry, ascending.
+    pub fn list_cell_ids(&self) -> Vec<CellId> {
+        let ids = self.client.get_registry().list_cells().into_iter();
+        ids.filter(|id| self.is_served(*id)).collect()
     }
 
     /// Returns the cell `id`, which is in the registry, and starts to follow it if it is new.
-    pub fn get_cell(&self, id: CellId) -> Result<Arc<Cell>> {
+    pub fn get_cell(&self, id: CellId) -> ApiResult<Arc<Cell>> {
+        if !self.is_served(id) {
+            let message = format!(
+                "the selection needs cell {}, which this gateway does not serve",
+                id.0
+            );
+            return Err(ApiError::new(
+                StatusCode::MISDIRECTED_REQUEST,
+                "cell_not_served",
+                message,
+            ));
+        }
         let mut cells = lock_mutex(&self.cells);
         if let Some(cell) = cells.get(&id) {
             return Ok(cell.clone());
@@ -130,7 +166,8 @@ impl Replica {
         let database = database::Database::open(
             self.directory.join(format!("cell-{}.sqlite", id.0)),
             &secret,
-        )?;
+        )
+        .map_err(ApiError::internal)?;
         let cell = Arc::new(Cell::new(id, self.client.clone(), database));
         tokio::spawn(follower::follow_cell(cell.clone()));
         tokio::spawn(repair::repair_recent_spans(cell.clone()));
@@ -146,9 +183,9 @@ impl Replica {
         Ok(cells.entry(id).or_insert(cell).clone())
     }
 
-    /// Returns every cell of the registry.
-    pub fn list_cells(&self) -> Result<Vec<Arc<Cell>>> {
-        let ids = self.client.get_registry().list_cells();
+    /// Returns every served cell.
+    pub fn list_cells(&self) -> ApiResult<Vec<Arc<Cell>>> {
+        let ids = self.list_cell_ids();
         ids.into_iter().map(|id| self.get_cell(id)).collect()
     }
 
@@ -157,7 +194,7 @@ impl Replica {
         loop {
             tokio::time::sleep(CELL_CHECK_INTERVAL).await;
             if let Err(error) = self.list_cells() {
-                tracing::warn!("{error:#}");
+                tracing::warn!("{}", error.message);
             }
         }
     }
@@ -170,11 +207,11 @@ impl Replica {
         let cells: Vec<_> = ids
             .into_iter()
             .map(|id| self.get_cell(id))
-            .collect::<Result<_>>()
-            .map_err(ApiError::internal)?;
+            .collect::<ApiResult<_>>()?;
         let mut attestation = Attestation::default();
-        for proof in join_all(cells.iter().map(|cell| cell.request_proof())).await {
-            attestation.add_time(proof.map(|proof| proof.as_of_ms));
+        let proofs = join_all(cells.iter().map(|cell| cell.request_proof())).await;
+        for (cell, proof) in cells.iter().zip(proofs) {
+            attestation.add_time(cell.id, proof.map(|proof| proof.as_of_ms));
         }
         Ok(attestation)
     }

@@ -18,7 +18,7 @@ use super::history::{Coverage, History};
 use super::series::{OpenSpan, Series};
 use super::{Cell, Proof, Replica};
 use crate::attestation::Attestation;
-use crate::error::{ApiError, ApiResult};
+use crate::error::ApiResult;
 use crate::statistics::Statistics;
 
 const DEFAULT_PAGE_READINGS: usize = 50_000;
@@ -117,7 +117,9 @@ impl PageReader {
                         attestation.add_page(&page);
                         return Ok(Some(page));
                     }
-                    Some(Err(ClientError::NoQuorum { .. })) => attestation.add_time(None),
+                    Some(Err(ClientError::NoQuorum { cell, .. })) => {
+                        attestation.add_time(cell, None)
+                    }
                     Some(Err(error)) => return Err(error.into()),
                     None => self.remote = None,
                 }
@@ -126,10 +128,7 @@ impl PageReader {
             let Some(first) = self.ranges.front() else {
                 return Ok(None);
             };
-            let cell = self
-                .replica
-                .get_cell(first.sensor.cell())
-                .map_err(ApiError::internal)?;
+            let cell = self.replica.get_cell(first.sensor.cell())?;
             let proof = if self.failed_cell == Some(cell.id) {
                 None
             } else {
@@ -414,7 +413,7 @@ impl Cell {
     /// Waits for a proof, adds it to `attestation`, and returns the cell as it then is.
     pub async fn take_snapshot(&self, attestation: &mut Attestation) -> Snapshot<'_> {
         let proof = self.wait_for_proof().await;
-        attestation.add_time(proof.map(|proof| proof.as_of_ms));
+        attestation.add_time(self.id, proof.map(|proof| proof.as_of_ms));
         Snapshot::new(self, proof.is_some())
     }
 }

@@ -12,7 +12,7 @@ use crate::arguments::DeploymentArgument;
 const EXAMPLES: &str = "\
 Examples:
   pastnet gateway
-  pastnet gateway --listen 127.0.0.1:8080
+  pastnet gateway --listen 127.0.0.1:8080 --cells 0,1,2
 
 TLS, access tokens, the archive and timestamp authorities are set in gateway/gateway.toml in the
 deployment directory. See docs/api.md and docs/archive.md.";
@@ -26,12 +26,16 @@ pub struct Arguments {
     /// Run an additional gateway on this address. Any but loopback requires TLS and tokens
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Serve only these cells, instead of those of `cells` in gateway.toml or all
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
+    cells: Option<Vec<u16>>,
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let deployment = Deployment::open(&arguments.deployment.directory)?;
     let mut config = Config::load(&deployment.get_gateway_directory())?;
     config.listen = arguments.listen.or(config.listen);
+    config.cells = arguments.cells.unwrap_or(config.cells);
     // `up`, `down` and `status` manage only the gateway that holds the lock.
     let _lock = arguments
         .listen

@@ -319,4 +319,26 @@ fn a_cell_without_a_quorum_does_not_hide_another_cells_declarations() {
             "{query}"
         );
     }
+    let headers = send_request(&cluster, "/api/v1/latest").headers;
+    assert!(
+        headers.contains(&format!("{}=pending", cut_off["cell"]).replace('"', "")),
+        "{headers}"
+    );
+
+    // A gateway of the other cell alone is not affected, and refuses what it cannot answer.
+    stop_gateway(&cluster, common::Signal::TERM);
+    let settings = format!("cells = [{}]", reachable["cell"]).replace('"', "");
+    std::fs::write(
+        cluster.get_path("deployment/gateway/gateway.toml"),
+        settings,
+    )
+    .unwrap();
+    let _gateway = cluster.spawn_command(&["gateway"]);
+    let address = cluster.open_deployment().get_gateway_address();
+    wait_until("the gateway serves its cell", || {
+        TcpStream::connect(address).is_ok()
+            && send_request(&cluster, "/api/v1/readings?variable=value").status == 200
+    });
+    let response = send_request(&cluster, "/api/v1/readings?site=site-0");
+    assert_eq!(response.status, 421, "{}", response.body);
 }

@@ -67,6 +67,14 @@ fn start_cluster_with(sensors: &str) -> Cluster {
     cluster
 }
 
+fn stop_gateway(cluster: &Cluster, signal: common::Signal) {
+    let gateway = pastnet_station::process::Service::for_gateway(&cluster.open_deployment());
+    gateway.send_signal(signal).unwrap();
+    wait_until("the gateway has stopped", || {
+        gateway.find_pid().unwrap().is_none()
+    });
+}
+
 fn wait_until_verified(cluster: &Cluster) {
     wait_until("every reading is verified", || {
         let (rows, is_complete) = cluster.query_rows(&["--all"]);

@@ -157,14 +157,6 @@ fn list_replica_files(cluster: &Cluster) -> Vec<PathBuf> {
     entries.map(|entry| entry.unwrap().path()).collect()
 }
 
-fn stop_gateway(cluster: &Cluster, signal: Signal) {
-    let gateway = pastnet_station::process::Service::for_gateway(&cluster.open_deployment());
-    gateway.send_signal(signal).unwrap();
-    wait_until("the gateway has stopped", || {
-        gateway.find_pid().unwrap().is_none()
-    });
-}
-
 /// Declares `subject` as of a few seconds ago, and returns the declaration's id.
 fn declare_subject(cluster: &Cluster, subject: [&str; 2], age_ms: u64) -> String {
     let time = pastnet_client::rows::format_timestamp(
