@@ -20,4 +20,4 @@ pub use replacement::{NewStation, OperatorEnvironment, Procedure, ReplacementOpt
 pub use restore::RestoreReport;
 pub use session::Session;
 pub use time_confirmation::ConfirmationReport;
-pub use update::{Difference, Update};
+pub use update::{Correction, Difference, Update};

@@ -1,6 +1,6 @@
 //! Compares an edited table with the registry, and signs the differences.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{Result, ensure};
@@ -14,6 +14,14 @@ use pastnet_protocol::{SensorId, StationId};
 use crate::addition::require_distinct_addresses;
 use crate::{Addition, Session};
 
+/// Which past readings an update describes.
+#[derive(Clone, Copy)]
+pub struct Correction {
+    pub from_ms: u64,
+    /// If false, a field is corrected only where it has had its present value without interruption.
+    pub overwrites_amendments: bool,
+}
+
 /// One changed field, for the preview.
 pub struct Difference {
     /// Such as `sensor "a"`.
@@ -23,6 +31,8 @@ pub struct Difference {
     new_value: String,
     /// False for an attribute, which a table can gain without contradicting a definition.
     pub is_contradiction: bool,
+    /// The time of the earlier amendment at which a correction starts, instead of its own.
+    pub amended_at_ms: Option<u64>,
 }
 
 impl fmt::Display for Difference {
@@ -48,14 +58,24 @@ pub struct Update {
     pub differences: Vec<Difference>,
     /// The number of rows that name an existing station or sensor.
     pub existing_count: usize,
-    corrected_from_ms: Option<u64>,
-    amendments: Vec<SensorAmendment>,
+    /// The number of fields that are as in the table at present, but not throughout the correction.
+    pub kept_count: usize,
+    correction: Option<Correction>,
+    /// By `corrected_from_ms` and sensor.
+    amendments: BTreeMap<Option<u64>, BTreeMap<SensorId, Vec<FieldValue>>>,
     audible_stations: Vec<(SensorId, Vec<StationId>)>,
     address_changes: Vec<AddressChange>,
     stations: Vec<Station>,
 }
 
 impl Update {
+    /// Iterates over the sensors whose past is corrected, each with the first timestamp and the new values.
+    pub fn list_corrections(&self) -> impl Iterator<Item = (SensorId, u64, &[FieldValue])> {
+        self.amendments.iter().flat_map(|(from_ms, sensors)| {
+            (sensors.iter()).filter_map(|(id, values)| Some((*id, (*from_ms)?, values.as_slice())))
+        })
+    }
+
     fn add_difference(
         &mut self,
         subject: &str,
@@ -71,6 +91,7 @@ impl Update {
                 old_value,
                 new_value,
                 is_contradiction: !field.starts_with("attribute "),
+                amended_at_ms: None,
             });
         }
         is_different
@@ -84,38 +105,48 @@ impl Update {
         columns: &TableColumns,
     ) -> Result<(), String> {
         let subject = format!("sensor {:?}", spec.name);
-        let from_ms = self.corrected_from_ms.unwrap_or(u64::MAX);
-        let later_versions = registry
-            .list_sensor_versions(id)
-            .filter(|(start_ms, _)| *start_ms > from_ms);
-        let versions: Vec<&Sensor> = (registry.get_sensor_at(id, from_ms).into_iter())
-            .chain(later_versions.map(|(_, sensor)| sensor))
-            .collect();
-        if let Some(field) = find_fixed_difference(versions[versions.len() - 1], spec, columns) {
+        let from_ms = self
+            .correction
+            .map_or(u64::MAX, |correction| correction.from_ms);
+        let mut versions = Vec::from_iter(registry.list_sensor_versions(id));
+        versions.drain(..versions.partition_point(|(start_ms, _)| *start_ms <= from_ms) - 1);
+        if let Some(field) = find_fixed_difference(versions[versions.len() - 1].1, spec, columns) {
             return Err(format!(
                 "{subject}: its {field} cannot be amended; retire it and add a sensor under a new id"
             ));
         }
-        let mut changes = list_field_values(spec, columns);
-        changes.retain(|value| {
-            versions.iter().any(|sensor| {
+        let overwrites_amendments = self
+            .correction
+            .is_some_and(|correction| correction.overwrites_amendments);
+        for value in list_field_values(spec, columns) {
+            let new_value = value.format_value();
+            // The field's values since `from_ms`, each with its first timestamp.
+            let mut history = Vec::from_iter(versions.iter().map(|(start_ms, sensor)| {
                 let old_value = Sensor::clone(sensor).replace_field(value.clone());
-                let old_value = old_value
-                    .map(|value| value.format_value())
-                    .unwrap_or_default();
-                self.add_difference(
-                    &subject,
-                    &value.format_field(),
-                    old_value,
-                    value.format_value(),
+                (
+                    *start_ms,
+                    old_value
+                        .map(|value| value.format_value())
+                        .unwrap_or_default(),
                 )
-            })
-        });
-        if !changes.is_empty() {
-            self.amendments.push(SensorAmendment {
-                sensor: id,
-                changes,
+            }));
+            history.dedup_by(|later, earlier| later.1 == earlier.1);
+            let amended_at_ms =
+                (history.len() > 1 && !overwrites_amendments).then(|| history[history.len() - 1].0);
+            let mut old_values = (history.into_iter()).filter(|(start_ms, old_value)| {
+                amended_at_ms <= Some(*start_ms) && *old_value != new_value
             });
+            let Some((_, old_value)) = old_values.next() else {
+                self.kept_count += usize::from(amended_at_ms.is_some());
+                continue;
+            };
+            self.add_difference(&subject, &value.format_field(), old_value, new_value);
+            if let Some(difference) = self.differences.last_mut() {
+                difference.amended_at_ms = amended_at_ms;
+            }
+            let corrected_from_ms = self.correction.map(|_| amended_at_ms.unwrap_or(from_ms));
+            let sensors = self.amendments.entry(corrected_from_ms).or_default();
+            sensors.entry(id).or_default().push(value);
         }
         Ok(())
     }
@@ -293,17 +324,17 @@ fn list_field_values(spec: &SensorSpec, columns: &TableColumns) -> Vec<FieldValu
 
 impl Session {
     /// Removes from `addition` the rows that the registry already has, and returns what they would
-    /// change from `corrected_from_ms` on, or else from now on. Fails if one cannot be amended.
+    /// change in `correction`, or else from now on. Fails if one cannot be amended.
     pub fn extract_update(
         &self,
         addition: &mut Addition,
-        corrected_from_ms: Option<u64>,
+        correction: Option<Correction>,
     ) -> Result<Update> {
         let (registry, coverage) = (self.get_registry(), self.deployment.load_coverage()?);
         let inventory = &mut addition.inventory;
         let row_count = inventory.stations.len() + inventory.sensors.len();
         let mut update = Update {
-            corrected_from_ms,
+            correction,
             ..Update::default()
         };
         inventory.stations.retain(|spec| {
@@ -336,7 +367,7 @@ impl Session {
     /// key, and everything else the operator key.
     pub fn commit_update(&self, update: Update, reason: &str) -> Result<()> {
         let operator_key = self.deployment.load_operator_key()?;
-        let needs_root_key = update.corrected_from_ms.is_some() || !update.stations.is_empty();
+        let needs_root_key = update.correction.is_some() || !update.stations.is_empty();
         let key = match needs_root_key {
             true => self.deployment.load_root_key()?,
             false => operator_key,
@@ -351,7 +382,11 @@ impl Session {
                 .collect(),
         )?;
         require_distinct_addresses(&builder)?;
-        builder.amend_sensors(update.amendments, update.corrected_from_ms, reason)?;
+        for (corrected_from_ms, sensors) in update.amendments {
+            let amendments =
+                (sensors.into_iter()).map(|(sensor, changes)| SensorAmendment { sensor, changes });
+            builder.amend_sensors(amendments.collect(), corrected_from_ms, reason)?;
+        }
         let mut change = builder.finish();
         for (sensor, stations) in update.audible_stations {
             change

@@ -57,13 +57,18 @@ pub fn print_affected_exhibits(connection: &Connection, records: &[Record]) {
     let declarations: Vec<_> = (records.iter())
         .filter_map(|record| find_declaration(registry, record))
         .collect();
-    let mut entries = match open_exhibit_list(&connection.deployment).list_entries() {
+    print_exhibits(&connection.deployment, |entry| {
+        (declarations.iter()).any(|declaration| entry.is_affected_by(registry, declaration))
+    });
+}
+
+/// Names the exhibits for which `is_affected` returns true.
+pub fn print_exhibits(deployment: &Deployment, is_affected: impl Fn(&ExhibitEntry) -> bool) {
+    let mut entries = match open_exhibit_list(deployment).list_entries() {
         Ok(entries) => entries,
         Err(error) => return tracing::warn!("the affected exhibits are unknown: {error:#}"),
     };
-    entries.retain(|entry| {
-        (declarations.iter()).any(|declaration| entry.is_affected_by(registry, declaration))
-    });
+    entries.retain(is_affected);
     if !entries.is_empty() {
         eprintln!("Affected exhibits; send each recipient the output of `pastnet records ID`:");
     }

@@ -217,3 +217,55 @@ fn queries_filter_rows_and_take_local_times() {
         env!("CARGO_PKG_VERSION")
     );
 }
+
+#[test]
+fn correction_stops_at_a_dated_amendment_and_names_the_exhibits() {
+    let cluster = start_cluster();
+    let update = ["add", "--sensors-file", "sensors.csv", "--update", "--yes"];
+    let apply_row = |row: &str, options: &[&str]| {
+        write_table(&cluster, &["id,variables,units,Depth", row]);
+        let output = cluster.run_command(&[&update[..], options].concat());
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let query_units = || query_labels(&cluster, &["--sensor", "b"]);
+    cluster.run_ok(&["exhibit", "--sensor", "b", "--output", "early-exhibit"]);
+    apply_row("b,level,fet,1", &[]);
+    cluster.assert_all_verified(&cluster.run_fleet("1s"));
+
+    // The exhibit ends before the amendment of both fields.
+    let output = apply_row("b,level,ft,1", &["--correct-past"]);
+    assert!(output.contains("only from its amendment") && !output.contains("early-exhibit"));
+    assert_eq!(query_units(), ["well level ft", "well level m"]);
+    let output = apply_row("b,stage,ft,1", &["--correct-past"]);
+    assert!(output.contains("2 fields keep") && output.contains("early-exhibit"));
+    assert_eq!(query_units(), ["well stage ft", "well stage m"]);
+    apply_row(
+        "b,stage,ft,1",
+        &["--correct-past", "--overwrite-amendments"],
+    );
+    assert_eq!(query_units(), ["well stage ft"]);
+}
+
+#[test]
+fn listed_tables_import_without_a_change() {
+    let cluster = Cluster::create_empty();
+    let rows = [
+        "id,site,variables,units,sample period,state,-offset",
+        "a,=weir,stage;flow,;l/s,90s,Idaho,-5",
+        "b,well,\"level, raw;\",,200ms,,=1+1",
+    ];
+    write_table(&cluster, &rows);
+    cluster.run_ok(&["init", "--stations", "7", "--sensors-file", "sensors.csv"]);
+    for kind in ["sensors", "stations"] {
+        let table = cluster.run_ok(&["list", kind, "--offline"]);
+        fs::write(cluster.get_path("listed.csv"), table).unwrap();
+        let option = format!("--{kind}-file=listed.csv");
+        let output = cluster.run_ok(&["add", &option, "--update", "--dry-run"]);
+        assert!(
+            output.contains("Would add 0 stations and 0 sensors"),
+            "{output}"
+        );
+        assert!(output.contains("Would amend 0 fields"), "{output}");
+    }
+}

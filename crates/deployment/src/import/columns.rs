@@ -145,6 +145,26 @@ impl TableKind {
         }
     }
 
+    /// Returns the columns of `pastnet list` that show state, and that no import can set.
+    pub fn list_derived_columns(self) -> &'static [&'static str] {
+        match self {
+            Self::Stations => &["cells", "state"],
+            Self::Sensors => &["cell", "state", "installed_at", "retired_at"],
+        }
+    }
+
+    /// Returns the indices of [`Self::list_derived_columns`] if `header` is that of `pastnet list`,
+    /// and otherwise none: an operator's own table can have one or two of those names.
+    pub fn find_derived_columns(self, header: &Row) -> Vec<usize> {
+        let names = self.list_derived_columns();
+        let find_column = |name: &&str| header.cells.iter().position(|cell| cell == name);
+        let columns = Vec::from_iter(names.iter().filter_map(find_column));
+        match columns.len() >= names.len().min(3) {
+            true => columns,
+            false => Vec::new(),
+        }
+    }
+
     /// Returns whether `row` names the identifier column or a coordinate column.
     pub fn is_header(self, row: &Row, names: &ColumnNames) -> bool {
         [Field::Id, Field::Latitude].into_iter().any(|field| {

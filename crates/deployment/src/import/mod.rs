@@ -49,6 +49,8 @@ pub struct ImportTable {
     columns: BTreeMap<Field, usize>,
     /// The other columns that have a name, each with a distinct one.
     attribute_columns: Vec<(String, usize)>,
+    /// True for the output of `pastnet list`, in which an empty position is an unknown one.
+    is_listing: bool,
 }
 
 impl ImportTable {
@@ -71,12 +73,23 @@ impl ImportTable {
                 table.rows.remove(0);
             }
             ensure!(!table.rows.is_empty(), "the table has a header but no rows");
+            let derived_columns = kind.find_derived_columns(&table.header);
+            let is_listing = !derived_columns.is_empty();
+            if is_listing {
+                let rows = table.rows.iter_mut().chain([&mut table.header]);
+                (rows.flat_map(|row| &mut row.cells)).for_each(remove_formula_guard);
+            }
             let columns = columns::find_columns(&table, kind, names)?;
             let mut attribute_columns = Vec::new();
             let mut name_counts = HashMap::<&str, usize>::new();
             for column in 0..table.header.count_fields() {
                 let name = table.header.get_cell(column);
-                if !name.is_empty() && !columns.values().any(|used| *used == column) {
+                if !name.is_empty()
+                    && !columns
+                        .values()
+                        .chain(&derived_columns)
+                        .any(|used| *used == column)
+                {
                     let name = match name_counts
                         .entry(name)
                         .and_modify(|count| *count += 1)
@@ -90,6 +103,7 @@ impl ImportTable {
             }
             Ok(Self {
                 attribute_columns,
+                is_listing,
                 path: path.to_owned(),
                 table,
                 columns,
@@ -409,13 +423,20 @@ impl<'a> RowReader<'a> {
     }
 
     fn parse_coordinates(&mut self) -> Option<Coordinates> {
+        if self.table.is_listing
+            && AXES
+                .iter()
+                .all(|(field, _)| self.get_text(*field).is_empty())
+        {
+            return None;
+        }
         let [latitude, longitude] = [0, 1].map(|axis_index| {
             let (field, axis) = AXES[axis_index];
-            let lost_sign_ranges = &self.lost_sign_ranges[axis_index];
+            let (lost_sign_ranges, is_listing) = (&self.lost_sign_ranges[axis_index], self.table.is_listing);
             self.parse(field, |text| {
                 let degrees = parse_degrees(text, axis)?;
                 let has_sign = text.starts_with('+') || text.starts_with(char::is_alphabetic) || text.ends_with(char::is_alphabetic);
-                if !has_sign && lost_sign_ranges.iter().any(|range| range.contains(&degrees)) {
+                if !has_sign && !is_listing && lost_sign_ranges.iter().any(|range| range.contains(&degrees)) {
                     return Err(format!("{text:?} seems to have lost its minus sign, which most rows or stations have; add it, or add N or E to confirm the value"));
                 }
                 Ok(degrees)
@@ -475,6 +496,13 @@ impl<'a> RowReader<'a> {
             self.report(Field::Units, message);
         }
         variables
+    }
+}
+
+/// Removes the apostrophe with which `pastnet list` keeps a spreadsheet from evaluating `cell`.
+fn remove_formula_guard(cell: &mut String) {
+    if (cell.strip_prefix('\'')).is_some_and(|text| text.starts_with(['=', '+', '-', '@'])) {
+        cell.remove(0);
     }
 }
 

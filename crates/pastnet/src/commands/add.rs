@@ -1,17 +1,20 @@
 //! `pastnet add`.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::{Context, ensure};
 use clap::ArgGroup;
-use pastnet_admin::{Addition, Session, Update};
+use pastnet_admin::{Addition, Correction, Session, Update};
 use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::Deployment;
 use pastnet_deployment::import::MAX_LISTED_ROWS;
+use pastnet_evidence::{FieldValue, Registry};
 
 use crate::arguments::{DeploymentArgument, TypedTime, parse_reason};
 use crate::confirmation::require_confirmation;
+use crate::exhibit_list::print_exhibits;
 use crate::inventory::InventoryArguments;
 
 const EXAMPLES: &str = "\
@@ -46,12 +49,15 @@ pub struct Arguments {
     /// Amend the existing sensors and stations whose rows have changed, for readings from now on
     #[arg(long, conflicts_with = "offline")]
     update: bool,
-    /// Apply the amendments to earlier readings too. Needs the root key
+    /// Apply each changed field to earlier readings too, back to its last amendment. Needs the root key
     #[arg(long, requires = "update")]
     correct_past: bool,
     /// Correct only the readings from this time on
     #[arg(long = "from", value_name = "TIME", requires = "correct_past")]
     from: Option<TypedTime>,
+    /// Give every field of the table to the earlier readings, also where an amendment gave them another value
+    #[arg(long, requires = "correct_past")]
+    overwrite_amendments: bool,
     /// Why; it becomes part of the permanent record
     #[arg(long, value_name = "TEXT", requires = "update", default_value = "The table was edited", value_parser = parse_reason)]
     reason: String,
@@ -87,8 +93,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .deployment
         .resolve_time(arguments.from)?
         .unwrap_or(0);
-    let update =
-        session.extract_update(&mut addition, arguments.correct_past.then_some(from_ms))?;
+    let correction = arguments.correct_past.then_some(Correction {
+        from_ms,
+        overwrites_amendments: arguments.overwrite_amendments,
+    });
+    let update = session.extract_update(&mut addition, correction)?;
+    if update.kept_count > 0 {
+        eprintln!(
+            "{} fields keep the values that they had before an amendment; --overwrite-amendments replaces those too.",
+            update.kept_count
+        );
+    }
     let (existing_count, changed_count) = (update.existing_count, update.differences.len());
     let (station_count, sensor_count) = (
         addition.inventory.stations.len(),
@@ -97,12 +112,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !arguments.update {
         report_unapplied_changes(&update)?;
     } else if changed_count > 0 {
-        update
-            .differences
-            .iter()
-            .for_each(|difference| println!("{difference}"));
+        for difference in &update.differences {
+            match difference.amended_at_ms.map(format_timestamp) {
+                Some(time) => println!("{difference}, only from its amendment at {time}"),
+                None => println!("{difference}"),
+            }
+        }
+        print_corrected_exhibits(&deployment, &registry, &update);
         match arguments.correct_past {
-            true if from_ms == 0 => println!("This describes all readings, past and future.\n"),
+            true if from_ms == 0 => println!("This describes past and future readings.\n"),
             true => println!(
                 "This describes the readings from {} on.\n",
                 format_timestamp(from_ms)
@@ -145,6 +163,27 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         eprintln!("Run `pastnet publish` once the stations are running.");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Names the exhibits that cover a corrected time of a sensor, or of the site that it moves to.
+fn print_corrected_exhibits(deployment: &Deployment, registry: &Registry, update: &Update) {
+    let mut corrected_times_ms = BTreeMap::new();
+    for (sensor, from_ms, values) in update.list_corrections() {
+        let neighbours = values.iter().flat_map(|value| match value {
+            FieldValue::Site(site) => registry.list_site_devices(site),
+            _ => Vec::new(),
+        });
+        for sensor in neighbours.chain([sensor]) {
+            let earliest_ms = corrected_times_ms.entry(sensor).or_insert(from_ms);
+            *earliest_ms = from_ms.min(*earliest_ms);
+        }
+    }
+    print_exhibits(deployment, |entry| {
+        entry.sensors.iter().any(|sensor| {
+            (corrected_times_ms.get(&sensor.id))
+                .is_some_and(|from_ms| *from_ms < sensor.complete_until_ms)
+        })
+    });
 }
 
 /// Fails if a row contradicts its definition, and warns of new attributes.

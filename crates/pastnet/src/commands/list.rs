@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use pastnet_client::get_station_name;
 use pastnet_client::rows::{escape_csv, format_timestamp};
+use pastnet_deployment::import::TableKind;
 use pastnet_deployment::time::format_duration;
 use pastnet_deployment::{Coverage, list_station_cells};
 use pastnet_evidence::{Attributes, Coordinates, Registry, Sensor};
@@ -57,7 +58,7 @@ enum Format {
 type Row<'a> = (Vec<Value>, &'a Attributes);
 
 struct Listing<'a> {
-    columns: &'static [&'static str],
+    columns: Vec<&'static str>,
     rows: Vec<Row<'a>>,
 }
 
@@ -138,20 +139,20 @@ fn list_sensors<'a>(registry: &'a Registry, coverage: &Coverage) -> Listing<'a> 
         (values, &sensor.attributes)
     };
     Listing {
-        columns: &[
-            "id",
-            "site",
-            "latitude",
-            "longitude",
-            "variables",
-            "units",
-            "sample_period",
-            "audible_stations",
-            "cell",
-            "state",
-            "installed_at",
-            "retired_at",
-        ],
+        columns: [
+            &[
+                "id",
+                "site",
+                "latitude",
+                "longitude",
+                "variables",
+                "units",
+                "sample_period",
+                "audible_stations",
+            ],
+            TableKind::Sensors.list_derived_columns(),
+        ]
+        .concat(),
         rows: registry.list_sensors().map(create_row).collect(),
     }
 }
@@ -191,7 +192,7 @@ fn list_sites(registry: &Registry) -> Listing<'_> {
         (values, &NO_ATTRIBUTES)
     };
     Listing {
-        columns: &[
+        columns: vec![
             "id",
             "latitude",
             "longitude",
@@ -224,18 +225,20 @@ fn list_stations(registry: &Registry) -> Listing<'_> {
         (values, &station.attributes)
     });
     Listing {
-        columns: &[
-            "id",
-            "region",
-            "latitude",
-            "longitude",
-            "host",
-            "radio_address",
-            "metrics_address",
-            "reliability",
-            "cells",
-            "state",
-        ],
+        columns: [
+            &[
+                "id",
+                "region",
+                "latitude",
+                "longitude",
+                "host",
+                "radio_address",
+                "metrics_address",
+                "reliability",
+            ],
+            TableKind::Stations.list_derived_columns(),
+        ]
+        .concat(),
         rows: rows.collect(),
     }
 }
@@ -283,10 +286,21 @@ fn write_csv(listing: &Listing<'_>, output: &mut impl Write) -> io::Result<()> {
         Vec::from_iter(header.map(escape_csv)).join(",")
     )?;
     for (values, attributes) in &listing.rows {
-        let cells = values.iter().map(|value| match value {
-            Value::Number(number) => number.to_string(),
-            text => escape_csv(&format_cell(text)),
-        });
+        let cells = values
+            .iter()
+            .zip(&listing.columns)
+            .map(|(value, name)| match value {
+                Value::Number(number) => number.to_string(),
+                // An import reads a name with a comma as a list, unless a semicolon follows it.
+                Value::Array(items)
+                    if *name == "variables"
+                        && items.len() == 1
+                        && format_cell(value).contains(',') =>
+                {
+                    escape_csv(&(format_cell(value) + ";"))
+                }
+                text => escape_csv(&format_cell(text)),
+            });
         let attribute_cells = attribute_names
             .iter()
             .map(|name| escape_csv(attributes.get(*name).map_or("", String::as_str)));
