@@ -10,7 +10,7 @@ use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Change, ChangeBuilder, Deployment, DeploymentEditor};
 use pastnet_evidence::{Record, RecordBody, RecordKey, Registry, Scope, Station};
 use pastnet_protocol::{SensorId, StationId};
-use pastnet_supervisor::process::{Service, start_services, stop_services};
+use pastnet_supervisor::{Service, start_services, stop_services};
 use tokio::runtime::Runtime;
 
 /// How long to wait for a new local station to catch up. It continues in the background.

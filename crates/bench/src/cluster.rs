@@ -12,8 +12,8 @@ use pastnet_deployment::{Deployment, DeploymentSpec};
 use pastnet_evidence::Registry;
 use pastnet_protocol::StationId;
 use pastnet_station::TUNING_FILE_NAME;
-use pastnet_station::process::{Service, Signal, start_services, stop_services};
 use pastnet_station::report::StationReport;
+use pastnet_supervisor::{Service, Signal, start_services, stop_services};
 use rayon::prelude::*;
 use tempfile::TempDir;
 

@@ -43,7 +43,7 @@ struct LoadOutcome {
 /// Provisions a temporary deployment, runs its stations from `executable`, and removes it.
 pub fn run_benchmark(executable: &Path, options: &BenchOptions) -> Result<BenchReport> {
     options.validate()?;
-    pastnet_station::process::raise_descriptor_limit();
+    pastnet_supervisor::raise_descriptor_limit();
     let mut cluster = Cluster::start(executable, options, &traffic::build_spec(options))?;
     let client = Client::open(&cluster.deployment)?;
     let traffic = Traffic::new(options, &cluster.registry);

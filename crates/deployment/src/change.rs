@@ -14,10 +14,10 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::coverage::{Coverage, StationList};
-use crate::files::generate_seed;
 use crate::planner::{Candidate, Topology, assign_regions, choose_cell_count, form_cells};
 use crate::spec::{SensorSpec, StationAddresses, StationSpec, check_sensors, check_stations};
 use crate::station_keys::{StationKeys, derive_public_key};
+use pastnet_storage::config_files::generate_seed;
 
 /// A third of the limit of a record, which leaves room for the fields of bounded length.
 const MAX_VARIABLE_BYTES: usize = MAX_RECORD_BYTES / 3;

@@ -11,18 +11,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::addresses::{allocate_gateway_address, allocate_station_addresses};
 use crate::coverage::Coverage;
-use crate::files::{
-    Seed, encode_config, encode_key, list_directory, read_config, read_file, read_key_file,
-};
 use crate::issuer::SensorIssuer;
 use crate::planner::{PlanReport, RadioSettings};
 use crate::provision::provision_reproducibly;
 use crate::registry_file::{REGISTRY_FILE, append_records, read_records};
 use crate::spec::{DeploymentSpec, StationSpec};
-use crate::station_directory::{StationDirectory, encode_directory_name};
 use crate::station_keys::StationKeys;
 use crate::time::get_wall_time_ms;
 use crate::transaction::Transaction;
+use pastnet_storage::config_files::{
+    Seed, encode_config, encode_key, list_directory, read_config, read_file, read_key_file,
+};
+use pastnet_storage::{StationDirectory, encode_directory_name};
 
 pub(crate) const CONFIG_FILE: &str = "deployment.toml";
 pub(crate) const COVERAGE_FILE: &str = "coverage";
@@ -385,6 +385,19 @@ pub(crate) fn write_stations(
         } else {
             BUNDLES_DIRECTORY
         };
-        StationDirectory::create(&root.path().join(parent), keys, registry, issuer)
+        let station =
+            (registry.get_station(keys.station)).context("the new station has no record")?;
+        let parent = root.path().join(parent);
+        let directory = StationDirectory::create(
+            &parent,
+            station,
+            registry.fingerprint(),
+            &keys.transport_key,
+        )?;
+        keys.write_files(
+            registry,
+            issuer,
+            &OsFileSystem::open(directory.get_keys_directory())?,
+        )
     })
 }

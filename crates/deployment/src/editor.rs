@@ -9,12 +9,12 @@ use pastnet_storage::{FileSystem, OsFileSystem};
 
 use crate::change::Change;
 use crate::deployment::{COVERAGE_FILE, Deployment, assign_local_addresses, write_stations};
-use crate::files::{list_directory, read_file};
 use crate::outbox::{OUTBOX_DIRECTORY, UnpublishedChange};
 use crate::registry_file::{REGISTRY_FILE, remove_records};
 use crate::spec::StationSpec;
-use crate::station_directory::StationDirectory;
 use crate::transaction::{Transaction, rename_durably};
+use pastnet_storage::StationDirectory;
+use pastnet_storage::config_files::{list_directory, read_file};
 
 const RETIRED_DIRECTORY: &str = "retired";
 

@@ -5,7 +5,7 @@ use pastnet_evidence::Registry;
 use pastnet_protocol::{CellId, RekeySecret, SensorId, SlotSecret};
 use pastnet_sensor::{CellSecrets, Sensor, SensorConfig};
 
-use crate::files::Seed;
+use pastnet_storage::config_files::Seed;
 
 /// The authority key. It yields every sensor's keys for all time, so it belongs offline.
 #[derive(Clone)]

@@ -8,7 +8,6 @@ mod change;
 mod coverage;
 mod deployment;
 mod editor;
-mod files;
 mod geography;
 pub mod import;
 mod issuer;
@@ -20,7 +19,6 @@ mod provision;
 mod registry_file;
 mod safety;
 mod spec;
-mod station_directory;
 mod station_keys;
 mod succession;
 pub mod time;
@@ -30,17 +28,17 @@ pub use change::{Change, ChangeBuilder};
 pub use coverage::Coverage;
 pub use deployment::Deployment;
 pub use editor::DeploymentEditor;
-pub use files::{Seed, generate_seed, read_key_file, write_key_file};
 pub use geography::{MAX_RADIO_RANGE_KM, list_distant_sensors};
 pub use issuer::{SensorIssuer, create_sensor_config};
 pub use outbox::UnpublishedChange;
 pub use pastnet_evidence::{SigningHistory, get_exposure_limit, list_station_cells};
+pub use pastnet_storage::config_files::{Seed, generate_seed, read_key_file, write_key_file};
+pub use pastnet_storage::{ListenAddresses, StationDirectory};
 pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport, RadioPlan, RadioSettings};
 pub use provision::{Provisioned, create_placement_rng, provision};
 pub use spec::{
     DeploymentSpec, Inventory, SensorClass, SensorSpec, StationAddresses, StationSpec, check_name,
     find_next_sensor_number, find_next_station_number, generate_sensors, generate_stations,
 };
-pub use station_directory::{ListenAddresses, StationDirectory};
 pub use station_keys::{StationKeys, derive_public_key};
 pub use succession::{Succession, get_settled_time_ms};

@@ -8,7 +8,7 @@ use pastnet_evidence::{Record, RecordBody, Scope, decode_records};
 use pastnet_protocol::SensorId;
 
 use crate::deployment::Deployment;
-use crate::files::{list_directory, read_file};
+use pastnet_storage::config_files::{list_directory, read_file};
 
 pub(crate) const OUTBOX_DIRECTORY: &str = "outbox";
 

@@ -9,12 +9,12 @@ use rand::{CryptoRng, SeedableRng, TryRngCore};
 
 use crate::change::{Change, ChangeBuilder};
 use crate::coverage::Coverage;
-use crate::files::{Seed, generate_seed};
 use crate::issuer::SensorIssuer;
 use crate::planner::{PlanReport, RadioPlan};
 use crate::spec::{DeploymentSpec, StationSpec};
 use crate::station_keys::{StationKeys, derive_public_key};
 use crate::time::get_wall_time_ms;
+use pastnet_storage::config_files::{Seed, generate_seed};
 
 /// A deployment in memory. Station `i` of the spec has `StationId(i)`.
 pub struct Provisioned {

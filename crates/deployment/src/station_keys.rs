@@ -6,8 +6,8 @@ use pastnet_protocol::StationId;
 use pastnet_storage::FileSystem;
 use pastnet_storage::key_files::{REGISTRY_FILE, SIGNER_FILE, get_slot_file_name};
 
-use crate::files::{Seed, encode_key};
 use crate::issuer::SensorIssuer;
+use pastnet_storage::config_files::{Seed, encode_key};
 
 /// The keys that are generated for a station. Its slot secrets are derived.
 #[derive(Clone)]

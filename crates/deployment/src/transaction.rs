@@ -12,8 +12,8 @@ use anyhow::{Context, Result, bail};
 use pastnet_storage::OsFileSystem;
 
 use crate::deployment::CONFIG_FILE;
-use crate::files::{list_directory, read_file};
 use crate::registry_file::{REGISTRY_FILE, append_records};
+use pastnet_storage::config_files::{list_directory, read_file};
 
 const STAGING_DIRECTORY: &str = ".staging";
 const COMMITTED_DIRECTORY: &str = ".committed";

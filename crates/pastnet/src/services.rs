@@ -3,7 +3,7 @@
 use anyhow::Result;
 use pastnet_deployment::Deployment;
 use pastnet_evidence::Registry;
-use pastnet_station::process::Service;
+use pastnet_supervisor::Service;
 
 /// Selects every local station and the gateway by default.
 #[derive(Clone, Debug, clap::Args)]

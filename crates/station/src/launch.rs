@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_deployment::StationDirectory;
 use pastnet_notary::{Node, NodeConfig, Now, StationLogic, Tuning};
-use pastnet_storage::{FileSystem, OsFileSystem};
+use pastnet_storage::{FileSystem, OsFileSystem, StationDirectory};
 use pastnet_transport::TransportKey;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::process::{ProcessLock, get_station_lock_path, raise_descriptor_limit};
-use crate::{Clock, Runtime, RuntimeConfig, SystemClock};
+use crate::lock::ProcessLock;
+use crate::{Clock, Runtime, RuntimeConfig, SystemClock, raise_descriptor_limit};
 
 /// The optional file in a station's directory that overrides fields of [`Tuning`].
 pub const TUNING_FILE_NAME: &str = "tuning.toml";
@@ -53,7 +52,7 @@ pub fn run_station_with<L: StationLogic>(
     raise_descriptor_limit();
     // The data directory may be a link or a mount that another station directory also names.
     let data_directory = directory.get_data_directory();
-    let _station_lock = ProcessLock::acquire(&get_station_lock_path(directory), &directory.name)?;
+    let _station_lock = ProcessLock::acquire(&directory.get_lock_path(), &directory.name)?;
     let _data_lock = ProcessLock::acquire(
         &data_directory.join("lock"),
         &data_directory.display().to_string(),

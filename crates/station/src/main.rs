@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use pastnet_deployment::StationDirectory;
+use pastnet_storage::StationDirectory;
 
 /// Run one station in the foreground, until SIGTERM or Ctrl-C
 #[derive(Parser)]

@@ -1,7 +1,8 @@
-//! The allocator and the logging of every binary that can run a station.
+//! The allocator, the logging and the resource limits of every binary that can run a station.
 
 use std::io::{self, IsTerminal};
 
+use rustix::process::{Resource, getrlimit, setrlimit};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -24,4 +25,13 @@ pub fn initialize_process() {
         .with_ansi(io::stderr().is_terminal())
         .with_target(false)
         .init();
+}
+
+/// Raises the soft limit on open files, which is often 1,024, to the hard limit.
+pub fn raise_descriptor_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
 }

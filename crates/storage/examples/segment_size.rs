@@ -8,9 +8,9 @@ use std::path::Path;
 use std::time::Instant;
 
 use pastnet_evidence::{KEY_PROOF_BYTES, LeafWriter, Signature};
-use pastnet_logger_file::{ColumnOptions, LoggerColumn};
 use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SensorId, StationId};
 use pastnet_storage::{Segment, SegmentReader};
+use pastnet_table::logger::{ColumnOptions, LoggerColumn};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

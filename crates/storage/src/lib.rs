@@ -3,10 +3,12 @@
 //! Everything is synchronous and goes through [`FileSystem`], so the same code runs on a disk and
 //! on the fault-injecting [`MemoryFileSystem`]. `docs/storage.md` specifies the formats.
 
+pub mod config_files;
 mod file_system;
 pub mod key_files;
 mod log;
 mod segment;
+mod station_directory;
 mod store;
 
 pub use file_system::{
@@ -17,6 +19,7 @@ pub use segment::{
     Leaf, MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_BYTES, MAX_SEGMENT_LEAF_BYTES,
     MAX_SEGMENT_LEAVES, Segment, SegmentReader,
 };
+pub use station_directory::{ListenAddresses, StationDirectory, encode_directory_name};
 pub use store::{
     ExcerptPage, LeafPage, Partition, SegmentScan, SegmentStore, get_segment_directory,
 };

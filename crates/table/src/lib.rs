@@ -5,6 +5,7 @@
 //! every row keeps its line number for error messages. `docs/input-files.md` has the size limits.
 
 mod limits;
+pub mod logger;
 mod split;
 mod text;
 mod workbook;

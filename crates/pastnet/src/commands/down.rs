@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anstream::println;
 use anyhow::Result;
 use pastnet_deployment::Deployment;
-use pastnet_station::process::stop_services;
+use pastnet_supervisor::stop_services;
 
 use crate::arguments::DeploymentArgument;
 use crate::services::ServiceArguments;

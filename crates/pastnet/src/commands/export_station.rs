@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anstream::println;
 use anyhow::ensure;
 use pastnet_deployment::{Deployment, DeploymentEditor};
-use pastnet_station::process::Service;
+use pastnet_supervisor::Service;
 
 use crate::arguments::DeploymentArgument;
 

@@ -40,9 +40,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let _lock = arguments
         .listen
         .is_none()
-        .then(|| pastnet_station::process::lock_gateway(&deployment))
+        .then(|| pastnet_supervisor::lock_gateway(&deployment))
         .transpose()?;
-    pastnet_station::process::raise_descriptor_limit();
+    pastnet_supervisor::raise_descriptor_limit();
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(run_gateway(&deployment, &config));
     // Streamed responses end as incomplete instead of delaying the exit.

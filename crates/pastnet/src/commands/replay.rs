@@ -12,9 +12,9 @@ use indicatif::ProgressBar;
 use pastnet_client::Query;
 use pastnet_evidence::{Variable, Verdict};
 use pastnet_fleet::{Fleet, Pace, RunOptions};
-use pastnet_logger_file::{ColumnOptions, DecimalSeparator, LoggerColumn};
 use pastnet_protocol::Decimal;
 use pastnet_table::abbreviate;
+use pastnet_table::logger::{ColumnOptions, DecimalSeparator, LoggerColumn};
 
 use crate::arguments::{DeploymentArgument, parse_duration};
 use crate::confirmation::require_confirmation;

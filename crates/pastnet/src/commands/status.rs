@@ -16,7 +16,7 @@ use pastnet_health::{
     ArchiveProgress, Cause, CellHealth, DeploymentState, Health, SilentSensor, StationHealth,
     StationState, collect_health, sample_verdicts,
 };
-use pastnet_station::process::{Service, raise_descriptor_limit};
+use pastnet_supervisor::{Service, raise_descriptor_limit};
 use serde::Serialize;
 
 use crate::arguments::{DeploymentArgument, parse_duration};

@@ -8,7 +8,7 @@ use anyhow::Result;
 use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::Deployment;
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_station::process::{Service, start_services};
+use pastnet_supervisor::{Service, start_services};
 
 use crate::arguments::{DeploymentArgument, parse_duration};
 use crate::services::ServiceArguments;

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use pastnet_client::{Query, Reading};
 use pastnet_deployment::{Deployment, DeploymentSpec};
 use pastnet_protocol::SensorId;
-use pastnet_station::process::{Service, start_services, stop_services};
+use pastnet_supervisor::{Service, start_services, stop_services};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
 

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use pastnet_deployment::DeploymentSpec;
 use pastnet_evidence::{Coordinates, Variable};
-use pastnet_logger_file::{ColumnOptions, LoggerColumn};
+use pastnet_table::logger::{ColumnOptions, LoggerColumn};
 
 const SAMPLE: &str = include_str!("../../../../samples/usgs_03287500_iv.rdb");
 const SITE: &str = "kentucky-river-lock-4";

@@ -15,9 +15,9 @@ use pastnet_client::Reading;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{RecordBody, Verdict};
 use pastnet_fleet::{Fleet, Pace, RunOptions, Sensor, TakenReading};
-use pastnet_logger_file::LoggerColumn;
 use pastnet_protocol::{Decimal, KEY_PERIOD_MS, Payload, SensorId};
-use pastnet_station::process::kill_service;
+use pastnet_supervisor::kill_service;
+use pastnet_table::logger::LoggerColumn;
 
 use self::cluster::{Cluster, Readings, TIMEOUT};
 use self::gauge::{GAUGES, Gauge};

@@ -15,9 +15,9 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use pastnet_deployment::Deployment;
-pub use pastnet_station::process::Signal;
-use pastnet_station::process::{Service, kill_service, stop_services};
 use pastnet_station::report::StationReport;
+pub use pastnet_supervisor::Signal;
+use pastnet_supervisor::{Service, kill_service, stop_services};
 use serde_json::Value;
 use serde_json::value::RawValue;
 use tempfile::TempDir;

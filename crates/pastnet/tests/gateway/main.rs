@@ -68,7 +68,7 @@ fn start_cluster_with(sensors: &str) -> Cluster {
 }
 
 fn stop_gateway(cluster: &Cluster, signal: common::Signal) {
-    let gateway = pastnet_station::process::Service::for_gateway(&cluster.open_deployment());
+    let gateway = pastnet_supervisor::Service::for_gateway(&cluster.open_deployment());
     gateway.send_signal(signal).unwrap();
     wait_until("the gateway has stopped", || {
         gateway.find_pid().unwrap().is_none()

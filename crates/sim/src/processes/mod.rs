@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Deployment, StationAddresses, StationDirectory};
 
-use pastnet_station::process::{Service, raise_descriptor_limit, stop_services};
+use pastnet_supervisor::{Service, raise_descriptor_limit, stop_services};
 
 use crate::checker::Report;
 use crate::history::{HistoryWriter, Rule};

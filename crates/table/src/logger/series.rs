@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use pastnet_table::{Row, Table, abbreviate, normalize_name};
+use crate::{Row, Table, abbreviate, normalize_name};
 
-use crate::LoggerFileError;
-use crate::rows::is_time;
+use super::LoggerFileError;
+use super::rows::is_time;
 
 /// The normalized names of columns that say what a row measures, or where.
 const SERIES_COLUMN_NAMES: [&str; 16] = [

@@ -4,18 +4,16 @@ use std::fmt::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use pastnet_evidence::{Registry, RootFingerprint};
+use anyhow::Result;
+use pastnet_evidence::{RootFingerprint, Station};
 use pastnet_protocol::StationId;
-use pastnet_storage::key_files::SIGNER_FILE;
-use pastnet_storage::{FileSystem, OsFileSystem};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{Seed, encode_config, encode_key, read_config, read_key_file};
-use crate::issuer::SensorIssuer;
-use crate::station_keys::StationKeys;
+use crate::config_files::{Seed, encode_config, encode_key, read_config, read_key_file};
+use crate::key_files::SIGNER_FILE;
+use crate::{FileSystem, OsFileSystem};
 
-pub(crate) const CONFIG_FILE: &str = "station.toml";
+const CONFIG_FILE: &str = "station.toml";
 const TRANSPORT_KEY_FILE: &str = "transport.key";
 
 /// Addresses to bind instead of those in the registry, for a host behind address translation.
@@ -51,32 +49,30 @@ impl StationDirectory {
         })
     }
 
-    /// Writes the directory of a new station under `parent`.
-    pub(crate) fn create(
+    /// Writes the directory of a new station under `parent`, except the contents of its keys directory.
+    pub fn create(
         parent: &Path,
-        keys: &StationKeys,
-        registry: &Registry,
-        issuer: &SensorIssuer,
-    ) -> Result<()> {
-        let station = registry
-            .get_station(keys.station)
-            .context("the new station has no record")?;
+        station: &Station,
+        root: RootFingerprint,
+        transport_key: &Seed,
+    ) -> Result<Self> {
         let config = Self {
             directory: parent.join(encode_directory_name(&station.name)),
             name: station.name.clone(),
             station: station.id,
-            root: registry.fingerprint(),
+            root,
             listen: ListenAddresses::default(),
         };
-        keys.write_files(
-            registry,
-            issuer,
-            &OsFileSystem::open(config.get_keys_directory())?,
-        )?;
         OsFileSystem::open(config.get_data_directory())?;
         let files = OsFileSystem::open(&config.directory)?;
-        files.replace_file(TRANSPORT_KEY_FILE, &encode_key(&keys.transport_key))?;
-        Ok(files.replace_file(CONFIG_FILE, &encode_config(&config)?)?)
+        files.replace_file(TRANSPORT_KEY_FILE, &encode_key(transport_key))?;
+        files.replace_file(CONFIG_FILE, &encode_config(&config)?)?;
+        Ok(config)
+    }
+
+    /// Returns the file that the running station locks.
+    pub fn get_lock_path(&self) -> PathBuf {
+        self.directory.join("station.lock")
     }
 
     /// Returns the absolute path of the directory.
@@ -121,7 +117,7 @@ impl StationDirectory {
 }
 
 /// Returns `name` with every byte percent-encoded that could have a meaning in a path.
-pub(crate) fn encode_directory_name(name: &str) -> String {
+pub fn encode_directory_name(name: &str) -> String {
     let mut encoded = String::new();
     for byte in name.bytes() {
         if byte.is_ascii_alphanumeric() || b"-_".contains(&byte) {

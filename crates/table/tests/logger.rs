@@ -1,6 +1,6 @@
 //! Logger formats, missing values and rejected files.
 
-use pastnet_logger_file::{ColumnOptions, DecimalSeparator, LoggerColumn, LoggerFileError};
+use pastnet_table::logger::{ColumnOptions, DecimalSeparator, LoggerColumn, LoggerFileError};
 
 fn parse_values(text: &str, name: &str) -> Result<Vec<String>, LoggerFileError> {
     parse_with_options(text, name, &ColumnOptions::default())

@@ -11,8 +11,8 @@ mod value;
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use crate::{Table, TableError, abbreviate};
 use pastnet_protocol::Decimal;
-use pastnet_table::{Table, TableError, abbreviate};
 
 use sentinels::Sentinels;
 pub use value::{DecimalSeparator, ValueError};

@@ -1,9 +1,9 @@
 //! Separates a table's data rows from its units, repeated headers, summaries and footers.
 
-use pastnet_table::{Row, Table, abbreviate};
+use crate::{Row, Table, abbreviate};
 
-use crate::value::{is_known_missing_code, parse_number};
-use crate::{ColumnOptions, LoggerFileError};
+use super::value::{is_known_missing_code, parse_number};
+use super::{ColumnOptions, LoggerFileError};
 
 /// The number of leading rows that identify the key column or may hold units.
 const LEADING_ROW_COUNT: usize = 10;

@@ -33,12 +33,12 @@ pub enum ValueError {
 }
 
 /// Returns whether `cell` is a documented way to write a missing value.
-pub(crate) fn is_known_missing_code(cell: &str) -> bool {
+pub(super) fn is_known_missing_code(cell: &str) -> bool {
     MISSING_CODES.contains(&cell.to_lowercase().as_str()) || cell.contains(char::is_numeric)
 }
 
 /// Returns `None` for a spreadsheet error and any cell without a digit.
-pub(crate) fn parse_value(
+pub(super) fn parse_value(
     cell: &str,
     separator: DecimalSeparator,
 ) -> Result<Option<Decimal>, ValueError> {
@@ -57,7 +57,7 @@ pub(crate) fn parse_value(
 }
 
 /// Returns the number in `cell`, approximately, with either decimal separator.
-pub(crate) fn parse_number(cell: &str) -> Option<f64> {
+pub(super) fn parse_number(cell: &str) -> Option<f64> {
     let number: f64 = cell
         .replace(',', ".")
         .replace('\u{2212}', "-")

@@ -44,7 +44,7 @@ impl ProcessLock {
 }
 
 /// Returns the pid of the other process that holds the lock on `path`.
-pub(crate) fn find_lock_holder(path: &Path) -> Result<Option<u32>> {
+pub fn find_lock_holder(path: &Path) -> Result<Option<u32>> {
     let context = || format!("cannot inspect the lock {}", path.display());
     let file = match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -56,7 +56,7 @@ pub(crate) fn find_lock_holder(path: &Path) -> Result<Option<u32>> {
         .map(|pid| pid.as_raw_pid() as u32))
 }
 
-pub(crate) fn create_private_directory(directory: &Path) -> Result<()> {
+pub fn create_private_directory(directory: &Path) -> Result<()> {
     let result = DirBuilder::new()
         .recursive(true)
         .mode(0o700)

@@ -4,11 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_storage::{FileSystem, OsFileSystem};
 use rand::CryptoRng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
+
+use crate::{FileSystem, OsFileSystem};
 
 const KEY_FILE_VERSION: u8 = 1;
 const CONFIG_VERSION: i64 = 1;
@@ -23,11 +24,11 @@ pub fn generate_seed(rng: &mut impl CryptoRng) -> Seed {
     seed
 }
 
-pub(crate) fn encode_key(seed: &[u8; 32]) -> Zeroizing<Vec<u8>> {
+pub fn encode_key(seed: &[u8; 32]) -> Zeroizing<Vec<u8>> {
     Zeroizing::new([[KEY_FILE_VERSION].as_slice(), seed].concat())
 }
 
-pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>> {
+pub fn read_file(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
@@ -50,7 +51,7 @@ pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> Result<()> {
 }
 
 /// Durably writes a file with mode 0600. Fails if `path` exists.
-pub(crate) fn write_new_file(path: &Path, bytes: &[u8]) -> Result<()> {
+fn write_new_file(path: &Path, bytes: &[u8]) -> Result<()> {
     ensure!(!path.exists(), "{} already exists", path.display());
     let path = std::path::absolute(path)?;
     let (directory, name) = (path.parent())
@@ -60,11 +61,11 @@ pub(crate) fn write_new_file(path: &Path, bytes: &[u8]) -> Result<()> {
 }
 
 /// Returns `config` as TOML with a `version` key.
-pub(crate) fn encode_config(config: &impl Serialize) -> Result<Vec<u8>> {
+pub fn encode_config(config: &impl Serialize) -> Result<Vec<u8>> {
     Ok(format!("version = {CONFIG_VERSION}\n{}", toml::to_string(config)?).into_bytes())
 }
 
-pub(crate) fn read_config<T: DeserializeOwned>(path: &Path) -> Result<T> {
+pub fn read_config<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = read_file(path)?;
     let parse_config = || -> Result<T> {
         let mut table: toml::Table = toml::from_slice(&bytes)?;
@@ -81,7 +82,7 @@ pub(crate) fn read_config<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 /// Returns the sorted names in `directory`, or none if it does not exist.
-pub(crate) fn list_directory(directory: &Path) -> Result<Vec<String>> {
+pub fn list_directory(directory: &Path) -> Result<Vec<String>> {
     if !directory.exists() {
         return Ok(Vec::new());
     }

@@ -77,7 +77,7 @@ pub fn read_memory_bytes(field: &str) -> u64 {
 impl StationReport {
     /// Fetches the report of the station with this metrics address.
     pub fn fetch(metrics_address: SocketAddr, timeout: Duration) -> Result<Self> {
-        let body = crate::http::fetch_body(metrics_address, REPORT_PATH, timeout)?;
+        let body = crate::http_client::fetch_body(metrics_address, REPORT_PATH, timeout)?;
         serde_json::from_slice(&body)
             .with_context(|| format!("invalid report from {metrics_address}"))
     }

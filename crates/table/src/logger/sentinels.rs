@@ -1,7 +1,7 @@
 //! Decides which numbers of a column stand for a missing value.
 
-use crate::ColumnOptions;
-use crate::value::parse_number;
+use super::ColumnOptions;
+use super::value::parse_number;
 
 /// No measurement has these values. 998877 is the code of the Bureau of Reclamation's Hydromet.
 const SENTINELS: [f64; 3] = [-9999.0, -999_999.0, 998_877.0];
