@@ -1,10 +1,11 @@
 //! Mutually authenticated, encrypted backhaul connections.
 //!
 //! Every connection is TLS 1.3 over TCP with raw Ed25519 public keys (RFC 7250), which both sides
-//! pin. Stations drive a [`Backhaul`] from their event loop; readers use a [`RequestClient`].
+//! pin. Stations drive a [`Backhaul`] from their event loop; readers use a `RequestClient`.
 //! `docs/transport.md` specifies the wire format and the limits.
 
 mod backhaul;
+#[cfg(feature = "client")]
 mod client;
 mod connection;
 mod directory;
@@ -16,6 +17,7 @@ mod socket;
 mod tls;
 
 pub use backhaul::{Backhaul, BackhaulCounters, FIRST_BACKHAUL_TOKEN, ReaderRequest};
+#[cfg(feature = "client")]
 pub use client::RequestClient;
 pub use directory::{Directory, Endpoint, Identity, PeerId, PublicKey};
 pub use error::TransportError;
