@@ -149,3 +149,15 @@ tests:
           - exp_labels: { severity: critical, cell: "0", instance: g }
             exp_annotations:
               summary: "Gateway g has no quorum proof of cell 0, so it answers `pending`."
+  - name: a station that cannot answer on LoRa is named
+    interval: 1m
+    input_series:
+      - { series: 'pastnet_lora_problem{instance="a"}', values: 0 1x10 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: PastnetRadioProblem, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: PastnetRadioProblem
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: "Station a cannot send its LoRa replies as configured; check its log."

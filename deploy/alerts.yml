@@ -91,6 +91,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Relay {{ $labels.instance }} cannot deliver frames."
+      - alert: PastnetRadioProblem
+        expr: pastnet_lora_problem == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Station {{ $labels.instance }} cannot send its LoRa replies as configured; check its log."
       - alert: PastnetDiskFilling
         expr: predict_linear(pastnet_disk_available_bytes[2d], 30 * 86400) < 0
         for: 6h

@@ -5,7 +5,8 @@ Each hub has a public address and forwards one overlay network. Every host joins
 has one address per hub and depends on none. OUTPUT/NAME/ gets one wg-quick file per network. The
 table on stdout has the `host` column for `pastnet init` and `pastnet move-station`.
 
-Keys and addresses that OUTPUT already holds are kept, so run it again to add hosts or hubs.
+Name every host on every run. A host that OUTPUT already holds keeps its key and its addresses. One
+that is left out loses its key, and its access once the hubs load their new files.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import csv
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 from ipaddress import IPv4Network
@@ -50,6 +52,21 @@ def write_configuration(path: Path, sections: list[tuple[str, dict[str, object]]
     path.write_text("\n".join(lines))
 
 
+def update_keys(output: Path, names: list[str], captured_names: list[str]) -> dict[str, str | None]:
+    """Returns the private keys. Their order numbers the hosts, so a removed host keeps an empty entry."""
+    path = output / "keys.json"
+    private_keys: dict[str, str | None] = json.loads(path.read_text()) if path.exists() else {}
+    for name, key in private_keys.items():
+        if key and (name not in names or name in captured_names):
+            private_keys[name] = None
+            shutil.rmtree(output / name, ignore_errors=True)
+            print(f"The key of {name} is removed. Load the new file on each hub.", file=sys.stderr)
+    for name in names:
+        private_keys[name] = private_keys.get(name) or run_wg("genkey")
+    path.write_text(json.dumps(private_keys, indent=1))
+    return private_keys
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -58,6 +75,9 @@ def main() -> None:
     parser.add_argument(
         "--hub", action="append", required=True, type=parse_endpoint, metavar="HOST:PORT"
     )
+    parser.add_argument(
+        "--rekey", action="append", default=[], metavar="NAME", help="give this host a new key"
+    )
     parser.add_argument("--output", required=True, type=Path)
     parser.add_argument("--range", default="10.74.0.0/18", type=IPv4Network, help="a private /18")
     arguments = parser.parse_args()
@@ -65,21 +85,19 @@ def main() -> None:
         parser.error(f"--hub is given {len(arguments.hub)} times; expected 2 to {MAX_HUB_COUNT}")
     if arguments.range.prefixlen != 18:
         parser.error(f"--range is {arguments.range}; expected a /18")
+    if unknown_names := set(arguments.rekey) - set(arguments.names):
+        parser.error(f"--rekey names {sorted(unknown_names)}, which are not among the hosts")
 
     os.umask(0o077)
     arguments.output.mkdir(parents=True, exist_ok=True)
-    keys_path = arguments.output / "keys.json"
-    private_keys: dict[str, str] = json.loads(keys_path.read_text()) if keys_path.exists() else {}
     hub_names = [f"hub-{index}" for index in range(MAX_HUB_COUNT)]
-    for name in hub_names + arguments.names:
-        private_keys[name] = private_keys.get(name) or run_wg("genkey")
+    private_keys = update_keys(arguments.output, hub_names + arguments.names, arguments.rekey)
     networks = list(arguments.range.subnets(new_prefix=NETWORK_PREFIX_LENGTH))[: len(arguments.hub)]
     if len(private_keys) > networks[0].num_addresses - 2:
         parser.error(f"{len(private_keys)} hosts do not fit in {networks[0]}")
-    keys_path.write_text(json.dumps(private_keys, indent=1))
-    public_keys = {name: run_wg("pubkey", key) for name, key in private_keys.items()}
+    public_keys = {name: run_wg("pubkey", key) for name, key in private_keys.items() if key}
     numbers = {name: number for number, name in enumerate(private_keys, 1)}
-    host_names = list(private_keys)[MAX_HUB_COUNT:]
+    host_names = list(public_keys)[MAX_HUB_COUNT:]
 
     for index, (endpoint, network) in enumerate(zip(arguments.hub, networks, strict=True)):
         hub_name = hub_names[index]

@@ -13,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from radio import Concentrator, UdpRadio
+from radio import REGIONS, Concentrator, UdpRadio
 
 SLIP_END = b"\xc0"
 SLIP_ESCAPE = b"\xdb"
@@ -151,14 +151,15 @@ def main() -> None:
     )
     parser.add_argument("--timeout", type=float, default=300, help="seconds to wait for each phase")
     parser.add_argument(
-        "--lora", action="store_true", help="reach the stations through emulated packet forwarders"
+        "--lora", choices=REGIONS, help="reach the stations through emulated packet forwarders"
     )
+    parser.add_argument("--antenna-gain", type=int, default=0, help="of those forwarders, in dBi")
     arguments = parser.parse_args()
 
     serial, qemu_serial = socket.socketpair()
     monitor, qemu_monitor = socket.socketpair()
     radios: list[UdpRadio | Concentrator] = [
-        Concentrator(address) if arguments.lora else UdpRadio(address)
+        Concentrator(address, REGIONS[arguments.lora], arguments.antenna_gain) if arguments.lora else UdpRadio(address)
         for address in arguments.relays
     ]
     bridge = Bridge(serial, arguments.state.read_bytes(), radios)

@@ -1,13 +1,12 @@
 #!/usr/bin/env bash
 # Builds the Cortex-M0 firmware, runs it under QEMU against a real cluster, with random resets and
-# then through packet forwarders, and checks that every reading verifies with its exact value.
+# through packet forwarders of each region, and checks that every reading verifies with its exact value.
 # Prints the firmware's footprint.
 set -euo pipefail
 source "$(dirname "$0")/../environment.sh"
 cd "$REPOSITORY"
 work_directory=$(mktemp -d)
-export PASTNET_DEPLOYMENT=$work_directory/deployment
-trap '"$PASTNET" down > /dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
+trap 'rm -rf "$work_directory"' EXIT
 target=thumbv6m-none-eabi
 
 if ! command -v arm-none-eabi-gcc > /dev/null || ! command -v qemu-system-arm > /dev/null; then
@@ -31,7 +30,10 @@ cc -std=c11 -O2 -Wall -Wextra -Werror -Ifirmware -Icrates/sensor-c/include \
 "$work_directory/store_test"
 
 # Arguments: the options of `init`, and those of the bridge.
-check_firmware() {
+check_firmware() (
+    work_directory=$(mktemp -d --tmpdir="$work_directory")
+    export PASTNET_DEPLOYMENT=$work_directory/deployment
+    trap '"$PASTNET" down > /dev/null 2>&1 || true' EXIT
     "$PASTNET" init --stations 7 --sensors 1 $1 > /dev/null
     "$PASTNET" up --no-gateway --timeout 120s
     mapfile -t relays < <("$PASTNET" sensor --id sensor-0 --export "$work_directory/state")
@@ -53,10 +55,15 @@ PYTHON
     done
     diff "$work_directory/expected" "$work_directory/actual"
     echo "All $(wc -l < "$work_directory/actual") readings of the firmware are verified."
-    "$PASTNET" down
-    rm -r "$PASTNET_DEPLOYMENT" "$work_directory/state"
-}
+)
 
 check_firmware "--sample-period ${SAMPLE_PERIOD:-500ms}" "--resets 30"
 # With a window of 1, each frame takes two fragments.
-check_firmware "--sample-period 20s --window-length 1 --radio lora-sf7" "--lora --readings 2"
+pids=()
+for radio in 'EU868 16' 'US915 26' 'AU915 20'; do
+    read -r region power_dbm <<< "$radio"
+    check_firmware "--sample-period 20s --window-length 1 --radio lora-sf7 --radio-region $region --radio-power $power_dbm" \
+        "--lora $region --antenna-gain 6 --readings 2" &
+    pids+=($!)
+done
+for pid in "${pids[@]}"; do wait "$pid"; done

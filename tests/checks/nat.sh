@@ -2,6 +2,7 @@
 # Runs a cell whose stations and readers are all behind NAT, in network namespaces, over the
 # WireGuard overlay of deploy/generate_overlay.py. Under load, every public address changes, and
 # then each hub in turn is lost. Every reading must verify, and a declaration must take effect.
+# Last, a station is removed from the overlay.
 set -euo pipefail
 source "$(dirname "$0")/../environment.sh"
 require_debian_packages ip iproute2
@@ -53,8 +54,11 @@ wait_for_progress() {
     echo "$1: new readings verified after $SECONDS s"
 }
 
-python3 "$REPOSITORY/deploy/generate_overlay.py" --output overlay \
-    --hub 198.51.100.251:51820 --hub 198.51.100.252:51820 "${hosts[@]}" > overlay.csv
+generate_overlay() {
+    python3 "$REPOSITORY/deploy/generate_overlay.py" --output overlay \
+        --hub 198.51.100.251:51820 --hub 198.51.100.252:51820 "$@"
+}
+generate_overlay "${hosts[@]}" > overlay.csv
 create_namespace internet
 for bridge in public air; do run_in internet ip link add $bridge up type bridge; done
 for index in 0 1; do
@@ -118,3 +122,20 @@ wait_until has_row_count ,verified, "$taken_count"
 run_pastnet declare --sensor sensor-0 --at 2020-01-01T00:00:00Z --reason check --yes > /dev/null
 has_row_count ,tainted, "$(grep '"taken"' history.jsonl | grep -c '"sensor-0"')"
 echo "All $taken_count readings verified, and the declaration took effect."
+
+generate_overlay "${hosts[@]:1}" > reduced.csv
+diff <(grep -v "^${hosts[0]}," overlay.csv) reduced.csv
+run_in internet ip link set p-hub-1 up
+for index in 0 1; do
+    ip netns pids "$prefix-hub-$index" | xargs --no-run-if-empty kill -KILL
+    run_in hub-$index ip link delete pastnet$index 2> /dev/null || true
+    start_overlay hub-$index
+done
+is_only_first_station_unknown() {
+    { run_pastnet status --json || true; } | python3 -c 'import json, sys
+sys.exit([s["id"] for s in json.load(sys.stdin)["stations"] if s["state"] == "unknown"] != [sys.argv[1]])' "${hosts[0]}"
+}
+wait_until is_only_first_station_unknown
+sleep 30
+wait_until is_only_first_station_unknown
+echo "${hosts[0]} has lost its access, and the other hosts have kept their addresses."

@@ -20,9 +20,10 @@ use crate::station_keys::StationKeys;
 use crate::time::get_wall_time_ms;
 use crate::transaction::Transaction;
 use pastnet_storage::config_files::{
-    Seed, encode_config, encode_key, list_directory, read_config, read_file, read_key_file,
+    ConfigFile, Seed, encode_config, encode_key, list_directory, read_config, read_file,
+    read_key_file,
 };
-use pastnet_storage::{StationDirectory, encode_directory_name};
+use pastnet_storage::{LoraSettings, StationDirectory, encode_directory_name};
 
 pub(crate) const CONFIG_FILE: &str = "deployment.toml";
 pub(crate) const COVERAGE_FILE: &str = "coverage";
@@ -46,6 +47,8 @@ struct Config {
     /// Lets `init` recognize a rerun with the same input.
     spec_digest: String,
 }
+
+impl ConfigFile for Config {}
 
 /// An open deployment directory. Keys and records are read on demand.
 #[derive(Clone, Debug)]
@@ -149,6 +152,7 @@ impl Deployment {
             &provisioned.stations,
             &provisioned.registry,
             &provisioned.issuer,
+            None,
         )?;
         staging.replace_file(
             REGISTRY_FILE,
@@ -237,8 +241,14 @@ impl Deployment {
         path.exists().then(|| read_config(&path)).transpose()
     }
 
-    /// Durably replaces the settings of the radio plan.
+    /// Durably replaces the settings of the radio plan, also in the stations that are not yet exported.
     pub fn save_radio_settings(&self, settings: RadioSettings) -> Result<()> {
+        for parent in [LOCAL_STATIONS_DIRECTORY, BUNDLES_DIRECTORY] {
+            for mut station in self.list_stations(parent)? {
+                station.lora = Some(settings.lora);
+                station.save_config()?;
+            }
+        }
         let files = OsFileSystem::open(&self.directory)?;
         Ok(files.replace_file(RADIO_FILE, &encode_config(&settings)?)?)
     }
@@ -311,7 +321,11 @@ impl Deployment {
 
     /// Returns the stations that run on this machine, by station id.
     pub fn list_local_stations(&self) -> Result<Vec<StationDirectory>> {
-        let parent = self.directory.join(LOCAL_STATIONS_DIRECTORY);
+        self.list_stations(LOCAL_STATIONS_DIRECTORY)
+    }
+
+    fn list_stations(&self, parent: &str) -> Result<Vec<StationDirectory>> {
+        let parent = self.directory.join(parent);
         let paths = list_directory(&parent)?
             .into_iter()
             .map(|name| parent.join(name))
@@ -375,6 +389,7 @@ pub(crate) fn write_stations(
     stations: &[StationKeys],
     registry: &Registry,
     issuer: &SensorIssuer,
+    lora: Option<LoraSettings>,
 ) -> Result<()> {
     stations.par_iter().try_for_each(|keys| {
         let is_local = registry
@@ -393,6 +408,7 @@ pub(crate) fn write_stations(
             station,
             registry.fingerprint(),
             &keys.transport_key,
+            lora,
         )?;
         keys.write_files(
             registry,

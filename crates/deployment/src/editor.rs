@@ -53,6 +53,7 @@ impl DeploymentEditor {
                 &change.stations,
                 &change.registry,
                 &self.deployment.load_issuer()?,
+                (self.deployment.load_radio_settings()?).map(|settings| settings.lora),
             )?;
         }
         let records = encode_records(&change.records);

@@ -33,7 +33,7 @@ pub use issuer::{SensorIssuer, create_sensor_config};
 pub use outbox::UnpublishedChange;
 pub use pastnet_evidence::{SigningHistory, get_exposure_limit, list_station_cells};
 pub use pastnet_storage::config_files::{Seed, generate_seed, read_key_file, write_key_file};
-pub use pastnet_storage::{ListenAddresses, StationDirectory};
+pub use pastnet_storage::{ListenAddresses, LoraSettings, StationDirectory};
 pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport, RadioPlan, RadioSettings};
 pub use provision::{Provisioned, create_placement_rng, provision};
 pub use spec::{

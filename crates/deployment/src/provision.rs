@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{Activation, Migration, NamedKey, RecordBody, RecordKey, Registry};
 use pastnet_protocol::StationId;
-use pastnet_storage::FileSystem;
+use pastnet_storage::{FileSystem, LoraSettings};
 use rand::rngs::{OsRng, StdRng};
 use rand::{CryptoRng, SeedableRng, TryRngCore};
 
@@ -126,12 +126,17 @@ impl PlanReport {
 
 impl RadioPlan {
     /// Plans the radio of `spec` without writing anything. See [`Self::create`].
-    pub fn preview(spec: &DeploymentSpec, spreading_factor: u8) -> Result<Self> {
+    pub fn preview(
+        spec: &DeploymentSpec,
+        spreading_factor: u8,
+        lora: LoraSettings,
+    ) -> Result<Self> {
         let provisioned = provision_reproducibly(spec, get_wall_time_ms())?;
         Self::create(
             &provisioned.registry,
             &provisioned.coverage,
             spreading_factor,
+            lora,
         )
     }
 }

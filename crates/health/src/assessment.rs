@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_client::get_station_name;
-use pastnet_evidence::read::{PeerStatus, SLOW_ROUND_TRIP_MS, SlotStatus, Status};
+use pastnet_evidence::read::{LoraProblem, PeerStatus, SLOW_ROUND_TRIP_MS, SlotStatus, Status};
 use pastnet_evidence::{Member, Registry, Station};
 use pastnet_protocol::{CellId, SensorId, StationId};
 
@@ -343,6 +343,12 @@ impl<'a> Assessor<'a> {
             spooled_frames: observation.map(|observation| observation.status.relay.spooled_frames),
         };
         let tolerance_ms = self.registry.parameters().clock_tolerance_ms;
+        let lora_problem =
+            observation.and_then(|observation| observation.status.relay.lora.problem);
+        causes.extend(lora_problem.map(|problem| match problem {
+            LoraProblem::CannotAnswer => Cause::RadioCannotAnswer,
+            LoraProblem::PowerChanged => Cause::RadioPowerChanged,
+        }));
         let findings = [
             (
                 Cause::TimeUnconfirmed,

@@ -143,6 +143,8 @@ pub enum Cause {
     DiskLow,
     SealOverdue,
     RelaySpooling,
+    RadioCannotAnswer,
+    RadioPowerChanged,
     KeyOnline,
     AnchorMissing,
     DeliveryLimitMissing,
@@ -175,6 +177,8 @@ impl Cause {
             Self::DiskLow => "Stations with under 30 days of disk left",
             Self::SealOverdue => "Cells without a seal for three intervals",
             Self::RelaySpooling => "Relays with undelivered frames",
+            Self::RadioCannotAnswer => "Stations that hear LoRa frames but cannot answer them",
+            Self::RadioPowerChanged => "Stations whose concentrator lacks the transmit power",
             Self::KeyOnline => "Keys on this machine that belong offline",
             Self::AnchorMissing => "No timestamp authority has anchored the recent seals",
             Self::DeliveryLimitMissing => {

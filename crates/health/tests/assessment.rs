@@ -117,6 +117,9 @@ fn station_problems_are_grouped_by_cause() {
             // Two sensors at 10 s grow by 34,560 bytes a day.
             2 => status.disk_available_bytes = Some(345_600),
             3 => status.slots.clear(),
+            4 => {
+                status.relay.lora.problem = Some(pastnet_evidence::read::LoraProblem::CannotAnswer)
+            }
             _ => status.disk_available_bytes = Some(1 << 30),
         }
         true
@@ -131,6 +134,7 @@ fn station_problems_are_grouped_by_cause() {
         (Cause::StationCatchingUp, list_names(&["station-3"])),
         (Cause::ClockOffset, list_names(&["station-0", "station-1"])),
         (Cause::DiskLow, list_names(&["station-2"])),
+        (Cause::RadioCannotAnswer, list_names(&["station-4"])),
     ]);
     assert_eq!(health.problems, expected);
     assert_eq!(health.stations[0].clock_offset_ms, Some(5_000));

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use pastnet_evidence::Registry;
+use pastnet_evidence::read::LoraStatus;
 use pastnet_protocol::StationId;
 
 use crate::Status;
@@ -86,6 +87,8 @@ pub trait StationLogic {
     }
     /// Returns the registry records that this station holds.
     fn get_registry(&self) -> &Registry;
+    /// Sets the part of [`Self::get_status`] that only the driver knows.
+    fn set_lora_status(&mut self, _status: LoraStatus) {}
     /// Returns health figures and counters.
     fn get_status(&self, now: Now) -> Status;
 }

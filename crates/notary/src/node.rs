@@ -378,6 +378,10 @@ impl StationLogic for Node {
         self.shared.registry()
     }
 
+    fn set_lora_status(&mut self, status: pastnet_evidence::read::LoraStatus) {
+        self.relay.status.lora = status;
+    }
+
     fn get_status(&self, now: Now) -> Status {
         Status {
             release: env!("CARGO_PKG_VERSION").to_owned(),

@@ -232,7 +232,16 @@ fn shards_partition_the_sensors_and_keep_each_others_states() {
 
 #[test]
 fn a_radio_plan_is_refused_with_a_period_that_fits_and_reaches_exported_states() {
-    let cluster = Cluster::initialize(7, 2, &["--sample-period", "15m", "--radio", "lora-sf12"]);
+    let cluster = Cluster::initialize(
+        7,
+        2,
+        &[
+            "--sample-period",
+            "15m",
+            "--radio=lora-sf12",
+            "--radio-region=EU868",
+        ],
+    );
     cluster.run_ok(&["sensor", "--id", "sensor-0", "--export", "state"]);
     let state = fs::read(cluster.get_path("state")).unwrap();
     let config = *pastnet_fleet::Sensor::load_state(&state).unwrap().config();
@@ -251,6 +260,7 @@ fn a_radio_plan_is_refused_with_a_period_that_fits_and_reaches_exported_states()
         "--stations=7",
         "--sensors=933",
         "--radio=lora-sf7",
+        "--radio-region=EU868",
     ];
     let error = cluster.run_failing(&plan);
     assert!(
@@ -261,4 +271,40 @@ fn a_radio_plan_is_refused_with_a_period_that_fits_and_reaches_exported_states()
     let (period, _) = remedy.split_once(';').unwrap();
     let output = cluster.run_ok(&[&plan[..], &["--dry-run", "--sample-period", period]].concat());
     assert!(output.contains("battery life"), "{output}");
+}
+
+#[test]
+fn a_radio_needs_a_region_whose_dwell_time_limits_the_packets() {
+    let options = [
+        "--sample-period=15m",
+        "--radio=lora-sf9",
+        "--radio-region=us915",
+    ];
+    let cluster = Cluster::initialize(7, 2, &options);
+    cluster.run_ok(&["sensor", "--id", "sensor-0", "--export", "state"]);
+    let state = fs::read(cluster.get_path("state")).unwrap();
+    let config = *pastnet_fleet::Sensor::load_state(&state).unwrap().config();
+    assert_eq!(config.max_frame_bytes, 66);
+    cluster.run_ok(&["add", "--stations=1", "--offline"]);
+    let stations = cluster.open_deployment().list_local_stations().unwrap();
+    let regions = stations
+        .iter()
+        .map(|station| station.lora.unwrap().region.name());
+    assert!(regions.eq(["US915"; 8]));
+
+    for (options, expected) in [
+        ("--radio=lora-sf7", "--radio-region"),
+        (
+            "--radio=lora-sf10 --radio-region=AU915",
+            "Use at most lora-sf9",
+        ),
+        (
+            "--radio=lora-sf7 --radio-region=EU868 --radio-power=28",
+            "at most 27",
+        ),
+    ] {
+        let command = format!("init --dry-run --stations=7 --sensors=1 {options}");
+        let error = cluster.run_failing(&Vec::from_iter(command.split(' ')));
+        assert!(error.contains(expected), "{error}");
+    }
 }

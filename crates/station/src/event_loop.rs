@@ -5,12 +5,15 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use crate::forwarder::Forwarders;
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
+use pastnet_evidence::read::LoraStatus;
 use pastnet_evidence::{RecordBody, Registry, Scope, TransportPeer};
 use pastnet_notary::message::get_traffic_class;
 use pastnet_notary::{FatalError, Input, Output, StationLogic};
 use pastnet_protocol::StationId;
+use pastnet_storage::LoraSettings;
 use pastnet_transport::{Backhaul, Directory, Endpoint, FIRST_BACKHAUL_TOKEN, TransportKey};
 
 use crate::Clock;
@@ -39,6 +42,7 @@ pub struct RuntimeConfig {
     pub radio_address: SocketAddr,
     pub backhaul_address: SocketAddr,
     pub metrics_address: SocketAddr,
+    pub lora: Option<LoraSettings>,
 }
 
 /// Connects a [`StationLogic`] to its sockets and its clock.
@@ -66,8 +70,10 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     pub fn bind(config: RuntimeConfig, logic: L, clock: C) -> Result<Self> {
         let poll = Poll::new().context("cannot create the event queue")?;
         let registry = poll.registry();
-        let radio = Radio::bind(config.radio_address, registry, RADIO_TOKEN)
+        let mut radio = Radio::bind(config.radio_address, registry, RADIO_TOKEN)
             .with_context(|| format!("cannot bind the radio address {}", config.radio_address))?;
+        radio.forwarders =
+            Forwarders::new(config.lora).context("[lora] in station.toml is invalid")?;
         let address = config.backhaul_address;
         let backhaul = Backhaul::bind(address, config.station.0, config.transport_key, registry)
             .with_context(|| format!("cannot bind the backhaul address {address}"))?;
@@ -220,6 +226,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
         }
         while let Some(request) = self.backhaul.poll_request() {
             self.request_count += 1;
+            self.logic.set_lora_status(self.get_lora_status());
             let input = Input::Request {
                 request_id: request.request_id,
                 message: &request.message,
@@ -292,8 +299,15 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
         self.http.send_response(token, &response);
     }
 
+    fn get_lora_status(&self) -> LoraStatus {
+        self.radio
+            .forwarders
+            .get_status(self.clock.get_now().monotonic_ms)
+    }
+
     fn build_report(&self) -> StationReport {
         let mut status = self.logic.get_status(self.clock.get_now());
+        status.relay.lora = self.get_lora_status();
         // The endpoint is unauthenticated, so it discloses nothing about single sensors.
         status
             .slots

@@ -12,6 +12,7 @@ use pastnet_transport::TransportKey;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::lock::ProcessLock;
+use crate::setup::lock_memory;
 use crate::{Clock, Runtime, RuntimeConfig, SystemClock, raise_descriptor_limit};
 
 /// The optional file in a station's directory that overrides fields of [`Tuning`].
@@ -50,6 +51,7 @@ pub fn run_station_with<L: StationLogic>(
             .context("cannot handle signals")?;
     }
     raise_descriptor_limit();
+    lock_memory()?;
     // The data directory may be a link or a mount that another station directory also names.
     let data_directory = directory.get_data_directory();
     let _station_lock = ProcessLock::acquire(&directory.get_lock_path(), &directory.name)?;
@@ -90,6 +92,7 @@ pub fn run_station_with<L: StationLogic>(
             .or_else(|| choose_listen_address(&station.backhaul_addresses))
             .context("set `backhaul` under [listen] in station.toml")?,
         metrics_address: directory.listen.metrics.unwrap_or(station.metrics_address),
+        lora: directory.lora,
     };
     let runtime = Runtime::bind(config.clone(), logic, clock)?;
     tracing::info!(

@@ -25,7 +25,7 @@ const MAX_POLLED_FRAMES: usize = 24;
 pub(crate) struct Radio {
     pub socket: BatchSocket,
     pub counters: RadioCounters,
-    forwarders: Forwarders,
+    pub forwarders: Forwarders,
     token: Token,
     /// When to read next, while the socket is not in the event queue.
     poll_at: Option<Instant>,
@@ -120,7 +120,6 @@ impl Radio {
         for (destination, datagram) in self.forwarders.outputs.drain(..) {
             self.socket.queue_datagram(destination, &datagram);
         }
-        self.counters.failed_sends += std::mem::take(&mut self.forwarders.refused_count);
         let totals = self.socket.flush_datagrams();
         self.counters.sent_datagrams += totals.sent_datagrams;
         self.counters.sent_bytes += totals.sent_bytes;

@@ -2,6 +2,8 @@
 
 use std::io::{self, IsTerminal};
 
+use anyhow::Context;
+use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
@@ -34,4 +36,19 @@ pub fn raise_descriptor_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, limit) {
         tracing::debug!(%error, "cannot raise the limit on open files");
     }
+}
+
+/// Keeps all memory out of swap, where keys would outlive their erasure. That needs an unlimited
+/// `RLIMIT_MEMLOCK`, as the systemd unit sets it: under a finite one, allocations would fail.
+pub(crate) fn lock_memory() -> anyhow::Result<()> {
+    if getrlimit(Resource::Memlock).current.is_none() {
+        let flags = MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT;
+        return mlockall(flags).context("cannot lock the station's memory");
+    }
+    if std::fs::read_to_string("/proc/swaps").is_ok_and(|table| table.lines().count() > 1) {
+        tracing::warn!(
+            "erased keys can remain in swap; start the station after `ulimit -l unlimited`"
+        );
+    }
+    Ok(())
 }

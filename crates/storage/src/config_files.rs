@@ -3,16 +3,16 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::CryptoRng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+pub use toml::Table;
 use zeroize::Zeroizing;
 
 use crate::{FileSystem, OsFileSystem};
 
 const KEY_FILE_VERSION: u8 = 1;
-const CONFIG_VERSION: i64 = 1;
 
 /// A 32-byte secret.
 pub type Seed = Zeroizing<[u8; 32]>;
@@ -60,22 +60,30 @@ fn write_new_file(path: &Path, bytes: &[u8]) -> Result<()> {
     Ok(OsFileSystem::open(directory)?.replace_file(name, bytes)?)
 }
 
-/// Returns `config` as TOML with a `version` key.
-pub fn encode_config(config: &impl Serialize) -> Result<Vec<u8>> {
-    Ok(format!("version = {CONFIG_VERSION}\n{}", toml::to_string(config)?).into_bytes())
+/// A TOML file with a `version` key.
+pub trait ConfigFile: Serialize + DeserializeOwned {
+    const VERSION: i64 = 1;
+
+    /// Adds to a `table` of version 1 what that version implied.
+    fn upgrade_table(_table: &mut Table) {}
 }
 
-pub fn read_config<T: DeserializeOwned>(path: &Path) -> Result<T> {
+pub fn encode_config<T: ConfigFile>(config: &T) -> Result<Vec<u8>> {
+    Ok(format!("version = {}\n{}", T::VERSION, toml::to_string(config)?).into_bytes())
+}
+
+pub fn read_config<T: ConfigFile>(path: &Path) -> Result<T> {
     let bytes = read_file(path)?;
     let parse_config = || -> Result<T> {
-        let mut table: toml::Table = toml::from_slice(&bytes)?;
-        let version = table
+        let mut table: Table = toml::from_slice(&bytes)?;
+        match table
             .remove("version")
-            .and_then(|version| version.as_integer());
-        ensure!(
-            version == Some(CONFIG_VERSION),
-            "version is {version:?}; expected {CONFIG_VERSION}"
-        );
+            .and_then(|version| version.as_integer())
+        {
+            Some(version) if version == T::VERSION => {}
+            Some(1) => T::upgrade_table(&mut table),
+            version => bail!("version is {version:?}; expected at most {}", T::VERSION),
+        }
         Ok(table.try_into()?)
     };
     parse_config().with_context(|| format!("cannot parse {}", path.display()))

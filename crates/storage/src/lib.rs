@@ -19,7 +19,9 @@ pub use segment::{
     Leaf, MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_BYTES, MAX_SEGMENT_LEAF_BYTES,
     MAX_SEGMENT_LEAVES, Segment, SegmentReader,
 };
-pub use station_directory::{ListenAddresses, StationDirectory, encode_directory_name};
+pub use station_directory::{
+    ListenAddresses, LoraSettings, StationDirectory, encode_directory_name,
+};
 pub use store::{
     ExcerptPage, LeafPage, Partition, SegmentScan, SegmentStore, get_segment_directory,
 };

@@ -4,12 +4,15 @@ use std::fmt::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pastnet_evidence::{RootFingerprint, Station};
 use pastnet_protocol::StationId;
+use pastnet_protocol::lora::Region;
 use serde::{Deserialize, Serialize};
 
-use crate::config_files::{Seed, encode_config, encode_key, read_config, read_key_file};
+use crate::config_files::{
+    ConfigFile, Seed, Table, encode_config, encode_key, read_config, read_key_file,
+};
 use crate::key_files::SIGNER_FILE;
 use crate::{FileSystem, OsFileSystem};
 
@@ -25,6 +28,37 @@ pub struct ListenAddresses {
     pub metrics: Option<SocketAddr>,
 }
 
+/// How a station answers through its LoRa concentrators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LoraSettings {
+    pub region: Region,
+    /// As EIRP: a packet forwarder subtracts its `antenna_gain`. `None` is the region's default.
+    pub transmit_power_dbm: Option<u8>,
+}
+
+impl LoraSettings {
+    /// Returns the transmit power, or an error if the region does not allow it.
+    pub fn get_power_dbm(self) -> Result<u8> {
+        let power_dbm = self
+            .transmit_power_dbm
+            .unwrap_or(self.region.get_default_power_dbm());
+        let [_, max_power_dbm] = self.region.get_max_powers_dbm();
+        ensure!(
+            power_dbm <= max_power_dbm,
+            "the transmit power is {power_dbm} dBm; {} allows at most {max_power_dbm}",
+            self.region.name()
+        );
+        Ok(power_dbm)
+    }
+
+    /// Adds the table `lora` to a file of version 1, which implied EU868.
+    pub fn upgrade_table(table: &mut Table) {
+        let lora = Table::from_iter([("region".to_owned(), Region::Eu868.name().into())]);
+        table.entry("lora").or_insert(lora.into());
+    }
+}
+
 /// A station's directory and the contents of its `station.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,6 +70,16 @@ pub struct StationDirectory {
     pub root: RootFingerprint,
     #[serde(default)]
     pub listen: ListenAddresses,
+    /// Without it the station transmits nothing through a concentrator.
+    pub lora: Option<LoraSettings>,
+}
+
+impl ConfigFile for StationDirectory {
+    const VERSION: i64 = 2;
+
+    fn upgrade_table(table: &mut Table) {
+        LoraSettings::upgrade_table(table);
+    }
 }
 
 impl StationDirectory {
@@ -55,6 +99,7 @@ impl StationDirectory {
         station: &Station,
         root: RootFingerprint,
         transport_key: &Seed,
+        lora: Option<LoraSettings>,
     ) -> Result<Self> {
         let config = Self {
             directory: parent.join(encode_directory_name(&station.name)),
@@ -62,12 +107,19 @@ impl StationDirectory {
             station: station.id,
             root,
             listen: ListenAddresses::default(),
+            lora,
         };
         OsFileSystem::open(config.get_data_directory())?;
         let files = OsFileSystem::open(&config.directory)?;
         files.replace_file(TRANSPORT_KEY_FILE, &encode_key(transport_key))?;
-        files.replace_file(CONFIG_FILE, &encode_config(&config)?)?;
+        config.save_config()?;
         Ok(config)
+    }
+
+    /// Durably replaces `station.toml`.
+    pub fn save_config(&self) -> Result<()> {
+        let files = OsFileSystem::open(&self.directory)?;
+        Ok(files.replace_file(CONFIG_FILE, &encode_config(self)?)?)
     }
 
     /// Returns the file that the running station locks.

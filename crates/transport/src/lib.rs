@@ -9,6 +9,7 @@ mod backhaul;
 mod client;
 mod connection;
 mod directory;
+#[cfg(feature = "client")]
 mod error;
 mod framing;
 mod scheduler;
@@ -20,6 +21,7 @@ pub use backhaul::{Backhaul, BackhaulCounters, FIRST_BACKHAUL_TOKEN, ReaderReque
 #[cfg(feature = "client")]
 pub use client::RequestClient;
 pub use directory::{Directory, Endpoint, Identity, PeerId, PublicKey};
+#[cfg(feature = "client")]
 pub use error::TransportError;
 pub use framing::{MAX_MESSAGE_BYTES, MessageReader, RequestNumber};
 pub use scheduler::{Connections, Scheduler};

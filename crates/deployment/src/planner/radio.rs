@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use pastnet_evidence::Registry;
-use pastnet_protocol::lora::{DutyCycle, SPREADING_FACTORS, get_airtime_us, get_max_packet_bytes};
-use pastnet_protocol::{SensorId, StationId, split_datagram};
+use pastnet_protocol::lora::{DutyCycle, Region, SPREADING_FACTORS, get_airtime_us};
+use pastnet_protocol::{MAX_FRAGMENT_BYTES, SensorId, StationId, split_datagram};
 use pastnet_sensor::SensorConfig;
+use pastnet_storage::LoraSettings;
+use pastnet_storage::config_files::{ConfigFile, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::Coverage;
@@ -20,7 +22,7 @@ const GENERAL_HEADER_BYTES: usize = 6;
 const CHALLENGE_BYTES: f64 = 8.0;
 const CHALLENGE_INTERVAL_S: f64 = 600.0;
 const ACK_BYTES: usize = 24;
-/// The sensor's 1%, as far as its token bucket lets it use that without end.
+/// The sensor's 1%, which it keeps in every region, as far as its token bucket lets it use that without end.
 const MAX_SENSOR_DUTY: f64 = 0.01 * DutyCycle::SUSTAINED_PERCENT as f64 / 100.0;
 /// Each lost frame is repeated, so above this offered load per frequency the losses feed themselves.
 const MAX_CHANNEL_LOAD: f64 = 0.06;
@@ -43,21 +45,35 @@ const READING_MA_S: f64 = 1.5;
 const SLEEP_MA: f64 = 0.01;
 const HOURS_PER_YEAR: f64 = 8_766.0;
 
-/// A deployment's LoRa settings, which exported sensor states receive.
+/// A deployment's LoRa settings, which stations and exported sensor states receive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RadioSettings {
     pub spreading_factor: u8,
     /// A sensor asks for at most one ack per this many samples.
     pub min_blocks_per_ack: u8,
+    pub lora: LoraSettings,
+}
+
+impl ConfigFile for RadioSettings {
+    const VERSION: i64 = 2;
+
+    fn upgrade_table(table: &mut Table) {
+        LoraSettings::upgrade_table(table);
+    }
 }
 
 impl RadioSettings {
     pub fn configure_sensor(self, config: SensorConfig) -> SensorConfig {
         SensorConfig {
             blocks_per_ack: config.blocks_per_ack.max(self.min_blocks_per_ack),
+            max_frame_bytes: self.get_max_packet_bytes().unwrap_or(0),
             ..config.with_lora(self.spreading_factor)
         }
+    }
+
+    fn get_max_packet_bytes(self) -> Option<u16> {
+        self.lora.region.get_max_uplink_bytes(self.spreading_factor)
     }
 }
 
@@ -75,13 +91,27 @@ pub struct RadioPlan {
 
 impl RadioPlan {
     /// Plans the sensors in service on `spreading_factor`. The error names what would fit instead.
-    pub fn create(registry: &Registry, coverage: &Coverage, spreading_factor: u8) -> Result<Self> {
-        let plan = Self::choose(registry, coverage, spreading_factor, 0);
+    pub fn create(
+        registry: &Registry,
+        coverage: &Coverage,
+        spreading_factor: u8,
+        lora: LoraSettings,
+    ) -> Result<Self> {
+        lora.get_power_dbm()?;
+        let carries_frames = |factor: &u8| lora.region.get_max_uplink_bytes(*factor).is_some();
+        ensure!(
+            carries_frames(&spreading_factor),
+            "lora-sf{spreading_factor} cannot carry the frames in {}: a packet of {MAX_FRAGMENT_BYTES} bytes exceeds the dwell time of {} ms. Use at most lora-sf{}",
+            lora.region.name(),
+            Region::MAX_DWELL_TIME_US / 1000,
+            SPREADING_FACTORS.filter(carries_frames).max().unwrap_or(0)
+        );
+        let plan = Self::choose(registry, coverage, spreading_factor, lora, 0);
         let Some((problem, excess)) = plan.find_problem() else {
             return Ok(plan);
         };
         let fits = |factor, min_period_s: u64| {
-            Self::choose(registry, coverage, factor, 1000 * min_period_s)
+            Self::choose(registry, coverage, factor, lora, 1000 * min_period_s)
                 .find_problem()
                 .is_none()
         };
@@ -112,6 +142,7 @@ impl RadioPlan {
         registry: &Registry,
         coverage: &Coverage,
         spreading_factor: u8,
+        lora: LoraSettings,
         min_period_ms: u64,
     ) -> Self {
         let compute = |min_blocks_per_ack| {
@@ -121,6 +152,7 @@ impl RadioPlan {
                 RadioSettings {
                     spreading_factor,
                     min_blocks_per_ack,
+                    lora,
                 },
                 min_period_ms,
             )
@@ -147,6 +179,8 @@ impl RadioPlan {
             battery_years: f64::INFINITY,
         };
         let get_airtime_s = |bytes| get_airtime_us(settings.spreading_factor, bytes) as f64 / 1e6;
+        let bandwidth_khz = f64::from(settings.lora.region.get_downlink_bandwidth_khz());
+        let get_downlink_s = |bytes| get_airtime_s(bytes) * 125.0 / bandwidth_khz;
         // The audible sensors, their uplink duty and the station's own duty.
         let mut stations = BTreeMap::<StationId, (usize, f64, f64)>::new();
         for (id, sensor) in registry
@@ -170,12 +204,12 @@ impl RadioPlan {
                 estimate_frame_bytes(&config, sensor.variables.len())
                     + challenge_bytes as usize
             ];
-            let max_bytes = get_max_packet_bytes(settings.spreading_factor).into();
+            let max_bytes = settings.get_max_packet_bytes().unwrap_or(0).into();
             let mut uplink_duty = 0.0;
             split_datagram(SensorId(0), &frame, max_bytes, |packet| {
                 uplink_duty += get_airtime_s(packet.len()) / period_s
             });
-            let ack_duty = get_airtime_s(ACK_BYTES) / ack_period_s;
+            let ack_duty = get_downlink_s(ACK_BYTES) / ack_period_s;
             let audible_stations = coverage.get_audible_stations(id);
             for &station in audible_stations {
                 let (count, received_duty, sent_duty) = stations.entry(station).or_default();
@@ -183,7 +217,7 @@ impl RadioPlan {
                 *received_duty += uplink_duty;
                 *sent_duty += ack_duty / audible_stations.len() as f64;
             }
-            let receive_duty = ack_duty + 2.0 * get_airtime_s(EMPTY_WINDOW_BYTES) / period_s;
+            let receive_duty = ack_duty + 2.0 * get_downlink_s(EMPTY_WINDOW_BYTES) / period_s;
             let mean_ma = TRANSMIT_MA * uplink_duty
                 + RECEIVE_MA * receive_duty
                 + READING_MA_S / period_s
@@ -240,10 +274,13 @@ impl fmt::Display for RadioPlan {
         let RadioSettings {
             spreading_factor,
             min_blocks_per_ack,
+            lora,
         } = self.settings;
         writeln!(
             formatter,
-            "radio             LoRa SF{spreading_factor}, 125 kHz, {FREQUENCY_COUNT} frequencies, EU863-870; at most one ack per {min_blocks_per_ack} reading(s)"
+            "radio             LoRa SF{spreading_factor}, 125 kHz, {FREQUENCY_COUNT} frequencies, {}; at most one ack per {min_blocks_per_ack} reading(s), at {} dBm",
+            lora.region.name(),
+            lora.get_power_dbm().map_err(|_| fmt::Error)?
         )?;
         writeln!(
             formatter,

@@ -36,6 +36,25 @@ pub struct RelayStatus {
     pub timed_out_frames: u64,
     /// Frames in the spool now.
     pub spooled_frames: u64,
+    pub lora: LoraStatus,
+}
+
+/// What the station's packet forwarders have reported.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LoraStatus {
+    pub ignored_packets: u64,
+    pub refused_replies: u64,
+    pub power_warnings: u64,
+    /// That of the last reply, if it was recent. The station's log has the cause.
+    pub problem: Option<LoraProblem>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LoraProblem {
+    CannotAnswer,
+    PowerChanged,
 }
 
 /// The state of one notary slot. Counters cover the time since the slot was opened.

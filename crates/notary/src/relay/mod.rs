@@ -11,6 +11,7 @@ mod usage;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
+use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
 use pastnet_protocol::{
     CellId, Fragment, Frame, FrameMode, LinkTag, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES,
     MAX_REPLY_BYTES, SensorId, StationId, encode_custody_receipt, encode_negative_ack,
@@ -25,7 +26,7 @@ use self::reassembly::Reassembly;
 use self::spool::{Destination, Spool, get_destination};
 use crate::message::{PeerMessage, RelayHint};
 use crate::shared::Shared;
-use crate::{RelayStatus, Result};
+use crate::{FORWARDER_IP, RelayStatus, Result};
 
 /// Frames that may await a reply, besides the reserve of [`Admission`]. Half the token space, so
 /// that a late reply matches no new frame.
@@ -70,6 +71,8 @@ struct PendingFrame {
     sent_ms: u64,
     /// Whether `origin` was reported as unreachable after `sent_ms`.
     is_origin_unreachable: bool,
+    /// Whether another relay may have received an answer to this frame.
+    is_answered_elsewhere: bool,
     source: Source,
 }
 
@@ -87,8 +90,10 @@ pub(crate) struct Relay {
     waiting_since_ms: BTreeMap<CellId, u64>,
     spool: Spool,
     receipts: Vec<(SocketAddr, Vec<u8>)>,
+    /// LoRa replies that wait for their frame's first receive window to pass, by the end of that wait.
+    deferred_replies: BTreeMap<(u64, SensorId), (SocketAddr, FrameMode, Vec<u8>)>,
     commit_ms: u64,
-    status: RelayStatus,
+    pub status: RelayStatus,
 }
 
 impl Relay {
@@ -104,6 +109,7 @@ impl Relay {
             waiting_since_ms: BTreeMap::new(),
             spool: Spool::open(shared.data.clone())?,
             receipts: Vec::new(),
+            deferred_replies: BTreeMap::new(),
             commit_ms: u64::MAX,
             status: RelayStatus::default(),
         })
@@ -117,7 +123,14 @@ impl Relay {
     }
 
     pub fn get_next_timeout(&self) -> u64 {
-        self.commit_ms.min(self.broadcasts.get_next_timeout())
+        let deferred_ms = self
+            .deferred_replies
+            .keys()
+            .next()
+            .map_or(u64::MAX, |key| key.0);
+        self.commit_ms
+            .min(self.broadcasts.get_next_timeout())
+            .min(deferred_ms)
     }
 
     /// Returns false if no frame awaits a reply from `origin`. A long list is not searched.
@@ -171,7 +184,19 @@ impl Relay {
                     self.forward_request(shared, address, origin, &frame);
                 }
             }
-            RelayHint::Duplicate => self.broadcasts.change_turn(origin, link_tag, true),
+            RelayHint::Duplicate => {
+                self.broadcasts.change_turn(origin, link_tag, true);
+                for pending in self
+                    .pending
+                    .iter_mut()
+                    .rev()
+                    .take(MAX_SEARCHED_FRAMES)
+                    .flatten()
+                {
+                    pending.is_answered_elsewhere |= pending.origin == origin
+                        && matches!(&pending.source, Source::Radio { frame, .. } if frame.ends_with(&link_tag));
+                }
+            }
             RelayHint::TakeOver => self.broadcasts.change_turn(origin, link_tag, false),
             RelayHint::Reply(reply) => self
                 .broadcasts
@@ -248,7 +273,13 @@ impl Relay {
                 match (outcome, mode) {
                     (Outcome::Answered(reply), _) if reply.len() <= MAX_REPLY_BYTES => {
                         self.broadcasts.set_standby(sensor, false);
-                        transmit_reply(shared, address, sensor, mode, reply);
+                        if pending.is_answered_elsewhere && address.ip() == FORWARDER_IP {
+                            let key = (pending.sent_ms + RECEIVE_DELAYS_MS[0], sensor);
+                            self.deferred_replies
+                                .insert(key, (address, mode, reply.to_vec()));
+                        } else {
+                            transmit_reply(shared, address, sensor, mode, reply);
+                        }
                     }
                     // Every relay forwards a retry, so its duplicates say nothing about turns.
                     (Outcome::Duplicate, FrameMode::Request(request)) if !request.is_retry => {
@@ -334,6 +365,12 @@ impl Relay {
     /// Sends the batches that are due, and commits the spool and transmits the receipts if that is.
     pub fn handle_timeout(&mut self, shared: &mut Shared) -> Result<()> {
         self.broadcasts.flush_batches(shared);
+        let due_keys = ..(shared.now.monotonic_ms + 1, SensorId(0));
+        for ((_, sensor), (address, mode, reply)) in
+            self.deferred_replies.extract_if(due_keys, |_, _| true)
+        {
+            transmit_reply(shared, address, sensor, mode, &reply);
+        }
         if shared.now.monotonic_ms >= self.commit_ms {
             self.commit_ms = u64::MAX;
             self.spool.commit()?;
@@ -436,6 +473,7 @@ impl Relay {
             destination,
             sent_ms: shared.now.monotonic_ms,
             is_origin_unreachable: false,
+            is_answered_elsewhere: false,
             source,
         }));
         shared.outbox.send(

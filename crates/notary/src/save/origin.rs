@@ -198,13 +198,15 @@ impl Origin {
         }
         let now_ms = input.context.now.monotonic_ms;
         if frame.mode() != FrameMode::Unicast && !is_spooled {
-            if let Some(sighting) = self.intake.find_frame(frame)
-                && let Some(duplicate) = self.choose_duplicate(now_ms, frame, sighting, route)
-            {
-                let message = PeerMessage::Duplicate {
-                    token: duplicate.token,
-                };
-                return actions.send_to_station(duplicate.relay, &message);
+            if let Some(sighting) = self.intake.find_frame(frame) {
+                let duplicate = self.choose_duplicate(now_ms, frame, sighting, route);
+                if duplicate.is_none_or(|duplicate| duplicate.relay != relay) {
+                    // On LoRa a second ack must not take the receive window of the first.
+                    send_hint(actions, relay, frame.link_tag(), RelayHint::Duplicate);
+                }
+                if let Some(Route { relay, token }) = duplicate {
+                    return actions.send_to_station(relay, &PeerMessage::Duplicate { token });
+                }
             }
             self.record_sighting(now_ms, relay, frame, None);
         }
@@ -265,8 +267,11 @@ impl Origin {
             self.refused_frames += 1;
             return None;
         }
-        // An unknown sensor may be one whose record has not arrived, so its frame is not rejected.
-        let series = input.ledger.get_series(frame.sensor())?;
+        // A slot that is cut off from its cell may lack the record of a new sensor. For any other, the
+        // frame is another network's, which a relay would otherwise spool for good.
+        let Some(series) = input.ledger.get_series(frame.sensor()) else {
+            return (context.is_caught_up && context.is_clock_confirmed).then_some(false);
+        };
         (input.rekeys.has_own_keys(frame)).then(|| {
             frame.origin() == context.membership.slot && frame.verify_link_tag(series.link_key())
         })

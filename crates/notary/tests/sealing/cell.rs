@@ -53,6 +53,8 @@ pub struct TestCell {
     /// Whether each sensor takes a reading every second.
     pub is_sampling: bool,
     pub acked_count: usize,
+    /// When each radio packet was transmitted.
+    pub transmission_times_ms: Vec<u64>,
     pub sensors: Vec<Sensor>,
     /// The token of the last request for testimony or a segment, by its sender and receiver.
     pub tokens: BTreeMap<(usize, usize), u32>,
@@ -103,6 +105,7 @@ impl TestCell {
             tuning: Tuning::default(),
             is_sampling: true,
             acked_count: 0,
+            transmission_times_ms: Vec::new(),
             tokens: BTreeMap::new(),
             copied_bytes: [0; STATION_COUNT],
             queue: VecDeque::new(),
@@ -430,6 +433,7 @@ impl TestCell {
                     destination,
                     datagram,
                 } => {
+                    self.transmission_times_ms.push(self.now_ms);
                     self.sensors[usize::from(destination.port())].handle_datagram(
                         self.now_ms,
                         &datagram,

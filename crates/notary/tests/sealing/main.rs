@@ -6,6 +6,7 @@ mod cell;
 mod clock;
 mod conflicts;
 mod golden;
+mod lora;
 mod loss;
 mod negative_acks;
 mod overload;

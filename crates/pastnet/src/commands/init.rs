@@ -4,10 +4,10 @@ use std::process::ExitCode;
 
 use anstream::println;
 use clap::ArgGroup;
-use pastnet_deployment::{Deployment, DeploymentSpec, PlanReport, RadioPlan};
+use pastnet_deployment::{Deployment, DeploymentSpec, LoraSettings, PlanReport, RadioPlan};
 use pastnet_evidence::Parameters;
 use pastnet_protocol::Quorum;
-use pastnet_protocol::lora::SPREADING_FACTORS;
+use pastnet_protocol::lora::{Region, SPREADING_FACTORS};
 
 use crate::arguments::{DeploymentArgument, parse_duration_ms};
 use crate::inventory::InventoryArguments;
@@ -16,7 +16,7 @@ const EXAMPLES: &str = "\
 Examples:
   pastnet init --stations 7 --sensors 100
   pastnet init --stations 300 --sensors 40000 --f 4 --k 3 --dry-run
-  pastnet init --stations 7 --sensors 900 --sample-period 5m --radio lora-sf7
+  pastnet init --stations 7 --sensors 900 --sample-period 5m --radio lora-sf7 --radio-region US915
   pastnet init --stations-file stations.csv --sensors-file sensors.csv --id-column 'Asset tag'
 
 Running the same command again, also after a crash, changes no issued key.";
@@ -55,8 +55,14 @@ pub struct Arguments {
     clock_tolerance: Option<u64>,
     /// Plan for a LoRa radio, lora-sf7 to lora-sf12: print its load and battery life, refuse a plan
     /// that it cannot carry, and set up exported sensors for it
-    #[arg(long = "radio", value_name = "PROFILE", value_parser = parse_radio_profile)]
+    #[arg(long = "radio", value_name = "PROFILE", value_parser = parse_radio_profile, requires = "radio_region")]
     spreading_factor: Option<u8>,
+    /// The rules and channels of that radio: EU868, US915 or AU915
+    #[arg(long, value_name = "REGION", value_parser = parse_region, requires = "spreading_factor")]
+    radio_region: Option<Region>,
+    /// The stations' transmit power, antenna gain included [default: 14 in EU868, else 26]
+    #[arg(long, value_name = "DBM", requires = "spreading_factor")]
+    radio_power: Option<u8>,
     #[command(flatten)]
     inventory: InventoryArguments,
 }
@@ -67,6 +73,13 @@ fn parse_radio_profile(text: &str) -> Result<u8, &'static str> {
         .and_then(|factor| factor.parse().ok()))
     .filter(|factor| SPREADING_FACTORS.contains(factor))
     .ok_or("expected lora-sf7 to lora-sf12")
+}
+
+fn parse_region(text: &str) -> Result<Region, &'static str> {
+    (Region::ALL
+        .into_iter()
+        .find(|region| region.name().eq_ignore_ascii_case(text)))
+    .ok_or("expected EU868, US915 or AU915")
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -103,8 +116,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         cell_count: arguments.inventory.cells.map(usize::from),
     };
     spec.check_safety()?;
-    let radio_plan = (arguments.spreading_factor)
-        .map(|factor| RadioPlan::preview(&spec, factor))
+    let radio_plan = (arguments.spreading_factor.zip(arguments.radio_region))
+        .map(|(factor, region)| {
+            let transmit_power_dbm = arguments.radio_power;
+            RadioPlan::preview(
+                &spec,
+                factor,
+                LoraSettings {
+                    region,
+                    transmit_power_dbm,
+                },
+            )
+        })
         .transpose()?;
     if let Some(plan) = &radio_plan {
         println!("{plan}\n");

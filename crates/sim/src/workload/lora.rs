@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use pastnet_protocol::lora::get_airtime_us;
+use pastnet_protocol::lora::{Region, get_airtime_us};
 use pastnet_protocol::{SensorId, StationId, identify_uplink};
 use pastnet_station::forwarder::{Downlink, ReceiveWindows, Uplink};
 use rand::Rng;
@@ -170,12 +170,13 @@ impl LoraMedium {
     }
 
     fn get_transmitter(&mut self, station: StationId) -> &mut ReceiveWindows {
-        let [first, second] = ReceiveWindows::LIMITS_PERMILLE;
-        let limits_permille = [
-            first,
-            second * u16::from(!self.settings.disables_second_window),
-        ];
-        (self.transmitters.entry(station)).or_insert_with(|| ReceiveWindows::new(limits_permille))
+        self.transmitters.entry(station).or_insert_with(|| {
+            let mut windows = ReceiveWindows::new(Region::Eu868);
+            if self.settings.disables_second_window {
+                windows.disable_window(1);
+            }
+            windows
+        })
     }
 
     fn add_downlinks(&mut self, station: StationId, downlinks: Vec<Downlink>) {

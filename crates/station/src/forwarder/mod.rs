@@ -8,13 +8,16 @@ use std::net::{IpAddr, SocketAddr};
 
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
+use pastnet_evidence::read::{LoraProblem, LoraStatus};
 use pastnet_notary::FORWARDER_IP;
-use pastnet_protocol::lora::SPREADING_FACTORS;
+use pastnet_protocol::lora::{Region, SPREADING_FACTORS};
 use pastnet_protocol::{Reply, identify_uplink};
+use pastnet_storage::LoraSettings;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-pub use self::windows::{Downlink, ReceiveWindows, SECOND_WINDOW_HZ, Uplink};
+pub use self::windows::{Downlink, ReceiveWindows, Uplink};
 
 const PUSH_DATA: u8 = 0;
 const PUSH_ACK: u8 = 1;
@@ -25,8 +28,8 @@ const TX_ACK: u8 = 5;
 /// Further concentrators are ignored until one has been silent for [`CONCENTRATOR_TIMEOUT_MS`].
 const MAX_CONCENTRATORS: usize = 8;
 const CONCENTRATOR_TIMEOUT_MS: u64 = 600_000;
-/// 25 mW, the limit of the first window's sub-bands.
-const POWER_DBM: u8 = 14;
+/// A problem is logged at most this often, and reported for as long unless a reply then succeeds.
+const PROBLEM_DURATION_MS: u64 = 600_000;
 const BASE64: GeneralPurpose = GeneralPurpose::new(
     &base64::alphabet::STANDARD,
     GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
@@ -45,8 +48,8 @@ struct ReceivedPacket {
     tmst: u32,
     /// In MHz.
     freq: f64,
-    /// 1 if the CRC is valid.
-    stat: i8,
+    /// 1 if the CRC is valid. Some forwarders omit it, and send only such packets.
+    stat: Option<i8>,
     datr: String,
     data: String,
 }
@@ -57,18 +60,23 @@ struct Concentrator {
     heard_ms: u64,
     /// The source and the protocol version of its last PULL_DATA.
     pull_route: Option<(SocketAddr, u8)>,
-    windows: ReceiveWindows,
+    /// `None` without a region.
+    windows: Option<ReceiveWindows>,
 }
 
 /// The packet forwarders of one station.
 #[derive(Default)]
 pub(crate) struct Forwarders {
+    /// The region and the transmit power in dBm.
+    transmitter: Option<(Region, u8)>,
     concentrators: Vec<Concentrator>,
     next_token: u16,
     /// Datagrams for the socket.
     pub outputs: Vec<(SocketAddr, Vec<u8>)>,
-    /// Transmissions that a concentrator has refused.
-    pub refused_count: u64,
+    status: LoraStatus,
+    /// When `status.problem` last occurred, and when one is logged next.
+    problem_ms: u64,
+    next_log_ms: u64,
 }
 
 /// Returns whether `datagram` belongs to this protocol.
@@ -76,7 +84,31 @@ pub(crate) fn is_forwarder_datagram(datagram: &[u8]) -> bool {
     matches!(datagram, [1 | 2, ..])
 }
 
+/// Parses the JSON at the start of `body`. Some forwarders send the NUL that ends their string.
+fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
+    serde_json::Deserializer::from_slice(body)
+        .into_iter()
+        .next()?
+        .ok()
+}
+
 impl Forwarders {
+    pub fn new(settings: Option<LoraSettings>) -> anyhow::Result<Self> {
+        let get_transmitter = |lora: LoraSettings| anyhow::Ok((lora.region, lora.get_power_dbm()?));
+        Ok(Self {
+            transmitter: settings.map(get_transmitter).transpose()?,
+            ..Self::default()
+        })
+    }
+
+    pub fn get_status(&self, now_ms: u64) -> LoraStatus {
+        LoraStatus {
+            problem: (self.status.problem)
+                .filter(|_| now_ms < self.problem_ms + PROBLEM_DURATION_MS),
+            ..self.status
+        }
+    }
+
     /// Answers `datagram`, and returns the radio packets in it, each with the address for replies.
     pub fn handle_datagram(
         &mut self,
@@ -107,12 +139,14 @@ impl Forwarders {
         match kind {
             PUSH_DATA => {
                 send_ack(PUSH_ACK);
-                let packets =
-                    serde_json::from_slice(body).map_or(Vec::new(), |push: PushData| push.rxpk);
+                let push = parse_body::<PushData>(body);
+                self.status.ignored_packets += u64::from(push.is_none());
                 let address = SocketAddr::new(FORWARDER_IP, index as u16);
-                return (packets.into_iter())
+                return (push.into_iter().flat_map(|push| push.rxpk))
                     .filter_map(|packet| {
-                        Some((address, self.receive_packet(now_ms, index, packet)?))
+                        let payload = self.receive_packet(now_ms, index, packet);
+                        self.status.ignored_packets += u64::from(payload.is_none());
+                        Some((address, payload?))
                     })
                     .collect();
             }
@@ -121,14 +155,8 @@ impl Forwarders {
                 self.concentrators[index].pull_route = Some((source, version));
             }
             _ => {
-                let report: Value = serde_json::from_slice(body).unwrap_or_default();
-                if let Some(error) = report["txpk_ack"]["error"]
-                    .as_str()
-                    .filter(|error| *error != "NONE")
-                {
-                    tracing::debug!(%source, ?error, "a concentrator refused a reply");
-                    self.refused_count += 1;
-                }
+                let report: Value = parse_body(body).unwrap_or_default();
+                self.handle_transmit_ack(now_ms, index, &report["txpk_ack"]);
             }
         }
         Vec::new()
@@ -137,13 +165,61 @@ impl Forwarders {
     /// Sends `packet` through the concentrator for which [`Self::handle_datagram`] gave `address`.
     pub fn send_reply(&mut self, now_ms: u64, address: SocketAddr, packet: &[u8]) {
         let index = usize::from(address.port());
-        if let (Some(concentrator), Ok(reply)) =
+        let (Some(concentrator), Ok(reply)) =
             (self.concentrators.get_mut(index), Reply::parse(packet))
-        {
-            let downlinks = concentrator
-                .windows
-                .send_reply(now_ms, reply.sensor, packet);
-            self.send_downlinks(index, downlinks);
+        else {
+            return;
+        };
+        let cause = match &mut concentrator.windows {
+            None => "station.toml sets no `region` under [lora]".to_owned(),
+            Some(windows) => match windows.find_unanswerable_frequency_hz(reply.sensor) {
+                Some(uplink_hz) => {
+                    format!("{uplink_hz} Hz is no uplink channel of the `region` in station.toml")
+                }
+                None => {
+                    let downlinks = windows.send_reply(now_ms, reply.sensor, packet);
+                    return self.send_downlinks(now_ms, index, downlinks);
+                }
+            },
+        };
+        self.record_problem(now_ms, LoraProblem::CannotAnswer, &cause);
+    }
+
+    fn handle_transmit_ack(&mut self, now_ms: u64, index: usize, report: &Value) {
+        let get_code = |name| {
+            report[name]
+                .as_str()
+                .filter(|code| !["", "NONE"].contains(code))
+        };
+        if let Some(error) = get_code("error") {
+            let cause = format!("the concentrator refused a reply with the error {error:.32}");
+            self.record_problem(now_ms, LoraProblem::CannotAnswer, &cause);
+        } else if let Some(warning) = get_code("warn") {
+            // The power may be above the requested one, so only the window with the highest limit is safe.
+            if let Some((Region::Eu868, _)) = self.transmitter
+                && let Some(windows) = &mut self.concentrators[index].windows
+            {
+                windows.disable_window(0);
+            }
+            let cause = format!(
+                "the concentrator warns of {warning:.32} and used {:.32} dBm before its antenna gain",
+                report["value"].to_string()
+            );
+            self.record_problem(now_ms, LoraProblem::PowerChanged, &cause);
+        } else {
+            self.status.problem = None;
+        }
+    }
+
+    fn record_problem(&mut self, now_ms: u64, problem: LoraProblem, cause: &str) {
+        match problem {
+            LoraProblem::CannotAnswer => self.status.refused_replies += 1,
+            LoraProblem::PowerChanged => self.status.power_warnings += 1,
+        }
+        (self.status.problem, self.problem_ms) = (Some(problem), now_ms);
+        if now_ms >= self.next_log_ms {
+            self.next_log_ms = now_ms + PROBLEM_DURATION_MS;
+            tracing::warn!(?cause, "a LoRa reply was not sent as configured");
         }
     }
 
@@ -156,7 +232,13 @@ impl Forwarders {
             concentrators[index].heard_ms = now_ms;
             return Some(index);
         }
-        let windows = ReceiveWindows::new(ReceiveWindows::LIMITS_PERMILLE);
+        let windows = self.transmitter.map(|(region, power_dbm)| {
+            let mut windows = ReceiveWindows::new(region);
+            if power_dbm > region.get_max_powers_dbm()[0] {
+                windows.disable_window(0);
+            }
+            windows
+        });
         let concentrator = Concentrator {
             identity,
             heard_ms: now_ms,
@@ -180,7 +262,7 @@ impl Forwarders {
     fn receive_packet(&mut self, now_ms: u64, index: usize, packet: Value) -> Option<Vec<u8>> {
         let packet = ReceivedPacket::deserialize(packet)
             .ok()
-            .filter(|packet| packet.stat == 1)?;
+            .filter(|packet| packet.stat.is_none_or(|stat| stat == 1))?;
         let spreading_factor = (packet
             .datr
             .strip_prefix("SF")?
@@ -196,20 +278,22 @@ impl Forwarders {
             frequency_hz: (packet.freq * 1e6).round() as u32,
             spreading_factor,
         };
-        let downlinks =
-            self.concentrators[index]
-                .windows
-                .handle_uplink(sensor, uplink, is_last_fragment);
-        self.send_downlinks(index, downlinks);
+        if let Some(windows) = &mut self.concentrators[index].windows {
+            let downlinks = windows.handle_uplink(sensor, uplink, is_last_fragment);
+            self.send_downlinks(now_ms, index, downlinks);
+        }
         Some(payload)
     }
 
-    fn send_downlinks(&mut self, index: usize, downlinks: Vec<Downlink>) {
-        let Some((address, version)) = self.concentrators[index].pull_route else {
-            self.refused_count += downlinks.len() as u64;
-            return;
-        };
+    fn send_downlinks(&mut self, now_ms: u64, index: usize, downlinks: Vec<Downlink>) {
         for downlink in downlinks {
+            let (Some((address, version)), Some((region, power_dbm))) =
+                (self.concentrators[index].pull_route, self.transmitter)
+            else {
+                let cause = "the packet forwarder sends no PULL_DATA; check its `serv_port_down`";
+                self.record_problem(now_ms, LoraProblem::CannotAnswer, cause);
+                continue;
+            };
             // Version 1 has no TX_ACK, and so no token.
             self.next_token = self.next_token.wrapping_add(1);
             let [token_low, token_high] = (self.next_token * u16::from(version == 2)).to_le_bytes();
@@ -218,9 +302,9 @@ impl Forwarders {
                 "tmst": downlink.counter_us,
                 "freq": f64::from(downlink.frequency_hz) / 1e6,
                 "rfch": 0,
-                "powe": POWER_DBM,
+                "powe": power_dbm,
                 "modu": "LORA",
-                "datr": format!("SF{}BW125", downlink.spreading_factor),
+                "datr": format!("SF{}BW{}", downlink.spreading_factor, region.get_downlink_bandwidth_khz()),
                 "codr": "4/5",
                 "ipol": true,
                 "size": downlink.packet.len(),
@@ -252,6 +336,93 @@ mod tests {
         .concat()
     }
 
+    fn create_forwarders(region: Region, transmit_power_dbm: Option<u8>) -> Forwarders {
+        Forwarders::new(Some(LoraSettings {
+            region,
+            transmit_power_dbm,
+        }))
+        .unwrap()
+    }
+
+    /// Answers a frame on `frequency_mhz`, and returns the `txpk` object or null.
+    fn exchange_packets(forwarders: &mut Forwarders, now_ms: u64, frequency_mhz: f64) -> Value {
+        let mut output = [0; MAX_FRAME_BYTES];
+        let frame = FrameWriter::new(&mut output, FrameHeader::default()).finish(&LinkKey([0; 16]));
+        let data = BASE64.encode(&output[..frame.length]);
+        let push =
+            json!({"rxpk": [{"tmst": 0, "freq": frequency_mhz, "datr": "SF8BW125", "data": data}]});
+        forwarders.handle_datagram(now_ms, SOURCE, &create_datagram(PULL_DATA, 1, ""));
+        let packets = forwarders.handle_datagram(
+            now_ms,
+            SOURCE,
+            &create_datagram(PUSH_DATA, 1, &format!("{push}\0")),
+        );
+        forwarders.outputs.clear();
+        forwarders.send_reply(now_ms, packets[0].0, &encode_gap_report(SensorId(0), 1));
+        let response = forwarders
+            .outputs
+            .pop()
+            .and_then(|(_, bytes)| parse_body::<Value>(&bytes[4..]));
+        response.unwrap_or_default()["txpk"].take()
+    }
+
+    #[test]
+    fn reply_has_the_bandwidth_and_power_of_the_region_or_is_reported_as_impossible() {
+        let packet = exchange_packets(&mut create_forwarders(Region::Us915, Some(20)), 0, 904.1);
+        assert_eq!(
+            [&packet["freq"], &packet["datr"], &packet["powe"]],
+            [&json!(923.9), &json!("SF8BW500"), &json!(20)]
+        );
+        let packet = exchange_packets(&mut create_forwarders(Region::Eu868, Some(20)), 0, 868.1);
+        assert_eq!(
+            packet["freq"], 869.525,
+            "the first window allows only 16 dBm"
+        );
+        for mut forwarders in [
+            Forwarders::default(),
+            create_forwarders(Region::Eu868, None),
+        ] {
+            assert_eq!(exchange_packets(&mut forwarders, 0, 904.1), Value::Null);
+            assert_eq!(
+                forwarders.get_status(0).problem,
+                Some(LoraProblem::CannotAnswer)
+            );
+            assert_eq!(forwarders.get_status(PROBLEM_DURATION_MS).problem, None);
+        }
+    }
+
+    #[test]
+    fn transmit_acks_are_counted_and_a_power_warning_ends_the_first_window() {
+        let mut forwarders = create_forwarders(Region::Eu868, None);
+        assert_eq!(exchange_packets(&mut forwarders, 0, 868.1)["freq"], 868.1);
+        for (body, expected) in [
+            (
+                "{\"txpk_ack\":{\"error\":\"TX_POWER\"}}\0",
+                Some(LoraProblem::CannotAnswer),
+            ),
+            (r#"{"txpk_ack":{"error":""}}"#, None),
+            (
+                r#"{"txpk_ack":{"warn":"TX_POWER","value":12}}"#,
+                Some(LoraProblem::PowerChanged),
+            ),
+            ("\0", None),
+        ] {
+            forwarders.handle_datagram(0, SOURCE, &create_datagram(TX_ACK, 1, body));
+            assert_eq!(forwarders.get_status(0).problem, expected, "{body}");
+        }
+        assert_eq!(
+            (
+                forwarders.status.refused_replies,
+                forwarders.status.power_warnings
+            ),
+            (1, 1)
+        );
+        assert_eq!(
+            exchange_packets(&mut forwarders, 20_000, 868.1)["freq"],
+            869.525
+        );
+    }
+
     #[test]
     fn only_intact_lora_frames_of_a_push_are_taken_and_answered_at_the_pull_address() {
         let mut output = [0; MAX_FRAME_BYTES];
@@ -267,7 +438,7 @@ mod tests {
             {"tmst": 4, "freq": 868.1, "stat": 1, "datr": "SF7BW125", "data": "!"},
             {"tmst": 7, "freq": 867.3, "stat": 1, "datr": "SF9BW125", "data": data.trim_end_matches('=')},
         ]});
-        let mut forwarders = Forwarders::default();
+        let mut forwarders = create_forwarders(Region::Eu868, None);
         let pull_source = SocketAddr::new(SOURCE.ip(), 1701);
         forwarders.handle_datagram(0, pull_source, &create_datagram(PULL_DATA, 1, ""));
         let packets = forwarders.handle_datagram(
@@ -276,6 +447,7 @@ mod tests {
             &create_datagram(PUSH_DATA, 1, &push.to_string()),
         );
         assert!(packets.iter().map(|(_, packet)| packet).eq([frame]));
+        assert_eq!(forwarders.status.ignored_packets, 4);
         forwarders.send_reply(10, packets[0].0, &encode_gap_report(SensorId(0), 1));
         let [pull_ack, push_ack, (address, response)] = &forwarders.outputs[..] else {
             panic!("expected three datagrams");
@@ -305,6 +477,6 @@ mod tests {
         assert_eq!(forwarders.concentrators.len(), MAX_CONCENTRATORS);
         let refusal = create_datagram(TX_ACK, 19, r#"{"txpk_ack":{"error":"TOO_LATE"}}"#);
         forwarders.handle_datagram(CONCENTRATOR_TIMEOUT_MS, SOURCE, &refusal);
-        assert_eq!(forwarders.refused_count, 1);
+        assert_eq!(forwarders.status.refused_replies, 1);
     }
 }

@@ -4,14 +4,9 @@
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
-use pastnet_protocol::lora::{DutyCycle, RECEIVE_DELAYS_MS, get_airtime_us};
+use pastnet_protocol::lora::{DutyCycle, RECEIVE_DELAYS_MS, Region, get_airtime_us};
 use pastnet_protocol::{Reply, ReplyBody, SensorId};
 
-/// The second window's frequency, in the EU863-870 sub-band that allows 10%.
-pub const SECOND_WINDOW_HZ: u32 = 869_525_000;
-/// The first window is on the uplink's frequency, if that is in the sub-bands that allow 1%.
-const FIRST_WINDOW_HZ: Range<u32> = 865_000_000..868_600_000;
-const BAND_HZ: Range<u32> = 863_000_000..870_000_000;
 /// A packet forwarder needs a packet this long before its transmission.
 const MIN_LEAD_MS: u64 = 200;
 /// The time between two packets. A sensor keeps listening for twice this after each that it receives.
@@ -53,7 +48,8 @@ struct Mailbox {
 /// The transmitter of one concentrator.
 pub struct ReceiveWindows {
     mailboxes: [HashMap<SensorId, Mailbox>; 2],
-    /// By window. A limit of 0 disables the window.
+    region: Region,
+    /// The duty cycle by window. A limit of 0 disables the window.
     limits_permille: [u16; 2],
     duty_cycles: [DutyCycle; 2],
     /// The scheduled transmissions that have not ended.
@@ -61,16 +57,29 @@ pub struct ReceiveWindows {
 }
 
 impl ReceiveWindows {
-    /// The legal duty cycles of the two windows' sub-bands.
-    pub const LIMITS_PERMILLE: [u16; 2] = [10, 100];
-
-    pub fn new(limits_permille: [u16; 2]) -> Self {
+    pub fn new(region: Region) -> Self {
         Self {
             mailboxes: Default::default(),
-            limits_permille,
+            region,
+            limits_permille: region.get_duty_cycles_permille(),
             duty_cycles: Default::default(),
             busy_times_ms: Vec::new(),
         }
+    }
+
+    /// Stops using the receive window with `window_index`.
+    pub fn disable_window(&mut self, window_index: usize) {
+        self.limits_permille[window_index] = 0;
+    }
+
+    /// Returns the frequency of the last uplink of `sensor`, if the region has no window after it.
+    pub fn find_unanswerable_frequency_hz(&self, sensor: SensorId) -> Option<u32> {
+        let mailbox = self
+            .mailboxes
+            .iter()
+            .find_map(|mailboxes| mailboxes.get(&sensor))?;
+        let uplink_hz = mailbox.uplink.frequency_hz;
+        (self.region.get_window_frequencies_hz(uplink_hz) == [None; 2]).then_some(uplink_hz)
     }
 
     /// Opens the windows that follow `uplink`, and schedules the replies that missed earlier ones.
@@ -127,11 +136,13 @@ impl ReceiveWindows {
         let mailbox =
             (self.mailboxes.iter_mut()).find_map(|mailboxes| mailboxes.get_mut(&sensor))?;
         let uplink = mailbox.uplink;
-        let airtime_us = get_airtime_us(uplink.spreading_factor, mailbox.packets.front()?.len());
+        let airtime_us = get_airtime_us(uplink.spreading_factor, mailbox.packets.front()?.len())
+            .div_ceil(u64::from(self.region.get_downlink_bandwidth_khz() / 125));
+        let frequencies_hz = self.region.get_window_frequencies_hz(uplink.frequency_hz);
         let get_times_ms = |start_ms| start_ms..start_ms + airtime_us.div_ceil(1000);
         let is_usable = |&(window, start_ms): &(usize, u64)| {
             let end_ms = get_times_ms(start_ms).end;
-            [FIRST_WINDOW_HZ, BAND_HZ][window].contains(&uplink.frequency_hz)
+            frequencies_hz[window].is_some()
                 && self.limits_permille[window] > 0
                 && start_ms >= now_ms + MIN_LEAD_MS
                 && now_ms >= self.duty_cycles[window].get_next_time_ms()
@@ -161,7 +172,7 @@ impl ReceiveWindows {
             counter_us: (uplink.counter_us)
                 .wrapping_add((1000 * (start_ms - uplink.end_ms)) as u32),
             times_ms,
-            frequency_hz: [uplink.frequency_hz, SECOND_WINDOW_HZ][window],
+            frequency_hz: frequencies_hz[window]?,
             spreading_factor: uplink.spreading_factor,
             packet: mailbox.packets.pop_front()?,
         })
@@ -177,6 +188,7 @@ mod tests {
     use super::*;
 
     const ACK: [u8; 24] = [1; 24];
+    const SECOND_WINDOW_HZ: u32 = 869_525_000;
 
     fn create_uplink(end_ms: u64, frequency_hz: u32) -> Uplink {
         let counter_us = (u32::MAX - 1_000_000).wrapping_add((end_ms * 1000) as u32);
@@ -197,7 +209,7 @@ mod tests {
 
     #[test]
     fn a_reply_takes_the_first_window_that_is_free_and_not_too_close() {
-        let mut windows = ReceiveWindows::new(ReceiveWindows::LIMITS_PERMILLE);
+        let mut windows = ReceiveWindows::new(Region::Eu868);
         for number in 0..3 {
             windows.handle_uplink(SensorId(number), create_uplink(0, 868_100_000), true);
         }
@@ -220,7 +232,7 @@ mod tests {
 
     #[test]
     fn nothing_is_sent_in_a_sub_band_with_a_lower_limit_or_outside_the_band() {
-        let mut windows = ReceiveWindows::new(ReceiveWindows::LIMITS_PERMILLE);
+        let mut windows = ReceiveWindows::new(Region::Eu868);
         windows.handle_uplink(SensorId(0), create_uplink(0, 868_900_000), true);
         windows.handle_uplink(SensorId(1), create_uplink(500, 902_300_000), true);
         assert_eq!(
@@ -231,8 +243,29 @@ mod tests {
     }
 
     #[test]
+    fn us915_and_au915_answer_on_their_downlink_channels_only() {
+        for (region, uplink_hz, expected_hz) in [
+            (Region::Us915, 902_300_000, Some(923_300_000)),
+            (Region::Us915, 904_099_975, Some(923_900_000)),
+            (Region::Us915, 914_900_000, Some(927_500_000)),
+            (Region::Us915, 915_200_000, None),
+            (Region::Us915, 868_100_000, None),
+            (Region::Au915, 917_400_000, Some(925_100_000)),
+            (Region::Au915, 914_900_000, None),
+        ] {
+            let mut windows = ReceiveWindows::new(region);
+            let mut send = |number| {
+                windows.handle_uplink(SensorId(number), create_uplink(0, uplink_hz), true);
+                list_starts(windows.send_reply(500, SensorId(number), &ACK)).pop()
+            };
+            assert_eq!(send(0), expected_hz.map(|hz| (5_000, hz)), "{uplink_hz}");
+            assert_eq!(send(1), expected_hz.and(Some((6_000, 923_300_000))));
+        }
+    }
+
+    #[test]
     fn each_window_stays_within_its_duty_cycle_under_overload() {
-        let mut windows = ReceiveWindows::new(ReceiveWindows::LIMITS_PERMILLE);
+        let mut windows = ReceiveWindows::new(Region::Eu868);
         let mut totals_ms = [0, 0];
         for (now_ms, number) in (0..3_600_000).step_by(170).zip(0..) {
             windows.handle_uplink(SensorId(number), create_uplink(now_ms, 868_100_000), true);

@@ -1,0 +1,91 @@
+//! A LoRa channel is shared with other networks, and between the stations that hear a sensor.
+
+use std::net::SocketAddr;
+
+use pastnet_notary::{FORWARDER_IP, Input, Now, StationLogic};
+use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
+use pastnet_protocol::{Frame, MAX_FRAME_BYTES};
+
+use crate::cell::{STATION_COUNT, TestCell};
+use crate::start_cell;
+
+fn start_quiet_cell() -> TestCell {
+    let mut cell = start_cell();
+    cell.is_sampling = false;
+    cell.run_for(10_000);
+    cell.transmission_times_ms.clear();
+    cell
+}
+
+fn deliver_packet(cell: &mut TestCell, relay: usize, datagram: &[u8]) {
+    let source = SocketAddr::new(FORWARDER_IP, 0);
+    cell.handle_input(relay, Input::Radio { source, datagram });
+    cell.deliver_outputs();
+}
+
+#[test]
+fn lorawan_uplink_that_parses_as_a_frame_is_neither_spooled_nor_answered() {
+    let mut cell = start_quiet_cell();
+    // An unconfirmed uplink whose device address reads as an unknown sensor of this cell.
+    let packet = [&b"\x40\x00\x12\x0b\x26\x80\x00\x00\x01"[..], &[7; 20]].concat();
+    assert!(Frame::parse(&packet).is_ok_and(|frame| !frame.is_empty()));
+    deliver_packet(&mut cell, 0, &packet);
+    cell.run_for(20_000);
+    let now = Now {
+        monotonic_ms: cell.now_ms,
+        wall_ms: cell.now_ms,
+    };
+    let status = cell.stations[0]
+        .node
+        .as_ref()
+        .unwrap()
+        .get_status(now)
+        .relay;
+    assert_eq!((status.invalid_frames, status.spooled_frames), (1, 0));
+    assert_eq!(cell.transmission_times_ms.len(), 0);
+}
+
+#[test]
+fn only_one_ack_of_a_retry_takes_the_first_receive_window() {
+    let mut deferred_count = 0;
+    for relays in [
+        Vec::from_iter(0..STATION_COUNT),
+        Vec::from_iter((0..STATION_COUNT).rev()),
+    ] {
+        let mut cell = start_quiet_cell();
+        let (mut sensor, mut buffer) = (cell.sensors[0].clone(), [0; MAX_FRAME_BYTES]);
+        sensor.take_reading(cell.now_ms, &[None]).unwrap();
+        let transmit_retry = |now_ms| {
+            sensor.handle_timeout(now_ms);
+            sensor.skip_persist();
+            let length = sensor.poll_transmit(now_ms, &mut buffer)?.length;
+            let is_retry = Frame::parse(&buffer[..length])
+                .unwrap()
+                .ack_request()
+                .is_retry;
+            is_retry.then(|| buffer[..length].to_vec())
+        };
+        let retry = (cell.now_ms..cell.now_ms + 60_000)
+            .find_map(transmit_retry)
+            .unwrap();
+        let first_window_ms = cell.now_ms + RECEIVE_DELAYS_MS[0];
+        // The copies of the other relays arrive after the first has been answered.
+        deliver_packet(&mut cell, relays[0], &retry);
+        cell.run_for(1_500);
+        relays[1..]
+            .iter()
+            .for_each(|relay| deliver_packet(&mut cell, *relay, &retry));
+        cell.run_for(10_000);
+        let times_ms = &cell.transmission_times_ms;
+        assert_eq!(
+            times_ms.partition_point(|time_ms| *time_ms < first_window_ms),
+            1,
+            "{times_ms:?}"
+        );
+        deferred_count += times_ms.len() - 1;
+    }
+    assert!(
+        deferred_count > 0,
+        "a second relay answers in one of the two orders"
+    );
+}
