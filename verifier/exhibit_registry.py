@@ -146,12 +146,16 @@ class Sensor:
     variables: list[list[str]]  # The name and the unit of each channel.
     sample_period_ms: int
     installed_at_ms: int
+    predecessor: int | None
+    attributes: dict[str, str]
 
     def apply_field(self, kind: str, value: JsonValue) -> None:
         if kind == "site":
             self.site = value
         elif kind in ("variable", "unit") and value[0] < len(self.variables):
             self.variables[value[0]][kind == "unit"] = value[1]
+        elif kind == "attribute":
+            self.attributes[value[0]] = value[1]
 
 
 class Timeliness(IntEnum):
@@ -404,7 +408,8 @@ class Registry:
         candidates = entries[True][-1:] or entries[False]
         if not candidates or any(entry != candidates[0] for entry in candidates):
             return []
-        name, site, variables, sample_period_ms, _, installed_at_ms = candidates[0][:6]
+        name, site, variables, sample_period_ms, _, installed_at_ms, _, *others = candidates[0]
+        original = Sensor(name, site, variables, sample_period_ms, installed_at_ms, *others)
         fields: list[tuple[int, str, Any]] = []
         for stored_ms, record in sorted(self.list_stored("amendment", sensor >> 20)):
             if sensor in record.value["sensors"]:
@@ -415,7 +420,7 @@ class Registry:
                     fields.append((stored_ms if from_ms is None else from_ms, kind, value))
         versions = []
         for start_ms in sorted({0, *(from_ms for from_ms, _, _ in fields)}):
-            version = Sensor(name, site, deepcopy(variables), sample_period_ms, installed_at_ms)
+            version = deepcopy(original)
             for from_ms, kind, value in fields:
                 if from_ms <= start_ms:
                     version.apply_field(kind, value)

@@ -46,6 +46,7 @@ from exhibit_registry import (
 )
 from exhibit_totals import (
     TOTAL_COLUMNS,
+    Recalculation,
     SiteTotals,
 )
 from exhibit_verdicts import Evaluation, Page, Quorum, Verdict
@@ -149,10 +150,13 @@ class Exhibit:
         require(sites or request is None, "totals need a site")
         for site in sites:
             self.check_site(self.registry, site, max(item.stop for item in self.ranges.values()))
-        self.totals = [SiteTotals(self.registry, site, request) for site in sites if request]
+        self.totals = [
+            SiteTotals(self.registry, site, request, self.version) for site in sites if request
+        ]
         for totals in self.totals:
-            for sensor in totals.devices:
-                needed, covered = totals.get_needed_range(sensor), self.ranges.get(sensor, range(0))
+            for device in totals.devices:
+                sensor, needed = device.sensor, device.needed
+                covered = self.ranges.get(sensor, range(0))
                 from_ms = max(needed.start, self.registry.find_sensor(sensor).installed_at_ms)
                 is_covered = covered.start <= from_ms and needed.stop <= covered.stop
                 require(is_covered or from_ms >= needed.stop, "the totals lack their evidence")
@@ -215,7 +219,7 @@ class Exhibit:
         require(is_ascending and all(abs(item) < 86_400 for _, item in offsets), "invalid offsets")
         if self.totals:
             rows = "".join(row for totals in self.totals for row in totals.format_rows(offsets))
-            expected = f"{TOTAL_COLUMNS}\n{rows}".encode()
+            expected = f"{TOTAL_COLUMNS}{',partial_ms' * (self.version > 2)}\n{rows}".encode()
             require(self.source.read_file("totals.csv") == expected, "totals.csv is wrong")
             print(f"totals: all {len(self.totals)} sites match the evidence")
 
@@ -244,6 +248,16 @@ def read_records_file(path: Path) -> tuple[bytes, list[Json]]:
         raise UnreadableError(f"{path}: {error}") from None
     check_text_form(str(path), text)
     return text, pages
+
+
+def list_verified(
+    exhibit: Exhibit, page: Page, registry: Registry, verified: list[Reading]
+) -> list[Reading]:
+    """Returns the readings that are verified under registry. verified are the exhibit's own."""
+    if registry is exhibit.registry:
+        return verified
+    verdicts = Evaluation(page, registry, 2).compute_verdicts(needs_agreement=False)
+    return [reading for reading, item in verdicts.items() if item.verdict == "verified"]
 
 
 def list_warnings(
@@ -282,17 +296,32 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     warnings: set[str] = set()
     as_of_times: dict[int, list[int]] = defaultdict(list)
     complete_times = {sensor: times_ms.stop for sensor, times_ms in exhibit.ranges.items()}
+    causes = {"a corrected rule": exhibit.registry} if exhibit.version < 3 else {}
+    if newer.records.keys() != exhibit.registry.records.keys():
+        causes["the newer records"] = newer
+    recalculations = [Recalculation(totals, causes) for totals in exhibit.totals]
     for page, verified in exhibit.verify_rows():
         warnings.update(list_warnings(exhibit, page, verified, newer))
         as_of_times[page.sensor].append(page.as_of_ms)
         if page.as_of_ms < page.range.stop:
             until_ms = max(page.as_of_ms, page.range.start)
             complete_times[page.sensor] = min(complete_times[page.sensor], until_ms)
-        for totals in (item for item in exhibit.totals if page.sensor in item.devices):
-            totals.start_device(page.sensor)
-            for reading in verified:
-                totals.add_reading(reading)
+        for totals in exhibit.totals:
+            totals.add_page(page.sensor, page.range, page.as_of_ms, verified)
+        if recalculations:
+            readings = {
+                cause: list_verified(exhibit, page, registry, verified)
+                for cause, registry in causes.items()
+            }
+            for recalculation in recalculations:
+                recalculation.add_page(page.sensor, page.range, page.as_of_ms, readings)
     exhibit.verify_totals()
+    for recalculation in recalculations:
+        for cause, change in recalculation.list_changes():
+            if causes[cause] is exhibit.registry:
+                print(f"Notice: {change}")
+            else:
+                warnings.add(change)
     exhibit.verify_manifest()
     for site in arguments.site:
         exhibit.check_site(newer, site, max(complete_times.values()))

@@ -16,7 +16,7 @@ use pastnet_verify::format::{AnchoredExcerpt, EvidencePage};
 use pastnet_verify::{Findings, Header};
 
 use crate::request::Plan;
-use crate::{ExhibitRequest, ExhibitWriter};
+use crate::{ExhibitRequest, ExhibitWriter, find_archive_extent, refresh_sites};
 
 const CONCURRENT_TOKEN_READS: usize = 16;
 
@@ -46,7 +46,7 @@ pub async fn export_exhibit(
     request: &ExhibitRequest,
     output_directory: &Path,
 ) -> Result<Findings> {
-    let plan = request.plan(&client.get_registry())?;
+    let plan = request.plan(&*refresh_sites(client, &request.header.sites).await?)?;
     let mut exporter = Exporter::create(archive, &plan, output_directory)?;
     for sensors in &plan.sensor_groups {
         let query = Query {
@@ -72,6 +72,12 @@ pub async fn export_archived_exhibit(
     request: &ExhibitRequest,
     output_directory: &Path,
 ) -> Result<Findings> {
+    let mut request = request.clone();
+    if request.totals.is_some() && request.range_ms.end == u64::MAX {
+        let extent =
+            find_archive_extent(archive, &registry, &request.header.sites, &request.sensors);
+        request.range_ms.end = extent.await?.end_ms;
+    }
     let plan = request.plan(&registry)?;
     let mut exporter = Exporter::create(Some(archive), &plan, output_directory)?;
     let cell_groups = (plan.sensor_groups.iter())

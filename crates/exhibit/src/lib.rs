@@ -1,6 +1,7 @@
 //! The observatory's side of a dispute: collects exhibits, totals and current records from the
 //! stations or an archive, and lists the exhibits that were made. `pastnet-verify` has the formats.
 
+mod archive_extent;
 mod export;
 mod list;
 mod records;
@@ -8,9 +9,10 @@ mod request;
 mod totals;
 mod writer;
 
+pub use archive_extent::{ArchiveExtent, find_archive_extent};
 pub use export::{export_archived_exhibit, export_exhibit};
 pub use list::{ExhibitEntry, ExhibitList};
 pub use records::{UnmigratedRegistry, export_records};
-pub use request::{ExhibitRequest, TotalsOptions, resolve_time_zone};
+pub use request::{ExhibitRequest, TotalsOptions, refresh_sites, resolve_time_zone};
 pub use totals::{compute_archived_totals, compute_totals};
 pub use writer::ExhibitWriter;

@@ -16,6 +16,7 @@ use pastnet_verify::totals::{SiteIntegrator, SiteTotals, TotalsRequest};
 use rayon::prelude::*;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use crate::archive_extent::convert_evidence;
 use crate::export::read_quorum_page;
 
 /// The number of sites, or of cells of an archive, that are read at a time.
@@ -39,11 +40,19 @@ pub async fn compute_totals(
                     client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
                 while let Some(page) = read_quorum_page(&client, &mut pages).await? {
                     for series in &page.series {
-                        integrator.add_readings(series.sensor, &series.readings)?;
+                        integrator.add_page(
+                            SensorRange {
+                                sensor: series.sensor,
+                                from_ms: series.from_ms,
+                                to_ms: series.to_ms,
+                            },
+                            page.as_of_ms,
+                            &series.readings,
+                        )?;
                     }
                 }
             }
-            Ok(integrator.finish())
+            integrator.finish()
         }
     })
     .await
@@ -79,7 +88,8 @@ async fn run_tasks<I, O: Send + 'static, F: Future<Output = Result<O>> + Send + 
     }
 }
 
-/// Like [`compute_totals`], from `archive` alone. Fails unless its checkpoints cover the range.
+/// Like [`compute_totals`], from `archive` alone. Fails unless its checkpoints cover the range. See
+/// [`crate::find_archive_extent`] for the declarations that it knows.
 pub async fn compute_archived_totals(
     archive: &Archive,
     registry: Arc<Registry>,
@@ -96,7 +106,7 @@ pub async fn compute_archived_totals(
         let mut groups: BTreeMap<CellId, Vec<ArchivedDevice>> = BTreeMap::new();
         for (site_index, integrator) in remaining {
             match integrator.list_ranges().get(device_index) {
-                None => drop(totals.insert(site_index, integrator.finish())),
+                None => drop(totals.insert(site_index, integrator.finish()?)),
                 Some(&range) => {
                     let device = ArchivedDevice::new(&registry, site_index, integrator, range)?;
                     groups.entry(range.sensor.cell()).or_default().push(device);
@@ -182,7 +192,7 @@ async fn add_archived_readings(
             let (readings, as_of_ms) =
                 result.with_context(|| format!("the archived evidence of {range:?} is invalid"))?;
             for device in devices.iter_mut().filter(is_same) {
-                device.integrator.add_readings(range.sensor, &readings)?;
+                device.integrator.add_page(range, as_of_ms, &readings)?;
                 if range.from_ms <= device.complete_until_ms {
                     device.complete_until_ms =
                         range.to_ms.min(as_of_ms).max(device.complete_until_ms);
@@ -206,11 +216,7 @@ async fn read_batch(reader: &mut SensorReader) -> Result<Vec<EvidencePage>> {
     while pages.len() < BATCH_PAGE_COUNT
         && let Some(evidence) = reader.read_next().await?
     {
-        pages.push(EvidencePage {
-            range: evidence.range,
-            summaries: evidence.summaries,
-            excerpts: evidence.excerpts.into_iter().map(Into::into).collect(),
-        });
+        pages.push(convert_evidence(evidence));
     }
     Ok(pages)
 }

@@ -7,10 +7,13 @@ use std::path::Path;
 
 use cases::GOLDEN_DIRECTORY;
 use cases::builder::*;
-use cases::sites::Season;
+use cases::sites::{HOUR_MS, NEW_SENSOR, OLD_SENSOR, Season};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::test_support::*;
-use pastnet_evidence::{Registry, RootFingerprint, UNCERTIFIED, decode_records};
+use pastnet_evidence::{
+    Device, EndOfService, FieldValue, RecordBody, Registry, RootFingerprint, UNCERTIFIED,
+    decode_records,
+};
 use pastnet_exhibit::{ExhibitWriter, UnmigratedRegistry};
 use pastnet_verify::command::get_exit_code;
 use pastnet_verify::format::EvidencePage;
@@ -159,13 +162,16 @@ fn totals_count_verified_readings_of_the_newer_device() {
         .write(directory.path())
         .unwrap();
     let expected = "\
-site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps
-weir,discharge,2027-01-15T01:30:00.000-07:00,2027-01-16T00:00:00.000-07:00,136800.000000,m3,0.844444,68400000,12600000,0,
-weir,discharge,2027-01-16T00:00:00.000-07:00,2027-01-17T00:00:00.000-07:00,104400.000000,m3,1.000000,86400000,0,16200000,new counts instead of old from 2027-01-16T05:00:00.000-07:00 to 2027-01-16T09:30:00.000-07:00
-weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,45000.000000,m3,0.520833,45000000,41400000,0,
+site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps,partial_ms
+weir,discharge,2027-01-15T01:30:00.000-07:00,2027-01-16T00:00:00.000-07:00,136800.000000,m3,0.844444,68400000,12600000,0,,0
+weir,discharge,2027-01-16T00:00:00.000-07:00,2027-01-17T00:00:00.000-07:00,104400.000000,m3,1.000000,86400000,0,16200000,new counts instead of old from 2027-01-16T05:00:00.000-07:00 to 2027-01-16T09:30:00.000-07:00,0
+weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200.000000,m3,0.500000,43200000,43200000,0,,0
 ";
     assert_eq!(read_text(directory.path(), "totals.csv"), expected);
-    assert_eq!(findings.totals[0].whole.total, "286200.000000");
+    assert_eq!(
+        findings.totals[0].whole.total.as_deref(),
+        Some("284400.000000")
+    );
     let gap_counts: Vec<_> = (findings.sensors.iter())
         .map(|sensor| (sensor.sensor.as_str(), sensor.gap_count))
         .collect();
@@ -176,23 +182,149 @@ weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,45000
     );
 }
 
+/// The total and the covered hours of each day.
+type DayTotals = Vec<(Option<f64>, f64)>;
+
+/// Writes the exhibit of [`Season`] after `change`, and returns its totals and its report.
+fn write_season(change: impl FnOnce(&mut Season)) -> anyhow::Result<(DayTotals, String)> {
+    let (directory, mut season) = (tempfile::tempdir()?, Season::new(History::new(1)));
+    change(&mut season);
+    let findings = season.write(directory.path())?;
+    let days = findings.totals[0].periods.iter().map(|day| {
+        let total = day.total.as_ref().map(|total| total.parse().unwrap());
+        (total, day.covered_ms as f64 / HOUR_MS as f64)
+    });
+    Ok((days.collect(), read_text(directory.path(), "report.html")))
+}
+
 #[test]
-fn gap_of_two_devices_in_service_counts_once() {
-    let directory = tempfile::tempdir().unwrap();
-    let Season {
-        mut cell, pages, ..
-    } = Season::new(History::new(1));
-    let sensor = pastnet_evidence::Sensor {
-        installed_at_ms: START_MS,
-        predecessor: None,
-        ..cell.registry.get_sensor(SENSOR).unwrap().clone()
+fn hold_ends_at_the_as_of_time_the_end_of_service_and_a_move() {
+    const CUT_MS: u64 = START_MS + 47 * HOUR_MS + HOUR_MS / 4;
+    let changes: [fn(&mut Season); 3] = [
+        |season| {
+            let reading = TestReading::at_time(47, START_MS + 47 * HOUR_MS)
+                .with_values(&["1000".parse().ok()]);
+            season.pages[0] =
+                create_sensor_page(&season.cell, season.pages[0].range, CUT_MS, &[reading], &[]);
+        },
+        |season| {
+            let end = season
+                .cell
+                .add_operator_record(RecordBody::EndOfService(EndOfService {
+                    device: Device::Sensor(NEW_SENSOR),
+                    at_ms: CUT_MS,
+                    reason: "removed".to_owned(),
+                }));
+            season.cell.activate_record(&end, CUT_MS + 10_000);
+        },
+        |season| {
+            amend_sensor(
+                &mut season.cell,
+                NEW_SENSOR,
+                Some(CUT_MS),
+                FieldValue::Site("flume".to_owned()),
+            )
+        },
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        assert_eq!(
+            write_season(change).unwrap().0[2],
+            (Some(900.0), 0.25),
+            "change {index}"
+        );
+    }
+}
+
+#[test]
+fn period_without_coverage_has_no_total() {
+    let (days, report) = write_season(|season| {
+        season.header.totals.as_mut().unwrap().boundaries_ms =
+            vec![START_MS + 60 * HOUR_MS, START_MS + 70 * HOUR_MS];
+    })
+    .unwrap();
+    assert_eq!(days, [(None, 0.0)]);
+    assert!(report.contains("has <b>no total</b>"));
+}
+
+#[test]
+fn two_meters_add_up_only_if_both_are_parallel() {
+    let write_with_parallel = |sensors: &[_]| {
+        write_season(|season| {
+            let second_meter = pastnet_evidence::Sensor {
+                installed_at_ms: START_MS,
+                predecessor: None,
+                ..season.cell.registry.get_sensor(NEW_SENSOR).unwrap().clone()
+            };
+            redefine_sensor(&mut season.cell, second_meter);
+            for sensor in sensors {
+                let value = FieldValue::Attribute("parallel meter".to_owned(), "yes".to_owned());
+                amend_sensor(&mut season.cell, *sensor, Some(0), value);
+            }
+        })
     };
-    redefine_sensor(&mut cell, sensor);
-    let findings = write_exhibit(directory.path(), &cell, pages);
-    let durations_ms: Vec<_> = (findings.sensors.iter())
-        .map(|sensor| sensor.gap_duration_ms)
-        .collect();
-    assert_eq!(durations_ms, [4 * 3_600_000, 0]);
+    for sensors in [&[][..], &[OLD_SENSOR], &[NEW_SENSOR]] {
+        let error = write_with_parallel(sensors).unwrap_err().to_string();
+        assert!(
+            error.contains("neither replaced the other") && error.contains("`parallel meter`"),
+            "{error}"
+        );
+    }
+    let (days, report) = write_with_parallel(&[OLD_SENSOR, NEW_SENSOR]).unwrap();
+    // On the second day `old` has 9.5 hours of 2 m3/s, `new` has 19 of 1 m3/s, and they share 4.5.
+    assert_eq!(days, [(None, 0.0), (Some(38.0 * 3600.0), 4.5), (None, 0.0)]);
+    // The gaps of `new` and `old` add up to 71.5 hours, and lie within 67.5 hours of the period.
+    assert!(report.contains(">2.9 days</span> in all"), "{report}");
+}
+
+#[test]
+fn report_counts_and_draws_rows_under_the_labels_of_their_time() {
+    let (_, report) = write_season(|season| {
+        let from_ms = Some(START_MS + 50 * HOUR_MS);
+        amend_sensor(
+            &mut season.cell,
+            NEW_SENSOR,
+            from_ms,
+            FieldValue::Site("flume".to_owned()),
+        );
+        amend_sensor(
+            &mut season.cell,
+            NEW_SENSOR,
+            from_ms,
+            FieldValue::Unit(0, "cfs".to_owned()),
+        );
+    })
+    .unwrap();
+    for expected in [
+        "<q>new</q> at <q>weir</q>: discharge, in L&#x2f;s.",
+        "<q>new</q> at <q>flume</q>: discharge, in cfs.",
+        r#"<tr><td>flume</td><td class="number">1 of 1</td><td></td><td></td><td class="number">9</td>"#,
+    ] {
+        assert!(report.contains(expected), "{expected} in {report}");
+    }
+}
+
+#[test]
+fn report_names_readings_that_are_off_schedule_or_waiting() {
+    let (_, regular_report) = write_season(|_| {}).unwrap();
+    assert!(!regular_report.contains("Off schedule"));
+    let (_, report) = write_season(|season| {
+        let readings =
+            Vec::from_iter((0..31).map(|index| {
+                TestReading::at_time(index, START_MS + 30 * HOUR_MS + u64::from(index))
+            }));
+        let waiting = [readings[30].clone().with_received_s(UNCERTIFIED)];
+        season.pages[0] = create_sensor_page(
+            &season.cell,
+            season.pages[0].range,
+            END_MS,
+            &readings[..30],
+            &waiting,
+        );
+    })
+    .unwrap();
+    assert!(report.contains("<b>Off schedule:</b> 29 verified readings"));
+    let (_, waiting) = report.split_once("<b>Waiting:</b>\n1 reading").unwrap();
+    assert!(!waiting.split_once("</li>").unwrap().0.contains("forged"));
 }
 
 #[test]

@@ -24,6 +24,10 @@ pub struct Anchors {
     pub claimed_reading_count: u64,
     /// Those of them that a valid token covers.
     pub reading_count: u64,
+    /// The rows of the same three sets of readings, which the report and the verifier's text count.
+    pub verified_row_count: u64,
+    pub claimed_row_count: u64,
+    pub row_count: u64,
     /// The time by which all of those readings provably existed.
     pub latest_time_ms: Option<u64>,
     /// The longest time from such a reading's timestamp to its earliest token.
@@ -74,14 +78,21 @@ impl Anchors {
         let claimed_times_ms = tokens
             .iter()
             .map(|tokens| (!tokens.is_empty()).then_some(0));
+        let claimed = list_anchored(excerpts, claimed_times_ms, readings);
+        let verified = readings.iter().filter(|reading| is_verified_row(reading));
+        let count_rows = |anchored: &[(&Reading, u64)]| {
+            anchored
+                .iter()
+                .map(|(reading, _)| count_values(reading))
+                .sum()
+        };
         let unchecked = Self {
             token_count,
             unchecked_token_count: token_count,
-            verified_reading_count: readings
-                .iter()
-                .filter(|reading| is_verified_row(reading))
-                .count() as u64,
-            claimed_reading_count: list_anchored(excerpts, claimed_times_ms, readings).len() as u64,
+            verified_reading_count: verified.clone().count() as u64,
+            verified_row_count: verified.map(count_values).sum(),
+            claimed_reading_count: claimed.len() as u64,
+            claimed_row_count: count_rows(&claimed),
             ..Self::default()
         };
         let Some(roots) = roots.filter(|_| token_count > 0) else {
@@ -106,6 +117,7 @@ impl Anchors {
             unchecked_token_count: 0,
             rejected_token_count: token_count - valid_tokens.iter().flatten().count() as u64,
             reading_count: anchored.len() as u64,
+            row_count: count_rows(&anchored),
             latest_time_ms: anchored.iter().map(|(_, time_ms)| *time_ms).max(),
             max_delay_ms: (anchored.iter())
                 .map(|(reading, time_ms)| time_ms.saturating_sub(reading.timestamp_ms))
@@ -127,6 +139,9 @@ impl Anchors {
         self.verified_reading_count += other.verified_reading_count;
         self.claimed_reading_count += other.claimed_reading_count;
         self.reading_count += other.reading_count;
+        self.verified_row_count += other.verified_row_count;
+        self.claimed_row_count += other.claimed_row_count;
+        self.row_count += other.row_count;
         self.latest_time_ms = self.latest_time_ms.max(other.latest_time_ms);
         self.max_delay_ms = self.max_delay_ms.max(other.max_delay_ms);
         self.authorities.extend(other.authorities.iter().cloned());

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::RootFingerprint;
 
+use crate::report::shorten_list;
 use crate::source::read_outside_file;
 use crate::{Findings, RecordsFile, Requirements, Unreadable, VerifyOptions, verify_exhibit};
 
@@ -28,7 +29,7 @@ Examples:
 Exit codes:
   0  The evidence supports every row, verdict and total and the report, and no row is omitted
   1  Rejected: the exhibit is altered or false, or does not cover what the options require
-  3  The rows match the evidence, but a verified row is no longer verified, completeness is
+  3  The rows match the evidence, but a verified row or a total has changed since, completeness is
      unproven, or a check could not be completed
   4  A file cannot be read, for example after its line endings were converted"
     )
@@ -122,15 +123,20 @@ pub fn get_exit_code(result: &Result<Findings>) -> u8 {
 
 fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
     let row_count = findings.count_rows();
+    let objections = findings.list_objections();
     let text = if is_json {
         serde_json::to_string_pretty(findings)?
-    } else if findings.is_conclusive() {
+    } else if objections.is_empty() {
+        let notices = (findings.total_changes.iter()).map(|change| format!(" Notice: {change}."));
         format!(
-            "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above. The exhibit proves nothing about other sensors or times."
+            "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above. The exhibit proves nothing about other sensors or times.{}",
+            String::from_iter(notices)
         )
     } else {
+        let causes = shorten_list(objections.iter().cloned(), objections.len() as u64);
         format!(
-            "{findings}\nNot accepted: the {row_count} rows match the exhibit's evidence, but see \"Changed since\", \"Corrected rule\", \"Completeness unproven\" or \"Not checked\" above."
+            "{findings}\nNot accepted: the {row_count} rows match the exhibit's evidence, but {}.",
+            Vec::from_iter(causes).join("; ")
         )
     };
     writeln!(io::stdout(), "{text}").context("cannot print the findings")

@@ -16,6 +16,18 @@ pub struct Stretch {
     pub row_count: u64,
 }
 
+impl Stretch {
+    pub(crate) fn new(verdict: Verdict, timestamp_ms: u64, row_count: u64) -> Self {
+        Self {
+            verdict: verdict.name(),
+            reason: verdict.reason().unwrap_or_default(),
+            first_timestamp_ms: timestamp_ms,
+            last_timestamp_ms: timestamp_ms,
+            row_count,
+        }
+    }
+}
+
 /// Groups the rows of one verdict and reason into at most [`MAX_STRETCH_COUNT`] stretches.
 pub(crate) struct StretchFinder {
     /// Rows that are at most this far apart share a stretch.
@@ -32,13 +44,7 @@ impl StretchFinder {
     }
 
     pub fn add_rows(&mut self, verdict: Verdict, timestamp_ms: u64, row_count: u64) {
-        self.add_stretch(Stretch {
-            verdict: verdict.name(),
-            reason: verdict.reason().unwrap_or_default(),
-            first_timestamp_ms: timestamp_ms,
-            last_timestamp_ms: timestamp_ms,
-            row_count,
-        });
+        self.add_stretch(Stretch::new(verdict, timestamp_ms, row_count));
         while self.stretches.len() > MAX_STRETCH_COUNT {
             self.join_stretches();
             if self.stretches.len() > MAX_STRETCH_COUNT / 2 {

@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 
 use crate::comparer::Comparer;
 use crate::evidence_file::check_pages;
-use crate::findings::{Findings, FindingsBuilder, SensorFindings};
+use crate::findings::{ChangeCause, Findings, FindingsBuilder, SensorFindings};
 use crate::format::*;
 use crate::manifest::check_manifest;
 use crate::page_check::PageChecker;
@@ -20,7 +20,8 @@ use crate::records_file::{RecordsFile, find_as_of_ms};
 use crate::report::{self, Plots};
 use crate::requirements::{Requirements, check_site, check_total_range};
 use crate::source::Source;
-use crate::totals::{SiteIntegrator, format_csv};
+use crate::total_changes::{TotalsRecalculation, list_label_changes};
+use crate::totals::{SiteIntegrator, TotalsRules, format_csv};
 use crate::{Header, version1};
 
 /// Inputs to [`verify_exhibit`] that come from outside the exhibit.
@@ -41,9 +42,9 @@ struct Exhibit {
 }
 
 /// What the evidence supports, apart from the rows.
-struct Derived {
+struct Derived<'a> {
     findings: Findings,
-    plots: Plots,
+    plots: Plots<'a>,
     version1_report: Option<String>,
 }
 
@@ -95,15 +96,32 @@ impl Exhibit {
         })
     }
 
-    fn create_integrators(&self) -> Result<Vec<SiteIntegrator>> {
+    /// Returns for each site with totals their integrator, and their recalculation under a corrected
+    /// rule and under `newer_registry`.
+    fn create_integrators(
+        &self,
+        newer_registry: Option<&Registry>,
+    ) -> Result<Vec<(SiteIntegrator, TotalsRecalculation)>> {
+        let (registry, header) = (&self.registry, &self.header);
+        let (rules, mut registries) = match header.version {
+            ..3 => (
+                TotalsRules::Version2,
+                vec![(ChangeCause::CorrectedRule, registry)],
+            ),
+            _ => (TotalsRules::Current, Vec::new()),
+        };
+        registries.extend(newer_registry.map(|newer| (ChangeCause::NewerRecords, newer)));
         let mut integrators = Vec::new();
-        if let Some(request) = &self.header.totals {
-            for site in &self.header.sites {
-                let integrator = SiteIntegrator::new(&self.registry, site, request)?;
+        if let Some(request) = &header.totals {
+            for site in &header.sites {
+                let integrator = SiteIntegrator::with_rules(registry, site, request, rules)?;
                 for needed in integrator.list_ranges() {
-                    check_total_range(&self.registry, &self.header.ranges, needed)?;
+                    check_total_range(registry, &header.ranges, needed)?;
                 }
-                integrators.push(integrator);
+                integrators.push((
+                    integrator,
+                    TotalsRecalculation::new(&registries, site, request),
+                ));
             }
         }
         Ok(integrators)
@@ -115,7 +133,7 @@ impl Exhibit {
         newer_registry: Option<&Registry>,
         timestamp_roots: Option<&TrustedRoots>,
         output: impl Write,
-    ) -> Result<Derived> {
+    ) -> Result<Derived<'_>> {
         let (registry, header) = (&self.registry, &self.header);
         let checker = PageChecker {
             registry,
@@ -127,32 +145,36 @@ impl Exhibit {
                 Rules::Current
             },
         };
-        let mut findings = FindingsBuilder::new(registry, &header.ranges)?;
-        let mut integrators = self.create_integrators()?;
+        let mut findings = FindingsBuilder::new(registry, header)?;
+        let mut integrators = self.create_integrators(newer_registry)?;
         let mut plots = Plots::default();
         let mut version1_report = (header.version == 1).then(version1::Report::default);
         check_pages(&self.source, checker, &header.ranges, output, |page| {
-            let sensor = page.range.sensor;
             findings.add_page(page);
+            let certified = page
+                .readings
+                .iter()
+                .filter(|reading| reading.is_certified());
             match &mut version1_report {
                 Some(report) => report.add_page(registry, page),
-                None => plots.add_readings(
-                    sensor,
-                    page.readings
-                        .iter()
-                        .filter(|reading| reading.is_certified()),
-                ),
+                None => plots.add_readings(registry, header.version, page.range.sensor, certified),
             }
-            for integrator in &mut integrators {
-                integrator.add_readings(sensor, &page.readings)?;
+            for (integrator, recalculation) in &mut integrators {
+                integrator.add_page(page.range, page.as_of_ms, &page.readings)?;
+                recalculation.add_page(page);
             }
             Ok(())
         })?;
-        let totals = integrators
-            .into_iter()
-            .map(SiteIntegrator::finish)
+        let mut findings = findings.finish(self.compute_id()?);
+        for (integrator, recalculation) in integrators {
+            let totals = integrator.finish()?;
+            (findings.total_changes).extend(recalculation.list_changes(&totals));
+            findings.totals.push(totals);
+        }
+        let newer_registry = newer_registry.unwrap_or(registry);
+        findings.amendments = (findings.sensors.iter())
+            .flat_map(|sensor| list_label_changes(sensor, registry, newer_registry))
             .collect();
-        let findings = findings.finish(self.compute_id()?, totals);
         Ok(Derived {
             version1_report: version1_report.map(|report| report.render(registry, &findings)),
             findings,
@@ -340,10 +362,10 @@ fn describe_stale_records(findings: &Findings) -> Option<String> {
 
 fn describe_missing_tokens(findings: &Findings) -> Option<String> {
     let (count, verified_count) = (
-        findings.anchors.reading_count,
-        findings.anchors.verified_reading_count,
+        findings.anchors.row_count,
+        findings.anchors.verified_row_count,
     );
     (count < verified_count.max(1)).then(|| {
-        format!("only {count} of {verified_count} verified readings have a valid token from a trusted timestamp authority")
+        format!("only {count} of {verified_count} verified rows have a valid token from a trusted timestamp authority")
     })
 }

@@ -265,7 +265,10 @@ fn add_newer_record_cases(cases: &mut CaseWriter<'_>) {
     );
     add_case(
         "unit-corrected-since",
-        (3, "has been amended"),
+        (
+            3,
+            r#"changes the unit 1 of sensor "sensor-5" from "m" to "ft""#,
+        ),
         &|history| {
             amend_sensor(
                 &mut history.cell,

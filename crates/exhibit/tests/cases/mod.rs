@@ -6,6 +6,7 @@ mod cell_records;
 mod dispute;
 mod genuine;
 mod random;
+mod random_totals;
 pub mod sites;
 mod tampered;
 
@@ -74,6 +75,12 @@ impl CaseWriter<'_> {
                 "4 verified, 2 tainted, 3 unverifiable, 4 pending",
             ),
             ("v2.zip", "root.txt", 0, "190.153306 acre-ft"),
+            (
+                "v2.zip",
+                "root.txt",
+                0,
+                "under a corrected rule, the total of site",
+            ),
             ("v1-replaced", "cluster-root.txt", 0, "In service until"),
             (
                 "v1-declared",
@@ -117,6 +124,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
         },
     );
     random::add_cases(&mut writer);
+    random_totals::add_cases(&mut writer);
     writer.add_released_cases();
     writer.cases
 }

@@ -14,9 +14,9 @@ use pastnet_verify::{Findings, Header, UtcOffsets};
 use super::CaseWriter;
 use super::builder::*;
 
-const HOUR_MS: u64 = 3_600_000;
-const NEW_SENSOR: SensorId = SENSOR;
-const OLD_SENSOR: SensorId = SensorId(SENSOR.0 - 1);
+pub const HOUR_MS: u64 = 3_600_000;
+pub const NEW_SENSOR: SensorId = SENSOR;
+pub const OLD_SENSOR: SensorId = SensorId(SENSOR.0 - 1);
 
 /// Hourly discharge at the site `weir`. Hours count from [`START_MS`], which is 01:00 in Denver,
 /// so its days start at hours 23 and 47. The totals run from hour 0.5 to hour 71.
@@ -24,7 +24,7 @@ const OLD_SENSOR: SensorId = SensorId(SENSOR.0 - 1);
 /// - `old` reads 2 m3/s at hours 0 to 31, with no reading at 10 to 12 and a missing value at 20.
 ///   On the first day, the gap from 10.5 to 13 and the hour 20 leave 19 of 22.5 hours.
 /// - `new` reads 1000 l/s from hour 28 on, and is compromised from hour 59. It counts instead of
-///   `old` until hour 32.5, and its reading of hour 58 holds until 59.5.
+///   `old` until hour 32.5, and its reading of hour 58 holds until 59.
 pub struct Season {
     pub cell: TestCell,
     pub header: Header,
@@ -125,7 +125,7 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
         });
         case.site = Some("weir");
     };
-    add_case("totals", (0, "286200.000000 m3"), &|_| {}, &|_| {});
+    add_case("totals", (0, "284400.000000 m3"), &|_| {}, &|_| {});
     add_case(
         "totals-in-acre-feet-after-amendment",
         (0, "acre-ft"),
@@ -197,4 +197,18 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             lines[1..].sort_by_key(|line| line.contains(",new,"))
         });
     });
+
+    // Every row stays verified, and the last value of `new` holds for half an hour less.
+    let expected = "changes from 284400.000000 m3 (coverage 0.780142) to 282600.000000 m3";
+    cases.add_case(
+        "total-changed-since",
+        (3, expected),
+        |directory, history| {
+            let season = Season::new(history);
+            let mut cell = season.cell.clone();
+            season.write(directory).unwrap();
+            cell.declare_sensor(START_MS + 58 * HOUR_MS + HOUR_MS / 2);
+            Some(create_records_file(&cell, &[OLD_SENSOR, NEW_SENSOR]).encode())
+        },
+    );
 }

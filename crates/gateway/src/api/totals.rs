@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use pastnet_client::Series;
 use pastnet_client::rows::Format;
+use pastnet_evidence::read::SensorRange;
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{SiteIntegrator, format_csv, format_json_lines};
 use tokio::task::block_in_place;
@@ -75,8 +76,17 @@ pub async fn get_totals(
             .replica
             .read_ranges(integrator.list_ranges(), Detail::Values);
         while let Some(page) = pages.read_page(&mut attestation).await? {
-            let add_series =
-                |series: &Series| integrator.add_readings(series.sensor, &series.readings);
+            let add_series = |series: &Series| {
+                integrator.add_page(
+                    SensorRange {
+                        sensor: series.sensor,
+                        from_ms: series.from_ms,
+                        to_ms: series.to_ms,
+                    },
+                    page.as_of_ms,
+                    &series.readings,
+                )
+            };
             block_in_place(|| page.series.iter().try_for_each(add_series))
                 .map_err(ApiError::internal)?;
         }
@@ -85,7 +95,7 @@ pub async fn get_totals(
                 "a cell of site {site:?} has no quorum"
             )));
         }
-        totals.push(integrator.finish());
+        totals.push(integrator.finish().map_err(reject_request)?);
     }
     let text = format_totals(&totals, &UtcOffsets::new(&zone, request.get_range_ms()));
     Ok(attestation.create_response((get_content_type(format), text)))

@@ -55,7 +55,7 @@ pub struct Arguments {
     /// Unit of the totals: m3, l, ML, ft3, gal, Mgal or acre-ft
     #[arg(long, value_name = "UNIT", default_value = "m3", requires = "total")]
     unit: VolumeUnit,
-    /// Also give a total for each `day` or `month`
+    /// Also give a total for each `hour`, `day`, `week`, `month` or `year`
     #[arg(
         long,
         visible_alias = "by",

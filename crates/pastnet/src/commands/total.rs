@@ -3,12 +3,17 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::{ArgGroup, ValueEnum};
 use pastnet_evidence::Registry;
-use pastnet_exhibit::{TotalsOptions, compute_archived_totals, compute_totals, resolve_time_zone};
+use pastnet_exhibit::{
+    TotalsOptions, compute_archived_totals, compute_totals, find_archive_extent, refresh_sites,
+    resolve_time_zone,
+};
 use pastnet_verify::UtcOffsets;
-use pastnet_verify::totals::{Interval, TotalsRequest, VolumeUnit, format_csv, format_json_lines};
+use pastnet_verify::totals::{
+    Interval, SiteTotals, TotalsRequest, VolumeUnit, format_csv, format_json_lines,
+};
 
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
 use crate::connection::Connection;
@@ -20,7 +25,8 @@ Examples:
   pastnet total --sites-file diversions.csv --variable discharge --unit acre-ft --interval month --time-zone America/Denver
 
 Only verified readings count. Each holds until the next, for at most 1.5 sample periods; the rest is
-a gap, which adds nothing and lowers `coverage`. Where devices overlap, the newer one counts.";
+a gap, which adds nothing and lowers `coverage`. A replacement counts instead of the device that it
+replaced. Other devices of one site add up if each has the attribute `parallel meter` with the value `yes`.";
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Format {
@@ -44,7 +50,7 @@ pub struct Arguments {
     /// m3, l, ML, ft3, gal, Mgal or acre-ft
     #[arg(long, value_name = "UNIT", default_value = "m3")]
     unit: VolumeUnit,
-    /// One row for each `day` or `month`, instead of one for the whole range
+    /// One row for each `hour`, `day`, `week`, `month` or `year`, instead of one for the whole range
     #[arg(long, visible_alias = "by", value_name = "INTERVAL")]
     interval: Option<Interval>,
     /// Zone of local times and of days and months [default: the deployment's, else UTC]
@@ -57,48 +63,102 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    fn resolve(&self, registry: &Registry) -> Result<(Vec<String>, TotalsRequest, UtcOffsets)> {
-        let sites = self.sites.list_sites(registry)?;
-        let zone = resolve_time_zone(registry, self.time_zone.as_deref())?;
+    /// Fixes the periods, which end at `default_end_ms` without `--to`.
+    fn resolve(
+        &self,
+        registry: &Registry,
+        sites: &[String],
+        default_end_ms: u64,
+    ) -> Result<(TotalsRequest, UtcOffsets)> {
+        let zone_name = self.time_zone.as_deref().or(registry.get_time_zone());
+        let zone = resolve_time_zone(registry, zone_name)?;
         let options = TotalsOptions {
             variable: self.variable.clone(),
             unit: self.unit,
             interval: self.interval,
         };
-        let request = options.resolve(
-            registry,
-            &sites,
-            self.range
-                .get_zoned_range_ms(self.time_zone.as_deref().or(registry.get_time_zone()))?,
-            &zone,
-        )?;
+        let mut range_ms = self.range.get_zoned_range_ms(zone_name)?;
+        range_ms.end = self.range.to.map_or(default_end_ms, |_| range_ms.end);
+        let request = options.resolve(registry, sites, range_ms, &zone)?;
         let offsets = UtcOffsets::new(&zone, request.get_range_ms());
-        Ok((sites, request, offsets))
+        Ok((request, offsets))
+    }
+
+    async fn read_archive(&self, location: &str) -> Result<(Vec<SiteTotals>, UtcOffsets)> {
+        let (archive, registry) = (self
+            .source
+            .open_archive(location, &self.deployment.directory))
+        .await?;
+        let sites = self.sites.list_sites(&registry)?;
+        let extent = find_archive_extent(&archive, &registry, &sites, &[]).await?;
+        if let Some(id) = extent.missing_record {
+            bail!(
+                "the archive lacks record {}, which its last checkpoint lists and which may change these totals",
+                hex::encode(id)
+            );
+        }
+        let (request, offsets) = self.resolve(&registry, &sites, extent.end_ms)?;
+        let totals = compute_archived_totals(&archive, registry, &sites, &request).await?;
+        eprintln!(
+            "The archive proves the declarations and amendments as of {}. A later one may be missing, and would change these totals.",
+            offsets.format_time(extent.as_of_ms.max(request.get_range_ms().end))
+        );
+        Ok((totals, offsets))
+    }
+
+    fn read_stations(&self) -> Result<(Vec<SiteTotals>, UtcOffsets)> {
+        let connection = Connection::open(&self.deployment.directory)?;
+        let Connection {
+            client, runtime, ..
+        } = &connection;
+        // A new site can be in any cell. Only the cells of the sites' devices must have a quorum.
+        if let Err(error) = connection.refresh_registry() {
+            tracing::warn!("recently added sensors may be unknown: {error}");
+        }
+        let sites = self.sites.list_sites(&client.get_registry())?;
+        let registry = runtime.block_on(refresh_sites(client, &sites))?;
+        let (request, offsets) = self.resolve(&registry, &sites, u64::MAX)?;
+        Ok((
+            runtime.block_on(compute_totals(client, &sites, &request))?,
+            offsets,
+        ))
+    }
+}
+
+/// Explains on stderr the causes of a low coverage that no gap in the rows shows.
+fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
+    let incomplete = (totals.iter()).filter(|site| site.complete_until_ms < site.whole.to_ms);
+    if let Some(until_ms) = incomplete.map(|site| site.complete_until_ms).min() {
+        eprintln!(
+            "The readings are known only until {}. Later time is not covered.",
+            offsets.format_time(until_ms)
+        );
+    }
+    for SiteTotals {
+        site,
+        silent_sensors,
+        whole,
+        ..
+    } in totals
+    {
+        if !silent_sensors.is_empty() {
+            eprintln!(
+                "At site {site:?}, {} ms are not covered because one meter has a value while one of {silent_sensors:?} is in \
+                 service and has none. If that device is gone, run `pastnet retire`.",
+                whole.partial_ms
+            );
+        }
     }
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let directory = &arguments.deployment.directory;
     let (totals, offsets) = match &arguments.source.archive {
-        Some(location) => tokio::runtime::Runtime::new()?.block_on(async {
-            let (archive, registry) = arguments.source.open_archive(location, directory).await?;
-            let (sites, request, offsets) = arguments.resolve(&registry)?;
-            anyhow::Ok((
-                compute_archived_totals(&archive, registry, &sites, &request).await?,
-                offsets,
-            ))
-        })?,
-        None => {
-            let connection = Connection::open(directory)?;
-            // A site can have a new device, in any cell, that the local registry lacks.
-            if let Err(error) = connection.refresh_registry() {
-                tracing::warn!("recently added sensors may be unknown: {error}");
-            }
-            let (sites, request, offsets) = arguments.resolve(&connection.client.get_registry())?;
-            let totals = compute_totals(&connection.client, &sites, &request);
-            (connection.runtime.block_on(totals)?, offsets)
+        Some(location) => {
+            tokio::runtime::Runtime::new()?.block_on(arguments.read_archive(location))?
         }
+        None => arguments.read_stations()?,
     };
+    print_notes(&totals, &offsets);
     let text = match arguments.format {
         Format::Csv => format_csv(&totals, &offsets),
         Format::Jsonl => format_json_lines(&totals, &offsets),

@@ -73,8 +73,10 @@ fn every_interface_gives_the_exact_totals_of_a_site_with_two_devices() {
             .as_bytes(),
     );
     assert_eq!(list_members(&totals, "/site"), ["007", "O'Neil/1 (east)"]);
-    for (row, sensors) in totals.iter().zip([&["b", "b2"][..], &["a"]]) {
-        let (expected, covered_ms) = integrate_rows(&cluster, sensors, parse_time_ms(&to.into()));
+    // No value of `b2` holds past its compromise.
+    let sites = [(&["b", "b2"][..], get_timestamp(5)), (&["a"], to)];
+    for (row, (sensors, end)) in totals.iter().zip(sites) {
+        let (expected, covered_ms) = integrate_rows(&cluster, sensors, parse_time_ms(&end.into()));
         assert!(covered_ms > 3000);
         assert_eq!(
             (row["total"].as_f64().unwrap() * 1e6).round() as i64,

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
-use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry, RootFingerprint, get_period_start_ms};
 use pastnet_protocol::{CellId, Payload, ReadingRef, SensorId};
 use pastnet_rows::format_timestamp;
@@ -17,6 +16,7 @@ pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
 use crate::anchors::Anchors;
 use crate::page_check::CheckedPage;
 use crate::totals::SiteTotals;
+use crate::{Header, LabelChange, TotalChange};
 
 /// Why an omission cannot be excluded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -66,8 +66,10 @@ pub struct Findings {
     pub warnings: Vec<String>,
     /// The sensors whose rows the newer records give another site, name, variable or unit.
     pub relabelled_sensors: Vec<String>,
+    pub amendments: Vec<LabelChange>,
     pub sensors: Vec<SensorFindings>,
     pub totals: Vec<SiteTotals>,
+    pub total_changes: Vec<TotalChange>,
     /// The causes of `completeness_warnings` that hold without newer records.
     #[serde(skip)]
     pub(crate) incompleteness: BTreeSet<Incompleteness>,
@@ -82,13 +84,39 @@ impl Findings {
             .sum()
     }
 
-    /// Returns whether there is no warning and every verified row is still verified.
+    /// Returns each reason for which the exhibit is not accepted although its rows match its evidence.
+    /// A total that only a corrected rule changes is no such reason.
+    pub fn list_objections(&self) -> Vec<String> {
+        let mut objections = Vec::new();
+        for sensor in &self.sensors {
+            let changes = sensor.changes.iter().filter(|change| change.was_verified);
+            objections.extend(changes.map(|change| {
+                format!(
+                    "under {}, {} verified rows of sensor {:?} are {}",
+                    change.cause, change.row_count, sensor.sensor, change.current
+                )
+            }));
+        }
+        let changed_totals =
+            (self.total_changes.iter()).filter(|change| change.cause == ChangeCause::NewerRecords);
+        objections.extend(changed_totals.map(ToString::to_string));
+        objections.extend((self.relabelled_sensors.iter()).map(|name| {
+            format!("the site, name, variable or unit of sensor {name:?} has been amended")
+        }));
+        if !objections.is_empty() {
+            let newer = self.amendments.iter().filter(|change| change.is_newer);
+            objections.extend(newer.map(ToString::to_string));
+        }
+        objections.extend(
+            (self.completeness_warnings.iter())
+                .map(|text| format!("completeness is unproven: {text}")),
+        );
+        objections.extend(self.warnings.iter().cloned());
+        objections
+    }
+
     pub fn is_conclusive(&self) -> bool {
-        let mut changes = self.sensors.iter().flat_map(|sensor| &sensor.changes);
-        self.completeness_warnings.is_empty()
-            && self.warnings.is_empty()
-            && self.relabelled_sensors.is_empty()
-            && !changes.any(|change| change.was_verified)
+        self.list_objections().is_empty()
     }
 }
 
@@ -114,13 +142,15 @@ pub(crate) fn find_reading(
 /// Accumulates [`Findings`] from pages that tile the ranges.
 pub(crate) struct FindingsBuilder<'a> {
     registry: &'a Registry,
+    version: u32,
     sensors: Vec<SensorAccumulator<'a>>,
     sensor_indices: BTreeMap<SensorId, usize>,
     findings: Findings,
 }
 
 impl<'a> FindingsBuilder<'a> {
-    pub fn new(registry: &'a Registry, ranges: &[SensorRange]) -> Result<Self> {
+    pub fn new(registry: &'a Registry, header: &Header) -> Result<Self> {
+        let ranges = &header.ranges;
         let findings = Findings {
             exhibit_id: String::new(),
             root_fingerprint: registry.fingerprint(),
@@ -133,7 +163,9 @@ impl<'a> FindingsBuilder<'a> {
             warnings: Vec::new(),
             relabelled_sensors: Vec::new(),
             sensors: Vec::new(),
+            amendments: Vec::new(),
             totals: Vec::new(),
+            total_changes: Vec::new(),
             incompleteness: BTreeSet::new(),
         };
         let sensors = ranges
@@ -141,6 +173,7 @@ impl<'a> FindingsBuilder<'a> {
             .map(|range| SensorAccumulator::new(registry, range));
         Ok(Self {
             registry,
+            version: header.version,
             sensors: sensors.collect::<Result<_>>()?,
             sensor_indices: ranges.iter().map(|range| range.sensor).zip(0..).collect(),
             findings,
@@ -175,13 +208,12 @@ impl<'a> FindingsBuilder<'a> {
         self.sensors[self.sensor_indices[&page.range.sensor]].add_page(page);
     }
 
-    pub fn finish(self, exhibit_id: String, totals: Vec<SiteTotals>) -> Findings {
+    pub fn finish(self, exhibit_id: String) -> Findings {
         let as_of_times_ms = self.sensors.iter().map(|sensor| sensor.latest_as_of_ms);
         Findings {
             exhibit_id,
             declarations_as_of_ms: as_of_times_ms.min().unwrap_or(0),
-            sensors: sensor::finish_sensors(self.sensors),
-            totals,
+            sensors: sensor::finish_sensors(self.sensors, self.version),
             ..self.findings
         }
     }

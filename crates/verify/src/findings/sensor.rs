@@ -1,22 +1,27 @@
 //! The findings for each sensor.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry, Sensor, Verdict};
 use pastnet_protocol::{SensorId, get_clock_error_ms};
+use pastnet_rows::{intersect_ranges, list_descriptions};
+use rangemap::RangeSet;
 use serde::Serialize;
 
 use super::{count_values, find_reading};
 use crate::gaps::{Gap, GapFinder, intersect_gaps};
 use crate::page_check::CheckedPage;
 use crate::stretches::{Stretch, StretchFinder};
-use crate::totals::get_max_hold_ms;
+use crate::totals::{collect_ranges, get_max_hold_ms};
 
 /// Further gaps of a sensor are only counted.
 const MAX_LISTED_GAPS: usize = 1000;
+/// A reading is off schedule if it follows the previous one by less than the sample period over this.
+const OFF_SCHEDULE_DIVISOR: u64 = 4;
 
 /// Why a verdict differs from the exhibit's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -25,6 +30,15 @@ pub enum ChangeCause {
     /// A rule has been corrected since the exhibit's version.
     CorrectedRule,
     NewerRecords,
+}
+
+impl fmt::Display for ChangeCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::CorrectedRule => "a corrected rule",
+            Self::NewerRecords => "the newer records",
+        })
+    }
 }
 
 /// Rows whose verdict has changed.
@@ -68,18 +82,28 @@ pub struct SensorFindings {
     pub last_certified_ms: Option<u64>,
     /// The rows that are not verified, by time.
     pub stretches: Vec<Stretch>,
+    /// The verified rows that follow the previous reading by less than a quarter of the sample period.
+    pub off_schedule: Option<Stretch>,
     /// The first 1,000 gaps.
     pub gaps: Vec<Gap>,
     pub gap_count: u64,
     pub gap_duration_ms: u64,
     pub changes: Vec<VerdictChange>,
+    /// The times of all gaps.
+    #[serde(skip)]
+    pub(crate) missing_ms: RangeSet<u64>,
+    /// The number of rows by their site and their reason, which is empty for a verified row.
+    #[serde(skip)]
+    pub(crate) site_row_counts: BTreeMap<(String, &'static str), u64>,
 }
 
 /// Accumulates one sensor's findings.
 pub(super) struct SensorAccumulator<'a> {
     definition: &'a Sensor,
     findings: SensorFindings,
+    descriptions: Vec<(Range<u64>, &'a Sensor)>,
     pub latest_as_of_ms: u64,
+    last_verified_ms: Option<u64>,
     gaps: GapFinder,
     stretches: BTreeMap<Verdict, StretchFinder>,
     /// By the cause and the previous and the current verdict.
@@ -113,11 +137,16 @@ impl<'a> SensorAccumulator<'a> {
             gap_count: 0,
             gap_duration_ms: 0,
             changes: Vec::new(),
+            off_schedule: None,
+            missing_ms: RangeSet::new(),
+            site_row_counts: BTreeMap::new(),
         };
         Ok(Self {
             definition,
             findings,
+            descriptions: list_descriptions(registry, id).collect(),
             latest_as_of_ms: 0,
+            last_verified_ms: None,
             gaps: GapFinder::new(0, get_max_hold_ms(definition)),
             stretches: BTreeMap::new(),
             changes: BTreeMap::new(),
@@ -137,8 +166,18 @@ impl<'a> SensorAccumulator<'a> {
                     && reading.verdict != Verdict::Conflict
                     && reading.timestamp_ms < findings.complete_until_ms
             }));
-        for run in (page.readings).chunk_by(|first, second| first.verdict == second.verdict) {
-            self.add_run(run);
+        let mut remaining = page.readings.as_slice();
+        while let Some(first) = remaining.first() {
+            let index = (self.descriptions)
+                .partition_point(|(range_ms, _)| range_ms.start <= first.timestamp_ms);
+            let (range_ms, description) = self.descriptions[index - 1].clone();
+            let is_alike = |reading: &&Reading| {
+                reading.verdict == first.verdict && range_ms.contains(&reading.timestamp_ms)
+            };
+            let (run, rest) =
+                remaining.split_at(remaining.iter().take_while(is_alike).count().max(1));
+            self.add_run(run, &description.site);
+            remaining = rest;
         }
         let mut previous = &page.readings;
         for (cause, current) in &page.reevaluations {
@@ -147,10 +186,13 @@ impl<'a> SensorAccumulator<'a> {
         }
     }
 
-    /// Adds readings of one verdict.
-    fn add_run(&mut self, readings: &[Reading]) {
+    /// Adds readings of one verdict that were taken at `site`.
+    fn add_run(&mut self, readings: &[Reading], site: &str) {
         let (findings, verdict) = (&mut self.findings, readings[0].verdict);
         let run_row_count = findings.row_counts.entry(verdict.name()).or_default();
+        let site_key = (site.to_owned(), verdict.reason().unwrap_or_default());
+        let site_row_count = findings.site_row_counts.entry(site_key).or_default();
+        let min_interval_ms = self.definition.sample_period_ms / OFF_SCHEDULE_DIVISOR;
         for reading in readings {
             let row_count = count_values(reading);
             if reading.is_omitted || row_count == 0 {
@@ -158,6 +200,7 @@ impl<'a> SensorAccumulator<'a> {
                 continue;
             }
             *run_row_count += row_count;
+            *site_row_count += row_count;
             // A receive time is rounded down to a second.
             let received_by_ms =
                 (reading.received_at_s).map(|time_s| (u64::from(time_s) + 1) * 1000);
@@ -169,6 +212,15 @@ impl<'a> SensorAccumulator<'a> {
                 findings.max_delivery_delay_ms = findings.max_delivery_delay_ms.max(delay_ms);
                 findings.max_clock_error_ms =
                     (findings.max_clock_error_ms).max(get_clock_error_ms(&reading.payload));
+                let time_ms = reading.timestamp_ms;
+                if (self.last_verified_ms.replace(time_ms))
+                    .is_some_and(|last_ms| time_ms.saturating_sub(last_ms) < min_interval_ms)
+                {
+                    let stretch =
+                        (findings.off_schedule).get_or_insert(Stretch::new(verdict, time_ms, 0));
+                    stretch.last_timestamp_ms = time_ms;
+                    stretch.row_count += row_count;
+                }
             } else {
                 (self.stretches.entry(verdict))
                     .or_insert_with(|| StretchFinder::new(get_max_hold_ms(self.definition)))
@@ -211,11 +263,13 @@ struct Device<'a> {
     definition: &'a Sensor,
     service_ms: Range<u64>,
     gaps: Vec<Gap>,
+    exhibit_version: u32,
 }
 
 impl Device<'_> {
     /// Returns whether the readings of `other` close this device's gaps: it is at the same site,
-    /// and either replaced the other or has all of this one's variables.
+    /// and either replaced the other, or has all of this one's variables and serves at other times.
+    /// Before version 3 it could also serve at the same time.
     fn is_continued_by(&self, other: &Self) -> bool {
         let (own, theirs) = (self.definition, other.definition);
         let is_measured = |name: &String| {
@@ -228,10 +282,9 @@ impl Device<'_> {
             && own.site == theirs.site
             && (own.predecessor == Some(other.id)
                 || theirs.predecessor == Some(self.id)
-                || own
-                    .variables
-                    .iter()
-                    .all(|variable| is_measured(&variable.name)))
+                || (own.variables.iter()).all(|variable| is_measured(&variable.name))
+                    && (self.exhibit_version < 3
+                        || intersect_ranges(&self.service_ms, &other.service_ms).is_empty()))
     }
 
     /// Returns whether `other` is newer and has the same gaps while both are in service.
@@ -271,7 +324,10 @@ impl Device<'_> {
 }
 
 /// Completes the findings of all sensors, whose gaps depend on each other.
-pub(super) fn finish_sensors(accumulators: Vec<SensorAccumulator<'_>>) -> Vec<SensorFindings> {
+pub(super) fn finish_sensors(
+    accumulators: Vec<SensorAccumulator<'_>>,
+    exhibit_version: u32,
+) -> Vec<SensorFindings> {
     let (mut sensors, mut devices) = (Vec::new(), Vec::new());
     for accumulator in accumulators {
         let mut findings = accumulator.findings;
@@ -285,6 +341,7 @@ pub(super) fn finish_sensors(accumulators: Vec<SensorAccumulator<'_>>) -> Vec<Se
             definition: accumulator.definition,
             service_ms: findings.installed_at_ms..findings.ended_at_ms.unwrap_or(u64::MAX),
             gaps: accumulator.gaps.finish(u64::MAX),
+            exhibit_version,
         });
         sensors.push(findings);
     }
@@ -295,6 +352,8 @@ pub(super) fn finish_sensors(accumulators: Vec<SensorAccumulator<'_>>) -> Vec<Se
         findings.gap_duration_ms = (findings.gaps.iter())
             .map(|gap| gap.to_ms.saturating_sub(gap.from_ms))
             .sum();
+        findings.missing_ms =
+            collect_ranges(findings.gaps.iter().map(|gap| gap.from_ms..gap.to_ms));
         findings.gaps.truncate(MAX_LISTED_GAPS);
     }
     sensors

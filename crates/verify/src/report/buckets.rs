@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::{Reading, Verdict};
+use pastnet_evidence::{Reading, Registry, Verdict};
 use pastnet_protocol::{Payload, SensorId};
-use pastnet_rows::Buckets;
 pub(crate) use pastnet_rows::Extent;
+use pastnet_rows::{Buckets, ChannelSpan, list_channel_spans};
 
 /// The most sensors that get plots.
 pub(crate) const MAX_PLOTTED_SENSORS: usize = 24;
@@ -13,40 +13,46 @@ pub(crate) const MAX_PLOTTED_SENSORS: usize = 24;
 /// One channel's values by time bucket and verdict.
 pub(crate) type Plot = Buckets<Verdict, (), 1500>;
 
-/// The plots of an exhibit, by sensor and channel.
+/// The plots of an exhibit: one for each span of a sensor's channels.
 #[derive(Debug, Default)]
-pub(crate) struct Plots(BTreeMap<SensorId, Vec<Plot>>);
+pub(crate) struct Plots<'a>(BTreeMap<SensorId, Vec<(ChannelSpan<'a>, Plot)>>);
 
-impl Plots {
-    pub fn add_readings<'a>(
+impl<'a> Plots<'a> {
+    pub fn add_readings<'r>(
         &mut self,
+        registry: &'a Registry,
+        exhibit_version: u32,
         sensor: SensorId,
-        readings: impl Iterator<Item = &'a Reading>,
+        readings: impl Iterator<Item = &'r Reading>,
     ) {
         if self.0.len() == MAX_PLOTTED_SENSORS && !self.0.contains_key(&sensor) {
             return;
         }
-        let channels = self.0.entry(sensor).or_default();
+        let plots = self.0.entry(sensor).or_insert_with(|| {
+            let mut spans = list_channel_spans(registry, sensor);
+            if exhibit_version < 3 {
+                // Those reports draw all values of a channel under its present labels.
+                spans.retain(|span| span.range_ms.end == u64::MAX);
+                spans.iter_mut().for_each(|span| span.range_ms.start = 0);
+            }
+            (spans.into_iter().map(|span| (span, Plot::default()))).collect()
+        });
         for reading in readings {
-            let Ok(payload) = Payload::decode(&reading.payload) else {
+            let (Ok(payload), time_ms) = (Payload::decode(&reading.payload), reading.timestamp_ms)
+            else {
                 continue;
             };
-            if channels.len() < payload.values().len() {
-                channels.resize_with(payload.values().len(), Plot::default);
-            }
-            for (plot, value) in channels.iter_mut().zip(payload.values()) {
-                let Some(value) = value.map(|value| value.to_f64()) else {
-                    continue;
-                };
-                plot.add_extent(
-                    reading.verdict,
-                    Extent::new(reading.timestamp_ms, value, ()),
-                );
+            for (span, plot) in plots.iter_mut() {
+                if span.range_ms.contains(&time_ms)
+                    && let Some(Some(value)) = payload.values().nth(span.channel)
+                {
+                    plot.add_extent(reading.verdict, Extent::new(time_ms, value.to_f64(), ()));
+                }
             }
         }
     }
 
-    pub(crate) fn list_channels(&self, sensor: SensorId) -> &[Plot] {
+    pub(crate) fn list_spans(&self, sensor: SensorId) -> &[(ChannelSpan<'a>, Plot)] {
         self.0.get(&sensor).map_or(&[], Vec::as_slice)
     }
 }

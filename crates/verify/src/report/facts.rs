@@ -8,11 +8,12 @@ use pastnet_evidence::{
     Variable,
 };
 use pastnet_protocol::{CellId, SensorId};
+use pastnet_rows::{ChannelSpan, intersect_ranges, list_descriptions};
 use serde::Serialize;
 
 use super::{Extent, Plot, Plots};
 use crate::findings::Incompleteness;
-use crate::totals::{SiteTotals, format_sum};
+use crate::totals::{SiteTotals, collect_ranges, format_sum};
 use crate::{Findings, Header, SensorFindings, Stretch};
 
 /// The coordinates of a figure's marks run from 0 to this.
@@ -32,6 +33,7 @@ pub(super) struct Facts<'a> {
     incompleteness: &'a BTreeSet<Incompleteness>,
     verified_reading_count: u64,
     timestamped_reading_count: u64,
+    timestamped_row_count: u64,
     slot_count: usize,
     quorum_size: usize,
     max_captured_count: u8,
@@ -41,6 +43,8 @@ pub(super) struct Facts<'a> {
     /// one is complete.
     from_ms: u64,
     to_ms: u64,
+    /// The range of the totals if there are any, and otherwise `from_ms..to_ms`.
+    period_ms: Range<u64>,
     /// By site, and then from the oldest to the newest.
     sensors: Vec<SensorFacts<'a>>,
     stretches: Vec<&'a Stretch>,
@@ -56,6 +60,11 @@ struct SiteFacts<'a> {
     omitted_device_count: usize,
     stretches: Vec<&'a Stretch>,
     totals: Option<&'a SiteTotals>,
+    /// The number of rows that have this site, by reason, which is empty for a verified row.
+    row_counts: BTreeMap<&'static str, u64>,
+    /// The parts of the period in which a device at this site has a gap.
+    gap_count: usize,
+    missing_ms: u64,
 }
 
 #[derive(Serialize)]
@@ -108,6 +117,7 @@ struct RecordFacts<'a> {
 /// The certified values of one variable.
 #[derive(Serialize)]
 struct Figure<'a> {
+    site: &'a str,
     variable: &'a Variable,
     minimum: String,
     maximum: String,
@@ -116,8 +126,7 @@ struct Figure<'a> {
 }
 
 fn create_figure<'a>(
-    plot: &Plot,
-    variable: &'a Variable,
+    (span, plot): &(ChannelSpan<'a>, Plot),
     range_ms: &Range<u64>,
 ) -> Option<Figure<'a>> {
     let total = plot
@@ -150,7 +159,8 @@ fn create_figure<'a>(
             .push([x, get_y(extent.maximum), get_y(extent.minimum)]);
     }
     Some(Figure {
-        variable,
+        site: span.site,
+        variable: span.variable,
         minimum: (total.minimum as f32).to_string(),
         maximum: (total.maximum as f32).to_string(),
         marks,
@@ -217,24 +227,30 @@ fn list_amendments(registry: &Registry, sensor: SensorId) -> Vec<AmendmentFacts<
     amendments.collect()
 }
 
-/// Lists the sites of `header`, and the present site of each of `sensors` that is at none of them.
+/// Lists the sites of `header`, and those at which `sensors` are in their ranges. Before version 3
+/// the latter are the present sites of the sensors that are at none of the former.
 fn list_sites<'a>(
-    registry: &Registry,
+    registry: &'a Registry,
     header: &'a Header,
     findings: &'a Findings,
     sensors: &[&'a SensorFindings],
+    period_ms: &Range<u64>,
 ) -> Vec<SiteFacts<'a>> {
     let listed_ids: BTreeSet<SensorId> = (header.sites.iter())
         .flat_map(|site| registry.list_site_devices(site))
         .collect();
-    let unlisted = sensors
-        .iter()
-        .filter(|sensor| !listed_ids.contains(&sensor.id));
-    let names: BTreeSet<&String> = header
-        .sites
-        .iter()
-        .chain(unlisted.map(|sensor| &sensor.site))
-        .collect();
+    let mut names = BTreeSet::from_iter(&header.sites);
+    for sensor in sensors {
+        if header.version < 3 {
+            names.extend(Some(&sensor.site).filter(|_| !listed_ids.contains(&sensor.id)));
+            continue;
+        }
+        let descriptions = list_descriptions(registry, sensor.id);
+        names.extend(descriptions.filter_map(|(range_ms, description)| {
+            (range_ms.start < sensor.to_ms && sensor.from_ms < range_ms.end)
+                .then_some(&description.site)
+        }));
+    }
     let end_ms = sensors.iter().map(|sensor| sensor.to_ms).max();
     let describe_site = |name: &'a String| {
         let device_ids = registry.list_site_devices(name);
@@ -249,8 +265,28 @@ fn list_sites<'a>(
                     .map(|sensor| sensor.installed_at_ms)
                     < end_ms
         };
+        let (mut row_counts, mut gaps_ms) = (BTreeMap::new(), Vec::new());
+        for sensor in included.clone() {
+            for ((_, reason), count) in
+                (sensor.site_row_counts.iter()).filter(|((site, _), _)| site == name)
+            {
+                *row_counts.entry(*reason).or_default() += count;
+            }
+            for (range_ms, _) in list_descriptions(registry, sensor.id)
+                .filter(|(_, description)| description.site == *name)
+            {
+                let range_ms = intersect_ranges(&range_ms, period_ms);
+                gaps_ms.extend(
+                    (sensor.missing_ms.iter()).map(|gap_ms| intersect_ranges(gap_ms, &range_ms)),
+                );
+            }
+        }
+        let gaps_ms = collect_ranges(gaps_ms);
         SiteFacts {
             name,
+            row_counts,
+            gap_count: gaps_ms.len(),
+            missing_ms: gaps_ms.iter().map(|gap_ms| gap_ms.end - gap_ms.start).sum(),
             omitted_device_count: device_ids.iter().filter(is_omitted).count(),
             sensor_ids,
             stretches: included.flat_map(|sensor| &sensor.stretches).collect(),
@@ -264,7 +300,7 @@ pub(super) fn collect_facts<'a>(
     registry: &'a Registry,
     header: &'a Header,
     findings: &'a Findings,
-    plots: &Plots,
+    plots: &Plots<'a>,
 ) -> Facts<'a> {
     let mut sensors: Vec<&SensorFindings> = findings.sensors.iter().collect();
     sensors.sort_by_key(|sensor| (&sensor.site, sensor.installed_at_ms, sensor.id));
@@ -280,17 +316,13 @@ pub(super) fn collect_facts<'a>(
     let range_ms = starts_ms.min().unwrap_or(0).min(to_ms - 1)..to_ms;
     let describe_sensor = |&findings: &&'a SensorFindings| {
         let definition = registry.get_sensor(findings.id)?;
-        let channels = plots
-            .list_channels(findings.id)
-            .iter()
-            .zip(&*definition.variables);
         Some(SensorFacts {
             findings,
             sample_period_ms: definition.sample_period_ms,
             coordinates: definition.coordinates,
             attributes: &definition.attributes,
-            figures: channels
-                .filter_map(|(plot, variable)| create_figure(plot, variable, &range_ms))
+            figures: (plots.list_spans(findings.id).iter())
+                .filter_map(|plot| create_figure(plot, &range_ms))
                 .collect(),
             amendments: list_amendments(registry, findings.id),
             records: list_records(registry, Device::Sensor(findings.id)),
@@ -311,6 +343,8 @@ pub(super) fn collect_facts<'a>(
             })
     });
     let parameters = registry.parameters();
+    let period_ms =
+        (header.totals.as_ref()).map_or(range_ms.clone(), |totals| totals.get_range_ms());
     Facts {
         header,
         exhibit_id: &findings.exhibit_id,
@@ -321,6 +355,7 @@ pub(super) fn collect_facts<'a>(
         incompleteness: &findings.incompleteness,
         verified_reading_count: findings.anchors.verified_reading_count,
         timestamped_reading_count: findings.anchors.claimed_reading_count,
+        timestamped_row_count: findings.anchors.claimed_row_count,
         slot_count: parameters.quorum.slot_count(),
         quorum_size: parameters.quorum.size(),
         max_captured_count: parameters.quorum.k,
@@ -337,7 +372,8 @@ pub(super) fn collect_facts<'a>(
             .iter()
             .flat_map(|sensor| &sensor.stretches)
             .collect(),
-        sites: list_sites(registry, header, findings, &sensors),
+        sites: list_sites(registry, header, findings, &sensors, &period_ms),
+        period_ms,
         sensors: sensors.iter().filter_map(describe_sensor).collect(),
         total_sum: format_sum(&findings.totals),
         stations: stations.collect(),

@@ -16,6 +16,7 @@ use pastnet_evidence::Registry;
 use sha2::{Digest, Sha256};
 
 pub(crate) use buckets::{Extent, MAX_PLOTTED_SENSORS, Plot, Plots};
+pub(crate) use text::shorten_list;
 
 use crate::{Findings, Header};
 

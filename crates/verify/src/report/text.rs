@@ -14,8 +14,8 @@ fn describe_anchors(anchors: &Anchors) -> String {
     let mut parts = Vec::new();
     if let Some((time_ms, delay_ms)) = anchors.latest_time_ms.zip(anchors.max_delay_ms) {
         parts.push(format!(
-            "{} verified readings existed by {}, each at most {} after its timestamp, according to {:?}",
-            anchors.reading_count,
+            "{} verified rows existed by {}, each at most {} after its timestamp, according to {:?}",
+            anchors.row_count,
             format_timestamp(time_ms),
             describe_duration(delay_ms),
             anchors.authorities
@@ -41,10 +41,20 @@ fn describe_anchors(anchors: &Anchors) -> String {
 }
 
 /// Returns the first of `lines`, and a line for the number of the others among `count`.
-fn shorten_list(lines: impl Iterator<Item = String>, count: u64) -> impl Iterator<Item = String> {
+pub(crate) fn shorten_list(
+    lines: impl Iterator<Item = String>,
+    count: u64,
+) -> impl Iterator<Item = String> {
     let hidden_count = count.saturating_sub(MAX_SHOWN_COUNT as u64);
     let remainder = (hidden_count > 0).then(|| format!("{hidden_count} more; see --json"));
     lines.take(MAX_SHOWN_COUNT).chain(remainder)
+}
+
+fn get_label(cause: ChangeCause) -> &'static str {
+    match cause {
+        ChangeCause::CorrectedRule => "Corrected rule",
+        ChangeCause::NewerRecords => "Changed since",
+    }
 }
 
 fn describe_sensor(sensor: &SensorFindings) -> Vec<(&'static str, String)> {
@@ -60,6 +70,11 @@ fn describe_sensor(sensor: &SensorFindings) -> Vec<(&'static str, String)> {
         )
     });
     lines.extend(shorten_list(stretches, sensor.stretches.len() as u64).map(|text| ("", text)));
+    lines.extend(sensor.off_schedule.iter().map(|stretch| {
+        let interval = describe_interval(stretch.first_timestamp_ms, stretch.last_timestamp_ms);
+        let count = stretch.row_count;
+        ("Off schedule", format!("{count} verified rows, {interval}, within a quarter sample period of the previous reading"))
+    }));
     if sensor.omitted_row_count > 0 {
         let count = sensor.omitted_row_count;
         lines.push((
@@ -84,10 +99,7 @@ fn describe_sensor(sensor: &SensorFindings) -> Vec<(&'static str, String)> {
     });
     lines.extend(shorten_list(gaps, sensor.gap_count).map(|text| ("", text)));
     lines.extend(sensor.changes.iter().map(|change| {
-        let label = match change.cause {
-            ChangeCause::CorrectedRule => "Corrected rule",
-            ChangeCause::NewerRecords => "Changed since",
-        };
+        let label = get_label(change.cause);
         let interval = describe_interval(change.first_timestamp_ms, change.last_timestamp_ms);
         (
             label,
@@ -122,11 +134,13 @@ fn describe_exhibit(findings: &Findings) -> Vec<(&'static str, String)> {
     lines.extend(
         (findings.completeness_warnings.iter()).map(|text| ("Completeness unproven", text.clone())),
     );
-    lines.extend(findings.relabelled_sensors.iter().map(|name| {
-        (
-            "Changed since",
-            format!("the site, name, variable or unit of sensor {name:?} has been amended"),
-        )
+    lines.extend(findings.amendments.iter().map(|change| {
+        let label = if change.is_newer {
+            "Changed since"
+        } else {
+            "Applied amendment"
+        };
+        (label, change.to_string())
     }));
     lines.extend(
         findings
@@ -158,12 +172,10 @@ impl fmt::Display for Findings {
             writeln!(output, "\nTotals of {:?}, {interval}", first.variable)?;
         }
         for totals in &self.totals {
-            let (site, whole) = (format!("{:?}", totals.site), &totals.whole);
-            writeln!(
-                output,
-                "  {site:<20} {} {}, coverage {}",
-                whole.total, totals.unit, whole.coverage
-            )?;
+            writeln!(output, "  {:<20} {totals}", format!("{:?}", totals.site))?;
+        }
+        for change in &self.total_changes {
+            writeln!(output, "  {:<20} {change}", get_label(change.cause))?;
         }
         Ok(())
     }

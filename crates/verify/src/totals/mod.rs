@@ -1,10 +1,12 @@
 //! Totals: the integral of a rate over time for each site, from verified readings alone.
 //! `docs/exhibit-format.md` defines them.
 
+mod device;
 mod site;
 mod units;
 mod volume;
 
+use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -14,6 +16,7 @@ pub use pastnet_rows::Interval;
 use pastnet_rows::escape_csv;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use device::{collect_ranges, is_parallel_attribute};
 pub use site::SiteIntegrator;
 pub use units::VolumeUnit;
 
@@ -24,11 +27,19 @@ use crate::header::MAX_TIME_MS;
 /// The most periods of one request: days in 27 years.
 const MAX_PERIOD_COUNT: usize = 10_000;
 const CSV_HEADER: &str =
-    "site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps\n";
+    "site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps";
 
 /// Returns the longest time for which a reading of `sensor` holds: 1.5 sample periods.
 pub fn get_max_hold_ms(sensor: &Sensor) -> u64 {
     (sensor.sample_period_ms).saturating_add(sensor.sample_period_ms / 2)
+}
+
+/// The definition of totals that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TotalsRules {
+    /// That of version 2 exhibits: a site is one meter, and only time and the next reading end a hold.
+    Version2,
+    Current,
 }
 
 /// Which totals to compute.
@@ -85,7 +96,7 @@ impl TotalsRequest {
     }
 }
 
-/// The time in which two devices of a site both had a value.
+/// The time in which a device and the one that it replaced both had a value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Overlap {
     pub counted_sensor: String,
@@ -101,11 +112,14 @@ pub struct Overlap {
 pub struct Total {
     pub from_ms: u64,
     pub to_ms: u64,
-    /// A decimal in the requested unit.
-    pub total: String,
+    /// A decimal in the requested unit, or `None` if `covered_ms` is 0.
+    pub total: Option<String>,
     /// `covered_ms` as a decimal fraction of the period.
     pub coverage: String,
+    /// The time in which every meter in service has a value.
     pub covered_ms: u64,
+    /// The time in which only some of them have one. Their flow is in `total`.
+    pub partial_ms: u64,
     pub overlaps: Vec<Overlap>,
 }
 
@@ -118,36 +132,56 @@ pub struct SiteTotals {
     /// The total of all periods, from their exact values.
     pub whole: Total,
     pub periods: Vec<Total>,
+    /// The end of the range, or the earlier as-of time after which a device's value is unknown.
+    pub complete_until_ms: u64,
+    pub has_parallel_meters: bool,
+    /// The devices that lack a value in some of `whole.partial_ms`.
+    pub silent_sensors: Vec<String>,
+    #[serde(skip)]
+    rules: TotalsRules,
     #[serde(skip)]
     volume: Volume,
 }
 
+impl fmt::Display for SiteTotals {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.whole.total {
+            Some(total) => write!(
+                formatter,
+                "{total} {} (coverage {})",
+                self.unit, self.whole.coverage
+            ),
+            None => formatter.write_str("none (coverage 0)"),
+        }
+    }
+}
+
 /// Returns the sum of the exact totals of `sites`, which share a unit, rounded once.
 pub(crate) fn format_sum(sites: &[SiteTotals]) -> Option<String> {
-    Some(Volume::format_sum(
-        sites.iter().map(|site| &site.volume),
-        sites.first()?.unit,
-    ))
+    let sites = sites.iter().filter(|site| site.whole.total.is_some());
+    let unit = sites.clone().next()?.unit;
+    Some(Volume::format_sum(sites.map(|site| &site.volume), unit))
 }
 
 /// One row of the output: a site and a period.
 #[derive(Serialize)]
-pub struct TotalRow<'a> {
+struct TotalRow<'a> {
     site: &'a str,
     variable: &'a str,
     from: String,
     to: String,
-    total: Box<serde_json::value::RawValue>,
+    total: Option<Box<serde_json::value::RawValue>>,
     unit: VolumeUnit,
     coverage: Box<serde_json::value::RawValue>,
     covered_ms: u64,
     gap_ms: u64,
     overlap_ms: u64,
     overlaps: String,
+    partial_ms: u64,
 }
 
 /// Iterates over the rows of `sites`, with times in `zone`. They serialize to JSON with exact numbers.
-pub fn list_rows<'a>(
+fn list_rows<'a>(
     sites: &'a [SiteTotals],
     zone: &'a UtcOffsets,
 ) -> impl Iterator<Item = TotalRow<'a>> {
@@ -169,7 +203,7 @@ pub fn list_rows<'a>(
             variable: &site.variable,
             from: zone.format_time(period.from_ms),
             to: zone.format_time(period.to_ms),
-            total: create_number(&period.total),
+            total: period.total.as_ref().map(create_number),
             unit: site.unit,
             coverage: create_number(&period.coverage),
             covered_ms: period.covered_ms,
@@ -180,29 +214,36 @@ pub fn list_rows<'a>(
                 .map(|overlap| overlap.duration_ms)
                 .sum(),
             overlaps: Vec::from_iter(period.overlaps.iter().map(describe_overlap)).join("; "),
+            partial_ms: period.partial_ms,
         })
     })
 }
 
 /// Returns the rows of `sites` as CSV, which is the content of `totals.csv`.
 pub fn format_csv(sites: &[SiteTotals], zone: &UtcOffsets) -> String {
+    let is_version_2 = sites.iter().any(|site| site.rules == TotalsRules::Version2);
+    let end_line = |last: &dyn fmt::Display| match is_version_2 {
+        true => "\n".to_owned(),
+        false => format!(",{last}\n"),
+    };
     let format_row = |row: TotalRow<'_>| {
         format!(
-            "{},{},{},{},{},{},{},{},{},{},{}\n",
+            "{},{},{},{},{},{},{},{},{},{},{}{}",
             escape_csv(row.site),
             escape_csv(row.variable),
             row.from,
             row.to,
-            row.total,
+            row.total.as_ref().map_or("", |total| total.get()),
             row.unit,
             row.coverage,
             row.covered_ms,
             row.gap_ms,
             row.overlap_ms,
-            escape_csv(&row.overlaps)
+            escape_csv(&row.overlaps),
+            end_line(&row.partial_ms)
         )
     };
-    let mut text = CSV_HEADER.to_owned();
+    let mut text = CSV_HEADER.to_owned() + &end_line(&"partial_ms");
     text.extend(list_rows(sites, zone).map(format_row));
     text
 }

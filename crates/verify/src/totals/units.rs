@@ -13,36 +13,57 @@ const GALLON: u64 = 3_785_411_784;
 /// Every unit of time divides it.
 pub(super) const DAY_MS: u64 = 86_400_000;
 
-/// The spellings of each volume, the printed one first, and its size in nanolitres. They are
-/// compared without regard to case, except `ML`, which would otherwise be a millilitre.
+/// The spellings of each volume, the printed one first, and its size in nanolitres.
 const VOLUMES: [(&[&str], u64); 7] = [
-    (&["m3", "m³", "m^3"], 1000 * LITRE),
-    (&["l"], LITRE),
-    (&["ML"], 1_000_000 * LITRE),
-    (&["ft3", "ft³", "ft^3", "cf"], CUBIC_FOOT),
-    (&["gal"], GALLON),
-    (&["Mgal"], 1_000_000 * GALLON),
-    (&["acre-ft", "ac-ft", "af"], 43_560 * CUBIC_FOOT),
+    (&["m3", "cubicmetre", "cubicmeter"], 1000 * LITRE),
+    (&["l", "litre", "liter"], LITRE),
+    (&["ML", "megalitre", "megaliter"], 1_000_000 * LITRE),
+    (&["ft3", "cf", "cuft", "cubicfoot", "cubicfeet"], CUBIC_FOOT),
+    (&["gal", "gallon"], GALLON),
+    (&["Mgal", "milliongallon"], 1_000_000 * GALLON),
+    (
+        &["acre-ft", "acft", "af", "acrefoot", "acrefeet"],
+        43_560 * CUBIC_FOOT,
+    ),
 ];
 const DURATIONS_MS: [(&[&str], u64); 4] = [
-    (&["s", "sec"], 1000),
-    (&["min"], 60_000),
-    (&["h", "hr"], 3_600_000),
+    (&["s", "sec", "second"], 1000),
+    (&["min", "minute"], 60_000),
+    (&["h", "hr", "hour"], 3_600_000),
     (&["d", "day"], DAY_MS),
 ];
-const ABBREVIATIONS: [(&[&str], &str); 7] = [
-    (&["cfs"], "ft3/s"),
-    (&["cms"], "m3/s"),
-    (&["lps"], "l/s"),
-    (&["lpm"], "l/min"),
-    (&["gpm"], "gal/min"),
-    (&["gpd"], "gal/d"),
-    (&["mgd"], "Mgal/d"),
+/// Each with the rate that it stands for, and a factor.
+const ABBREVIATIONS: [(&[&str], (&str, u128)); 12] = [
+    (&["cfs", "cusec"], ("ft3/s", 1)),
+    (&["kcfs"], ("ft3/s", 1000)),
+    (&["cfm"], ("ft3/min", 1)),
+    (&["cms", "cumec"], ("m3/s", 1)),
+    (&["lps"], ("l/s", 1)),
+    (&["lpm"], ("l/min", 1)),
+    (&["gpm"], ("gal/min", 1)),
+    (&["gph"], ("gal/h", 1)),
+    (&["gpd"], ("gal/d", 1)),
+    (&["mgd"], ("Mgal/d", 1)),
+    (&["mld"], ("ML/d", 1)),
+    (&["afd"], ("acre-ft/d", 1)),
 ];
 
+/// Returns `text` in lower case, without spaces, `-`, `.`, `_` and `^`, and with `3` for `³`.
+fn fold_spelling(text: &str) -> String {
+    (text
+        .replace([' ', '-', '.', '_', '^'], "")
+        .replace('³', "3"))
+    .to_ascii_lowercase()
+}
+
 /// Returns the first spelling and the value of the entry of `table` that has the spelling `text`.
+/// One of more than two letters can have a plural `s`. `ml` is no spelling of `ML`.
 fn find_entry<T: Copy>(table: &[(&[&'static str], T)], text: &str) -> Option<(&'static str, T)> {
-    let is_match = |name: &&str| *name == text || *name != "ML" && name.eq_ignore_ascii_case(text);
+    let folded = Some(fold_spelling(text)).filter(|folded| folded != "ml" || text.contains('M'))?;
+    let is_match = |name: &&str| {
+        let name = fold_spelling(name);
+        folded == name || name.len() > 2 && folded == name + "s"
+    };
     let (names, value) = table.iter().find(|(names, _)| names.iter().any(is_match))?;
     Some((names[0], *value))
 }
@@ -97,11 +118,17 @@ impl fmt::Display for VolumeUnit {
 
 /// Returns the nanolitres per day of the rate `unit`, or `None` if it is not a volume per time.
 pub(super) fn parse_rate(unit: &str) -> Option<u128> {
-    let unit = find_entry(&ABBREVIATIONS, unit).map_or(unit, |(_, expansion)| expansion);
-    let (volume, duration) = unit.split_once('/')?;
+    let (unit, factor) = find_entry(&ABBREVIATIONS, unit).map_or((unit, 1), |(_, rate)| rate);
+    let without_exponent = ["^-1", "-1", "⁻¹"]
+        .iter()
+        .find_map(|suffix| unit.strip_suffix(suffix));
+    let (volume, duration) = match without_exponent {
+        Some(product) => product.rsplit_once([' ', '.', '·', '*'])?,
+        None => unit.split_once('/').or(unit.split_once(" per "))?,
+    };
     let (_, nanolitres) = find_entry(&VOLUMES, volume)?;
     let (_, duration_ms) = find_entry(&DURATIONS_MS, duration)?;
-    Some(u128::from(nanolitres) * u128::from(DAY_MS / duration_ms))
+    Some(factor * u128::from(nanolitres) * u128::from(DAY_MS / duration_ms))
 }
 
 #[cfg(test)]
@@ -115,7 +142,28 @@ mod tests {
         assert_eq!(litres_per_second("cfs"), Some(28.316846592));
         assert_eq!(litres_per_second("GPM"), Some(0.0630901964));
         assert_eq!(litres_per_second("ML/d"), Some(1e6 / 86_400.0));
-        for unit in ["ml/s", "m", "m3", "", "l/week"] {
+        for (spelling, expected) in [
+            ("m3 s-1", "m3/s"),
+            ("m^3.s^-1", "m3/s"),
+            ("m³·s⁻¹", "m3/s"),
+            ("Cumecs", "m3/s"),
+            ("Ml/d", "ML/d"),
+            ("acre-feet/day", "af/d"),
+            ("gph", "gal/hr"),
+            ("litres / hour", "l/h"),
+            ("cubic feet per second", "cfs"),
+            ("cu. ft./sec", "cfs"),
+        ] {
+            assert_eq!(
+                parse_rate(spelling).unwrap(),
+                parse_rate(expected).unwrap(),
+                "{spelling}"
+            );
+        }
+        assert_eq!(litres_per_second("kcfs"), Some(28_316.846592));
+        for unit in [
+            "ml/s", "mL/s", "m", "m3", "", "l/week", "m3/ms", "m s-1", "m3/s-1", "m3 s",
+        ] {
             assert_eq!(parse_rate(unit), None, "{unit}");
         }
     }

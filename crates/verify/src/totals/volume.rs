@@ -12,7 +12,7 @@ const DECIMAL_PLACES: u32 = 6;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Volume {
     /// For each rate unit, in nanolitres per day, and each scale: the sum of mantissa times
-    /// milliseconds. The durations are disjoint and below 2^48 ms in all, so it cannot overflow.
+    /// milliseconds. One meter's durations are below 2^48 ms in all, so 2^16 meters cannot overflow it.
     terms: Vec<((u128, u8), i128)>,
 }
 

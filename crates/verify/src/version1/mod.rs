@@ -21,14 +21,14 @@ const MAX_LISTED_GAPS: usize = 1000;
 
 /// The gaps and plots, in which version 1 includes uncertified readings.
 #[derive(Default)]
-pub(crate) struct Report {
+pub(crate) struct Report<'a> {
     /// Each with the time from which the sensor's pages are not complete.
     gaps: BTreeMap<SensorId, (GapFinder, u64)>,
-    plots: Plots,
+    plots: Plots<'a>,
 }
 
-impl Report {
-    pub fn add_page(&mut self, registry: &Registry, page: &CheckedPage) {
+impl<'a> Report<'a> {
+    pub fn add_page(&mut self, registry: &'a Registry, page: &CheckedPage) {
         let range = page.range;
         let Some(sensor) = registry.get_sensor(range.sensor) else {
             return;
@@ -45,7 +45,8 @@ impl Report {
         gaps.add_readings(
             (consistent.clone()).filter(|reading| reading.timestamp_ms < *complete_until_ms),
         );
-        self.plots.add_readings(range.sensor, consistent);
+        self.plots
+            .add_readings(registry, 1, range.sensor, consistent);
     }
 
     pub fn render(mut self, registry: &Registry, findings: &Findings) -> String {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use pastnet_evidence::{Record, RecordBody, Registry, Verdict};
 use pastnet_protocol::{CellId, StationId};
-use pastnet_rows::format_timestamp;
+use pastnet_rows::{ChannelSpan, format_timestamp};
 
 use super::plot::render_plot;
 use super::text::{
@@ -52,9 +52,6 @@ pub(super) fn render_report(registry: &Registry, findings: &Findings, plots: &Pl
 }
 
 fn render_sensor(registry: &Registry, findings: &SensorFindings, plots: &Plots) -> Markup {
-    let variables = registry
-        .get_sensor(findings.id)
-        .map_or(&[][..], |sensor| &sensor.variables);
     let devices = registry.list_site_sensors(&findings.site);
     html! {
         h2 { "Sensor " (findings.sensor) " at site " (findings.site) }
@@ -63,7 +60,7 @@ fn render_sensor(registry: &Registry, findings: &SensorFindings, plots: &Plots) 
             tr { th { "Rows" } td { (describe_row_counts(findings)) } }
             tr { th { "Gaps" } td { (findings.gap_count) @for gap in describe_gaps(findings) { br; (gap) } } }
         }
-        @for (plot, variable) in plots.list_channels(findings.id).iter().zip(variables) {
+        @for (ChannelSpan { variable, .. }, plot) in plots.list_spans(findings.id) {
             figure {
                 (render_plot(plot, &findings.gaps, findings.compromise_time_ms))
                 figcaption {

@@ -1,0 +1,82 @@
+//! Until when an archive has the readings and the records of some sensors.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use pastnet_archive::{Archive, SensorReader};
+use pastnet_evidence::{Hash, Registry, SignatureVerifier};
+use pastnet_protocol::SensorId;
+use pastnet_verify::format::EvidencePage;
+use pastnet_verify::{evaluate_page, list_devices};
+
+/// The earliest limits over some sensors.
+pub struct ArchiveExtent {
+    /// The end of the last checkpoint.
+    pub end_ms: u64,
+    /// The time as of which the last checkpoint attests the sensors' records, or 0 if it does not.
+    pub as_of_ms: u64,
+    /// A record that the last checkpoint lists and the registry lacks, such as a declaration that
+    /// the earlier checkpoints predate.
+    pub missing_record: Option<Hash>,
+}
+
+/// Reads the last checkpoint of each of `sensors` and of the devices of `sites`. An invalid one is
+/// no error, because earlier times remain provable.
+pub async fn find_archive_extent(
+    archive: &Archive,
+    registry: &Registry,
+    sites: &[String],
+    sensors: &[SensorId],
+) -> Result<ArchiveExtent> {
+    let mut sensors = BTreeSet::from_iter(sensors.iter().copied());
+    for site in sites {
+        sensors.extend(list_devices(registry, site)?.into_iter().map(|(id, _)| id));
+    }
+    let (sensors, mut verifier) = (
+        Vec::from_iter(sensors),
+        SignatureVerifier::with_shared_cache(),
+    );
+    let mut extent = ArchiveExtent {
+        end_ms: u64::MAX,
+        as_of_ms: u64::MAX,
+        missing_record: None,
+    };
+    for sensors in sensors.chunk_by(|first, second| first.cell() == second.cell()) {
+        let cell = sensors[0].cell();
+        let checkpoints = archive.list_checkpoints(cell, 0..u64::MAX).await?;
+        let Some(last) = checkpoints.iter().max_by_key(|id| id.last_ms) else {
+            extent.as_of_ms = 0;
+            continue;
+        };
+        let range_ms = last.last_ms..last.last_ms.saturating_add(1);
+        extent.end_ms = extent.end_ms.min(range_ms.end).min(last.as_of_ms);
+        for sensors in sensors.chunks(SensorReader::MAX_SENSOR_COUNT) {
+            let mut reader = SensorReader::open(archive, cell, sensors, range_ms.clone()).await?;
+            for _ in sensors {
+                let Ok(Some(evidence)) = reader.read_next().await else {
+                    extent.as_of_ms = 0;
+                    break;
+                };
+                let mut record_ids = evidence
+                    .summaries
+                    .iter()
+                    .flat_map(|summary| &summary.record_ids);
+                let missing_record = record_ids.find(|id| !registry.holds_or_supersedes(id));
+                extent.missing_record = extent.missing_record.or(missing_record.copied());
+                let evaluation = evaluate_page(registry, &mut verifier, convert_evidence(evidence));
+                extent.as_of_ms =
+                    (evaluation.map_or(0, |(_, as_of_ms)| as_of_ms)).min(extent.as_of_ms);
+            }
+        }
+    }
+    Ok(extent)
+}
+
+/// Returns `evidence` as a page without timestamp tokens.
+pub(crate) fn convert_evidence(evidence: pastnet_archive::SensorEvidence) -> EvidencePage {
+    EvidencePage {
+        range: evidence.range,
+        summaries: evidence.summaries,
+        excerpts: evidence.excerpts.into_iter().map(Into::into).collect(),
+    }
+}
