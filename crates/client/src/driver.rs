@@ -16,7 +16,7 @@ pub(crate) type Completion = (u64, Option<Vec<u8>>);
 
 /// An operation and its pending requests, which are cancelled on drop.
 pub(crate) struct Driver<O> {
-    client: Client,
+    pub(crate) client: Client,
     pub(crate) operation: O,
     started_at: Instant,
     requests: JoinSet<Completion>,
@@ -35,6 +35,10 @@ impl<O: Operation + Send + 'static> Driver<O> {
 
     pub(crate) fn get_time_ms(&self) -> u64 {
         self.started_at.elapsed().as_millis() as u64
+    }
+
+    pub(crate) fn convert_time(&self, time_ms: u64) -> Instant {
+        self.started_at + Duration::from_millis(time_ms)
     }
 
     /// Sends the queued requests and waits for a response, or `None` for a timeout. Cancel-safe.
@@ -58,8 +62,7 @@ impl<O: Operation + Send + 'static> Driver<O> {
             });
         }
         let timeout_ms = self.operation.get_next_timeout();
-        let deadline =
-            timeout_ms.map(|timeout_ms| self.started_at + Duration::from_millis(timeout_ms));
+        let deadline = timeout_ms.map(|timeout_ms| self.convert_time(timeout_ms));
         tokio::select! {
             biased;
             Some(completion) = self.requests.join_next() => completion.ok(),

@@ -1,12 +1,13 @@
 //! Quorum reads and registry writes that trust no single station.
 //!
-//! [`CellReader`], [`RegistrySync`] and [`RegistryWriter`] are sans-IO state
+//! [`CellReader`], [`CellFollower`], [`RegistrySync`] and [`RegistryWriter`] are sans-IO state
 //! machines, which the simulator runs directly. [`Client`] drives them over the transport, and
 //! [`rows`] writes readings as CSV, JSON Lines or Parquet.
 
 mod client;
 mod driver;
 mod error;
+mod follower;
 mod key_period;
 mod operation;
 mod page;
@@ -18,6 +19,7 @@ mod stream;
 
 pub use client::Client;
 pub use error::{ClientError, StationFailure};
+pub use follower::{CellFollower, CellUpdate, FollowerDriver, FollowerOptions, Proof, RangeUpdate};
 pub use operation::{Operation, OutgoingRequest, ReaderOptions};
 pub use page::{Page, PageEvidence, Query, Series, Vouch};
 pub use pastnet_evidence::Reading;

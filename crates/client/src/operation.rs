@@ -90,13 +90,17 @@ pub(crate) enum Failure {
     Rejected(&'static str),
 }
 
+impl Failure {
+    pub(crate) const REVOKED: Self = Self::Rejected("it is revoked");
+}
+
 /// A response other than a refusal, or the cause of its absence.
 pub(crate) type Outcome = Result<Response, Failure>;
 
 /// Assigns request identifiers and matches responses to the sender's tag.
 pub(crate) struct RequestTable<Tag> {
     /// See [`OutgoingRequest::is_follower`].
-    is_follower: bool,
+    pub(crate) is_follower: bool,
     next_request_id: u64,
     outgoing: VecDeque<OutgoingRequest>,
     pending: BTreeMap<u64, Tag>,

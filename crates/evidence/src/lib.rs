@@ -46,4 +46,6 @@ pub use signature::{
 pub use signer::Signer;
 pub use signing_history::{SigningHistory, get_exposure_limit, list_station_cells};
 pub use verdict::{Rules, Verdict};
-pub use verified_excerpt::{VerifiedExcerpt, verify_excerpts, verify_whole_statement};
+pub use verified_excerpt::{
+    VerifiedExcerpt, verify_excerpts, verify_whole_statement, verify_whole_testimony,
+};

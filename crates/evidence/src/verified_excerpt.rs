@@ -107,6 +107,47 @@ pub fn verify_excerpts(
         .collect()
 }
 
+/// Checks the testimony of `cell` of which `leaves` are all the leaves, and returns its tree and the
+/// excerpts of the valid leaves. These have neither inclusion proofs nor key proofs.
+pub fn verify_whole_testimony(
+    registry: &Registry,
+    verifier: &mut SignatureVerifier,
+    cell: CellId,
+    signature: &Signature,
+    leaves: Vec<Vec<u8>>,
+) -> Result<(MerkleTree, Vec<VerifiedExcerpt>)> {
+    let tree = MerkleTree::from_leaf_hashes(leaves.iter().map(|leaf| hash_leaf(leaf)).collect());
+    let statement = Statement::from_tree(StatementKind::Testimony, cell, &tree);
+    verifier.verify(
+        registry,
+        &statement.digest(&registry.fingerprint()),
+        signature,
+    )?;
+    let is_valid = |leaf: &[u8]| {
+        LeafRef::parse(leaf).is_ok_and(|leaf| leaf.sensor().cell() == cell && leaf.is_certifiable())
+    };
+    let create_excerpt =
+        |((leaf_index, leaf), leaf_hash): ((u32, Vec<u8>), &Hash)| VerifiedExcerpt {
+            excerpt: Excerpt {
+                statement,
+                signatures: vec![Signature {
+                    key_proof: Vec::new(),
+                    ..*signature
+                }],
+                leaf_index,
+                leaf,
+                proof: Vec::new(),
+            },
+            leaf_hash: *leaf_hash,
+        };
+    let leaves = (0..).zip(leaves).zip(tree.get_leaf_hashes());
+    let excerpts = leaves
+        .filter(|((_, leaf), _)| is_valid(leaf))
+        .map(create_excerpt)
+        .collect();
+    Ok((tree, excerpts))
+}
+
 /// Checks the statement of one kind and cell of which `leaves` are all the leaves, and returns their
 /// excerpts. These have neither inclusion proofs nor key proofs, so they serve only for evaluation.
 pub fn verify_whole_statement(

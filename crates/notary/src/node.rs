@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pastnet_evidence::read::{Refusal, Request, Response, Selection, StatementQuery};
+use pastnet_evidence::read::{Refusal, Request, Response, Selection, StatementQuery, SummaryPoll};
 use pastnet_evidence::{Record, RecordBody, Registry, RootFingerprint, TimeConfirmation};
 use pastnet_protocol::{CellId, Frame, StationId};
 use pastnet_storage::FileSystem;
@@ -208,7 +208,7 @@ impl Node {
                 }));
             }
             Request::ConfirmTime(confirmation) => return self.confirm_time(&confirmation),
-            Request::Summary { .. } | Request::Follow { .. }
+            Request::Summary { .. } | Request::Poll(_) | Request::Follow { .. }
                 if !self.shared.keys.trusted_time.is_plausible(self.shared.now) =>
             {
                 return Ok(Response::Refused(Refusal::ClockUnconfirmed));
@@ -224,6 +224,7 @@ impl Node {
                 lease_ms,
                 ..
             }
+            | Request::Poll(SummaryPoll { cell, lease_ms, .. })
             | Request::Follow { cell, lease_ms, .. } => {
                 let (shared, record_count) = (&self.shared, self.shared.registry().len());
                 (self.leases).grant_lease(&*shared.data, shared.now, record_count, lease_ms)?;

@@ -8,6 +8,13 @@ use pastnet_protocol::{SensorId, StationId};
 
 use super::Session;
 
+/// What a connection is expected to deliver in one round trip.
+const BYTES_PER_ROUND_TRIP: u64 = 32 << 10;
+/// The rate below which a station counts as slow whatever its round trip: half of a 256 kbit/s uplink.
+const MIN_BYTES_PER_MS: u64 = 16;
+/// The evidence that a sealed leaf takes on the wire, with its share of the signatures.
+const SEALED_LEAF_BYTES: usize = 2048;
+
 /// Two valid excerpts with the same key have the same leaf and prove the same.
 type ExcerptKey = (Statement, u32, Vec<(StationId, u32)>);
 
@@ -20,7 +27,7 @@ fn get_key(excerpt: &Excerpt) -> ExcerptKey {
 }
 
 /// Returns the approximate size of `excerpt`, in memory and in a request.
-pub(super) fn get_size_bytes(excerpt: &Excerpt) -> usize {
+pub(crate) fn get_size_bytes(excerpt: &Excerpt) -> usize {
     let signatures = excerpt
         .signatures
         .iter()
@@ -90,4 +97,16 @@ pub(super) fn needs_evidence(listing: &Listing) -> bool {
         .into_iter()
         .flat_map(|leaf| leaf.iter());
     !listing.sealed.is_empty() || entries.any(|(_, listed_s)| is_listed_time(listed_s))
+}
+
+/// Returns a generous estimate of the time in which an honest station sends the evidence of
+/// `listings`, if its summaries take `latency_ms`.
+pub(crate) fn estimate_transfer_ms<'a>(
+    listings: impl IntoIterator<Item = &'a Listing>,
+    latency_ms: u64,
+) -> u64 {
+    let estimate_bytes =
+        |listing: &Listing| listing.sealed.len() * SEALED_LEAF_BYTES + 2 * listing.unsealed.len();
+    let size_bytes = listings.into_iter().map(estimate_bytes).sum::<usize>() as u64;
+    (latency_ms * size_bytes / BYTES_PER_ROUND_TRIP).min(size_bytes / MIN_BYTES_PER_MS)
 }

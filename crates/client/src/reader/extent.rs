@@ -51,7 +51,7 @@ impl Extent {
 }
 
 /// Returns the part of `selection` that a response with the cursor `complete` does not cover.
-pub(super) fn get_remainder(selection: &Selection, complete: Cursor) -> Selection {
+pub(crate) fn get_remainder(selection: &Selection, complete: Cursor) -> Selection {
     let index = (complete.sensor_index as usize).min(selection.sensors.len());
     let mut sensors = selection.sensors[index..].to_vec();
     if let Some(first) = sensors

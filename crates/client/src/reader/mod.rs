@@ -19,7 +19,10 @@ use pastnet_protocol::{CellId, StationId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+pub(crate) use self::evidence_pool::{estimate_transfer_ms, get_size_bytes};
+pub(crate) use self::extent::get_remainder;
 use self::page_fetch::PageFetch;
+pub(crate) use self::slot::MAX_EVIDENCE_RESPONSES;
 use crate::operation::{RequestTable, decode_outcome};
 use crate::registry::RegistryView;
 use crate::{ClientError, Operation, OutgoingRequest, Page, Query, ReaderOptions};

@@ -15,12 +15,11 @@ use crate::registry::RecordFetch;
 /// The most evidence that one station may add to one page, as expanded in memory.
 const MAX_EVIDENCE_BYTES: usize = 128 << 20;
 /// The most responses over which one station may spread the evidence of one page.
-const MAX_EVIDENCE_RESPONSES: u32 = 64;
+pub(crate) const MAX_EVIDENCE_RESPONSES: u32 = 64;
 /// The most times that one station is given a page's write-back.
 const MAX_WRITE_BACK_ROUNDS: u32 = 4;
 /// A slot that has not delivered what it listed this often is no longer awaited.
 const MAX_UNDELIVERED_SUMMARIES: u32 = 3;
-const REVOKED: Failure = Failure::Rejected("it is revoked");
 
 enum PendingRequest {
     Summary {
@@ -149,7 +148,7 @@ impl Slot {
     pub(super) fn discard_revoked_summary(&mut self, session: &mut Session) {
         if self.held.is_some() && session.get_registry().is_station_revoked(self.station) {
             self.request = None;
-            self.record_failure(session, REVOKED);
+            self.record_failure(session, Failure::REVOKED);
         }
     }
 
@@ -374,7 +373,7 @@ impl Slot {
         requested_at_ms: u64,
     ) -> Result<(), Failure> {
         if session.get_registry().is_station_revoked(self.station) {
-            return Err(REVOKED);
+            return Err(Failure::REVOKED);
         }
         summary.verify(&session.view.0, &mut session.verifier)?;
         if summary.body.listings.is_empty() {

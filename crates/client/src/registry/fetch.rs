@@ -16,6 +16,17 @@ const MAX_HELD_BYTES: usize = 16 << 20;
 pub(crate) struct RegistryView(pub(crate) Arc<Registry>);
 
 impl RegistryView {
+    /// Adds the records of `other`, and shares it if it has no fewer.
+    pub(crate) fn merge_registry(&mut self, other: &Arc<Registry>) {
+        let new_records =
+            (other.list_records()).filter(|record| self.0.get_record(&record.id()).is_none());
+        let mut new_records: Vec<Record> = new_records.cloned().collect();
+        match self.0.len() + new_records.len() == other.len() {
+            true => self.0 = Arc::clone(other),
+            false => self.insert_records(&mut new_records),
+        }
+    }
+
     /// Inserts the valid records and leaves the others in `records`.
     fn insert_records(&mut self, records: &mut Vec<Record>) {
         records.retain(|record| self.0.get_record(&record.id()).is_none());

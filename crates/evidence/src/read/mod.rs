@@ -5,6 +5,8 @@ mod bundle;
 mod columns;
 mod excerpt_list;
 mod leaf_columns;
+mod leaf_edits;
+mod session;
 mod statements;
 mod status;
 mod summary;
@@ -16,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use bundle::EvidenceBundle;
 pub use excerpt_list::ExcerptList;
 pub use leaf_columns::LeafColumns;
+pub use session::*;
 pub use statements::{StatementCursor, StatementQuery};
 pub use status::*;
 pub use summary::{FORKED, Listing, Summary, SummaryBody, SummaryExcerpt, is_listed_time};
@@ -129,6 +132,8 @@ pub enum Request {
         /// that the summary lacks.
         lease_ms: u64,
     },
+    /// Asks for the same as a difference from the previous summary of a session.
+    Poll(SummaryPoll),
     /// Asks for the excerpts of the seals and of the testimony.
     Evidence {
         #[serde(with = "wire::selection")]
@@ -213,6 +218,7 @@ impl SegmentId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
     Summary(#[serde(with = "wire::summary")] Summary),
+    Update(Box<SummaryUpdate>),
     Evidence {
         excerpts: EvidenceBundle,
         complete: Cursor,
@@ -261,6 +267,8 @@ pub enum Refusal {
         "the records are stored, and their acknowledgement awaits the end of a slow reader's lease"
     )]
     Leased,
+    #[error("the station has restarted or dropped the session")]
+    UnknownSession,
     #[error("the request is invalid: {0}")]
     Invalid(String),
 }

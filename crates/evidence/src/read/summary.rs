@@ -1,7 +1,7 @@
 //! A station's signed list of what it holds. The signature covers a Merkle root over the
 //! sensors, so that an exhibit can carry one sensor's part without the others' values.
 
-use pastnet_protocol::{Payload, StationId};
+use pastnet_protocol::{Payload, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 use super::{Cursor, Selection, SensorRange};
@@ -34,7 +34,19 @@ pub struct Listing {
 }
 
 impl Listing {
-    fn hash_entry(&self, range: &SensorRange) -> Hash {
+    /// Returns the listing of a range of `sensor` without readings.
+    pub fn new_empty(sensor: SensorId) -> Self {
+        Self {
+            unsealed: sensor.0.to_be_bytes().to_vec(),
+            sealed: Vec::new(),
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.unsealed.len() + size_of_val(&self.sealed[..])
+    }
+
+    pub(super) fn hash_entry(&self, range: &SensorRange) -> Hash {
         hash_parts(&[
             &[0],
             &range.from_ms.to_be_bytes(),
@@ -46,7 +58,7 @@ impl Listing {
     }
 
     /// Checks that `unsealed` is a leaf of the range's sensor with valid payloads.
-    fn validate(&self, range: &SensorRange) -> Result<()> {
+    pub(super) fn validate(&self, range: &SensorRange) -> Result<()> {
         let leaf = LeafRef::parse(&self.unsealed)?;
         if leaf.sensor() != range.sensor {
             let cause = format!(
@@ -83,7 +95,7 @@ pub struct SummaryBody {
     pub listings: Vec<Listing>,
 }
 
-fn hash_summary(
+pub(super) fn hash_summary(
     fingerprint: &RootFingerprint,
     (nonce, as_of_ms, record_ids): (&[u8; 16], u64, &[Hash]),
     leaf_count: u32,

@@ -4,6 +4,7 @@ use pastnet_protocol::{CellId, SensorId};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::columns::{compress_column, decompress_columns};
 use super::{
     Cursor, EvidenceBundle, LeafColumns, Listing, MAX_MESSAGE_BYTES, MAX_SELECTION_SENSORS,
     Request, Response, Selection, SensorRange, Summary, SummaryBody,
@@ -11,7 +12,7 @@ use super::{
 use crate::error::strip_version;
 use crate::{Error, Excerpt, Hash, Result, Signature};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 impl Request {
     /// Returns the wire form.
@@ -61,6 +62,24 @@ fn decode_message<T: DeserializeOwned>(format: &'static str, bytes: &[u8]) -> Re
             format!("{} trailing bytes", trailing.len()),
         )),
         Err(error) => Err(Error::malformed(format, error)),
+    }
+}
+
+/// A value as one compressed column of at most 2 MiB.
+pub(super) mod compressed {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, output: S) -> Result<S::Ok, S::Error> {
+        let plain = postcard::to_extend(value, Vec::new()).map_err(serde::ser::Error::custom)?;
+        compress_column(plain).serialize(output)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>, T: DeserializeOwned>(
+        input: D,
+    ) -> Result<T, D::Error> {
+        let [plain] = decompress_columns(&Deserialize::deserialize(input)?, 2 << 20)
+            .ok_or(D::Error::custom("a column is malformed or exceeds 2 MiB"))?;
+        postcard::from_bytes(&plain).map_err(D::Error::custom)
     }
 }
 

@@ -66,6 +66,7 @@ pub(crate) struct Notary {
     alarms: Alarms,
     attester: Attester,
     follow_server: FollowServer,
+    sessions: crate::read::Sessions,
     sealer: Sealer,
     sync: Synchronizer,
     /// The monotonic time of the next commit, or `u64::MAX`.
@@ -139,6 +140,7 @@ impl Notary {
             alarms: Alarms::new(shared.now.wall_ms),
             attester: Attester::default(),
             follow_server: FollowServer::default(),
+            sessions: Default::default(),
             sealer: Sealer::new(cell, parameters),
             sync: Synchronizer::new(
                 incarnation,

@@ -20,12 +20,17 @@ impl Notary {
             store: &self.store,
         };
         let response = match request {
-            Request::Summary { .. } | Request::Follow { .. } if !self.is_caught_up() => {
+            Request::Summary { .. } | Request::Poll(_) | Request::Follow { .. }
+                if !self.is_caught_up() =>
+            {
                 Ok(Response::Refused(Refusal::CatchingUp))
             }
             Request::Summary {
                 nonce, selection, ..
             } => (holdings.create_summary(nonce, selection)).map(Response::Summary),
+            Request::Poll(poll) => Ok((self.sessions)
+                .handle_poll(&holdings, &mut self.actions, &poll)
+                .map_or_else(Response::Refused, |update| Response::Update(update.into()))),
             Request::Follow { poll, .. } => Ok(
                 match self
                     .follow_server

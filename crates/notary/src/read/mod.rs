@@ -4,6 +4,7 @@ mod certificates;
 mod contradictions;
 mod kept_testimony;
 mod lease;
+mod session;
 mod write_back;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use pastnet_evidence::read::{
     Cursor, EvidenceBundle, Listing, Selection, SensorRange, Summary, SummaryBody,
     TARGET_RESPONSE_BYTES,
 };
-use pastnet_evidence::{LeafRef, LeafWriter, UNCERTIFIED, hash_leaf};
+use pastnet_evidence::{LeafWriter, UNCERTIFIED, hash_leaf, list_leaf_entries};
 use pastnet_protocol::{ReadingRef, SensorId};
 use pastnet_storage::{Leaf, SegmentScan};
 
@@ -22,6 +23,7 @@ pub use self::contradictions::find_contradictions;
 pub use self::kept_testimony::attach_testimony;
 use self::kept_testimony::read_kept_testimony;
 pub use self::lease::Leases;
+pub use self::session::Sessions;
 pub use self::write_back::store_certificates;
 use crate::context::{Actions, Context};
 use crate::ledger::Series;
@@ -50,11 +52,12 @@ impl Holdings<'_> {
         let complete = self.scan_selection(&selection, SUMMARY_BUDGET_BYTES, |scan, range| {
             let page = scan.find_leaves(range.sensor, range.from_ms, range.to_ms)?;
             let to_ms = page.until_ms;
-            listings.push(self.create_listing(
-                SensorRange { to_ms, ..range },
-                &page.sealed,
-                &page.unsigned,
-            )?);
+            let range = SensorRange { to_ms, ..range };
+            let listing = Listing {
+                unsealed: self.list_unsealed(range, &page.unsigned),
+                sealed: (page.sealed.iter().map(|leaf| hash_leaf(&leaf.bytes))).collect(),
+            };
+            listings.push(self.add_contradictions(range, listing)?);
             Ok(to_ms)
         })?;
         let covered = selection.list_covered_ranges(complete);
@@ -74,16 +77,8 @@ impl Holdings<'_> {
         Ok(Summary { body, signature })
     }
 
-    fn create_listing(
-        &self,
-        range: SensorRange,
-        sealed: &[Leaf],
-        unsigned: &[Leaf],
-    ) -> io::Result<Listing> {
-        let mut listing = Listing {
-            unsealed: self.list_unsealed(range, unsigned),
-            sealed: sealed.iter().map(|leaf| hash_leaf(&leaf.bytes)).collect(),
-        };
+    /// Adds to the `listing` of `range` the nearest certified readings outside it that refute one in it.
+    fn add_contradictions(&self, range: SensorRange, mut listing: Listing) -> io::Result<Listing> {
         for point in self.find_contradictions(range, &listing.unsealed)? {
             let mut scan = self.store.segments.begin_scan(SUMMARY_BUDGET_BYTES)?;
             for leaf in (scan.find_leaves(point.sensor, point.from_ms, point.to_ms)?).sealed {
@@ -93,7 +88,7 @@ impl Holdings<'_> {
                 }
             }
             let added = self.list_unsealed(point, &[]);
-            let entries = list_entries(&listing.unsealed).chain(list_entries(&added));
+            let entries = list_leaf_entries(&listing.unsealed).chain(list_leaf_entries(&added));
             listing.unsealed = encode_entries(range.sensor, entries.collect());
         }
         Ok(listing)
@@ -107,10 +102,15 @@ impl Holdings<'_> {
             return held;
         }
         let marker = (ledger.get_series(range.sensor)).map_or(UNCERTIFIED, Series::get_marker);
-        let stored = (unsigned.iter().flat_map(|leaf| list_entries(&leaf.bytes)))
-            .filter(|(reading, _)| range.contains(reading.timestamp_ms))
-            .map(|(reading, _)| (reading, marker));
-        encode_entries(range.sensor, stored.chain(list_entries(&held)).collect())
+        let stored = (unsigned
+            .iter()
+            .flat_map(|leaf| list_leaf_entries(&leaf.bytes)))
+        .filter(|(reading, _)| range.contains(reading.timestamp_ms))
+        .map(|(reading, _)| (reading, marker));
+        encode_entries(
+            range.sensor,
+            stored.chain(list_leaf_entries(&held)).collect(),
+        )
     }
 
     fn find_contradictions(
@@ -204,10 +204,6 @@ impl Holdings<'_> {
         }
         Ok(selection.get_end_cursor())
     }
-}
-
-fn list_entries(leaf: &[u8]) -> impl Iterator<Item = (ReadingRef<'_>, u32)> {
-    (LeafRef::parse(leaf).into_iter()).flat_map(|leaf| leaf.iter())
 }
 
 fn encode_entries(sensor: SensorId, entries: BTreeMap<ReadingRef<'_>, u32>) -> Vec<u8> {

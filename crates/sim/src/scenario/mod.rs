@@ -161,9 +161,12 @@ pub struct Lora {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct QueryLoad {
-    /// How often each cell is asked for its readings that have no verdict yet. This is the resolution
-    /// of the verification latency.
+    /// The poll interval of the reader that follows each cell. This is the resolution of the
+    /// verification latency.
     pub sweep_interval: Interval,
+    /// Whether that reader keeps its proof fresh between polls, as the gateway does at an interval of 2 s.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_proof: bool,
     /// Random queries per second, each for one sensor, skewed towards a few sensors.
     pub point_rate: f64,
 }
@@ -172,6 +175,7 @@ impl Default for QueryLoad {
     fn default() -> Self {
         Self {
             sweep_interval: Interval::from_seconds(5),
+            keeps_proof: false,
             point_rate: 1.0,
         }
     }

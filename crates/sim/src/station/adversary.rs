@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
-use pastnet_evidence::read::{Request, Selection};
+use pastnet_evidence::read::Request;
 use pastnet_evidence::{Hash, Registry, Signature, Signer, get_key_period};
 use pastnet_notary::message::{CellMessage, PeerMessage};
 use pastnet_notary::{Input, Output, decode_slot_secret};
@@ -16,6 +16,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::evidence_replay::RetainedEvidence;
+use super::hostile_reads::InterceptedSession;
 use super::testimony::FalseTestimony;
 use crate::scenario::Behaviour;
 
@@ -42,8 +43,10 @@ pub(super) struct Adversary {
     pub behaviours: Vec<Behaviour>,
     /// Each with its delay in milliseconds.
     effects: VecDeque<(u64, Effect)>,
-    /// The selections of the evidence requests that the node has not answered yet.
-    pub evidence_selections: BTreeMap<u64, Selection>,
+    /// The readers' requests that the node has not answered yet.
+    pub requests: BTreeMap<u64, Request>,
+    /// By `session_id`.
+    pub sessions: BTreeMap<u64, InterceptedSession>,
     /// The last index of each sensor that has been given conflicting readings.
     pub injected_indices: BTreeMap<SensorId, u32>,
     pub testimony: FalseTestimony,
@@ -59,7 +62,8 @@ impl Adversary {
             random,
             behaviours: Vec::new(),
             effects: VecDeque::new(),
-            evidence_selections: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            sessions: BTreeMap::new(),
             injected_indices: BTreeMap::new(),
             testimony: FalseTestimony::default(),
             retained_evidence: RetainedEvidence::new(),
@@ -108,9 +112,8 @@ impl Adversary {
                 request_id,
                 message,
             } => {
-                if let Ok(Request::Evidence { selection, .. }) = Request::decode(message) {
-                    self.evidence_selections.insert(request_id, selection);
-                }
+                self.requests
+                    .extend(Request::decode(message).map(|request| (request_id, request)));
             }
             Input::Unreachable { .. } | Input::Timeout => {}
         }

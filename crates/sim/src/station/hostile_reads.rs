@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::read::{
-    Listing, Refusal, Response, Selection, SensorRange, Summary, is_listed_time,
+    Listing, Refusal, Request, Response, Selection, SensorRange, Summary, SummaryMirror,
+    SummaryPoll, SummaryUpdate, WholeTestimony, is_listed_time,
 };
 use pastnet_evidence::{Excerpt, LeafRef, LeafWriter, Registry, UNCERTIFIED};
 use pastnet_notary::Output;
@@ -13,6 +14,14 @@ use super::adversary::{Adversary, Effect};
 use crate::forgery::OwnedReading;
 use crate::scenario::Behaviour;
 
+/// A follower's session as the node holds it, and as the follower does.
+#[derive(Default)]
+pub struct InterceptedSession {
+    next_sequence: u32,
+    honest: SummaryMirror,
+    rewritten: SummaryMirror,
+}
+
 impl Adversary {
     pub(super) fn intercept_response(
         &mut self,
@@ -21,10 +30,10 @@ impl Adversary {
         request_id: u64,
         message: Vec<u8>,
     ) {
-        let selection = self.evidence_selections.remove(&request_id);
+        let request = self.requests.remove(&request_id);
         let mut message = match Response::decode(&message) {
             Ok(response) => self
-                .rewrite_response(registry, now_ms, response, selection)
+                .rewrite_response(registry, now_ms, response, request)
                 .encode(),
             Err(_) => message,
         };
@@ -51,8 +60,18 @@ impl Adversary {
         registry: &Registry,
         now_ms: u64,
         response: Response,
-        selection: Option<Selection>,
+        request: Option<Request>,
     ) -> Response {
+        let selection = match (request, &response) {
+            (Some(Request::Poll(poll)), Response::Update(update)) => {
+                let update = self.rewrite_update(registry, now_ms, &poll, update);
+                return update.map_or(Response::Refused(Refusal::UnknownSession), |update| {
+                    Response::Update(update.into())
+                });
+            }
+            (Some(Request::Evidence { selection }), _) => Some(selection),
+            _ => None,
+        };
         match response {
             Response::Evidence { .. } | Response::Records(_)
                 if self.has_behaviour(Behaviour::Withhold) =>
@@ -112,6 +131,58 @@ impl Adversary {
             .sign_digest(now_ms, &body.digest(&registry.fingerprint()))
             .unwrap_or(signature);
         Summary { body, signature }
+    }
+
+    /// Returns `None` if the session began before the capture, so that the follower starts another.
+    fn rewrite_update(
+        &mut self,
+        registry: &Registry,
+        now_ms: u64,
+        poll: &SummaryPoll,
+        update: &SummaryUpdate,
+    ) -> Option<SummaryUpdate> {
+        let previous = self.sessions.remove(&poll.session_id);
+        let mut session = match poll.sequence {
+            0 => InterceptedSession::default(),
+            sequence => previous.filter(|session| session.next_sequence == sequence)?,
+        };
+        for mirror in [&mut session.honest, &mut session.rewritten] {
+            mirror.apply_range_changes(poll.cell, &poll.ranges).ok()?;
+        }
+        let decoded = session.honest.apply_update(update).ok()?;
+        let mut honest_ranges = session.honest.get_ranges().iter();
+        let mut writer = session.rewritten.start_update(|_| {
+            let honest = honest_ranges
+                .next()
+                .expect("both mirrors have the same ranges");
+            let (range, mut listing) = (honest.get_covered_range(), honest.get_listing().clone());
+            self.rewrite_listing(range, &mut listing);
+            (range.to_ms, listing)
+        });
+        for WholeTestimony { signature, leaves } in decoded.testimony {
+            let is_selective = self.has_behaviour(Behaviour::SelectiveTestimony)
+                || self.has_behaviour(Behaviour::OmitRows);
+            if !self.has_behaviour(Behaviour::Withhold) && (!is_selective || self.random.random()) {
+                writer.add_testimony(signature, leaves.iter().map(Vec::as_slice));
+            }
+        }
+        let (mut record_ids, mut as_of_ms) = (update.record_ids.clone(), update.as_of_ms);
+        self.hide_declarations(registry, &mut record_ids);
+        if self.has_behaviour(Behaviour::LieAboutTimes) {
+            as_of_ms = self.falsify_time_ms(as_of_ms);
+        }
+        let update = writer.finish(
+            &registry.fingerprint(),
+            (&poll.nonce, as_of_ms, record_ids),
+            update.announcements.clone(),
+            |digest| {
+                self.sign_digest(now_ms, digest)
+                    .unwrap_or(decoded.signature)
+            },
+        );
+        session.next_sequence = poll.sequence + 1;
+        self.sessions.insert(poll.session_id, session);
+        Some(update)
     }
 
     fn rewrite_listing(&mut self, range: SensorRange, listing: &mut Listing) {

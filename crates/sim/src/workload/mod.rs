@@ -8,6 +8,7 @@ mod lora;
 mod queries;
 mod radio;
 mod readers;
+mod sweeps;
 mod thief;
 
 use std::sync::Arc;

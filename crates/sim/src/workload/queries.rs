@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use pastnet_client::{Page, Reading};
+use pastnet_evidence::Registry;
+use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::{Payload, SensorId};
 
 use super::RunContext;
@@ -28,16 +30,16 @@ impl QueryLog {
     pub fn new(
         context: &RunContext,
         purpose: Purpose,
-        query: &pastnet_client::Query,
+        ranges: impl IntoIterator<Item = SensorRange>,
         now_ms: u64,
     ) -> Self {
-        let create_query = |sensor: &SensorId| {
+        let create_query = |range: SensorRange| {
             let event = Query {
-                sensor: context.topology.sensors[context.topology.find_sensor(*sensor)?]
+                sensor: context.topology.sensors[context.topology.find_sensor(range.sensor)?]
                     .name
                     .clone(),
-                from_ms: query.from_ms,
-                to_ms: query.to_ms,
+                from_ms: range.from_ms,
+                to_ms: range.to_ms,
                 started_ms: now_ms,
                 is_complete: true,
                 is_cut_off: false,
@@ -48,11 +50,11 @@ impl QueryLog {
                 cell_declarations_ms: Vec::new(),
                 at_ms: now_ms,
             };
-            Some((*sensor, event))
+            Some((range.sensor, event))
         };
         Self {
             purpose,
-            open_queries: query.sensors.iter().filter_map(create_query).collect(),
+            open_queries: ranges.into_iter().filter_map(create_query).collect(),
             has_failed: false,
         }
     }
@@ -86,28 +88,41 @@ impl QueryLog {
                     .record_violation(Rule::Soundness, detail, now_ms);
             }
             query.is_complete &= page.has_quorum;
-            super::declarations::record_stored_times(
+            let is_last = series.to_ms >= query.to_ms;
+            self.add_readings(
                 context,
                 &page.registry,
-                series.sensor,
+                (series.sensor, &series.readings),
                 now_ms,
             );
-            let declaration = page.registry.find_cell_declaration(series.sensor);
-            query
-                .cell_declarations_ms
-                .push(declaration.map(|(_, proof)| proof.claim.at_ms));
-            for reading in &series.readings {
-                let rows = match reading.is_omitted {
-                    true => &mut query.omitted_rows,
-                    false => &mut query.rows,
-                };
-                rows.extend(convert_reading(reading));
-            }
-            if series.to_ms >= query.to_ms {
+            if is_last {
                 finished.extend(self.record_query(context, series.sensor, now_ms));
             }
         }
         finished
+    }
+
+    /// Adds `readings` of `sensor`, whose verdicts hold under `registry`.
+    pub fn add_readings(
+        &mut self,
+        context: &RunContext,
+        registry: &Registry,
+        (sensor, readings): (SensorId, &[Reading]),
+        now_ms: u64,
+    ) {
+        let Some(query) = self.open_queries.get_mut(&sensor) else {
+            return;
+        };
+        super::declarations::record_stored_times(context, registry, sensor, now_ms);
+        let declaration = registry.find_cell_declaration(sensor);
+        (query.cell_declarations_ms).push(declaration.map(|(_, proof)| proof.claim.at_ms));
+        for reading in readings {
+            let rows = match reading.is_omitted {
+                true => &mut query.omitted_rows,
+                false => &mut query.rows,
+            };
+            rows.extend(convert_reading(reading));
+        }
     }
 
     /// Notes that the reader reported an error.

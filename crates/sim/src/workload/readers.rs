@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pastnet_client::{
-    CellReader, Operation, OutgoingRequest, Page, Query, ReaderOptions, RegistrySync,
-    RegistryWriter,
+    CellReader, Operation, OutgoingRequest, Query, ReaderOptions, RegistrySync, RegistryWriter,
 };
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{RecordKey, Registry, Scope};
 use pastnet_protocol::{CellId, SensorId, StationId};
 use rand::Rng;
@@ -16,21 +16,20 @@ use rand_chacha::ChaCha8Rng;
 use super::RunContext;
 use super::declarations::{Submission, create_submissions, record_stored_times};
 use super::queries::{Purpose, QueryLog};
+use super::sweeps::{SETTLE_INTERVAL_MS, Sweeps};
 use crate::history::{Event, Rule};
 use crate::schedule::Schedule;
 use crate::timeline::NEVER;
 
-/// The sweep interval after the workload has ended, if the scenario's is longer.
-const SETTLE_SWEEP_INTERVAL_MS: u64 = 12_000;
 /// The delay before a failed final query or registry write is repeated.
 const RETRY_DELAY_MS: u64 = 1_000;
-/// Sensors whose oldest open reading is younger than this share one read in a sweep.
-const SWEEP_BUCKET_MS: u64 = 32_000;
 /// Point queries are skipped while this many tasks are in progress.
 const MAX_TASKS: usize = 64;
 
 enum Action {
-    Sweep,
+    StartSweeps,
+    /// Starts the final query, if it is due.
+    Finish,
     PointQuery,
     Submit(Submission),
     FetchAttestation(Submission),
@@ -39,6 +38,7 @@ enum Action {
 }
 
 enum Task {
+    Follow(Box<Sweeps>),
     Read(Box<CellReader>, QueryLog),
     Write(Box<RegistryWriter>, Submission),
     FetchAttestation(Box<RegistrySync>, Submission),
@@ -47,17 +47,12 @@ enum Task {
 impl Task {
     fn get_operation(&mut self) -> &mut dyn Operation {
         match self {
+            Self::Follow(sweeps) => &mut sweeps.follower,
             Self::Read(reader, _) => &mut **reader,
             Self::Write(writer, _) => &mut **writer,
             Self::FetchAttestation(sync, _) => &mut **sync,
         }
     }
-}
-
-/// The point before which all of a sensor's readings have been seen with a verdict.
-struct Watermark {
-    next_index: u32,
-    from_ms: u64,
 }
 
 /// Multiplexes the production reader and registry writer over one stream of requests.
@@ -77,7 +72,6 @@ pub struct CellReaders {
     /// The unanswered requests of sweeps, also of those that have finished.
     sweep_request_ids: BTreeSet<u64>,
     outgoing: VecDeque<OutgoingRequest>,
-    watermarks: BTreeMap<SensorId, Watermark>,
     open_submission_count: usize,
     /// The sensors without a final query.
     unfinished: BTreeSet<SensorId>,
@@ -122,18 +116,6 @@ impl CellReaders {
             next_request_id: 0,
             sweep_request_ids: BTreeSet::new(),
             outgoing: VecDeque::new(),
-            watermarks: sensors
-                .iter()
-                .map(|sensor| {
-                    (
-                        sensor.id,
-                        Watermark {
-                            next_index: sensor.class.first_index,
-                            from_ms: 0,
-                        },
-                    )
-                })
-                .collect(),
             open_submission_count: 0,
             unfinished: sensors.iter().map(|sensor| sensor.id).collect(),
             context,
@@ -142,7 +124,10 @@ impl CellReaders {
         let phase_ms = readers
             .random
             .random_range(0..readers.context.scenario.queries.sweep_interval.ms);
-        readers.actions.push(start_ms + phase_ms, Action::Sweep);
+        readers
+            .actions
+            .push(start_ms + phase_ms, Action::StartSweeps);
+        readers.actions.push(start_ms + phase_ms, Action::Finish);
         readers.schedule_point_query(start_ms);
         for (due_ms, submission) in create_submissions(&readers.context, cell, operator_key)? {
             readers.actions.push(due_ms, Action::Submit(submission));
@@ -157,7 +142,9 @@ impl CellReaders {
     }
 
     fn schedule_point_query(&mut self, now_ms: u64) {
-        let share = self.watermarks.len() as f64 / self.context.topology.sensors.len() as f64;
+        let topology = &self.context.topology;
+        let share =
+            topology.list_cell_sensors(self.cell).len() as f64 / topology.sensors.len() as f64;
         let rate = self.context.scenario.queries.point_rate * share;
         let due_ms =
             now_ms.saturating_add((self.random.random_range(0.0..2000.0) / rate).ceil() as u64);
@@ -190,17 +177,17 @@ impl CellReaders {
         self.schedule_point_query(now_ms);
     }
 
-    fn start_sweep(&mut self, now_ms: u64) {
+    fn start_final_query(&mut self, now_ms: u64) {
         let RunContext {
             scenario,
             topology,
             timeline,
             recorder,
         } = self.context.clone();
-        let is_sweeping = self
+        let is_reading = self
             .tasks
             .values()
-            .any(|task| matches!(task, Task::Read(_, log) if log.purpose != Purpose::Point));
+            .any(|task| matches!(task, Task::Read(_, log) if log.purpose == Purpose::Final));
         let is_settled = || {
             topology
                 .list_cell_sensors(self.cell)
@@ -210,9 +197,9 @@ impl CellReaders {
         let may_finish = self.may_finish.load(Ordering::Acquire) && self.open_submission_count == 0;
         let mut interval_ms = scenario.queries.sweep_interval.ms;
         if now_ms >= timeline.end_ms {
-            interval_ms = interval_ms.min(SETTLE_SWEEP_INTERVAL_MS);
+            interval_ms = interval_ms.min(SETTLE_INTERVAL_MS);
         }
-        if is_sweeping || self.unfinished.is_empty() {
+        if is_reading || self.unfinished.is_empty() {
             interval_ms = interval_ms.min(RETRY_DELAY_MS);
         } else if now_ms >= timeline.deadline_ms || (may_finish && is_settled()) {
             self.start_read(
@@ -220,29 +207,18 @@ impl CellReaders {
                 Purpose::Final,
                 Query::new(self.unfinished.iter().copied().collect(), 0, u64::MAX),
             );
-        } else {
-            let mut buckets: BTreeMap<u32, Query> = BTreeMap::new();
-            for (sensor, watermark) in &self.watermarks {
-                let age_ms = now_ms.saturating_sub(watermark.from_ms.max(timeline.start_ms));
-                let bucket = (age_ms / SWEEP_BUCKET_MS)
-                    .checked_ilog2()
-                    .map_or(0, |logarithm| logarithm + 1);
-                let query = buckets
-                    .entry(bucket)
-                    .or_insert_with(|| Query::new(Vec::new(), u64::MAX, u64::MAX));
-                query.sensors.push(*sensor);
-                query.from_ms = query.from_ms.min(watermark.from_ms);
-            }
-            buckets
-                .into_values()
-                .for_each(|query| self.start_read(now_ms, Purpose::Sweep, query));
         }
-        self.actions.push(now_ms + interval_ms, Action::Sweep);
+        self.actions.push(now_ms + interval_ms, Action::Finish);
     }
 
     /// Every read starts from a registry without declarations, so the stations must supply each declaration.
     fn start_read(&mut self, now_ms: u64, purpose: Purpose, query: Query) {
-        let log = QueryLog::new(&self.context, purpose, &query, now_ms);
+        let ranges = query.sensors.iter().map(|&sensor| SensorRange {
+            sensor,
+            from_ms: query.from_ms,
+            to_ms: query.to_ms,
+        });
+        let log = QueryLog::new(&self.context, purpose, ranges, now_ms);
         let registry = self.registry.clone();
         let reader = CellReader::new(
             registry,
@@ -287,6 +263,10 @@ impl CellReaders {
     /// Takes the requests and results of `task`, and keeps it unless it has finished.
     fn collect_output(&mut self, now_ms: u64, task_id: u64, mut task: Task) {
         let is_finished = match &mut task {
+            Task::Follow(sweeps) => {
+                sweeps.collect_updates(&self.context, now_ms);
+                self.unfinished.is_empty()
+            }
             Task::Read(reader, log) => self.collect_pages(now_ms, reader, log),
             Task::Write(writer, submission) => writer
                 .poll_result()
@@ -300,7 +280,7 @@ impl CellReaders {
             self.next_request_id += 1;
             let request_id = self.next_request_id;
             (self.requests).insert(request_id, (task_id, request.request_id, request.station));
-            if matches!(&task, Task::Read(_, log) if log.purpose == Purpose::Sweep) {
+            if matches!(task, Task::Follow(_)) {
                 self.sweep_request_ids.insert(request_id);
             }
             match (self.context.timeline).is_link_cut(None, Some(request.station), now_ms) {
@@ -336,10 +316,7 @@ impl CellReaders {
         let mut finished = Vec::new();
         while let Some(result) = reader.poll_page() {
             match result {
-                Ok(page) => {
-                    finished.extend(log.add_page(&self.context, &page, now_ms));
-                    self.advance_watermarks(&page);
-                }
+                Ok(page) => finished.extend(log.add_page(&self.context, &page, now_ms)),
                 Err(error) => {
                     tracing::debug!("read of cell {} failed: {error}", self.cell.0);
                     log.add_error();
@@ -353,27 +330,6 @@ impl CellReaders {
             self.unfinished.remove(&sensor);
         }
         reader.is_finished()
-    }
-
-    fn advance_watermarks(&mut self, page: &Page) {
-        for series in &page.series {
-            let Some(watermark) = self.watermarks.get_mut(&series.sensor) else {
-                continue;
-            };
-            for reading in &series.readings {
-                let is_genuine_time =
-                    reading.received_at_s.is_some() && !reading.verdict.is_tainted();
-                if reading.index == watermark.next_index
-                    && !reading.verdict.is_pending()
-                    && is_genuine_time
-                {
-                    *watermark = Watermark {
-                        next_index: reading.index.saturating_add(1),
-                        from_ms: reading.timestamp_ms,
-                    };
-                }
-            }
-        }
     }
 
     /// Writes back the attestations of an end of service, as `retire` does, or starts over.
@@ -399,16 +355,6 @@ impl CellReaders {
                 false => Action::Submit(retry),
             };
             return self.actions.push(now_ms + RETRY_DELAY_MS, action);
-        }
-        // The records change verdicts that the sweeps have passed.
-        let sensors = self.context.topology.list_cell_sensors(self.cell).iter();
-        for sensor in sensors.filter(|sensor| submission.sensors.binary_search(&sensor.id).is_ok())
-        {
-            let watermark = Watermark {
-                next_index: sensor.class.first_index,
-                from_ms: 0,
-            };
-            self.watermarks.insert(sensor.id, watermark);
         }
         for (id, _) in submission.subjects.iter().cloned() {
             self.context
@@ -449,14 +395,27 @@ impl Operation for CellReaders {
     }
 
     fn handle_timeout(&mut self, now_ms: u64) {
-        self.registry = self.context.topology.get_latest_registry();
+        let previous = std::mem::replace(
+            &mut self.registry,
+            self.context.topology.get_latest_registry(),
+        );
         for (task_id, mut task) in std::mem::take(&mut self.tasks) {
+            if let Task::Follow(sweeps) = &mut task
+                && !Arc::ptr_eq(&previous, &self.registry)
+            {
+                sweeps.follower.merge_registry(&self.registry);
+            }
             task.get_operation().handle_timeout(now_ms);
             self.collect_output(now_ms, task_id, task);
         }
         while let Some(action) = self.actions.pop_due(now_ms) {
             match action {
-                Action::Sweep => self.start_sweep(now_ms),
+                Action::StartSweeps => {
+                    let (registry, seed) = (self.registry.clone(), self.random.random());
+                    let sweeps = Sweeps::new(&self.context, registry, self.cell, seed);
+                    self.start_task(now_ms, Task::Follow(Box::new(sweeps)));
+                }
+                Action::Finish => self.start_final_query(now_ms),
                 Action::PointQuery => self.start_point_query(now_ms),
                 Action::FailRequest(request_id) => self.complete_request(now_ms, request_id, None),
                 Action::FetchAttestation(submission) => {
@@ -475,6 +434,7 @@ impl Operation for CellReaders {
 
     fn get_next_timeout(&self) -> Option<u64> {
         let task_timeouts = self.tasks.values().filter_map(|task| match task {
+            Task::Follow(sweeps) => sweeps.follower.get_next_timeout(),
             Task::Read(reader, _) => reader.get_next_timeout(),
             Task::Write(writer, _) => writer.get_next_timeout(),
             Task::FetchAttestation(sync, _) => sync.get_next_timeout(),

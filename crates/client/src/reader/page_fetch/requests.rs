@@ -4,19 +4,13 @@ use pastnet_evidence::read::{Selection, SensorRange, SummaryExcerpt};
 use rand::Rng;
 
 use super::PageFetch;
-use crate::reader::Session;
 use crate::reader::page_evaluation::PageEvaluation;
-use crate::reader::slot::{EvidenceState, Slot};
+use crate::reader::slot::{EvidenceState, HeldSummary, Slot};
+use crate::reader::{Session, estimate_transfer_ms};
 
 /// The wait before a slot that still does not list a written-back reading is asked again. It may
 /// first have to fetch a seal, or see that `f` other slots list the certificate.
 const WRITE_BACK_INTERVAL_MS: u64 = 2500;
-/// What a connection is expected to deliver in one round trip.
-const BYTES_PER_ROUND_TRIP: u64 = 32 << 10;
-/// The rate below which a station counts as slow whatever its round trip: half of a 256 kbit/s uplink.
-const MIN_BYTES_PER_MS: u64 = 16;
-/// The evidence that a sealed leaf takes on the wire, with its share of the signatures.
-const SEALED_LEAF_BYTES: usize = 2048;
 
 impl PageFetch {
     pub(super) fn send_requests(&mut self, session: &mut Session) {
@@ -170,23 +164,12 @@ impl PageFetch {
 
     /// Returns a generous estimate of the time that an honest station needs to send the evidence.
     pub(super) fn get_hedge_delay_ms(&self, session: &Session) -> u64 {
-        let estimate_bytes = |slot: &Slot| {
-            let listings = slot.get_usable_summary()?.summary.body.listings.iter();
-            let sizes = listings.map(|listing| {
-                listing.sealed.len() * SEALED_LEAF_BYTES + 2 * listing.unsealed.len()
-            });
-            Some(sizes.sum::<usize>() as u64)
-        };
-        // The minimum, so that a hostile listing cannot delay the hedge.
-        let size_bytes = self
-            .slots
-            .iter()
-            .filter_map(estimate_bytes)
-            .min()
-            .unwrap_or(0);
         let latency_ms = self.get_latency_ms();
-        let transfer_ms =
-            (latency_ms * size_bytes / BYTES_PER_ROUND_TRIP).min(size_bytes / MIN_BYTES_PER_MS);
+        let estimate_ms =
+            |held: &HeldSummary| estimate_transfer_ms(&held.summary.body.listings, latency_ms);
+        // The minimum, so that a hostile listing cannot delay the hedge.
+        let summaries = self.slots.iter().filter_map(Slot::get_usable_summary);
+        let transfer_ms = summaries.map(estimate_ms).min().unwrap_or(0);
         session.options.min_hedge_delay_ms + 2 * latency_ms + transfer_ms
     }
 }

@@ -110,6 +110,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             },
         },
         queries: QueryLoad {
+            keeps_proof: false,
             sweep_interval: Interval {
                 ms: duration_ms / 5,
             },

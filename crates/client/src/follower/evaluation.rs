@@ -1,0 +1,250 @@
+//! Applies the verdict function to the open ranges whose listings have changed.
+
+use std::cmp::Reverse;
+
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{
+    Evaluation, Reading, Registry, Rules, SlotListing, Verdict, evaluate_sensor,
+};
+use pastnet_protocol::MAX_SLOTS;
+use smallvec::SmallVec;
+
+use super::pool::Pool;
+use super::ranges::{AwaitedCertificates, OpenRange, merge_ranges};
+use super::slot::Slot;
+use super::{Proof, RangeUpdate};
+
+/// The weight of a sealed leaf, and the bytes of a listing that count as one reading.
+const SEAL_WEIGHT: usize = 8;
+const BYTES_PER_READING: usize = 16;
+
+pub(super) struct Evaluator<'a> {
+    pub registry: &'a Registry,
+    pub slots: &'a [Slot],
+    pub pool: &'a Pool,
+    pub updates: Vec<RangeUpdate>,
+    /// Whether a range was evaluated in part, so that another round would make progress.
+    pub has_remainder: bool,
+}
+
+/// The evaluation of the prefix of a range that ends at `to_ms`.
+struct Prefix {
+    to_ms: u64,
+    evaluation: Evaluation,
+    counted_slots: u16,
+    weight: usize,
+}
+
+/// Returns the proof of the `q` latest summaries of the slots in the bitmap `counted_slots`.
+pub(super) fn combine_proofs(
+    registry: &Registry,
+    slots: &[Slot],
+    counted_slots: u16,
+) -> Option<Proof> {
+    let select_latest = |get_time: fn(Proof) -> u64| {
+        let counted = slots
+            .iter()
+            .filter(|slot| counted_slots & slot.get_bit() != 0);
+        let mut times_ms: SmallVec<[u64; MAX_SLOTS]> =
+            counted.filter_map(Slot::get_proof).map(get_time).collect();
+        times_ms.sort_unstable();
+        (times_ms.into_iter()).nth_back(registry.parameters().quorum.size() - 1)
+    };
+    Some(Proof {
+        requested_at_ms: select_latest(|proof| proof.requested_at_ms)?,
+        expires_at_ms: select_latest(|proof| proof.expires_at_ms)?,
+        as_of_ms: select_latest(|proof| proof.as_of_ms)?,
+    })
+}
+
+impl Evaluator<'_> {
+    /// Evaluates `ranges[index]`, which are one sensor's, and replaces it by its open parts. Returns
+    /// the index after them.
+    pub fn evaluate_range(&mut self, ranges: &mut Vec<OpenRange>, index: usize) -> usize {
+        let open = &mut ranges[index];
+        (open.is_changed, open.counted_slots, open.undelivered_slots) = (false, 0, 0);
+        let Some(prefix) = self.evaluate_best_prefix(open) else {
+            return index + 1;
+        };
+        if prefix.to_ms < open.range.to_ms {
+            let mut rest = open.split_off(prefix.to_ms);
+            rest.undelivered_slots = open.undelivered_slots;
+            self.has_remainder |= prefix.weight >= 2 * SEAL_WEIGHT;
+            ranges.insert(index + 1, rest);
+        }
+        let range = ranges[index].range;
+        let has_neighbors = [
+            (ranges[..index].last()).is_some_and(|left| left.range.to_ms == range.from_ms),
+            (ranges.get(index + 1)).is_some_and(|right| right.range.from_ms == range.to_ms),
+        ];
+        let open = &mut ranges[index];
+        let has_changed = self.apply_evaluation(open, prefix);
+        let parts = open.list_open_parts(has_neighbors, is_final);
+        let is_reported = std::mem::replace(&mut open.is_reported, true);
+        if is_reported && !has_changed && parts == [range] {
+            return index + 1;
+        }
+        let part_count = parts.len();
+        let narrowed: Vec<_> = parts.iter().map(|part| open.narrow_range(*part)).collect();
+        self.updates.push(RangeUpdate {
+            range,
+            readings: std::mem::take(&mut open.readings),
+            open_ranges: parts,
+            proof: open.proof,
+        });
+        ranges.splice(index..=index, narrowed);
+        index + part_count
+    }
+
+    /// Evaluates the changed ranges of one sensor that `is_due` accepts. Returns whether there were any.
+    pub fn evaluate_sensor(
+        &mut self,
+        ranges: &mut Vec<OpenRange>,
+        is_due: impl Fn(&OpenRange) -> bool,
+    ) -> bool {
+        let (mut index, mut has_evaluated) = (0, false);
+        while let Some(open) = ranges.get(index) {
+            index = match open.is_changed && is_due(open) {
+                true => {
+                    has_evaluated = true;
+                    self.evaluate_range(ranges, index)
+                }
+                false => index + 1,
+            };
+        }
+        if has_evaluated {
+            merge_ranges(ranges);
+        }
+        has_evaluated
+    }
+
+    /// Returns the evaluation with a quorum that has the most final readings. A listing that covers
+    /// less than `q` others do matters only if one of those does not count or omits a certificate.
+    fn evaluate_best_prefix(&self, open: &mut OpenRange) -> Option<Prefix> {
+        let (range, quorum) = (open.range, self.registry.parameters().quorum);
+        let mut listings: Vec<(u64, SlotListing<'_>)> =
+            (self.slots.iter().filter_map(|slot| slot.get_listing(range))).collect();
+        listings.sort_by_key(|(to_ms, _)| Reverse(*to_ms));
+        let (ends_ms, listings): (Vec<_>, Vec<_>) = listings.into_iter().unzip();
+        let count_final = |evaluation: &Evaluation| {
+            (evaluation
+                .readings
+                .iter()
+                .filter(|reading| is_final(reading)))
+            .count()
+        };
+        let mut best: Option<Prefix> = None;
+        for (index, &to_ms) in ends_ms.iter().enumerate().skip(quorum.size() - 1) {
+            if ends_ms.get(index + 1) == Some(&to_ms) {
+                continue;
+            }
+            let listings = &listings[..=index];
+            // A listing can name a seal beyond `to_ms`, which must be delivered too.
+            let excerpts = self.pool.list_excerpts(range);
+            let prefix = SensorRange { to_ms, ..range };
+            let evaluation =
+                evaluate_sensor(Rules::Current, self.registry, prefix, listings, &excerpts);
+            let listed_slots = to_bitmap(listings.iter().map(|listed| listed.slot));
+            let undelivered_slots = to_bitmap(evaluation.undelivered_slots.iter().copied());
+            open.undelivered_slots |= undelivered_slots;
+            let is_better =
+                |best: &Prefix| count_final(&evaluation) > count_final(&best.evaluation);
+            if !evaluation.has_quorum || !best.as_ref().is_none_or(is_better) {
+                continue;
+            }
+            let weigh_listing = |listed: &SlotListing<'_>| {
+                listed.listing.unsealed.len() / BYTES_PER_READING
+                    + listed.listing.sealed.len() * SEAL_WEIGHT
+            };
+            let mut weights: Vec<usize> = listings.iter().map(weigh_listing).collect();
+            weights.sort_unstable();
+            let is_stable = evaluation.unstable_readings.is_empty();
+            best = Some(Prefix {
+                to_ms,
+                evaluation,
+                counted_slots: listed_slots & !undelivered_slots,
+                weight: weights[weights.len() - 1 - usize::from(quorum.k)],
+            });
+            if is_stable {
+                break;
+            }
+        }
+        best
+    }
+
+    /// Stores the readings and the proof of `prefix` in `open`. Returns whether the readings changed.
+    fn apply_evaluation(&self, open: &mut OpenRange, prefix: Prefix) -> bool {
+        let Evaluation {
+            mut readings,
+            mut unstable_readings,
+            lacks_evidence,
+            ..
+        } = prefix.evaluation;
+        let record_count = self.registry.len();
+        let has_new_records =
+            std::mem::replace(&mut open.record_count, record_count) != record_count;
+        // A captured slot can omit a reading that `q` slots have listed.
+        unstable_readings.retain(|unstable| {
+            let reading = &mut readings[unstable.reading_index];
+            let previous = Reading::find_index(&open.readings, reading.as_reading_ref())
+                .map(|index| &open.readings[index])
+                .filter(|previous| is_final(previous) && !has_new_records);
+            previous.inspect(|previous| reading.clone_from(previous));
+            previous.is_none() && unstable.listing_slots != 0
+        });
+        (open.counted_slots, open.weight) = (prefix.counted_slots, prefix.weight);
+        if lacks_evidence && (has_new_records || !open.is_reported) {
+            open.undelivered_slots |= prefix.counted_slots;
+        }
+        let list_unstable =
+            || (unstable_readings.iter()).map(|unstable| &readings[unstable.reading_index]);
+        let resolved = open.awaited.take_if(|awaited| {
+            list_unstable().all(|reading| awaited.indices.binary_search(&reading.index).is_err())
+        });
+        open.advance_proof(resolved.map(|awaited| awaited.proof));
+        let proof = combine_proofs(self.registry, self.slots, open.counted_slots);
+        let times_ms = || list_unstable().map(|reading| reading.timestamp_ms);
+        if let Some((from_ms, last_ms)) = times_ms().min().zip(times_ms().max()) {
+            let (proof, indices) = match open.awaited.take() {
+                Some(awaited) => (awaited.proof, awaited.indices),
+                None => {
+                    let certified = readings.iter().filter(|reading| reading.is_certified());
+                    let indices = certified.map(|reading| reading.index).collect();
+                    (proof.expect("the evaluation has a quorum"), indices)
+                }
+            };
+            let lagging_slots = (unstable_readings.iter())
+                .fold(0, |slots, unstable| slots | !unstable.listing_slots);
+            open.awaited = Some(Box::new(AwaitedCertificates {
+                proof,
+                indices,
+                unstable: SensorRange {
+                    from_ms,
+                    to_ms: last_ms + 1,
+                    ..open.range
+                },
+                lagging_slots: lagging_slots & open.counted_slots,
+            }));
+        } else {
+            open.advance_proof(proof);
+        }
+        let retention_ms = self.registry.parameters().witness_retention_ms;
+        let expiries_ms = (readings.iter().filter(|reading| !reading.is_certified()))
+            .map(|reading| reading.timestamp_ms.saturating_add(retention_ms))
+            .filter(|expiry_ms| *expiry_ms >= prefix.evaluation.as_of_ms);
+        open.expiry_ms = expiries_ms.min().unwrap_or(u64::MAX);
+        std::mem::replace(&mut open.readings, readings) != open.readings
+    }
+}
+
+fn is_final(reading: &Reading) -> bool {
+    reading.is_certified()
+        && matches!(
+            reading.verdict,
+            Verdict::Verified | Verdict::AfterCompromise | Verdict::ClockUnknown
+        )
+}
+
+fn to_bitmap(slots: impl Iterator<Item = u8>) -> u16 {
+    slots.fold(0, |bitmap, slot| bitmap | 1 << slot)
+}

@@ -1,0 +1,560 @@
+//! The reader that follows one cell and yields what changes.
+//!
+//! In each round it polls every slot for the difference of its summary of the open ranges. Each slot
+//! adds its own new testimony, so no single station is a source that others wait for. [`evaluation`]
+//! applies the verdict function to the ranges whose listings changed, and [`repair`] requests what a
+//! range still lacks. `docs/querying.md` describes the protocol.
+
+mod driver;
+mod evaluation;
+mod pool;
+mod ranges;
+mod repair;
+mod slot;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use pastnet_evidence::read::{
+    MAX_LEASE_MS, MAX_SESSION_RANGES, Refusal, Request, Response, SensorRange, SummaryPoll,
+    SummaryUpdate, TestimonyId,
+};
+use pastnet_evidence::{Reading, Registry, SignatureVerifier};
+use pastnet_protocol::{CellId, SensorId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+pub use self::driver::FollowerDriver;
+use self::evaluation::{Evaluator, combine_proofs};
+use self::pool::Pool;
+use self::ranges::OpenRanges;
+use self::repair::EvidenceRequest;
+use self::slot::Slot;
+use crate::operation::{Failure, Outcome, RequestTable, decode_outcome};
+use crate::registry::{RegistryView, list_member_stations};
+use crate::{ClientError, Operation, OutgoingRequest, ReaderOptions};
+
+/// Rounds that are requested start at least this far apart.
+const MIN_ROUND_INTERVAL_MS: u64 = 20;
+/// The longest interval between rounds that have no quorum.
+const RETRY_INTERVAL_MS: u64 = 1000;
+/// A slot that was first to deliver another slot's testimony is asked to push it for this long.
+const FORWARDING_MS: u64 = 30_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct FollowerOptions {
+    pub poll_interval_ms: u64,
+    /// For how long after its arrival a proof should stay fresh. If the round trip is too long for
+    /// that, the follower takes a lease, which delays the acknowledgement of declarations.
+    pub proof_lifetime_ms: u64,
+}
+
+/// The statement of `q` slots that they knew of no other reading or record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Proof {
+    /// When the nonces were sent, on the follower's clock.
+    pub requested_at_ms: u64,
+    /// Until when, on the same clock, an answer may rest on the records.
+    pub expires_at_ms: u64,
+    /// The stations' Unix time.
+    pub as_of_ms: u64,
+}
+
+/// The present state of a range that was open.
+#[derive(Clone, Debug)]
+pub struct RangeUpdate {
+    pub range: SensorRange,
+    /// All readings in `range`, in index order, with their facts.
+    pub readings: Vec<Reading>,
+    /// The parts of `range` that stay open. Each includes the certified readings at its ends.
+    pub open_ranges: Vec<SensorRange>,
+    /// The proof as of which `readings` are complete. Their verdicts also hold without one.
+    pub proof: Option<Proof>,
+}
+
+/// What has changed in a cell.
+#[derive(Clone, Debug)]
+pub struct CellUpdate {
+    /// The registry under which the verdicts hold.
+    pub registry: Arc<Registry>,
+    /// It had not expired when the update was made. Each open range is complete as of it, unless the
+    /// range is in `lagging`.
+    pub proof: Proof,
+    pub ranges: Vec<RangeUpdate>,
+    /// All open ranges that are complete only as of an earlier proof, or not yet at all, ascending.
+    pub lagging: Vec<(SensorRange, Option<Proof>)>,
+    /// The sensors with a declaration by the cell that fewer than `q` summaries name. Their ranges
+    /// get no update meanwhile, and a verdict that rests on the declaration must be shown as pending.
+    pub unacknowledged_sensors: Vec<SensorId>,
+}
+
+enum Pending {
+    Poll,
+    Records,
+    Evidence(EvidenceRequest),
+    WriteBack,
+}
+
+/// Follows the sensors of one cell, trusting no single station.
+pub struct CellFollower {
+    cell: CellId,
+    options: FollowerOptions,
+    reader_options: ReaderOptions,
+    now_ms: u64,
+    view: RegistryView,
+    /// The length of the registry when the members were updated, and at the latest evaluation.
+    known_record_count: usize,
+    evaluated_record_count: usize,
+    /// Each request with the index and the generation of its slot.
+    requests: RequestTable<(usize, u64, Pending)>,
+    verifier: SignatureVerifier,
+    random: ChaCha20Rng,
+    slots: Vec<Slot>,
+    ranges: OpenRanges,
+    pool: Pool,
+    /// The sensors whose declaration by the cell fewer than `q` summaries have named, ascending.
+    unacknowledged_sensors: Vec<SensorId>,
+    /// The announced testimony that is on its way, with the slot index and when it is overdue.
+    requested_ids: BTreeMap<TestimonyId, (usize, u64)>,
+    /// The number and the start of the present round.
+    round: u64,
+    round_started_ms: u64,
+    is_round_requested: bool,
+    has_round_failed: bool,
+    /// The latest proof, also if it arrived expired, and the time that it took.
+    proof: Option<Proof>,
+    latency_ms: u64,
+    repair_at_ms: Option<u64>,
+    updates: VecDeque<Result<CellUpdate, ClientError>>,
+}
+
+impl CellFollower {
+    /// Starts with `open_ranges`. A sensor of `cell` without one, also a later one, starts with all
+    /// time. `nonce_seed` must be secret and never reused.
+    pub fn new(
+        registry: Arc<Registry>,
+        cell: CellId,
+        open_ranges: Vec<SensorRange>,
+        options: FollowerOptions,
+        nonce_seed: [u8; 32],
+    ) -> Self {
+        let mut follower = Self {
+            cell,
+            options,
+            reader_options: ReaderOptions::default(),
+            now_ms: 0,
+            view: RegistryView(registry),
+            known_record_count: 0,
+            evaluated_record_count: 0,
+            requests: RequestTable::new(),
+            verifier: SignatureVerifier::default(),
+            random: ChaCha20Rng::from_seed(nonce_seed),
+            slots: Vec::new(),
+            ranges: OpenRanges::default(),
+            pool: Pool::default(),
+            unacknowledged_sensors: Vec::new(),
+            requested_ids: BTreeMap::new(),
+            round: 0,
+            round_started_ms: 0,
+            is_round_requested: false,
+            has_round_failed: false,
+            proof: None,
+            latency_ms: 0,
+            repair_at_ms: None,
+            updates: VecDeque::new(),
+        };
+        (open_ranges.into_iter()).for_each(|range| follower.open_range(range));
+        follower
+    }
+
+    pub fn set_options(&mut self, options: FollowerOptions) {
+        self.options = options;
+    }
+
+    /// Starts a round as soon as the present one has a quorum or has failed.
+    pub fn request_poll(&mut self) {
+        self.is_round_requested = true;
+    }
+
+    /// Reads `range` again. All of it gets an update, even without a change. An end of it that is
+    /// neither a certified reading nor adjacent to an open range stays open.
+    pub fn open_range(&mut self, range: SensorRange) {
+        if range.sensor.cell() == self.cell {
+            self.ranges.open_range(range);
+        }
+    }
+
+    /// Adds the records of `registry`, which the caller has learned elsewhere.
+    pub fn merge_registry(&mut self, registry: &Arc<Registry>) {
+        self.view.merge_registry(registry);
+    }
+
+    /// Returns the next update, or an error if too many stations have failed in a round.
+    pub fn poll_update(&mut self) -> Option<Result<CellUpdate, ClientError>> {
+        self.updates.pop_front()
+    }
+
+    fn get_next_round_ms(&self) -> u64 {
+        let has_quorum =
+            (self.proof).is_some_and(|proof| proof.requested_at_ms >= self.round_started_ms);
+        let interval_ms = match self.round {
+            0 => return 0,
+            _ if self.is_round_requested && has_quorum => MIN_ROUND_INTERVAL_MS,
+            _ if self.is_round_requested && self.has_round_failed => {
+                self.reader_options.retry_delay_ms
+            }
+            _ if self.has_round_failed => RETRY_INTERVAL_MS,
+            _ => u64::MAX,
+        };
+        self.round_started_ms + interval_ms.min(self.options.poll_interval_ms)
+    }
+
+    fn send_request(&mut self, slot_index: usize, request: &Request, pending: Pending) {
+        let slot = &self.slots[slot_index];
+        let is_history = matches!(&pending, Pending::Evidence(request) if !request.is_recent);
+        self.requests.is_follower = !is_history;
+        (self.requests).send(
+            slot.station,
+            request,
+            (slot_index, slot.generation, pending),
+        );
+    }
+
+    /// After a change of the registry: adds the new sensors, and restarts the slots with a new holder.
+    fn update_members(&mut self) {
+        let registry = &*self.view.0;
+        if std::mem::replace(&mut self.known_record_count, registry.len()) == registry.len() {
+            return;
+        }
+        let mut previous_slots = std::mem::take(&mut self.slots).into_iter();
+        for (index, station) in (0..).zip(list_member_stations(registry, self.cell)) {
+            let previous = previous_slots.next().filter(|slot| slot.station == station);
+            let mut slot =
+                previous.unwrap_or_else(|| Slot::new(index, station, self.random.random()));
+            // A revoked station may list certificates that its replacement voids.
+            if registry.is_station_revoked(station) {
+                slot.record_failure(Failure::REVOKED);
+            }
+            slot.check_records(registry);
+            self.slots.push(slot);
+        }
+        self.requested_ids.clear();
+        self.unacknowledged_sensors.clear();
+        for (sensor, _) in registry.list_cell_sensors(self.cell) {
+            self.ranges.open_tail(sensor);
+            if registry.find_cell_declaration(sensor).is_some() {
+                self.unacknowledged_sensors.push(sensor);
+            }
+        }
+        for open in self.ranges.iter_mut() {
+            (open.is_changed, open.counted_slots) = (true, 0);
+        }
+    }
+
+    /// Returns the stations' present time, which `k` of them cannot move out of the others' range.
+    fn estimate_wall_time_ms(&self) -> Option<u64> {
+        let estimate_ms = |proof: Proof| {
+            proof
+                .as_of_ms
+                .saturating_add(self.now_ms - proof.requested_at_ms)
+        };
+        let mut times_ms: Vec<u64> = (self
+            .slots
+            .iter()
+            .filter_map(Slot::get_proof)
+            .map(estimate_ms))
+        .collect();
+        times_ms.sort_unstable();
+        let has_quorum = times_ms.len() >= self.view.0.parameters().quorum.size();
+        has_quorum.then(|| times_ms[times_ms.len() / 2])
+    }
+
+    fn start_round(&mut self) {
+        (self.round, self.round_started_ms) = (self.round + 1, self.now_ms);
+        (self.is_round_requested, self.has_round_failed) = (false, false);
+        if let Some(wall_ms) = self.estimate_wall_time_ms() {
+            self.ranges.split_stale_tails(self.now_ms, wall_ms);
+        }
+        self.ranges.iter_mut().for_each(|open| open.asked_slots = 0);
+    }
+
+    /// Returns the ranges of the next poll: none before the stations' time is known, and of more
+    /// than a session holds, those that end last.
+    fn list_polled_ranges(&self) -> Vec<SensorRange> {
+        let ranges = self.ranges.iter().filter(|_| self.proof.is_some());
+        let mut ranges: Vec<SensorRange> = ranges.map(|open| open.range).collect();
+        if ranges.len() > MAX_SESSION_RANGES {
+            ranges.sort_by_key(|range| std::cmp::Reverse(range.to_ms));
+            ranges.truncate(MAX_SESSION_RANGES);
+            ranges.sort_unstable();
+        }
+        ranges
+    }
+
+    /// Sends the present round's poll to each slot that has answered its previous one.
+    fn send_due_requests(&mut self) {
+        let mut ranges = None;
+        for index in 0..self.slots.len() {
+            let slot = &mut self.slots[index];
+            if let Some(fetch) = &slot.session.missing_records
+                && !std::mem::replace(&mut slot.session.has_records_request, true)
+            {
+                let request = fetch.create_request();
+                self.send_request(index, &request, Pending::Records);
+            }
+            let slot = &self.slots[index];
+            if slot.polled_round == self.round
+                || slot.session.poll.is_some()
+                || self.view.0.is_station_revoked(slot.station)
+            {
+                continue;
+            }
+            let is_forwarded = |signer: &&Slot| {
+                (signer.forwarder)
+                    .is_some_and(|(other, until_ms)| other == index && self.now_ms < until_ms)
+            };
+            let forwarded = self.slots.iter().filter(is_forwarded);
+            let pushed_slots =
+                forwarded.fold(slot.get_bit(), |slots, signer| slots | signer.get_bit());
+            let own = (slot.session.announcements.iter())
+                .filter(|own| own.id.signer == slot.station && !self.pool.is_known(&own.id));
+            let numbers = own.map(|announcement| announcement.number).collect();
+            // A new session only announces its testimony, most of which the pool may hold.
+            let pushed_slots = if slot.session.next_sequence == 0 {
+                0
+            } else {
+                pushed_slots
+            };
+            self.slots[index].polled_round = self.round;
+            let ranges = ranges.get_or_insert_with(|| self.list_polled_ranges());
+            self.send_poll(index, ranges, pushed_slots, numbers);
+        }
+    }
+
+    fn send_poll(
+        &mut self,
+        slot_index: usize,
+        ranges: &[SensorRange],
+        pushed_slots: u16,
+        requested_numbers: Vec<u32>,
+    ) {
+        let slot = &mut self.slots[slot_index];
+        let needed_age_ms = 3 * self.latency_ms / 2 + self.options.proof_lifetime_ms;
+        let lease_ms = match needed_age_ms.saturating_sub(self.reader_options.max_summary_age_ms) {
+            0 => 0,
+            lease_ms => (lease_ms + self.latency_ms / 2).min(MAX_LEASE_MS),
+        };
+        let poll = SummaryPoll {
+            cell: self.cell,
+            session_id: slot.session_id,
+            sequence: slot.session.next_sequence,
+            nonce: self.random.random(),
+            lease_ms,
+            ranges: slot.session.mirror.compute_range_changes(ranges),
+            pushed_slots,
+            requested_numbers,
+        };
+        slot.session.next_sequence = poll.sequence.wrapping_add(1);
+        slot.session.poll = Some((poll.clone(), self.now_ms));
+        self.send_request(slot_index, &Request::Poll(poll), Pending::Poll);
+    }
+
+    fn handle_outcome(&mut self, slot_index: usize, pending: Pending, outcome: Outcome) {
+        let result = match (pending, outcome) {
+            (Pending::Poll, Ok(Response::Update(update))) => {
+                self.handle_update(slot_index, &update)
+            }
+            (Pending::Records, Ok(Response::Records(records))) => {
+                let slot = &mut self.slots[slot_index];
+                slot.session.has_records_request = false;
+                let result = (slot.session.missing_records.as_mut()).map_or(Ok(()), |fetch| {
+                    fetch.handle_records(&mut self.view, records)
+                });
+                slot.check_records(&self.view.0);
+                result
+            }
+            (Pending::Evidence(request), Ok(Response::Evidence { excerpts, complete })) => {
+                return self.handle_evidence(slot_index, request, Some((excerpts, complete)));
+            }
+            (Pending::Evidence(request), _) => {
+                return self.handle_evidence(slot_index, request, None);
+            }
+            (Pending::WriteBack, _) => return self.slots[slot_index].written_round = self.round,
+            (_, outcome) => Err(outcome.err().unwrap_or(Failure::Unexpected)),
+        };
+        if let Err(failure) = result {
+            let slot = &mut self.slots[slot_index];
+            if failure == Failure::Refused(Refusal::UnknownSession) && slot.failure.is_none() {
+                slot.polled_round = 0;
+            }
+            slot.record_failure(failure);
+            (self.ranges.iter_mut()).for_each(|open| open.counted_slots &= !slot.get_bit());
+            self.report_failure();
+        }
+    }
+
+    fn handle_update(&mut self, slot_index: usize, update: &SummaryUpdate) -> Result<(), Failure> {
+        let (registry, max_age_ms) = (&*self.view.0, self.reader_options.max_summary_age_ms);
+        let slot = &mut self.slots[slot_index];
+        let decoded = slot.apply_update(
+            (registry, &mut self.verifier),
+            update,
+            self.now_ms,
+            max_age_ms,
+        )?;
+        for range in decoded.changed_ranges {
+            (self.ranges.list_overlapping(range)).for_each(|open| open.is_changed = true);
+        }
+        for testimony in decoded.testimony {
+            let signer_index = registry.get_slot(self.cell, testimony.signature.station);
+            let (verifier, ranges) = (&mut self.verifier, &mut self.ranges);
+            if (self.pool).add_testimony((registry, self.cell), verifier, ranges, testimony)
+                && let Some(signer_index) = signer_index.map(usize::from)
+                && signer_index != slot_index
+            {
+                self.slots[signer_index].forwarder =
+                    Some((slot_index, self.now_ms + FORWARDING_MS));
+            }
+        }
+        let announcements = &mut self.slots[slot_index].session.announcements;
+        announcements.retain(|announcement| !self.pool.is_known(&announcement.id));
+        Ok(())
+    }
+
+    /// Yields an error once in a round in which too many slots have failed.
+    fn report_failure(&mut self) {
+        let is_failed = |slot: &&Slot| slot.failure.is_some() && slot.session.poll.is_none();
+        let viable_count = self.slots.len() - self.slots.iter().filter(is_failed).count();
+        if viable_count < self.view.0.parameters().quorum.size()
+            && !std::mem::replace(&mut self.has_round_failed, true)
+        {
+            let causes: Vec<_> = (self.slots.iter().filter(is_failed))
+                .map(|slot| (slot.station, slot.failure.as_ref().map(Failure::to_string)))
+                .collect();
+            let causes = causes
+                .iter()
+                .map(|(station, cause)| (*station, cause.as_deref()));
+            let error = ClientError::new_no_quorum(&self.view.0, self.cell, causes);
+            self.updates.push_back(Err(error));
+        }
+    }
+
+    /// Evaluates the changed ranges if the cell has a new proof, and otherwise only the lagging ones.
+    fn evaluate_ranges(&mut self) {
+        let has_acknowledged = self.write_back_declarations();
+        let registry = &*self.view.0;
+        let Some(proof) = combine_proofs(registry, &self.slots, u16::MAX) else {
+            return;
+        };
+        let previous = self
+            .proof
+            .filter(|previous| previous.requested_at_ms >= proof.requested_at_ms);
+        if previous.is_none() {
+            self.is_round_requested |= self.proof.is_none() || proof.expires_at_ms < self.now_ms;
+            (self.proof, self.latency_ms) = (Some(proof), self.now_ms - proof.requested_at_ms);
+        }
+        if proof.expires_at_ms < self.now_ms {
+            return;
+        }
+        let has_new_records =
+            std::mem::replace(&mut self.evaluated_record_count, registry.len()) != registry.len();
+        let is_new = previous.is_none() || has_new_records || has_acknowledged;
+        let (mut lagging, mut has_progress) = (Vec::new(), is_new);
+        let (mut evaluated_sensors, mut range_proofs) = (Vec::new(), BTreeMap::new());
+        let mut evaluator = Evaluator {
+            registry,
+            slots: &self.slots,
+            pool: &self.pool,
+            updates: Vec::new(),
+            has_remainder: false,
+        };
+        for (sensor, ranges) in &mut self.ranges.0 {
+            (ranges.iter_mut()).for_each(|open| open.is_changed |= open.expiry_ms < proof.as_of_ms);
+            if self.unacknowledged_sensors.binary_search(sensor).is_err()
+                && evaluator.evaluate_sensor(ranges, |open| is_new || open.is_lagging(&proof))
+            {
+                evaluated_sensors.push(*sensor);
+            }
+            for open in ranges {
+                if !open.is_changed && open.awaited.is_none() {
+                    let counted = *(range_proofs.entry(open.counted_slots)).or_insert_with(|| {
+                        combine_proofs(registry, &self.slots, open.counted_slots)
+                    });
+                    has_progress |= open.advance_proof(counted);
+                }
+                if open.is_lagging(&proof) {
+                    lagging.push((open.range, open.proof));
+                }
+            }
+        }
+        let updates = evaluator.updates;
+        self.is_round_requested |= evaluator.has_remainder;
+        for sensor in evaluated_sensors {
+            self.pool.prune_sensor(&self.ranges, sensor);
+        }
+        if has_progress || !updates.is_empty() {
+            self.updates.push_back(Ok(CellUpdate {
+                registry: self.view.0.clone(),
+                proof,
+                ranges: updates,
+                lagging,
+                unacknowledged_sensors: self.unacknowledged_sensors.clone(),
+            }));
+        }
+        self.send_write_backs(proof);
+        // The pending updates of this round probably carry what is missing.
+        let is_round_pending = self.slots.iter().any(|slot| {
+            let sent_at_ms = slot
+                .session
+                .poll
+                .as_ref()
+                .map(|(_, sent_at_ms)| *sent_at_ms);
+            slot.failure.is_none() && sent_at_ms == Some(self.round_started_ms)
+        });
+        let grace_ms = self.reader_options.min_hedge_delay_ms + 3 * self.latency_ms / 2;
+        self.repair_at_ms = Some(self.round_started_ms + grace_ms * u64::from(is_round_pending));
+    }
+}
+
+impl Operation for CellFollower {
+    fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
+        self.now_ms = now_ms;
+        if let Some((slot_index, generation, pending)) = self.requests.remove(request_id)
+            && (self.slots.get(slot_index)).is_some_and(|slot| slot.generation == generation)
+        {
+            self.handle_outcome(slot_index, pending, decode_outcome(response));
+            self.update_members();
+            self.evaluate_ranges();
+        }
+        self.handle_timeout(now_ms);
+    }
+
+    fn handle_timeout(&mut self, now_ms: u64) {
+        self.now_ms = now_ms;
+        self.update_members();
+        if self.get_next_round_ms() <= now_ms {
+            self.start_round();
+        }
+        self.send_due_requests();
+        if self
+            .repair_at_ms
+            .take_if(|at_ms| *at_ms <= now_ms)
+            .is_some()
+            && let Some(proof) = self.proof
+        {
+            self.repair_at_ms = self.request_missing_evidence(proof);
+        }
+    }
+
+    fn poll_request(&mut self) -> Option<OutgoingRequest> {
+        self.requests.poll_request()
+    }
+
+    fn get_next_timeout(&self) -> Option<u64> {
+        Some((self.repair_at_ms.unwrap_or(u64::MAX)).min(self.get_next_round_ms()))
+    }
+
+    fn get_registry(&self) -> &Arc<Registry> {
+        &self.view.0
+    }
+}

@@ -1,0 +1,267 @@
+//! The ranges in which a follower still expects changes.
+//!
+//! In an honest cell, certified readings have distinct indices and timestamps that ascend with them,
+//! so nothing between two with consecutive indices can get a certificate. An **anchor** is a certified
+//! reading that no further evidence changes. The span between consecutive anchors is closed, and an
+//! open range includes the anchors at its ends.
+
+use std::collections::BTreeMap;
+
+use pastnet_evidence::Reading;
+use pastnet_evidence::read::SensorRange;
+use pastnet_protocol::SensorId;
+
+use super::Proof;
+
+/// Adjacent ranges merge while their total [`OpenRange::weight`] is below this. A station truncates
+/// only a listing of at least twice the weight, so merging does not undo a needed split.
+const MAX_MERGED_WEIGHT: usize = 32;
+
+/// The recent part of a stale range, which is read first.
+const TAIL_MS: u64 = 60_000;
+
+/// Certificates that some slots list, and fewer than `q`. An earlier reader may have reported them
+/// as verified, so a view without their verdicts is complete only as of an earlier proof.
+#[derive(Clone)]
+pub(super) struct AwaitedCertificates {
+    /// The proof that the view gets once all of `indices` are stable.
+    pub proof: Proof,
+    /// The indices, ascending, of all readings that were certified as of `proof`.
+    pub indices: Vec<u32>,
+    /// The timestamps of the unstable readings, and the bitmap of the counted slots that lack one.
+    pub unstable: SensorRange,
+    pub lagging_slots: u16,
+}
+
+#[derive(Clone)]
+pub(super) struct OpenRange {
+    pub range: SensorRange,
+    /// The readings of the latest evaluation.
+    pub readings: Vec<Reading>,
+    /// The length of the registry under which their verdicts hold.
+    pub record_count: usize,
+    /// The proof as of which `readings` are complete.
+    pub proof: Option<Proof>,
+    /// The bitmap of the slots whose listings `readings` follow from, unless `is_changed`.
+    pub counted_slots: u16,
+    /// The bitmap of the slots whose listings name evidence that the pool lacks.
+    pub undelivered_slots: u16,
+    /// Whether an input has changed since the latest evaluation.
+    pub is_changed: bool,
+    /// Whether the caller has had an update of the whole range.
+    pub is_reported: bool,
+    /// About the number of readings. At most `k` slots cannot raise it.
+    pub weight: usize,
+    pub awaited: Option<Box<AwaitedCertificates>>,
+    /// The `as_of_ms` after which a pending reading has expired.
+    pub expiry_ms: u64,
+    /// The bitmap of the slots that have been asked for the evidence in this round.
+    pub asked_slots: u16,
+    /// When another slot may be asked.
+    pub hedge_at_ms: u64,
+}
+
+impl OpenRange {
+    fn new(range: SensorRange) -> Self {
+        Self {
+            range,
+            readings: Vec::new(),
+            record_count: 0,
+            proof: None,
+            counted_slots: 0,
+            undelivered_slots: 0,
+            is_changed: true,
+            is_reported: false,
+            weight: 0,
+            awaited: None,
+            expiry_ms: u64::MAX,
+            asked_slots: 0,
+            hedge_at_ms: 0,
+        }
+    }
+
+    /// Returns whether the view is complete only as of a proof older than `proof`.
+    pub fn is_lagging(&self, proof: &Proof) -> bool {
+        (self.proof).is_none_or(|own| own.requested_at_ms < proof.requested_at_ms)
+    }
+
+    /// Adopts `proof` if it is later than the present one. Returns whether it is.
+    pub fn advance_proof(&mut self, proof: Option<Proof>) -> bool {
+        let proof = proof.filter(|proof| self.is_lagging(proof));
+        self.proof = proof.or(self.proof);
+        proof.is_some()
+    }
+
+    /// Ends this range at `time_ms`, and returns the rest, which no listing counts for yet.
+    pub fn split_off(&mut self, time_ms: u64) -> Self {
+        let mut rest = Self::new(SensorRange {
+            from_ms: time_ms,
+            ..self.range
+        });
+        self.range.to_ms = time_ms;
+        let is_later = |reading: &mut Reading| reading.timestamp_ms >= time_ms;
+        rest.readings.extend(self.readings.extract_if(.., is_later));
+        (rest.proof, rest.record_count, rest.is_changed) = (self.proof, self.record_count, false);
+        rest
+    }
+
+    /// Returns the parts of the range that stay open. `has_neighbors` says whether another open range
+    /// ends at `from_ms`, and whether one starts at `to_ms`.
+    pub fn list_open_parts(
+        &self,
+        has_neighbors: [bool; 2],
+        is_anchor: impl Fn(&Reading) -> bool,
+    ) -> Vec<SensorRange> {
+        let (range, mut parts) = (self.range, Vec::<SensorRange>::new());
+        let mut add_part = |from_ms, to_ms| match parts.last_mut() {
+            Some(last) if last.to_ms > from_ms => last.to_ms = to_ms,
+            _ => parts.push(SensorRange {
+                from_ms,
+                to_ms,
+                ..range
+            }),
+        };
+        let (mut previous, mut has_open_certificate) = (None::<&Reading>, false);
+        for reading in (self.readings.iter()).filter(|reading| reading.is_certified()) {
+            let is_ordered = previous.is_none_or(|previous| {
+                previous.index < reading.index && previous.timestamp_ms <= reading.timestamp_ms
+            });
+            if !is_ordered || !is_anchor(reading) {
+                has_open_certificate = true;
+                continue;
+            }
+            let is_consecutive = match previous {
+                Some(previous) => previous.index + 1 == reading.index,
+                None => {
+                    reading.index == 0 || reading.timestamp_ms == range.from_ms && !has_neighbors[0]
+                }
+            };
+            if std::mem::take(&mut has_open_certificate) || !is_consecutive {
+                let from_ms = previous.map_or(range.from_ms, |previous| previous.timestamp_ms);
+                add_part(from_ms, reading.timestamp_ms + 1);
+            }
+            previous = Some(reading);
+        }
+        let last_ms = previous.map(|previous| previous.timestamp_ms);
+        let is_end_open = has_open_certificate || has_neighbors[1] || range.to_ms == u64::MAX;
+        if is_end_open || last_ms != Some(range.to_ms - 1) {
+            add_part(last_ms.unwrap_or(range.from_ms), range.to_ms);
+        }
+        parts
+    }
+
+    /// Returns the state of `part`, which lies within this range.
+    pub fn narrow_range(&self, part: SensorRange) -> Self {
+        let readings = (self.readings.iter()).filter(|reading| part.contains(reading.timestamp_ms));
+        let readings: Vec<Reading> = readings.cloned().collect();
+        let is_awaited = |awaited: &&AwaitedCertificates| {
+            awaited.unstable.from_ms < part.to_ms && part.from_ms < awaited.unstable.to_ms
+        };
+        Self {
+            range: part,
+            weight: self.weight.min(readings.len()),
+            readings,
+            awaited: (self.awaited.as_deref().filter(is_awaited))
+                .map(|awaited| awaited.clone().into()),
+            ..*self
+        }
+    }
+}
+
+/// For each sensor, its open ranges in ascending order. The last ends at `u64::MAX`.
+#[derive(Default)]
+pub(super) struct OpenRanges(pub BTreeMap<SensorId, Vec<OpenRange>>);
+
+impl OpenRanges {
+    pub fn get_sensor_ranges(&self, sensor: SensorId) -> &[OpenRange] {
+        self.0.get(&sensor).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get_sensor_ranges_mut(&mut self, sensor: SensorId) -> &mut [OpenRange] {
+        self.0.get_mut(&sensor).map_or(&mut [], Vec::as_mut_slice)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &OpenRange> {
+        self.0.values().flatten()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut OpenRange> {
+        self.0.values_mut().flatten()
+    }
+
+    pub fn list_overlapping(&mut self, range: SensorRange) -> impl Iterator<Item = &mut OpenRange> {
+        (self.get_sensor_ranges_mut(range.sensor).iter_mut()).filter(move |open| {
+            open.range.from_ms < range.to_ms && range.from_ms < open.range.to_ms
+        })
+    }
+
+    /// Opens the closed parts of `range`, and has the others reported again.
+    pub fn open_range(&mut self, range: SensorRange) {
+        let (mut gaps, mut from_ms) = (Vec::new(), range.from_ms);
+        for open in self.list_overlapping(range) {
+            gaps.push(from_ms..open.range.from_ms);
+            (from_ms, open.is_changed, open.is_reported) = (open.range.to_ms, true, false);
+        }
+        gaps.push(from_ms..range.to_ms);
+        let ranges = self.0.entry(range.sensor).or_default();
+        ranges.extend(gaps.into_iter().filter(|gap| !gap.is_empty()).map(|gap| {
+            OpenRange::new(SensorRange {
+                from_ms: gap.start,
+                to_ms: gap.end,
+                ..range
+            })
+        }));
+        ranges.sort_by_key(|open| open.range);
+    }
+
+    /// Adds a range that ends at `u64::MAX` to `sensor`, unless it has one.
+    pub fn open_tail(&mut self, sensor: SensorId) {
+        let last = self.get_sensor_ranges(sensor).last();
+        let from_ms = last.map_or(0, |open| open.range.to_ms);
+        self.open_range(SensorRange {
+            sensor,
+            from_ms,
+            to_ms: u64::MAX,
+        });
+    }
+
+    /// Splits each last range whose view is `2 * TAIL_MS` old, so that its history does not delay its
+    /// new readings. `now_ms` is the follower's time, and `wall_ms` the stations'.
+    pub fn split_stale_tails(&mut self, now_ms: u64, wall_ms: u64) {
+        for ranges in self.0.values_mut() {
+            if let Some(tail) = ranges.last_mut()
+                && tail.range.to_ms == u64::MAX
+                && tail.range.from_ms < wall_ms.saturating_sub(2 * TAIL_MS)
+                && tail
+                    .proof
+                    .is_none_or(|proof| proof.requested_at_ms + 2 * TAIL_MS < now_ms)
+            {
+                let mut rest = tail.split_off(wall_ms - TAIL_MS);
+                (tail.proof, tail.counted_slots, rest.proof) = (None, 0, None);
+                ranges.push(rest);
+            }
+        }
+    }
+}
+
+/// Merges adjacent small ranges, so that the span between them can close.
+pub(super) fn merge_ranges(ranges: &mut Vec<OpenRange>) {
+    ranges.dedup_by(|right, left| {
+        let is_merged = left.range.to_ms == right.range.from_ms
+            && left.proof.is_some()
+            && left.weight + right.weight < MAX_MERGED_WEIGHT;
+        if is_merged {
+            left.range.to_ms = right.range.to_ms;
+            left.readings.append(&mut right.readings);
+            (left.readings)
+                .sort_by(|left, right| left.as_reading_ref().cmp(&right.as_reading_ref()));
+            left.record_count = left.record_count.min(right.record_count);
+            left.weight += right.weight;
+            let get_time = |proof: &Option<Proof>| proof.map(|proof| proof.requested_at_ms);
+            left.proof = std::cmp::min_by_key(left.proof, right.proof, get_time);
+            left.is_reported &= right.is_reported;
+            (left.counted_slots, left.awaited) = (0, None);
+        }
+        is_merged
+    });
+}

@@ -1,0 +1,280 @@
+//! The requests for what keeps open ranges behind the cell's proof: announced testimony, other
+//! evidence, and write-backs.
+
+use std::collections::BTreeMap;
+
+use pastnet_evidence::Record;
+use pastnet_evidence::read::{
+    Cursor, EvidenceBundle, Request, Selection, SensorRange, TARGET_RESPONSE_BYTES,
+};
+
+use super::ranges::OpenRange;
+use super::{CellFollower, Pending, Proof};
+use crate::reader::{MAX_EVIDENCE_RESPONSES, estimate_transfer_ms, get_remainder, get_size_bytes};
+
+/// For this long, a slot that failed or was overtaken as a source of evidence is asked last.
+pub(super) const AVOIDANCE_MS: u64 = 60_000;
+/// A range that starts longer ago and has an end is history, whose evidence yields to other traffic.
+const RECENT_MS: u64 = 300_000;
+/// The most ranges in one request, so that several slots share a large fetch.
+const MAX_REQUESTED_RANGES: usize = 256;
+
+/// A pending request for evidence.
+pub(super) struct EvidenceRequest {
+    pub selection: Selection,
+    pub is_recent: bool,
+    response_count: u32,
+}
+
+impl CellFollower {
+    /// Returns the time after which another slot is asked for what one has not sent.
+    fn get_hedge_delay_ms(&self) -> u64 {
+        self.reader_options.min_hedge_delay_ms + 2 * self.latency_ms
+    }
+
+    /// Returns the slot indices, the preferred source of evidence first.
+    fn rank_sources(&self) -> Vec<usize> {
+        let mut indices: Vec<usize> = (0..self.slots.len()).collect();
+        indices.sort_by_key(|&index| {
+            let slot = &self.slots[index];
+            (self.now_ms < slot.avoided_until_ms, slot.latency_ms)
+        });
+        indices
+    }
+
+    /// Sends the requests for the evidence that lagging ranges lack, and returns when to try again.
+    pub(super) fn request_missing_evidence(&mut self, proof: Proof) -> Option<u64> {
+        let lagging = self
+            .ranges
+            .iter()
+            .filter(|open| open.needs_evidence(&proof));
+        let undelivered_slots = lagging.fold(0, |slots, open| slots | open.undelivered_slots);
+        if undelivered_slots == 0 {
+            return None;
+        }
+        let awaited_slots = self.request_announced_testimony(undelivered_slots);
+        for is_recent in [true, false] {
+            let excluded_slots = if is_recent { awaited_slots } else { 0 };
+            self.request_excerpts(proof, is_recent, excluded_slots);
+        }
+        Some(self.now_ms + self.get_hedge_delay_ms() / 2)
+    }
+
+    /// Polls slots again for the announced testimony that the pool lacks. Returns the bitmap of the
+    /// slots whose announced testimony is on its way.
+    fn request_announced_testimony(&mut self, undelivered_slots: u16) -> u16 {
+        let (now_ms, hedge_delay_ms, mut awaited_slots) =
+            (self.now_ms, self.get_hedge_delay_ms(), 0);
+        self.requested_ids.retain(|_, (slot_index, due_ms)| {
+            let slot = &mut self.slots[*slot_index];
+            let is_pending = slot.session.poll.is_some();
+            if is_pending && *due_ms <= now_ms {
+                slot.avoided_until_ms = now_ms + AVOIDANCE_MS;
+            }
+            is_pending && now_ms < *due_ms
+        });
+        for slot_index in self.rank_sources() {
+            let slot = &mut self.slots[slot_index];
+            let announcements = &mut slot.session.announcements;
+            announcements.retain(|announcement| !self.pool.is_known(&announcement.id));
+            let unrequested: Vec<_> = (announcements.iter().copied())
+                .filter(|announcement| !self.requested_ids.contains_key(&announcement.id))
+                .collect();
+            if undelivered_slots & slot.get_bit() == 0 || slot.session.announcements.is_empty() {
+                continue;
+            }
+            let is_possible = slot.session.poll.is_none() && slot.repolled_round < self.round;
+            if unrequested.is_empty() || is_possible || slot.session.poll.is_some() {
+                awaited_slots |= slot.get_bit();
+            }
+            if !unrequested.is_empty() && is_possible {
+                slot.repolled_round = self.round;
+                if slot.avoided_until_ms <= now_ms {
+                    let request = (slot_index, now_ms + hedge_delay_ms);
+                    let ids = unrequested.iter().map(|announcement| announcement.id);
+                    self.requested_ids.extend(ids.map(|id| (id, request)));
+                }
+                let numbers = unrequested.iter().map(|announcement| announcement.number);
+                self.send_poll(
+                    slot_index,
+                    &self.list_polled_ranges(),
+                    u16::MAX,
+                    numbers.collect(),
+                );
+            }
+        }
+        awaited_slots
+    }
+
+    /// Divides the recent ranges that lack evidence, or the others, among the slots that list it.
+    fn request_excerpts(&mut self, proof: Proof, is_recent: bool, excluded_slots: u16) {
+        let (now_ms, hedge_delay_ms) = (self.now_ms, self.get_hedge_delay_ms());
+        for slot_index in self.rank_sources() {
+            let slot = &mut self.slots[slot_index];
+            if let Some(due_ms) = slot.evidence_due_ms[usize::from(is_recent)] {
+                if due_ms <= now_ms {
+                    slot.avoided_until_ms = now_ms + AVOIDANCE_MS;
+                }
+                continue;
+            }
+            let bit = slot.get_bit() & !excluded_slots;
+            let is_due = |open: &&mut OpenRange| {
+                let SensorRange { from_ms, to_ms, .. } = open.range;
+                open.undelivered_slots & !open.asked_slots & bit != 0
+                    && open.needs_evidence(&proof)
+                    && open.hedge_at_ms <= now_ms
+                    && is_recent == (to_ms == u64::MAX || from_ms + RECENT_MS > proof.as_of_ms)
+            };
+            let selected = (self.ranges.0.values_mut())
+                .filter_map(|ranges| ranges.iter_mut().rfind(is_due))
+                .filter_map(|open| Some((slot.get_listing(open.range)?, open)));
+            let mut selected: Vec<_> = selected.take(MAX_REQUESTED_RANGES).collect();
+            if selected.is_empty() {
+                continue;
+            }
+            let listings = selected.iter().map(|((_, listed), _)| listed.listing);
+            let transfer_ms = estimate_transfer_ms(listings, self.latency_ms);
+            // A hostile listing must not delay the hedge for long.
+            let due_ms = now_ms
+                + hedge_delay_ms
+                + transfer_ms.min(AVOIDANCE_MS >> (3 * u8::from(is_recent)));
+            let mut sensors = Vec::new();
+            for ((to_ms, _), open) in &mut selected {
+                open.asked_slots |= bit;
+                if slot.avoided_until_ms <= now_ms {
+                    open.hedge_at_ms = due_ms;
+                }
+                let to_ms = *to_ms;
+                sensors.push(SensorRange {
+                    to_ms,
+                    ..open.range
+                });
+            }
+            slot.evidence_due_ms[usize::from(is_recent)] = Some(due_ms);
+            let cell = self.cell;
+            let request = EvidenceRequest {
+                selection: Selection { cell, sensors },
+                is_recent,
+                response_count: 0,
+            };
+            self.send_evidence_request(slot_index, request);
+        }
+    }
+
+    fn send_evidence_request(&mut self, slot_index: usize, request: EvidenceRequest) {
+        let selection = request.selection.clone();
+        let pending = Pending::Evidence(request);
+        self.send_request(slot_index, &Request::Evidence { selection }, pending);
+    }
+
+    /// Completes `request` with its response, or without one after a failure.
+    pub(super) fn handle_evidence(
+        &mut self,
+        slot_index: usize,
+        mut request: EvidenceRequest,
+        response: Option<(EvidenceBundle, Cursor)>,
+    ) {
+        let selection = request.selection.clone();
+        if let Some((bundle, complete)) = response {
+            let (registry, excerpts) = (&self.view.0, bundle.into_vec());
+            (self.pool).add_excerpts(registry, &mut self.verifier, &mut self.ranges, excerpts);
+            request.selection = get_remainder(&selection, complete);
+            request.response_count += 1;
+        }
+        let is_complete = request.selection.sensors.is_empty();
+        let is_continued = !is_complete
+            && request.selection != selection
+            && request.response_count < MAX_EVIDENCE_RESPONSES;
+        let done_count = match is_continued {
+            true => selection.sensors.len() - request.selection.sensors.len(),
+            false => selection.sensors.len(),
+        };
+        for &range in &selection.sensors[..done_count] {
+            (self.ranges.list_overlapping(range)).for_each(|open| open.hedge_at_ms = 0);
+        }
+        if is_continued {
+            return self.send_evidence_request(slot_index, request);
+        }
+        let slot = &mut self.slots[slot_index];
+        slot.evidence_due_ms[usize::from(request.is_recent)] = None;
+        if !is_complete {
+            slot.avoided_until_ms = self.now_ms + AVOIDANCE_MS;
+        }
+    }
+
+    /// Hands the cell's own declarations to the slots that do not name them, until `q` do. Returns
+    /// whether that has just happened for one.
+    pub(super) fn write_back_declarations(&mut self) -> bool {
+        let slots = self.slots.iter().filter(|slot| slot.get_proof().is_some());
+        let named_ids: Vec<_> = slots
+            .map(|slot| slot.session.mirror.get_record_ids())
+            .collect();
+        let (mut records, previous_count) = (Vec::new(), self.unacknowledged_sensors.len());
+        self.unacknowledged_sensors.retain(|sensor| {
+            let declarations = (self.view.0).list_unacknowledged_declarations(*sensor, &named_ids);
+            records.extend(declarations.iter().copied().cloned());
+            !declarations.is_empty()
+        });
+        for slot_index in 0..self.slots.len() {
+            let slot = &mut self.slots[slot_index];
+            let is_missing =
+                |record: &&Record| !slot.session.mirror.get_record_ids().contains(&record.id());
+            let records: Vec<Record> = records.iter().filter(is_missing).cloned().collect();
+            if !records.is_empty() && slot.get_proof().is_some() && slot.written_round < self.round
+            {
+                slot.written_round = u64::MAX;
+                self.send_request(
+                    slot_index,
+                    &Request::PutRecords { records },
+                    Pending::WriteBack,
+                );
+            }
+        }
+        self.unacknowledged_sensors.len() < previous_count
+    }
+
+    /// Hands the certificates that have been unstable since before `proof` to the slots that lack them.
+    pub(super) fn send_write_backs(&mut self, proof: Proof) {
+        let mut by_slot = BTreeMap::<usize, Vec<SensorRange>>::new();
+        for awaited in (self.ranges.iter().filter_map(|open| open.awaited.as_ref()))
+            .filter(|awaited| awaited.proof.requested_at_ms < proof.requested_at_ms)
+        {
+            for (slot_index, slot) in self.slots.iter().enumerate() {
+                let is_current = (slot.get_proof())
+                    .is_some_and(|own| own.requested_at_ms > awaited.proof.requested_at_ms);
+                if awaited.lagging_slots & slot.get_bit() != 0
+                    && is_current
+                    && slot.written_round < self.round
+                {
+                    (by_slot.entry(slot_index).or_default()).push(awaited.unstable);
+                }
+            }
+        }
+        for (slot_index, ranges) in by_slot {
+            let (mut excerpts, mut size_bytes) = (Vec::new(), 0);
+            for range in ranges {
+                let start = excerpts.len();
+                excerpts.extend(self.pool.list_write_back_excerpts(range));
+                size_bytes += excerpts[start..].iter().map(get_size_bytes).sum::<usize>();
+                if size_bytes > TARGET_RESPONSE_BYTES {
+                    break;
+                }
+            }
+            self.slots[slot_index].written_round = u64::MAX;
+            let cell = self.cell;
+            let request = Request::WriteBack {
+                cell,
+                excerpts,
+                listings: Vec::new(),
+            };
+            self.send_request(slot_index, &request, Pending::WriteBack);
+        }
+    }
+}
+
+impl OpenRange {
+    pub(super) fn needs_evidence(&self, proof: &Proof) -> bool {
+        self.undelivered_slots != 0
+            && (self.is_lagging(proof) || self.undelivered_slots & self.counted_slots != 0)
+    }
+}

@@ -1,0 +1,162 @@
+//! A follower's session with one station.
+
+use std::collections::VecDeque;
+
+use pastnet_evidence::read::{
+    Announcement, DecodedUpdate, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate,
+};
+use pastnet_evidence::{Registry, SignatureVerifier, SlotListing};
+use pastnet_protocol::StationId;
+
+use super::Proof;
+use crate::operation::Failure;
+use crate::registry::RecordFetch;
+
+/// The most announcements that are kept of one station. Older testimony is fetched as excerpts.
+const MAX_ANNOUNCEMENTS: usize = 512;
+
+/// The state that a failure discards.
+#[derive(Default)]
+pub(super) struct Session {
+    pub mirror: SummaryMirror,
+    pub next_sequence: u32,
+    /// The slot's part of a proof, from the summary in `mirror`.
+    proof: Option<Proof>,
+    /// The records that the summary names and the registry lacks.
+    pub missing_records: Option<RecordFetch>,
+    pub has_records_request: bool,
+    /// The testimony that the station holds and the pool may lack, oldest first.
+    pub announcements: VecDeque<Announcement>,
+    /// The pending poll, and when it was sent.
+    pub poll: Option<(SummaryPoll, u64)>,
+}
+
+pub(super) struct Slot {
+    index: u8,
+    pub station: StationId,
+    pub session_id: u64,
+    /// Counts the sessions, so that a response for an earlier one is ignored.
+    pub generation: u64,
+    pub session: Session,
+    /// Why the latest poll failed.
+    pub failure: Option<Failure>,
+    /// The round trip of the latest poll.
+    pub latency_ms: u64,
+    /// Until this time other slots are preferred as sources of evidence.
+    pub avoided_until_ms: u64,
+    /// The latest round in which the slot got a poll, an extra poll for testimony, and a write-back.
+    /// `written_round` is `u64::MAX` while a write-back is pending.
+    pub polled_round: u64,
+    pub repolled_round: u64,
+    pub written_round: u64,
+    /// When the pending request for evidence of history, and that for recent ranges, is overdue.
+    pub evidence_due_ms: [Option<u64>; 2],
+    /// The index of another slot that pushes this slot's testimony too, and until when.
+    pub forwarder: Option<(usize, u64)>,
+}
+
+impl Slot {
+    pub fn new(index: u8, station: StationId, session_id: u64) -> Self {
+        Self {
+            index,
+            station,
+            session_id,
+            generation: session_id >> 1,
+            session: Session::default(),
+            failure: None,
+            latency_ms: 0,
+            avoided_until_ms: 0,
+            polled_round: 0,
+            repolled_round: 0,
+            written_round: 0,
+            evidence_due_ms: [None; 2],
+            forwarder: None,
+        }
+    }
+
+    /// Returns the slot's bit in a bitmap of slots.
+    pub fn get_bit(&self) -> u16 {
+        1 << self.index
+    }
+
+    /// Returns the slot's part of a proof, unless the registry lacks a record of its summary.
+    pub fn get_proof(&self) -> Option<Proof> {
+        (self.session.proof).filter(|_| self.session.missing_records.is_none())
+    }
+
+    /// Returns the end of the prefix of `range` that the summary covers, and its listing.
+    pub fn get_listing(&self, range: SensorRange) -> Option<(u64, SlotListing<'_>)> {
+        let mirrored = self
+            .session
+            .mirror
+            .find_range(range.sensor, range.from_ms)?;
+        let to_ms = mirrored.get_covered_range().to_ms.min(range.to_ms);
+        let listing = SlotListing {
+            slot: self.index,
+            station: self.station,
+            as_of_ms: self.get_proof()?.as_of_ms,
+            listing: mirrored.get_listing(),
+        };
+        (to_ms > range.from_ms).then_some((to_ms, listing))
+    }
+
+    /// Discards the session, so that the next poll starts another.
+    pub fn record_failure(&mut self, failure: Failure) {
+        (self.session, self.failure) = (Session::default(), Some(failure));
+        self.written_round = 0;
+        (self.generation, self.evidence_due_ms) = (self.generation + 1, [None; 2]);
+    }
+
+    /// Verifies and applies the answer to the pending poll. After an error the session must be discarded.
+    pub fn apply_update(
+        &mut self,
+        (registry, verifier): (&Registry, &mut SignatureVerifier),
+        update: &SummaryUpdate,
+        now_ms: u64,
+        max_age_ms: u64,
+    ) -> Result<DecodedUpdate, Failure> {
+        let session = &mut self.session;
+        let (poll, sent_at_ms) = session.poll.take().ok_or(Failure::Unexpected)?;
+        session
+            .mirror
+            .apply_range_changes(poll.cell, &poll.ranges)?;
+        let mut decoded = session.mirror.apply_update(update)?;
+        if decoded.signature.station != self.station {
+            return Err(Failure::Unexpected);
+        }
+        let fingerprint = registry.fingerprint();
+        let digest = (session.mirror).compute_digest(&fingerprint, &poll.nonce, update.as_of_ms);
+        verifier.verify(registry, &digest, &decoded.signature)?;
+        decoded.changed_ranges.extend(&poll.ranges.added);
+        session.proof = Some(Proof {
+            requested_at_ms: sent_at_ms,
+            expires_at_ms: sent_at_ms + poll.lease_ms + max_age_ms,
+            as_of_ms: update.as_of_ms,
+        });
+        let is_requested =
+            |announcement: &Announcement| poll.requested_numbers.contains(&announcement.number);
+        (session.announcements).retain(|announcement| !is_requested(announcement));
+        session.announcements.extend(&update.announcements);
+        let excess_count = (session.announcements.len()).saturating_sub(MAX_ANNOUNCEMENTS);
+        session.announcements.drain(..excess_count);
+        if !update.record_ids.is_empty() {
+            self.check_records(registry);
+        }
+        (self.failure, self.latency_ms) = (None, now_ms - sent_at_ms);
+        Ok(decoded)
+    }
+
+    /// Finds the records of the summary that `registry` lacks.
+    pub fn check_records(&mut self, registry: &Registry) {
+        let Session {
+            mirror,
+            missing_records,
+            ..
+        } = &mut self.session;
+        missing_records.take_if(|fetch| fetch.is_complete(registry));
+        if missing_records.is_none() {
+            *missing_records = Some(RecordFetch::new(registry, mirror.get_record_ids()));
+            missing_records.take_if(|fetch| fetch.is_complete(registry));
+        }
+    }
+}

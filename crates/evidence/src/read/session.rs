@@ -1,0 +1,426 @@
+//! Summaries as differences from the previous one of a session.
+//!
+//! Reader and station each hold a [`SummaryMirror`]. A [`SummaryPoll`] changes its ranges, and a
+//! [`SummaryUpdate`] its listings. The station signs the digest of the whole resulting summary, so
+//! a mirror that has diverged fails the signature check. Unlike those of a [`super::Summary`], the
+//! listings name no reading outside their ranges, and each can cover only a prefix of its range.
+
+use std::collections::BTreeMap;
+
+use pastnet_protocol::{CellId, SensorId, StationId};
+use serde::{Deserialize, Serialize};
+
+use super::columns::{CompressedColumn, decompress_columns};
+use super::leaf_edits::{COLUMN_COUNT, EditReader, EditWriter, HEADERS};
+use super::summary::hash_summary;
+use super::{Listing, SensorRange, wire};
+use crate::{
+    Error, Hash, KEY_PROOF_BYTES, LeafWriter, MerkleTree, Result, RootFingerprint, Signature,
+    get_leaf_sensor, list_leaf_entries,
+};
+
+/// The most ranges in one session.
+pub const MAX_SESSION_RANGES: usize = 65_536;
+/// The most bytes that all listings of one session may take.
+pub const MAX_SESSION_BYTES: usize = 8 << 20;
+/// The most record ids in one session: 32 MiB.
+const MAX_RECORD_IDS: usize = 1 << 20;
+/// A mirror forgets all key proofs above this many signers.
+const MAX_SIGNERS: usize = 64;
+
+// The flags in the header of a changed range.
+const HAS_UNTIL: u64 = 1;
+const HAS_SEALED: u64 = 2;
+const FLAG_COUNT: u64 = 4;
+
+/// A reader's request for the next summary of a session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryPoll {
+    pub cell: CellId,
+    /// Random, and different for each station, so that no other party can replace the session.
+    pub session_id: u64,
+    /// The number of earlier polls. 0 starts the session again from an empty mirror.
+    pub sequence: u32,
+    pub nonce: [u8; 16],
+    /// As in [`super::Request::Summary`].
+    pub lease_ms: u64,
+    #[serde(with = "wire::compressed")]
+    pub ranges: RangeChanges,
+    /// The bitmap of the slots whose new testimony the update is to carry. It announces the rest.
+    pub pushed_slots: u16,
+    /// The [`Announcement::number`] of further testimony to send.
+    pub requested_numbers: Vec<u32>,
+}
+
+/// How the ranges of a mirror change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeChanges {
+    /// For each range, 0 to remove it, or 1 plus the increase of its `from_ms`.
+    steps_ms: Vec<u64>,
+    pub added: Vec<SensorRange>,
+}
+
+/// Names a testimony. Only its signer can make another with the same id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TestimonyId {
+    pub signer: StationId,
+    pub root_prefix: [u8; 4],
+}
+
+impl TestimonyId {
+    /// `root` is the root of the testimony's statement, or at least 4 bytes of it.
+    pub fn new(signer: StationId, root: &[u8]) -> Self {
+        let root_prefix = root.first_chunk().copied().unwrap_or_default();
+        Self {
+            signer,
+            root_prefix,
+        }
+    }
+}
+
+/// A testimony that a station has stored and the update does not carry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub number: u32,
+    pub id: TestimonyId,
+}
+
+/// A signature and all leaves of the testimony that it is for. Neither has been verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WholeTestimony {
+    pub signature: Signature,
+    pub leaves: Vec<Vec<u8>>,
+}
+
+/// A station's answer to a [`SummaryPoll`]. A key proof is empty if it is its signer's previous one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryUpdate {
+    pub as_of_ms: u64,
+    /// The further records that the station holds, of the global scope and of the cell's.
+    pub record_ids: Vec<Hash>,
+    changed_range_count: u32,
+    /// The new `sealed` of the ranges with [`HAS_SEALED`].
+    sealed: Vec<Vec<Hash>>,
+    /// Each signature with its number of leaves.
+    testimony: Vec<(Signature, u32)>,
+    /// The edits of the changed listings, and then the testimony's leaves as edits of the listings.
+    edits: [CompressedColumn; COLUMN_COUNT],
+    pub announcements: Vec<Announcement>,
+    signature: Signature,
+}
+
+/// One range of a session. `T` is the holder's own state.
+#[derive(Clone, Debug)]
+pub struct MirroredRange<T> {
+    pub requested: SensorRange,
+    until_ms: u64,
+    listing: Listing,
+    /// The Merkle leaf of the covered range and the listing, unless one of them has changed.
+    hash: Option<Hash>,
+    pub state: T,
+}
+
+impl<T> MirroredRange<T> {
+    /// Returns the prefix of `requested` that the listing covers.
+    pub fn get_covered_range(&self) -> SensorRange {
+        SensorRange {
+            to_ms: self.until_ms,
+            ..self.requested
+        }
+    }
+
+    pub fn get_listing(&self) -> &Listing {
+        &self.listing
+    }
+
+    /// Raises `from_ms`, and removes the earlier readings from the listing.
+    fn advance_start(&mut self, from_ms: u64) {
+        let mut leaf = LeafWriter::new(self.requested.sensor);
+        list_leaf_entries(&self.listing.unsealed)
+            .filter(|(reading, _)| reading.timestamp_ms >= from_ms)
+            .for_each(|(reading, received_s)| leaf.push(reading, received_s));
+        (self.listing.unsealed, self.hash) = (leaf.finish(), None);
+        (self.requested.from_ms, self.until_ms) = (from_ms, self.until_ms.max(from_ms));
+    }
+}
+
+/// The latest summary of a session. After any error it must be discarded.
+#[derive(Clone, Debug, Default)]
+pub struct SummaryMirror<T = ()> {
+    /// Ascending and disjoint.
+    ranges: Vec<MirroredRange<T>>,
+    record_ids: Vec<Hash>,
+    key_proofs: BTreeMap<StationId, Vec<u8>>,
+}
+
+/// The contents of a [`SummaryUpdate`] besides the listings.
+pub struct DecodedUpdate {
+    /// The requested ranges whose listing or coverage has changed.
+    pub changed_ranges: Vec<SensorRange>,
+    pub testimony: Vec<WholeTestimony>,
+    /// It must be valid for [`SummaryMirror::compute_digest`].
+    pub signature: Signature,
+}
+
+impl<T: Default> SummaryMirror<T> {
+    pub fn get_ranges(&self) -> &[MirroredRange<T>] {
+        &self.ranges
+    }
+
+    pub fn get_record_ids(&self) -> &[Hash] {
+        &self.record_ids
+    }
+
+    /// Returns the last range of `sensor` that starts at or before `timestamp_ms`.
+    pub fn find_range(&self, sensor: SensorId, timestamp_ms: u64) -> Option<&MirroredRange<T>> {
+        let end_index = self.ranges.partition_point(|range| {
+            (range.requested.sensor, range.requested.from_ms) <= (sensor, timestamp_ms)
+        });
+        (self.ranges[..end_index].last()).filter(|range| range.requested.sensor == sensor)
+    }
+
+    /// Returns the changes that lead to `ranges`, which are ascending and disjoint.
+    pub fn compute_range_changes(&self, ranges: &[SensorRange]) -> RangeChanges {
+        let get_key = |range: &SensorRange| (range.sensor, range.to_ms);
+        let (mut changes, mut ranges) = (RangeChanges::default(), ranges.iter().peekable());
+        for MirroredRange { requested, .. } in &self.ranges {
+            while let Some(added) = ranges.next_if(|range| get_key(range) < get_key(requested)) {
+                changes.added.push(*added);
+            }
+            let kept = ranges.next_if(|range| {
+                get_key(range) == get_key(requested) && range.from_ms >= requested.from_ms
+            });
+            (changes.steps_ms).push(kept.map_or(0, |kept| 1 + kept.from_ms - requested.from_ms));
+        }
+        changes.added.extend(ranges);
+        changes
+    }
+
+    /// Applies `changes`. The listing of an added range is empty and covers nothing.
+    pub fn apply_range_changes(&mut self, cell: CellId, changes: &RangeChanges) -> Result<()> {
+        let reject = |cause| Err(Error::malformed("summary poll", cause));
+        if changes.steps_ms.len() != self.ranges.len() {
+            return reject("steps_ms does not match the ranges of the session");
+        }
+        let mut steps_ms = changes.steps_ms.iter();
+        self.ranges.retain_mut(|range| {
+            let step_ms = steps_ms.next().and_then(|code| code.checked_sub(1));
+            if let Some(step_ms @ 1..) = step_ms {
+                range.advance_start(range.requested.from_ms.saturating_add(step_ms));
+            }
+            step_ms.is_some()
+        });
+        if self.ranges.len() + changes.added.len() > MAX_SESSION_RANGES {
+            return reject("the session would have more than 65,536 ranges");
+        }
+        let create_range = |&requested: &SensorRange| MirroredRange {
+            requested,
+            until_ms: requested.from_ms,
+            listing: Listing::new_empty(requested.sensor),
+            hash: None,
+            state: T::default(),
+        };
+        self.ranges.extend(changes.added.iter().map(create_range));
+        if !changes.added.is_empty() {
+            self.ranges.sort_by_key(|range| range.requested);
+        }
+        let ranges = || self.ranges.iter().map(|range| range.requested);
+        let is_valid = ranges()
+            .all(|range| range.sensor.cell() == cell && range.from_ms < range.to_ms)
+            && ranges().is_sorted_by(|left, right| {
+                (left.sensor, left.to_ms) <= (right.sensor, right.from_ms)
+            });
+        match is_valid {
+            true => Ok(()),
+            false => reject("a range is empty, overlaps another or is of another cell"),
+        }
+    }
+
+    /// Returns the digest of the summary, as [`super::SummaryBody::digest`] does.
+    pub fn compute_digest(
+        &mut self,
+        fingerprint: &RootFingerprint,
+        nonce: &[u8; 16],
+        as_of_ms: u64,
+    ) -> Hash {
+        let get_hash = |range: &mut MirroredRange<T>| {
+            let covered = range.get_covered_range();
+            *(range.hash).get_or_insert_with(|| range.listing.hash_entry(&covered))
+        };
+        let tree = MerkleTree::from_leaf_hashes(self.ranges.iter_mut().map(get_hash).collect());
+        let header = (nonce, as_of_ms, self.record_ids.as_slice());
+        hash_summary(fingerprint, header, self.ranges.len() as u32, &tree.root())
+    }
+
+    /// At a reader: applies `update`, whose poll's range changes have been applied.
+    pub fn apply_update(&mut self, update: &SummaryUpdate) -> Result<DecodedUpdate> {
+        self.decode_update(update).ok_or_else(|| {
+            let cause = "it is truncated, exceeds a limit or does not fit the session";
+            Error::malformed("summary update", cause)
+        })
+    }
+
+    fn decode_update(&mut self, update: &SummaryUpdate) -> Option<DecodedUpdate> {
+        let columns = decompress_columns(&update.edits, 4 * MAX_SESSION_BYTES)?;
+        let mut reader = EditReader::new(&columns, 4 * MAX_SESSION_BYTES);
+        let (mut ranges, mut sealed) = (self.ranges.iter_mut(), update.sealed.iter());
+        let mut changed_ranges = Vec::new();
+        for _ in 0..update.changed_range_count {
+            let header: u64 = reader.columns.read_number(HEADERS)?;
+            let range = ranges.nth((header / FLAG_COUNT).try_into().ok()?)?;
+            let requested = range.requested;
+            if header & HAS_UNTIL != 0 {
+                range.until_ms = (requested.to_ms)
+                    .checked_sub(reader.columns.read_number(HEADERS)?)
+                    .filter(|until_ms| *until_ms >= requested.from_ms)?;
+            }
+            if header & HAS_SEALED != 0 {
+                range.listing.sealed.clone_from(sealed.next()?);
+            }
+            range.listing.unsealed = reader.read_leaf(requested.sensor, &range.listing.unsealed)?;
+            range.listing.validate(&requested).ok()?;
+            range.hash = None;
+            changed_ranges.push(requested);
+        }
+        let sizes = (self.ranges.iter()).map(|range| range.listing.get_size_bytes());
+        self.record_ids.extend(&update.record_ids);
+        if sizes.sum::<usize>() > MAX_SESSION_BYTES || self.record_ids.len() > MAX_RECORD_IDS {
+            return None;
+        }
+        let mut testimony = Vec::new();
+        for (signature, leaf_count) in &update.testimony {
+            reader.columns.charge_bytes(4 * KEY_PROOF_BYTES)?;
+            let (mut sensor, mut leaves) = (SensorId(0), Vec::new());
+            for _ in 0..*leaf_count {
+                sensor.0 = sensor.0.wrapping_add(reader.columns.read_number(HEADERS)?);
+                leaves.push(reader.read_leaf(sensor, self.get_base_leaf(sensor))?);
+            }
+            let signature = self.restore_key_proof(signature.clone())?;
+            testimony.push(WholeTestimony { signature, leaves });
+        }
+        Some(DecodedUpdate {
+            changed_ranges,
+            testimony,
+            signature: self.restore_key_proof(update.signature.clone())?,
+        })
+    }
+
+    /// Returns the leaf against which the testimony for `sensor` is encoded.
+    fn get_base_leaf(&self, sensor: SensorId) -> &[u8] {
+        (self.find_range(sensor, u64::MAX)).map_or(&[], |range| &range.listing.unsealed)
+    }
+
+    fn get_key_proof(&mut self, signer: StationId) -> &mut Vec<u8> {
+        if self.key_proofs.len() > MAX_SIGNERS {
+            self.key_proofs.clear();
+        }
+        self.key_proofs.entry(signer).or_default()
+    }
+
+    fn remove_key_proof(&mut self, mut signature: Signature) -> Signature {
+        let previous = self.get_key_proof(signature.station);
+        match *previous == signature.key_proof {
+            true => signature.key_proof.clear(),
+            false => previous.clone_from(&signature.key_proof),
+        }
+        signature
+    }
+
+    fn restore_key_proof(&mut self, mut signature: Signature) -> Option<Signature> {
+        let previous = self.get_key_proof(signature.station);
+        match signature.key_proof.len() {
+            0 => signature.key_proof.clone_from(previous),
+            KEY_PROOF_BYTES => previous.clone_from(&signature.key_proof),
+            _ => return None,
+        }
+        Some(signature)
+    }
+
+    /// At a station: starts an update, and calls `list_range` for each range. It returns the end of
+    /// the covered prefix and its valid listing.
+    pub fn start_update(
+        &mut self,
+        mut list_range: impl FnMut(&mut MirroredRange<T>) -> (u64, Listing),
+    ) -> UpdateWriter<'_, T> {
+        let (mut edits, mut sealed) = (EditWriter::default(), Vec::new());
+        let (mut skipped_count, mut changed_range_count) = (0, 0);
+        for range in &mut self.ranges {
+            let (until_ms, listing) = list_range(range);
+            let flags = HAS_UNTIL * u64::from(until_ms != range.until_ms)
+                + HAS_SEALED * u64::from(listing.sealed != range.listing.sealed);
+            if flags == 0 && listing.unsealed == range.listing.unsealed {
+                skipped_count += 1;
+                continue;
+            }
+            let header = std::mem::take(&mut skipped_count) * FLAG_COUNT + flags;
+            edits.columns.push_number(HEADERS, header);
+            if flags & HAS_UNTIL != 0 {
+                (edits.columns).push_number(HEADERS, range.requested.to_ms - until_ms);
+            }
+            if flags & HAS_SEALED != 0 {
+                sealed.push(listing.sealed.clone());
+            }
+            edits.push_leaf(&range.listing.unsealed, &listing.unsealed);
+            (range.until_ms, range.listing, range.hash) = (until_ms, listing, None);
+            changed_range_count += 1;
+        }
+        UpdateWriter {
+            mirror: self,
+            edits,
+            changed_range_count,
+            sealed,
+            testimony: Vec::new(),
+        }
+    }
+}
+
+/// An update whose listings are encoded.
+pub struct UpdateWriter<'a, T> {
+    mirror: &'a mut SummaryMirror<T>,
+    edits: EditWriter,
+    changed_range_count: u32,
+    sealed: Vec<Vec<Hash>>,
+    testimony: Vec<(Signature, u32)>,
+}
+
+impl<T: Default> UpdateWriter<'_, T> {
+    /// Adds the testimony that has `signature` and consists of the valid `leaves`.
+    pub fn add_testimony<'a>(
+        &mut self,
+        signature: Signature,
+        leaves: impl IntoIterator<Item = &'a [u8]>,
+    ) {
+        let (mut previous_id, mut leaf_count) = (0, 0);
+        for leaf in leaves {
+            let sensor = get_leaf_sensor(leaf).unwrap_or(SensorId(0));
+            let step = sensor.0.wrapping_sub(previous_id);
+            self.edits.columns.push_number(HEADERS, step.into());
+            (self.edits).push_leaf(self.mirror.get_base_leaf(sensor), leaf);
+            (previous_id, leaf_count) = (sensor.0, leaf_count + 1);
+        }
+        let signature = self.mirror.remove_key_proof(signature);
+        self.testimony.push((signature, leaf_count));
+    }
+
+    /// Adds `record_ids` to the summary, and calls `sign_digest` with its digest.
+    pub fn finish(
+        self,
+        fingerprint: &RootFingerprint,
+        (nonce, as_of_ms, record_ids): (&[u8; 16], u64, Vec<Hash>),
+        announcements: Vec<Announcement>,
+        sign_digest: impl FnOnce(&Hash) -> Signature,
+    ) -> SummaryUpdate {
+        self.mirror.record_ids.extend(&record_ids);
+        let signature = sign_digest(&self.mirror.compute_digest(fingerprint, nonce, as_of_ms));
+        SummaryUpdate {
+            as_of_ms,
+            record_ids,
+            changed_range_count: self.changed_range_count,
+            sealed: self.sealed,
+            testimony: self.testimony,
+            edits: self.edits.columns.finish(),
+            announcements,
+            signature: self.mirror.remove_key_proof(signature),
+        }
+    }
+}

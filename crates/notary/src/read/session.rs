@@ -1,0 +1,280 @@
+//! The sessions of followers, whose summaries are sent as differences.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use pastnet_evidence::read::{
+    Announcement, Listing, MAX_SESSION_BYTES, MAX_SESSION_RANGES, MirroredRange, Refusal,
+    SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate, TestimonyId, UpdateWriter,
+};
+use pastnet_evidence::{Hash, Scope, hash_leaf, list_leaf_entries};
+use pastnet_storage::{Leaf, SegmentScan};
+
+use super::{Holdings, SUMMARY_BUDGET_BYTES};
+use crate::context::{Actions, Context};
+use crate::message::Evidence;
+use crate::packed::iterate_items;
+use crate::store::LogRecord;
+
+/// A further session replaces the one that was polled least recently.
+const MAX_SESSIONS: usize = 8;
+/// A session that has not been polled for this long is dropped when another one is.
+const SESSION_TIMEOUT_MS: u64 = 120_000;
+/// A listing ends after about this many unsealed readings, or this many sealed leaves.
+const MAX_LISTED_READINGS: usize = 256;
+const MAX_LISTED_SEALS: usize = 8;
+/// The leaves of uncertified seals after which the scan of one range ends.
+const MAX_UNSIGNED_BYTES: usize = 64 << 10;
+/// One update extends the coverage of bounded ranges by about this many bytes of listings, so that a
+/// long history does not delay the ranges that end at `u64::MAX`.
+const MAX_GROWTH_BYTES: usize = 64 << 10;
+/// The leaves of testimony that one update carries. It announces the rest.
+const MAX_TESTIMONY_BYTES: usize = 512 << 10;
+const MAX_ANNOUNCEMENTS: usize = 4096;
+/// A new session announces the testimony of about this much time, which covers the open windows.
+const ANNOUNCED_HISTORY_MS: u64 = 70_000;
+
+/// The sessions of one slot, by `session_id`.
+#[derive(Default)]
+pub struct Sessions(BTreeMap<u64, Session>);
+
+#[derive(Default)]
+struct Session {
+    next_sequence: u32,
+    polled_ms: u64,
+    mirror: SummaryMirror<StoredLeaves>,
+    sent_record_ids: BTreeSet<Hash>,
+    registry_length: usize,
+    /// The earliest timestamp of the segments that were added since the previous update.
+    added_from_ms: u64,
+    /// The number of the first testimony that has been neither sent nor announced.
+    next_number: u32,
+}
+
+/// What the segments hold of one range. They are read again only after a segment is added.
+#[derive(Default)]
+struct StoredLeaves {
+    /// The segments have been read for the timestamps before this one.
+    until_ms: u64,
+    /// The first timestamp, last timestamp and hash of each sealed leaf.
+    sealed: BTreeSet<(u64, u64, Hash)>,
+    unsigned: Vec<Leaf>,
+}
+
+/// Lists the ranges of one update.
+struct RangeLister<'a> {
+    holdings: &'a Holdings<'a>,
+    /// Started on first use, because that lists a directory.
+    scan: Option<SegmentScan<'a>>,
+    /// As in [`Session`].
+    added_from_ms: u64,
+    growth_bytes: usize,
+    /// The size of the listings of the unbounded and of the bounded ranges. Each kind has half the limit.
+    session_bytes: [usize; 2],
+}
+
+impl RangeLister<'_> {
+    /// Returns the end of the covered prefix and its listing. A range with an unreadable segment
+    /// covers nothing, as it would have no summary.
+    fn list_range(&mut self, range: &mut MirroredRange<StoredLeaves>) -> (u64, Listing) {
+        let (previous, mut limit) = (range.get_covered_range(), range.requested);
+        let is_bounded = limit.to_ms < u64::MAX;
+        if is_bounded && self.growth_bytes > MAX_GROWTH_BYTES {
+            limit.to_ms = previous.to_ms;
+        }
+        let prefix = self.list_prefix(limit, &mut range.state).ok().flatten();
+        let used_bytes = &mut self.session_bytes[usize::from(is_bounded)];
+        let max_bytes = MAX_SESSION_BYTES / 2 - MAX_SESSION_RANGES * size_of_val(&limit.sensor);
+        let (until_ms, listing) = prefix
+            .filter(|(_, listing)| *used_bytes + listing.get_size_bytes() <= max_bytes)
+            .unwrap_or_else(|| (limit.from_ms, Listing::new_empty(limit.sensor)));
+        *used_bytes += listing.get_size_bytes();
+        if is_bounded && until_ms > previous.to_ms {
+            self.growth_bytes += listing.get_size_bytes();
+        }
+        (until_ms, listing)
+    }
+
+    fn list_prefix(
+        &mut self,
+        mut range: SensorRange,
+        stored: &mut StoredLeaves,
+    ) -> io::Result<Option<(u64, Listing)>> {
+        self.scan_segments(range, stored)?;
+        range.to_ms = range.to_ms.min(stored.until_ms);
+        if let Some((first_ms, ..)) = stored.sealed.iter().nth(MAX_LISTED_SEALS) {
+            range.to_ms = range.to_ms.min((range.from_ms + 1).max(*first_ms));
+        }
+        if range.from_ms >= range.to_ms {
+            return Ok(None);
+        }
+        let mut unsealed = self.holdings.list_unsealed(range, &stored.unsigned);
+        // An entry takes at least 5 bytes.
+        if unsealed.len() > 5 * MAX_LISTED_READINGS {
+            let entries = list_leaf_entries(&unsealed);
+            let mut times_ms: Vec<u64> = entries.map(|(reading, _)| reading.timestamp_ms).collect();
+            times_ms.sort_unstable();
+            if let Some(time_ms) = times_ms.get(MAX_LISTED_READINGS) {
+                range.to_ms = time_ms + 1;
+                unsealed = self.holdings.list_unsealed(range, &stored.unsigned);
+            }
+        }
+        let sealed = (stored.sealed.iter()).filter(|(first_ms, ..)| *first_ms < range.to_ms);
+        let sealed = sealed.map(|(.., hash)| *hash).collect();
+        Ok(Some((range.to_ms, Listing { unsealed, sealed })))
+    }
+
+    /// Extends `stored` towards the end of `range`, as far as the budget allows.
+    fn scan_segments(&mut self, range: SensorRange, stored: &mut StoredLeaves) -> io::Result<()> {
+        stored.until_ms = (stored.until_ms.min(self.added_from_ms)).max(range.from_ms);
+        (stored.sealed).retain(|(_, last_ms, _)| *last_ms >= range.from_ms);
+        (stored.unsigned).retain(|leaf| leaf.last_ms >= range.from_ms);
+        if stored.until_ms >= range.to_ms {
+            return Ok(());
+        }
+        let sealed_count = stored.sealed.range(..(stored.until_ms, 0, [0; 32])).count();
+        let unsigned_bytes: usize = stored.unsigned.iter().map(|leaf| leaf.bytes.len()).sum();
+        let is_full = sealed_count > MAX_LISTED_SEALS || unsigned_bytes > MAX_UNSIGNED_BYTES;
+        let segments = &self.holdings.store.segments;
+        let scan = match &mut self.scan {
+            Some(scan) => scan,
+            empty => empty.insert(segments.begin_scan(SUMMARY_BUDGET_BYTES)?),
+        };
+        let is_bounded = range.to_ms < u64::MAX;
+        if is_full && stored.until_ms > range.from_ms || is_bounded && scan.is_exhausted() {
+            return Ok(());
+        }
+        let page = scan.find_leaves(range.sensor, stored.until_ms, range.to_ms)?;
+        let hash_entry = |leaf: &Leaf| (leaf.first_ms, leaf.last_ms, hash_leaf(&leaf.bytes));
+        stored.sealed.extend(page.sealed.iter().map(hash_entry));
+        for leaf in page.unsigned {
+            if stored
+                .unsigned
+                .iter()
+                .all(|other| other.bytes != leaf.bytes)
+            {
+                stored.unsigned.push(leaf);
+            }
+        }
+        stored.until_ms = page.until_ms;
+        Ok(())
+    }
+}
+
+impl Sessions {
+    /// Answers `poll`. The slot must have caught up, and its testimony must be committed. An error
+    /// ends the session.
+    pub fn handle_poll(
+        &mut self,
+        holdings: &Holdings<'_>,
+        actions: &mut Actions,
+        poll: &SummaryPoll,
+    ) -> Result<SummaryUpdate, Refusal> {
+        let Holdings { context, store } = *holdings;
+        let now_ms = context.now.monotonic_ms;
+        let added_from_ms = (store.segments.take_earliest_added_time_ms()).unwrap_or(u64::MAX);
+        self.0.retain(|_, session| {
+            session.added_from_ms = session.added_from_ms.min(added_from_ms);
+            now_ms < session.polled_ms + SESSION_TIMEOUT_MS
+        });
+        let mut session = match (self.0.remove(&poll.session_id), poll.sequence) {
+            (_, 0) => Session::new(holdings),
+            (Some(session), sequence) if sequence == session.next_sequence => session,
+            _ => return Err(Refusal::UnknownSession),
+        };
+        (session.next_sequence, session.polled_ms) = (poll.sequence.wrapping_add(1), now_ms);
+        (session.mirror)
+            .apply_range_changes(context.membership.cell, &poll.ranges)
+            .map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let record_ids = session.list_new_record_ids(context);
+        let mut lister = RangeLister {
+            holdings,
+            scan: None,
+            added_from_ms: std::mem::replace(&mut session.added_from_ms, u64::MAX),
+            growth_bytes: 0,
+            session_bytes: [0; 2],
+        };
+        let mut writer = (session.mirror).start_update(|range| lister.list_range(range));
+        let announcements = add_testimony(
+            holdings,
+            actions,
+            poll,
+            &mut session.next_number,
+            &mut writer,
+        );
+        let update = writer.finish(
+            &context.registry.fingerprint(),
+            (&poll.nonce, context.get_as_of_ms(), record_ids),
+            announcements,
+            |digest| context.signer.sign(digest),
+        );
+        let oldest = self.0.iter().min_by_key(|(_, session)| session.polled_ms);
+        if let Some((&session_id, _)) = oldest.filter(|_| self.0.len() >= MAX_SESSIONS) {
+            self.0.remove(&session_id);
+        }
+        self.0.insert(poll.session_id, session);
+        Ok(update)
+    }
+}
+
+impl Session {
+    fn new(Holdings { context, store }: &Holdings<'_>) -> Self {
+        let interval_count =
+            ANNOUNCED_HISTORY_MS / context.parameters().testimony_interval_ms.max(1);
+        let announced_count = (interval_count as usize + 1) * context.membership.slot_count();
+        let announced_count = announced_count.min(MAX_ANNOUNCEMENTS) as u32;
+        Self {
+            next_number: (store.evidence.committed_count()).saturating_sub(announced_count),
+            ..Self::default()
+        }
+    }
+
+    fn list_new_record_ids(&mut self, context: &Context<'_>) -> Vec<Hash> {
+        let registry = context.registry;
+        if std::mem::replace(&mut self.registry_length, registry.len()) == registry.len() {
+            return Vec::new();
+        }
+        let scopes = [Scope::Global, Scope::Cell(context.membership.cell)];
+        let ids = (scopes.into_iter()).flat_map(|scope| registry.list_record_ids(scope));
+        ids.filter(|id| self.sent_record_ids.insert(*id)).collect()
+    }
+}
+
+/// Adds the whole testimony that `poll` asks for, and returns the announcements of the other
+/// testimony from `next_number` on.
+fn add_testimony(
+    Holdings { context, store }: &Holdings<'_>,
+    actions: &mut Actions,
+    poll: &SummaryPoll,
+    next_number: &mut u32,
+    writer: &mut UpdateWriter<'_, StoredLeaves>,
+) -> Vec<Announcement> {
+    let requested = (poll.requested_numbers.iter().take(MAX_ANNOUNCEMENTS)).filter_map(|&number| {
+        let first = store.evidence.list_ids(number).next();
+        first.filter(|(first_number, _)| *first_number == number && number < *next_number)
+    });
+    let requested: BTreeMap<_, _> = requested.collect();
+    let first_new_number = *next_number;
+    let new = (store.evidence.list_ids(first_new_number)).take(MAX_ANNOUNCEMENTS);
+    let (mut announcements, mut sent_bytes) = (Vec::new(), 0);
+    for (number, id) in requested.into_iter().chain(new) {
+        *next_number = (number + 1).max(*next_number);
+        if id.leaf_index.is_some() {
+            continue;
+        }
+        let tenure = (context.registry).get_tenure(context.membership.cell, id.signer);
+        let is_pushed = tenure.is_some_and(|tenure| poll.pushed_slots >> tenure.slot & 1 == 1);
+        if sent_bytes > MAX_TESTIMONY_BYTES || !is_pushed && number >= first_new_number {
+            let id = TestimonyId::new(id.signer, &id.root_prefix);
+            announcements.push(Announcement { number, id });
+        } else if let Some(bytes) = store.read_evidence(actions, number)
+            && let Some(LogRecord::Evidence(Evidence::Whole {
+                signature, leaves, ..
+            })) = LogRecord::decode(&bytes)
+        {
+            sent_bytes += bytes.len();
+            writer.add_testimony(signature, iterate_items(leaves));
+        }
+    }
+    announcements
+}
