@@ -4,6 +4,7 @@
 
 mod cell;
 mod replacement;
+mod verdict;
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
@@ -13,6 +14,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 pub use self::cell::{CellModel, Subject};
 pub use self::replacement::{Fence, ReplacementModel};
+pub use self::verdict::VerdictModel;
 
 /// A model that several threads can check, and whose counterexamples can be printed.
 pub trait CheckedModel:
@@ -26,6 +28,7 @@ pub trait CheckedModel:
 
 impl CheckedModel for CellModel {}
 impl CheckedModel for ReplacementModel {}
+impl CheckedModel for VerdictModel {}
 
 fn run_checker<M: CheckedModel>(model: M, finish_when: HasDiscoveries) -> impl Checker<M> {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
