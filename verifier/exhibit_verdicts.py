@@ -23,6 +23,7 @@ from exhibit_encoding import (
 from exhibit_registry import Registry, Timeliness
 
 FORKED = (1 << 32) - 1
+MAX_LISTING_EXCESS_S = 10
 
 
 class Excerpt(NamedTuple):
@@ -37,7 +38,7 @@ class Proof(NamedTuple):
     leaf_hash: bytes | None  # None for the certificate.
     received_s: int
     trusted_s: int  # NEVER if the proof is not trusted.
-    lower_bound_s: int
+    latest_times: list[int]  # The greatest time of each slot.
 
 
 class Verdict(NamedTuple):
@@ -149,6 +150,11 @@ class Evaluation:
     def is_considered(self, reading: Reading) -> bool:
         return self.version > 1 or reading.timestamp_ms in self.page.range
 
+    def limit_time(self, received_s: int, period: int, excerpt: Excerpt) -> int:
+        """Testimony proves no receipt more than an hour before its key period."""
+        is_exempt = excerpt.is_seal or self.version < 3
+        return received_s if is_exempt else max(received_s, (period - 1) * HOUR_MS // 1000)
+
     def collect_proofs(self) -> None:
         registry = self.registry
         tenures = registry.compute_tenures(self.page.sensor >> 20)
@@ -171,7 +177,7 @@ class Evaluation:
                 if not self.is_considered(reading):
                     continue
                 counted = [
-                    (received_s, tenure.slot, is_declared)
+                    (self.limit_time(received_s, period, excerpt), tenure.slot, is_declared)
                     for tenure, period, is_declared in signers
                     if period * HOUR_MS <= reading.timestamp_ms + registry.retention_ms
                     and (
@@ -196,15 +202,10 @@ class Evaluation:
             return []
         received_s = select_least(earliest.values(), k + 1)
         undeclared = [(time_s, slot) for time_s, slot, is_declared in counted if not is_declared]
-        if len({slot for _, slot in undeclared}) <= k:
-            return [Proof(leaf_hash, received_s, NEVER, 0)]
+        is_trusted = len({slot for _, slot in undeclared}) > k
+        trusted_s = max(received_s, min(undeclared)[0]) if is_trusted else NEVER
         latest = {slot: received_s for received_s, slot, _ in sorted(counted)}
-        missing_count = 0 if leaf_hash else self.registry.n - len(latest)
-        rank = k + 1 - missing_count
-        lower_bound_s = select_least(latest.values(), rank) if rank > 0 else 0
-        if not missing_count:
-            lower_bound_s = max(lower_bound_s, min(undeclared)[0])
-        return [Proof(leaf_hash, received_s, max(received_s, min(undeclared)[0]), lower_bound_s)]
+        return [Proof(leaf_hash, received_s, trusted_s, list(latest.values()))]
 
     def check_delivery(self) -> None:
         """Raises ValueError unless the page has every seal and certificate that a summary names."""
@@ -221,8 +222,15 @@ class Evaluation:
                 is_earlier = reading.timestamp_ms < times_ms.start
                 can_refute = first <= reading.number if is_earlier else reading.number <= last
                 if listed_s >= 2 and (reading.timestamp_ms in times_ms or can_refute):
-                    proven_s = select_least(p.received_s for p in self.proofs.get(reading, []))
-                    require(proven_s <= listed_s, f"{reading} lacks its proof")
+                    self.check_listed_time(reading, listed_s)
+
+    def check_listed_time(self, reading: Reading, listed_s: int) -> None:
+        proofs = self.proofs.get(reading, [])
+        proven_s = select_least(proof.received_s for proof in proofs)
+        require(proven_s <= listed_s, f"{reading} lacks its proof")
+        latest_s = max(sorted(proof.latest_times)[-1 - self.registry.k] for proof in proofs)
+        is_supported = self.version < 3 or listed_s <= latest_s + MAX_LISTING_EXCESS_S
+        require(is_supported, f"{reading} is listed with a later time than its proofs have")
 
     def classify(self, reading: Reading, received_s: int) -> Timeliness:
         if self.version > 1:
@@ -236,84 +244,37 @@ class Evaluation:
     def is_expired(self, reading: Reading) -> bool:
         return reading.timestamp_ms + self.registry.retention_ms < self.page.as_of_ms
 
-    def find_commitment(self, reading: Reading, listing: Listing) -> int:
-        """Returns the least time that listing or one of its seals gives reading, or NEVER."""
-        times = [listing.unsealed.get(reading, 0)]
-        times += [self.seals[item].get(reading, 0) for item in listing.sealed & self.seals.keys()]
-        return select_least(time_s for time_s in times if time_s >= 2)
-
-    def list_commitments(self, reading: Reading, received_s: int) -> list[int]:
-        times = (self.find_commitment(reading, listing) for listing in self.listings)
-        return [max(time_s, received_s) for time_s in times if time_s < NEVER]
-
-    def find_agreed_time(self, reading: Reading, proofs: list[Proof], received_s: int) -> int:
-        """Returns the time of a class other than timely to which q summaries commit, or NEVER."""
-        commitments = self.list_commitments(reading, received_s)
-        classes = {time_s: self.classify(reading, time_s) for time_s in commitments}
-        counts = Counter(classes[time_s] for time_s in commitments)
-        agreed_s = select_least(
-            time_s for time_s, item in classes.items() if item and counts[item] >= self.registry.q
-        )
-        if agreed_s == NEVER:
-            return NEVER
-        lower_bound = self.classify(reading, max(proof.lower_bound_s for proof in proofs))
-        if lower_bound < classes[agreed_s] and not self.is_expired(reading):
-            return NEVER
-        return received_s if classes[agreed_s] == self.classify(reading, received_s) else agreed_s
-
-    def has_lapsed(self, reading: Reading) -> bool:
-        """Returns whether q summaries have let reading expire without a commitment."""
-        expiry_ms = reading.timestamp_ms + self.registry.retention_ms
-        refusing_count = sum(
-            expiry_ms < as_of_ms and self.find_commitment(reading, listing) == NEVER
-            for listing, as_of_ms in zip(self.listings, self.page.as_of_times, strict=True)
-        )
-        return bool(refusing_count >= self.registry.q)
-
-    def decide_verdict(self, reading: Reading, needs_agreement: bool) -> Verdict:
+    def decide_verdict(self, reading: Reading) -> Verdict:
         """Applies the table of verdicts without its condition of a conflict."""
         registry, proofs = self.registry, self.proofs.get(reading, [])
-        trusted = [proof for proof in proofs if proof.trusted_s < NEVER]
-        received_s = select_least(proof.trusted_s for proof in trusted)
-        received_s = received_s if trusted else select_least(p.received_s for p in proofs)
+        trusted_s = select_least(proof.trusted_s for proof in proofs)
+        proven_s = trusted_s if trusted_s < NEVER else select_least(p.received_s for p in proofs)
         listed_times = self.list_times(reading)
         listed_s = select_least((time_s for time_s in listed_times if time_s >= 2), registry.q)
-        candidates = [p.trusted_s if p.leaf_hash else max(p.trusted_s, listed_s) for p in trusted]
-        is_sealed = any(proof.leaf_hash for proof in proofs)
-        if self.version > 1 and trusted and is_sealed and not any(p.leaf_hash for p in trusted):
-            candidates.append(received_s)
-        stable_s = NEVER
-        if any(item < NEVER and not self.classify(reading, item) for item in candidates):
-            stable_s = received_s
-        elif trusted and needs_agreement and not is_sealed and self.has_lapsed(reading):
-            self.proofs[reading] = proofs = trusted = []
-            received_s = NEVER
-        elif trusted and needs_agreement:
-            stable_s = self.find_agreed_time(reading, trusted, received_s)
-        elif proofs and self.classify(reading, received_s):
-            stable_s = received_s
-        timeliness = self.classify(reading, stable_s) if stable_s < NEVER else None
+        listed_s = min(listed_s, select_least(p.received_s for p in proofs if p.leaf_hash))
+        stable_s = max(proven_s, listed_s)
+        timeliness = self.classify(reading, proven_s) if proofs else None
         compromise_ms = registry.compromise_times[self.page.sensor]
         table = [
             (reading.timestamp_ms >= compromise_ms, "tainted", "after_compromise"),
-            (timeliness == Timeliness.COMPROMISED, "tainted", "received_after_compromise"),
+            (timeliness == Timeliness.COMPROMISED, "unverifiable", "received_after_compromise"),
             (get_clock_error_ms(reading.payload) is None, "unverifiable", "clock_unknown"),
-            (proofs and not trusted, "unverifiable", "notaries_compromised"),
-            (timeliness == Timeliness.TIMELY, "verified", ""),
+            (proofs and trusted_s == NEVER, "unverifiable", "notaries_compromised"),
             (timeliness == Timeliness.LATE, "unverifiable", "late"),
             (timeliness == Timeliness.RETIRED, "unverifiable", "retired"),
-            (trusted, "pending", "awaiting_witnesses"),
+            (stable_s < NEVER and not self.classify(reading, stable_s), "verified", ""),
+            (proofs, "pending", "awaiting_witnesses"),
             (self.is_expired(reading), "unverifiable", "expired"),
             (listed_times.count(1) > registry.k, "pending", "witness_mismatch"),
             (True, "pending", "awaiting_witnesses"),
         ]
-        received_s = received_s if stable_s == NEVER else stable_s
+        received_s = stable_s if stable_s < NEVER else proven_s
         return next(Verdict(name, reason, received_s) for holds, name, reason in table if holds)
 
-    def compute_verdicts(self, needs_agreement: bool) -> dict[Reading, Verdict]:
+    def compute_verdicts(self) -> dict[Reading, Verdict]:
         """Returns the verdict of each reading in the page's range, in the order of the rows."""
         readings = sorted({*self.proofs, *(key for item in self.listings for key in item.unsealed)})
-        verdicts = {item: self.decide_verdict(item, needs_agreement) for item in readings}
+        verdicts = {item: self.decide_verdict(item) for item in readings}
         if self.version == 1:
             refuting = {item for item in readings if verdicts[item].verdict == "verified"}
         else:
@@ -329,7 +290,7 @@ class Evaluation:
                 elif reading in refuting:
                     extreme_ms = direction * reading.timestamp_ms
         for reading in conflicting:
-            if verdicts[reading].verdict != "tainted":
+            if not verdicts[reading].reason.endswith("after_compromise"):
                 verdicts[reading] = Verdict("unverifiable", "conflict", verdicts[reading][2])
         return {key: item for key, item in verdicts.items() if key.timestamp_ms in self.page.range}
 

@@ -39,6 +39,7 @@ from exhibit_encoding import (
     parse_values,
     require,
 )
+from exhibit_frozen_verdicts import FrozenEvaluation
 from exhibit_registry import (
     Registry,
     Sensor,
@@ -55,7 +56,8 @@ MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readin
 FILES = ["evidence.jsonl", "exhibit.json", "readings.csv", "registry.txt", "report.html"]
 VERSION_2_FILES = ["report.template", "verify_exhibit.py", "exhibit-format.md"]
 VERSION_2_FILES += ["evidence-format.md", "verdicts.md"]
-VERSION_3_FILES = [f"exhibit_{name}.py" for name in ("encoding", "registry", "verdicts", "totals")]
+VERSION_3_MODULES = "encoding", "registry", "verdicts", "frozen_verdicts", "totals"
+VERSION_3_FILES = [f"exhibit_{name}.py" for name in VERSION_3_MODULES]
 COLUMNS = "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at"
 COLUMNS += ",clock_error_ms"
 
@@ -195,10 +197,14 @@ class Exhibit:
         with self.source.open_file("readings.csv") as rows:
             require(rows.read(len(header)) == header.encode(), "readings.csv has the wrong header")
             for page in self.read_pages():
-                evaluation = Evaluation(page, self.registry, self.version)
+                evaluation = (
+                    Evaluation(page, self.registry, self.version)
+                    if self.version > 2
+                    else FrozenEvaluation(page, self.registry, self.version, self.version > 1)
+                )
                 evaluation.check_delivery()
                 verified = []
-                for reading, verdict in evaluation.compute_verdicts(self.version > 1).items():
+                for reading, verdict in evaluation.compute_verdicts().items():
                     if verdict.verdict == "verified":
                         require(last_indices[page.sensor] < reading.number, "two pages conflict")
                         last_indices[page.sensor] = reading.number
@@ -250,13 +256,20 @@ def read_records_file(path: Path) -> tuple[bytes, list[Json]]:
     return text, pages
 
 
+def reevaluate_page(exhibit: Exhibit, page: Page, registry: Registry) -> dict[Reading, Verdict]:
+    """Returns the verdicts of page under records that its summaries may not have known."""
+    if exhibit.version > 2:
+        return Evaluation(page, registry, exhibit.version).compute_verdicts()
+    return FrozenEvaluation(page, registry, 2, needs_agreement=False).compute_verdicts()
+
+
 def list_verified(
     exhibit: Exhibit, page: Page, registry: Registry, verified: list[Reading]
 ) -> list[Reading]:
     """Returns the readings that are verified under registry. verified are the exhibit's own."""
     if registry is exhibit.registry:
         return verified
-    verdicts = Evaluation(page, registry, 2).compute_verdicts(needs_agreement=False)
+    verdicts = reevaluate_page(exhibit, page, registry)
     return [reading for reading, item in verdicts.items() if item.verdict == "verified"]
 
 
@@ -272,7 +285,7 @@ def list_warnings(
     if newer.records.keys() != exhibit.registry.records.keys():
         causes["the newer records"] = newer
     for cause, registry in causes.items():
-        verdicts = Evaluation(page, registry, 2).compute_verdicts(needs_agreement=False)
+        verdicts = reevaluate_page(exhibit, page, registry)
         for reading in verified:
             is_verified = reading in verdicts and verdicts[reading].verdict == "verified"
             if parse_values(reading.payload) and not is_verified:

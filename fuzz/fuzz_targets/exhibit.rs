@@ -45,7 +45,6 @@ fn evaluate_page(page: EvidencePage) {
     let results = verify_excerpts(&REGISTRY, &mut SignatureVerifier::default(), excerpts);
     let excerpts: Vec<_> = results.iter().flatten().collect();
     evaluate_sensor(
-        pastnet_evidence::Rules::Current,
         &REGISTRY,
         page.range,
         &listings,

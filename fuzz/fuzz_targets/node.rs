@@ -386,7 +386,6 @@ impl Fixture {
                 self.send_request(
                     targets,
                     &Request::WriteBack {
-                        listings: Vec::new(),
                         cell: CELL,
                         excerpts,
                     }

@@ -53,7 +53,6 @@ async fn version_1_archive_proves_its_readings_and_their_time() {
         .map(Result::unwrap)
         .collect();
     let readings = evaluate_sensor(
-        pastnet_evidence::Rules::Current,
         &registry,
         evidence.range,
         &listings,

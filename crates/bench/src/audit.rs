@@ -177,6 +177,8 @@ mod tests {
                 verdict,
                 received_at_s: None,
                 is_omitted: false,
+                is_anchored: true,
+                facts: None,
             }
         };
         let mut audit = SensorAudit::new(&record);

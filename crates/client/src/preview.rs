@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Reading, Record, Rules, SlotListing, reevaluate_sensor};
+use pastnet_evidence::{Reading, Record, SlotListing, reevaluate_sensor};
 use pastnet_protocol::Payload;
 
 use crate::Page;
@@ -48,7 +48,7 @@ impl VerdictChanges {
             };
             self.add_readings(
                 &series.readings,
-                &reevaluate_sensor(Rules::Current, &registry, range, &listings, &excerpts).readings,
+                &reevaluate_sensor(&registry, range, &listings, &excerpts).readings,
             );
         }
     }

@@ -427,22 +427,10 @@ fn write_back_that_no_quorum_lists_is_an_error() {
 }
 
 #[test]
-fn refused_write_back_after_the_retention_affects_only_its_readings() {
+fn write_back_after_the_retention_verifies_its_readings() {
     let mut cell = create_cell_needing_write_back();
-    cell.set_behavior(5, Behavior::Down);
-    cell.set_behavior(6, Behavior::Down);
     cell.now_ms = 2 * cell.keys.registry.parameters().witness_retention_ms;
-    let result = cell.read_all();
-    assert_eq!(result.error, None);
-    for reading in result.list_readings() {
-        let is_sealed = reading.index < SEAL_COUNT * READINGS_PER_SEAL;
-        let expected = if is_sealed {
-            Verdict::Verified
-        } else {
-            Verdict::NoQuorum
-        };
-        assert_eq!(reading.verdict, expected);
-    }
+    assert_complete(&cell.read_all(), READING_COUNT, "after the retention");
 }
 
 #[test]

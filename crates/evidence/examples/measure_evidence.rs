@@ -83,14 +83,7 @@ fn measure_sensor_year(mut cell: TestCell) {
         to_ms: u64::MAX,
     };
     let count_verified = |page| {
-        let readings = evaluate_sensor(
-            pastnet_evidence::Rules::Current,
-            &cell.registry,
-            range,
-            &listings,
-            page,
-        )
-        .readings;
+        let readings = evaluate_sensor(&cell.registry, range, &listings, page).readings;
         readings
             .iter()
             .filter(|reading| reading.verdict == Verdict::Verified)

@@ -26,7 +26,8 @@ mod verified_excerpt;
 pub use compression::{compress, decompress};
 pub use error::{Error, Result};
 pub use evaluate::{
-    Evaluation, Reading, SlotListing, UnstableReading, evaluate_sensor, reevaluate_sensor,
+    Evaluation, Reading, SlotListing, UnstableReading, evaluate_sensor, evaluate_sensor_with_facts,
+    reevaluate_sensor,
 };
 pub use excerpt::{Excerpt, Statement, StatementKind};
 pub use hash::{Hash, RootFingerprint};
@@ -36,7 +37,9 @@ pub use leaf::{
 };
 pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
 pub use reader_store::ReaderStore;
-pub use receive_time::{Deadlines, ReceiveTime, SlotTimes, Timeliness};
+pub use receive_time::{
+    Attestation, Deadlines, Proof, ReceiveTime, SlotTimes, Timeliness, get_earliest_receipt_s,
+};
 pub use record::*;
 pub use registry::{Member, Registry, SensorChange, Tenure, TestimonyScope, TransportPeer};
 pub use signature::{
@@ -45,7 +48,7 @@ pub use signature::{
 };
 pub use signer::Signer;
 pub use signing_history::{SigningHistory, get_exposure_limit, list_station_cells};
-pub use verdict::{Rules, Verdict};
+pub use verdict::{ReadingFacts, Verdict, VerdictContext};
 pub use verified_excerpt::{
     VerifiedExcerpt, verify_excerpts, verify_whole_statement, verify_whole_testimony,
 };

@@ -1,10 +1,11 @@
 //! The receive time that testimony proves, and what it means for a reading. Readers, verifiers and
 //! notaries all use these functions.
 
-use pastnet_protocol::{MAX_SLOTS, Quorum, SensorId};
+use pastnet_protocol::{MAX_SLOTS, Quorum, SensorId, StationId};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Registry;
+use crate::{KEY_PERIOD_MS, Registry, get_period_start_ms};
 
 /// Returns the `rank`-th smallest of `values`, counted from 1, if there are that many.
 pub(crate) fn get_nth_smallest<T: Ord + Copy>(
@@ -16,30 +17,80 @@ pub(crate) fn get_nth_smallest<T: Ord + Copy>(
     values.get(rank - 1).copied()
 }
 
+/// Returns the smaller of the values that are present.
+#[inline]
+pub(crate) fn get_earlier<T: Ord>(first: Option<T>, second: Option<T>) -> Option<T> {
+    match (first, second) {
+        (Some(first), Some(second)) => Some(first.min(second)),
+        (first, second) => first.or(second),
+    }
+}
+
+/// Returns the earliest receive time that testimony of key period `period` proves: one period before
+/// it began. Keys that are stolen later can therefore not make an old reading timely.
+pub fn get_earliest_receipt_s(period: u32) -> u32 {
+    let earliest_ms = get_period_start_ms(period).saturating_sub(KEY_PERIOD_MS);
+    u32::try_from(earliest_ms / 1000).unwrap_or(u32::MAX - 1)
+}
+
+/// One signature of a receive time for one reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Attestation {
+    pub slot: u8,
+    pub station: StationId,
+    pub period: u32,
+    pub received_s: u32,
+}
+
+/// The signatures of one seal, or the testimony for one reading. They are of at least `q` slots.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof(pub SmallVec<[Attestation; 7]>);
+
+impl Proof {
+    /// Returns whether `other` proves no more than `self`, whichever stations are declared.
+    pub(crate) fn supersedes(&self, other: &Self) -> bool {
+        other.0.iter().all(|other| {
+            self.0.iter().any(|own| {
+                own.station == other.station
+                    && own.period <= other.period
+                    && own.received_s <= other.received_s
+            })
+        })
+    }
+
+    /// Returns the mean of the signed times.
+    pub(crate) fn get_mean_time_s(&self) -> u64 {
+        let times = self
+            .0
+            .iter()
+            .map(|attestation| u64::from(attestation.received_s));
+        times.sum::<u64>() / self.0.len().max(1) as u64
+    }
+}
+
 /// The times, in Unix seconds, that one slot signed for one reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotTimes {
     pub earliest_s: u32,
     /// The earliest time signed in a key period that no declaration exposes.
     pub undeclared_s: Option<u32>,
-    pub latest_s: u32,
 }
 
 impl SlotTimes {
     /// Returns `previous`, the times of a slot so far, extended by its testimony with `received_s`.
     #[inline]
     pub fn extend(previous: Option<Self>, received_s: u32, is_declared: bool) -> Self {
-        let undeclared_times = (previous.and_then(|times| times.undeclared_s).into_iter())
-            .chain((!is_declared).then_some(received_s));
         Self {
             earliest_s: previous.map_or(received_s, |times| times.earliest_s.min(received_s)),
-            undeclared_s: undeclared_times.min(),
-            latest_s: previous.map_or(received_s, |times| times.latest_s.max(received_s)),
+            undeclared_s: get_earlier(
+                previous.and_then(|times| times.undeclared_s),
+                (!is_declared).then_some(received_s),
+            ),
         }
     }
 }
 
-/// The receive time of a certificate, in Unix seconds.
+/// The receive time of a proof, in Unix seconds. More testimony can only lower it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReceiveTime {
     /// The `(k + 1)`-th smallest of the slots' earliest times, whoever signed them.
@@ -47,9 +98,6 @@ pub struct ReceiveTime {
     /// `signed_s`, raised to the earliest undeclared time, since more than `k` declared stations
     /// could choose `signed_s`. `None` unless `k + 1` slots are undeclared.
     pub trusted_s: Option<u32>,
-    /// The lowest value to which the testimony of the missing slots can bring `trusted_s`. It takes
-    /// each slot's latest time, so that a slot cannot lower it by signing a second one.
-    pub lower_bound_s: u32,
 }
 
 impl ReceiveTime {
@@ -57,37 +105,39 @@ impl ReceiveTime {
     /// testified, or `None` if those are fewer than `q`.
     pub fn compute(quorum: Quorum, slots: impl Iterator<Item = SlotTimes>) -> Option<Self> {
         let mut times = SmallVec::<[u32; MAX_SLOTS]>::new();
-        let mut latest_times = SmallVec::<[u32; MAX_SLOTS]>::new();
         let (mut undeclared_count, mut undeclared_s) = (0, u32::MAX);
         for slot in slots {
             times.push(slot.earliest_s);
-            latest_times.push(slot.latest_s);
             undeclared_count += u8::from(slot.undeclared_s.is_some());
             undeclared_s = undeclared_s.min(slot.undeclared_s.unwrap_or(u32::MAX));
         }
         if times.len() < quorum.size() {
             return None;
         }
-        let has_repeated_testimony = times != latest_times;
         times.sort_unstable();
-        let latest_times = if has_repeated_testimony {
-            latest_times.sort_unstable();
-            &latest_times
-        } else {
-            &times
-        };
-        let k = usize::from(quorum.k);
-        let signed_s = times[k];
-        let trusted_s = (undeclared_count > quorum.k).then_some(signed_s.max(undeclared_s));
-        let lower_bound_s = match quorum.slot_count().saturating_sub(times.len()) {
-            0 => latest_times[k].max(trusted_s.unwrap_or(0)),
-            missing_count => (k.checked_sub(missing_count)).map_or(0, |index| latest_times[index]),
-        };
+        let signed_s = times[usize::from(quorum.k)];
         Some(Self {
             signed_s,
-            trusted_s,
-            lower_bound_s,
+            trusted_s: (undeclared_count > quorum.k).then_some(signed_s.max(undeclared_s)),
         })
+    }
+
+    /// Like [`Self::compute`], for `attestations` in any order and of any number per slot.
+    pub(crate) fn from_attestations(
+        quorum: Quorum,
+        attestations: impl Iterator<Item = Attestation>,
+        is_declared: impl Fn(&Attestation) -> bool,
+    ) -> Option<Self> {
+        let mut by_slot = [None::<SlotTimes>; MAX_SLOTS];
+        for attestation in attestations {
+            let times = by_slot.get_mut(usize::from(attestation.slot))?;
+            *times = Some(SlotTimes::extend(
+                *times,
+                attestation.received_s,
+                is_declared(&attestation),
+            ));
+        }
+        Self::compute(quorum, by_slot.into_iter().flatten())
     }
 
     /// Returns `trusted_s`, or else `signed_s`.
@@ -170,15 +220,5 @@ impl Deadlines {
         } else {
             Timeliness::Timely
         }
-    }
-
-    /// Returns whether no missing testimony can change the [`Timeliness`] of a certificate. One
-    /// without `k + 1` undeclared signers is never sealed, so nothing is awaited for it.
-    #[inline]
-    pub fn is_final(&self, timestamp_ms: u64, time: ReceiveTime) -> bool {
-        time.trusted_s.is_none_or(|trusted_s| {
-            self.classify(timestamp_ms, time.lower_bound_s)
-                >= self.classify(timestamp_ms, trusted_s)
-        })
     }
 }

@@ -2,7 +2,15 @@
 
 use std::fmt;
 
-use crate::{Deadlines, Timeliness};
+use pastnet_protocol::{Quorum, SensorId, StationId, get_clock_error_ms};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::receive_time::get_earlier;
+use crate::{Attestation, Deadlines, Proof, Reading, ReceiveTime, Registry, Timeliness};
+
+/// Bounds [`ReadingFacts::merge`], since captured slots can vary a certificate without end.
+const MAX_MERGED_PROOFS: usize = 4;
 
 /// A verdict together with its reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -10,7 +18,7 @@ pub enum Verdict {
     Verified,
     /// Tainted: the timestamp is at or after the declared compromise time.
     AfterCompromise,
-    /// Tainted: the notaries received the reading at or after the declared compromise time.
+    /// Unverifiable: nothing proves a receipt before the declared compromise time.
     ReceivedAfterCompromise,
     /// Unverifiable: the index or the order of timestamps contradicts a certified reading.
     Conflict,
@@ -26,11 +34,12 @@ pub enum Verdict {
     Expired,
     /// Pending: fewer than `q` slots answered.
     NoQuorum,
-    /// Pending: there is no certificate yet, fewer than `q` slots list it, or missing testimony
-    /// can still change its timeliness.
+    /// Pending: there is no certificate yet, or fewer than `q` slots list a timely one.
     AwaitingWitnesses,
     /// Pending: `k + 1` slots report that their witness does not match.
     WitnessMismatch,
+    /// Tainted: what exhibits of formats 1 and 2 report for [`Self::ReceivedAfterCompromise`].
+    TaintedByReceiveTime,
 }
 
 impl Verdict {
@@ -41,8 +50,9 @@ impl Verdict {
     pub fn name(self) -> &'static str {
         match self {
             Self::Verified => "verified",
-            Self::AfterCompromise | Self::ReceivedAfterCompromise => "tainted",
-            Self::Conflict
+            Self::AfterCompromise | Self::TaintedByReceiveTime => "tainted",
+            Self::ReceivedAfterCompromise
+            | Self::Conflict
             | Self::ClockUnknown
             | Self::Late
             | Self::Retired
@@ -57,7 +67,9 @@ impl Verdict {
         Some(match self {
             Self::Verified => return None,
             Self::AfterCompromise => "after_compromise",
-            Self::ReceivedAfterCompromise => "received_after_compromise",
+            Self::ReceivedAfterCompromise | Self::TaintedByReceiveTime => {
+                "received_after_compromise"
+            }
             Self::Conflict => "conflict",
             Self::ClockUnknown => "clock_unknown",
             Self::Late => "late",
@@ -72,7 +84,7 @@ impl Verdict {
 
     /// Returns whether the verdict is `tainted`.
     pub fn is_tainted(self) -> bool {
-        matches!(self, Self::AfterCompromise | Self::ReceivedAfterCompromise)
+        matches!(self, Self::AfterCompromise | Self::TaintedByReceiveTime)
     }
 
     /// Returns whether the verdict is `pending`.
@@ -93,71 +105,164 @@ impl fmt::Display for Verdict {
     }
 }
 
-/// The version of the verdict function. `docs/verdicts.md` specifies both.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rules {
-    /// The rules under which exhibits of format version 1 were made.
-    Version1,
-    Current,
+/// Everything stored about one reading that its verdict depends on, apart from the records.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadingFacts {
+    pub index: u32,
+    pub timestamp_ms: u64,
+    pub payload: SmallVec<[u8; 16]>,
+    /// The seals and the certificate that count for the reading.
+    pub proofs: SmallVec<[Proof; 1]>,
+    /// The least receive time of `proofs`, whoever signed them.
+    pub proven_s: Option<u32>,
+    /// A time at or before which `q` slots list the reading, or have signed a seal of it.
+    pub listed_s: Option<u32>,
+    /// Whether another reading with a trusted proof contradicts this one.
+    pub is_refuted: bool,
+    /// Whether `k + 1` slots list the reading with [`crate::WITNESS_MISMATCH`].
+    pub has_witness_mismatch: bool,
+    /// Whether `k + 1` slots list some reading of the sensor as [`crate::read::FORKED`].
+    pub has_forked: bool,
+    /// The stations that list the reading, ascending. Empty if it has a proof.
+    pub listing_stations: SmallVec<[StationId; 8]>,
 }
 
-/// What applies to all readings of one sensor in one read.
-#[derive(Clone, Debug)]
-pub(crate) struct Context {
-    pub rules: Rules,
-    pub has_quorum: bool,
-    pub deadlines: Deadlines,
-    /// `witness_retention` has passed for timestamps before this one.
-    pub expiry_ms: u64,
-}
-
-impl Context {
-    #[inline]
-    pub fn classify(&self, timestamp_ms: u64, received_s: u32) -> Timeliness {
-        match (self.rules, self.deadlines.get_compromise_time_ms()) {
-            (Rules::Current, _) => self.deadlines.classify(timestamp_ms, received_s),
-            (Rules::Version1, Some(time_ms)) if u64::from(received_s) * 1000 >= time_ms => {
-                Timeliness::Compromised
+impl ReadingFacts {
+    /// Adds what `other` knows about the same reading. Returns whether `self` changed.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let previous = self.clone();
+        for proof in &other.proofs {
+            if !self.proofs.iter().any(|held| held.supersedes(proof)) {
+                self.proofs.retain(|held| !proof.supersedes(held));
+                self.proofs.push(proof.clone());
+                self.proofs.sort_by_cached_key(Proof::get_mean_time_s);
+                self.proofs.truncate(MAX_MERGED_PROOFS);
             }
-            (Rules::Version1, _) => Timeliness::Timely,
         }
+        self.proven_s = get_earlier(self.proven_s, other.proven_s);
+        self.listed_s = get_earlier(self.listed_s, other.listed_s);
+        self.is_refuted |= other.is_refuted;
+        self.has_forked |= other.has_forked;
+        self.has_witness_mismatch |= other.has_witness_mismatch;
+        self.listing_stations
+            .extend_from_slice(&other.listing_stations);
+        self.listing_stations.sort_unstable();
+        self.listing_stations.dedup();
+        if self.proven_s.is_some() {
+            (self.has_witness_mismatch, self.has_forked) = (false, false);
+            self.listing_stations.clear();
+        }
+        *self != previous
+    }
+
+    /// Returns whether every later quorum will find a proof of the reading.
+    pub fn is_anchored(&self) -> bool {
+        self.proven_s.is_some() && self.listed_s.is_some()
     }
 }
 
-/// What the evidence and the listings prove about one reading.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Facts {
-    pub timestamp_ms: u64,
-    pub is_clock_known: bool,
-    /// The earliest receive time of a seal or certificate with `k + 1` undeclared signers, or
-    /// if there is none, of any seal or certificate.
-    pub received_s: Option<u32>,
-    /// Whether a seal or certificate has `k + 1` undeclared signers.
-    pub is_trusted: bool,
-    /// The timeliness that every later quorum will also find.
-    pub timeliness: Option<Timeliness>,
-    pub has_witness_mismatch: bool,
+/// The records that apply to all readings of one sensor.
+#[derive(Clone, Debug)]
+pub struct VerdictContext {
+    quorum: Quorum,
+    deadlines: Deadlines,
+    /// `witness_retention` has passed for timestamps before this one.
+    expiry_ms: u64,
+    /// Each declared past or present member of the cell, with its first exposed key period.
+    capture_periods: Vec<(StationId, u32)>,
 }
 
-/// Returns the verdict. The first condition that holds decides.
-#[inline]
-pub(crate) fn compute_verdict(context: &Context, facts: &Facts, has_conflict: bool) -> Verdict {
-    let compromise_time_ms = context.deadlines.get_compromise_time_ms();
-    match facts.timeliness {
-        _ if !context.has_quorum => Verdict::NoQuorum,
-        _ if compromise_time_ms.is_some_and(|time_ms| facts.timestamp_ms >= time_ms) => {
-            Verdict::AfterCompromise
+impl VerdictContext {
+    /// `as_of_ms` is a time that the clocks of `q` slots have reached.
+    pub fn new(registry: &Registry, sensor: SensorId, as_of_ms: u64) -> Self {
+        let stations = (registry.list_tenures(sensor.cell()).iter()).map(|tenure| tenure.station);
+        Self {
+            quorum: registry.parameters().quorum,
+            deadlines: Deadlines::new(registry, sensor),
+            expiry_ms: as_of_ms.saturating_sub(registry.parameters().witness_retention_ms),
+            capture_periods: stations
+                .filter_map(|station| Some((station, registry.get_capture_period(station)?)))
+                .collect(),
         }
-        Some(Timeliness::Compromised) => Verdict::ReceivedAfterCompromise,
-        _ if has_conflict => Verdict::Conflict,
-        _ if !facts.is_clock_known => Verdict::ClockUnknown,
-        _ if !facts.is_trusted && facts.received_s.is_some() => Verdict::NotariesCompromised,
-        Some(Timeliness::Timely) => Verdict::Verified,
-        Some(Timeliness::Late) => Verdict::Late,
-        Some(Timeliness::Retired) => Verdict::Retired,
-        None if facts.is_trusted => Verdict::AwaitingWitnesses,
-        None if facts.timestamp_ms < context.expiry_ms => Verdict::Expired,
-        None if facts.has_witness_mismatch => Verdict::WitnessMismatch,
-        None => Verdict::AwaitingWitnesses,
+    }
+
+    /// Returns whether more than `k` stations are declared. Otherwise every proof is trusted with
+    /// its signed time, and [`ReadingFacts::proofs`] is not read.
+    pub fn needs_proofs(&self) -> bool {
+        self.capture_periods.len() > self.quorum.k.into()
+    }
+
+    /// Returns the least receive time of the proofs with `k + 1` undeclared signers.
+    #[inline]
+    pub(crate) fn get_trusted_s(&self, facts: &ReadingFacts) -> Option<u32> {
+        if !self.needs_proofs() {
+            return facts.proven_s;
+        }
+        let is_declared = |attestation: &Attestation| {
+            (self.capture_periods.iter()).any(|(station, period)| {
+                attestation.station == *station && attestation.period >= *period
+            })
+        };
+        (facts.proofs.iter())
+            .filter_map(|proof| {
+                ReceiveTime::from_attestations(self.quorum, proof.0.iter().copied(), is_declared)?
+                    .trusted_s
+            })
+            .min()
+    }
+
+    #[inline]
+    pub(crate) fn classify(&self, timestamp_ms: u64, received_s: u32) -> Timeliness {
+        self.deadlines.classify(timestamp_ms, received_s)
+    }
+
+    /// Returns the reading with the verdict that it has for a reader with a fresh quorum.
+    #[inline]
+    pub fn evaluate(&self, facts: &ReadingFacts) -> Reading {
+        let trusted_s = self.get_trusted_s(facts);
+        let proven_s = trusted_s.or(facts.proven_s);
+        let stable_s =
+            (proven_s.zip(facts.listed_s)).map(|(proven_s, listed_s)| proven_s.max(listed_s));
+        let classify = |received_s| self.classify(facts.timestamp_ms, received_s);
+        let compromise_time_ms = self.deadlines.get_compromise_time_ms();
+        let verdict = match proven_s.map(classify) {
+            _ if compromise_time_ms.is_some_and(|time_ms| facts.timestamp_ms >= time_ms) => {
+                Verdict::AfterCompromise
+            }
+            Some(Timeliness::Compromised) => Verdict::ReceivedAfterCompromise,
+            _ if facts.is_refuted => Verdict::Conflict,
+            _ if get_clock_error_ms(&facts.payload).is_none() => Verdict::ClockUnknown,
+            Some(_) if trusted_s.is_none() => Verdict::NotariesCompromised,
+            Some(Timeliness::Late) => Verdict::Late,
+            Some(Timeliness::Retired) => Verdict::Retired,
+            Some(_) if stable_s.map(classify) == Some(Timeliness::Timely) => Verdict::Verified,
+            Some(_) => Verdict::AwaitingWitnesses,
+            None if facts.timestamp_ms < self.expiry_ms => Verdict::Expired,
+            None if facts.has_witness_mismatch => Verdict::WitnessMismatch,
+            None => Verdict::AwaitingWitnesses,
+        };
+        Reading {
+            index: facts.index,
+            timestamp_ms: facts.timestamp_ms,
+            payload: facts.payload.clone(),
+            verdict,
+            received_at_s: stable_s.or(proven_s),
+            is_omitted: proven_s.is_none() && self.may_be_invented(facts, verdict),
+            is_anchored: trusted_s.is_some() && stable_s.is_some(),
+            facts: None,
+        }
+    }
+
+    /// Returns whether only declared stations list an uncertified reading, or a certified one
+    /// refutes it. A refuted reading of a forked or declared sensor is evidence of the theft.
+    fn may_be_invented(&self, facts: &ReadingFacts, verdict: Verdict) -> bool {
+        let is_stolen = facts.has_forked || self.deadlines.get_compromise_time_ms().is_some();
+        let is_declared = |station: &StationId| {
+            self.capture_periods
+                .iter()
+                .any(|(other, _)| other == station)
+        };
+        (verdict == Verdict::Conflict && !is_stolen)
+            || facts.listing_stations.iter().all(is_declared)
     }
 }

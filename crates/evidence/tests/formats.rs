@@ -125,7 +125,6 @@ fn create_messages() -> Vec<Vec<u8>> {
         }
         .encode(),
         Request::WriteBack {
-            listings: Vec::new(),
             cell: CELL,
             excerpts: cell.sign_testimony(0..1, &readings),
         }

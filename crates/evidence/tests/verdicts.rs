@@ -43,7 +43,7 @@ fn evaluate_slots(
             listing,
         })
         .collect();
-    evaluate_sensor(Rules::Current, &cell.registry, range, &listings, &excerpts)
+    evaluate_sensor(&cell.registry, range, &listings, &excerpts)
 }
 
 /// Evaluates with slot `i` listing the unsealed readings `listed[i]`.
@@ -215,7 +215,7 @@ fn taint_starts_exactly_at_the_compromise_time() {
 }
 
 #[test]
-fn second_that_contains_the_compromise_time_is_tainted() {
+fn second_that_contains_the_compromise_time_is_not_timely() {
     let mut cell = TEST_CELL.clone();
     cell.declare_sensor(START_MS + 30_999);
     for (delay_s, expected) in [(29, Verified), (30, ReceivedAfterCompromise)] {
@@ -225,41 +225,140 @@ fn second_that_contains_the_compromise_time_is_tainted() {
 }
 
 #[test]
-fn taint_waits_while_missing_testimony_can_prove_an_earlier_receipt() {
+fn reading_without_a_timely_proof_is_unverifiable_whatever_testimony_is_missing() {
     let mut cell = TEST_CELL.clone();
     cell.declare_sensor(START_MS + 50_000);
-    for (delays_s, expected) in [
-        (&[90, 90, 90, 90, 90][..], ReceivedAfterCompromise),
-        (&[1, 90, 90, 90, 90], AwaitingWitnesses),
-        (&[1, 90, 90, 90, 90, 90], ReceivedAfterCompromise),
-        (&[1, 1, 90, 90, 90, 90], AwaitingWitnesses),
-        (&[1, 1, 90, 90, 90, 90, 90], ReceivedAfterCompromise),
+    for delays_s in [
+        &[90, 90, 90, 90, 90][..],
+        &[1, 1, 90, 90, 90],
+        &[1, 1, 90, 90, 90, 90, 90],
     ] {
-        let verdicts = compute_verdicts(&cell, &receive_after(90), &sign_delays(&cell, delays_s));
-        assert_eq!(verdicts, [expected], "{delays_s:?}");
+        for listed in [receive_after(90), create_uncertified()] {
+            let verdicts = compute_verdicts(&cell, &listed, &sign_delays(&cell, delays_s));
+            assert_eq!(verdicts, [ReceivedAfterCompromise], "{delays_s:?}");
+        }
+    }
+    assert_eq!(ReceivedAfterCompromise.name(), "unverifiable");
+}
+
+#[test]
+fn timely_certificate_is_pending_until_q_slots_list_a_timely_time() {
+    let mut cell = TEST_CELL.clone();
+    cell.declare_sensor(START_MS + 50_000);
+    let excerpts = sign_delays(&cell, &[1, 1, 1, 90, 90, 90, 90]);
+    for lister_count in 0..=5 {
+        let mut listed = vec![receive_after(90); 7];
+        listed[..lister_count].fill(receive_after(1));
+        let evaluation = evaluate_listed(&cell, &listed, &excerpts);
+        let unstable =
+            (evaluation.unstable_readings.first()).map(|unstable| unstable.listing_slots);
+        let expected = match lister_count {
+            5 => (Verified, None),
+            _ => (AwaitingWitnesses, Some((1 << lister_count) - 1)),
+        };
+        assert_eq!((evaluation.readings[0].verdict, unstable), expected);
     }
 }
 
 #[test]
-fn taint_counts_once_q_slots_list_it_and_then_outweighs_an_unlisted_certificate() {
+fn received_at_is_a_time_that_q_slots_list_and_survives_any_later_compromise_time() {
+    let mut cell = TEST_CELL.clone();
+    let mut excerpts = sign_delays(&cell, &[1, 1, 1, 40, 40, 90, 90]);
+    excerpts.push(cell.sign_seal(0..5, &receive_after(90)));
+    for (delays_s, expected_s) in [
+        ([1, 1, 1, 1, 1], 1),
+        ([1, 1, 1, 1, 40], 40),
+        ([1, 1, 1, 1, 95], 90),
+    ] {
+        let listed = delays_s.map(receive_after);
+        let reading = evaluate_listed(&cell, &listed, &excerpts)
+            .readings
+            .remove(0);
+        assert_eq!(
+            (reading.verdict, reading.received_at_s),
+            (Verified, Some(START_S + expected_s))
+        );
+        cell.declare_sensor(START_MS + u64::from(expected_s + 1) * 1000);
+        assert_eq!(
+            list_verdicts(&evaluate_listed(&cell, &listed, &excerpts)),
+            [Verified]
+        );
+        cell = TEST_CELL.clone();
+    }
+}
+
+#[test]
+fn listing_of_a_later_time_than_any_certificate_has_does_not_count() {
+    let testimony = sign_delays(&TEST_CELL, &[900, 900, 1, 1, 1, 1, 30]);
+    for (delay_s, expected) in [(40, vec![]), (41, vec![0])] {
+        let mut listed = vec![receive_after(1); 5];
+        listed[0] = receive_after(delay_s);
+        assert_eq!(
+            evaluate_listed(&TEST_CELL, &listed, &testimony).undelivered_slots,
+            expected
+        );
+    }
+}
+
+#[test]
+fn testimony_proves_no_receipt_more_than_an_hour_before_its_key_period() {
     let mut cell = TEST_CELL.clone();
     cell.declare_sensor(START_MS + 50_000);
-    let mut excerpts = sign_delays(&cell, &[90, 90, 90, 90, 90, 1]);
-    let mut listed = vec![receive_after(90); 5];
-    listed[4] = create_uncertified();
-    let evaluation = evaluate_listed(&cell, &listed, &excerpts);
+    let mut testimony = cell.sign_testimony(3..7, &receive_after(90));
+    cell.evolve_keys(NEXT_PERIOD_MS);
+    let recent = [testimony.clone(), sign_delays(&cell, &[1; 3])].concat();
     assert_eq!(
-        (
-            list_verdicts(&evaluation),
-            evaluation.unstable_readings[0].listing_slots
-        ),
-        (vec![AwaitingWitnesses], 0b1111)
+        compute_verdicts(&cell, &receive_after(1), &recent),
+        [Verified]
     );
-    excerpts.extend(sign_delays(&cell, &[1, 1]));
-    let readings = evaluate_listed(&cell, &vec![receive_after(90); 5], &excerpts).readings;
+    cell.evolve_keys(NEXT_PERIOD_MS + KEY_PERIOD_MS);
+    testimony.extend(sign_delays(&cell, &[1; 3]));
     assert_eq!(
-        (readings[0].verdict, readings[0].received_at_s),
-        (ReceivedAfterCompromise, Some(START_S + 90))
+        compute_verdicts(&cell, &receive_after(90), &testimony),
+        [ReceivedAfterCompromise]
+    );
+}
+
+#[test]
+fn merged_facts_give_the_verdict_under_later_records() {
+    let mut cell = TEST_CELL.clone();
+    let testimony = sign_delays(&cell, &[1; 5]);
+    cell.evolve_keys(NEXT_PERIOD_MS);
+    let seals = [cell.sign_seal(0..5, &receive_after(90))];
+    let collect_facts = |excerpts: &[Excerpt]| {
+        let results = verify_excerpts(
+            &cell.registry,
+            &mut SignatureVerifier::default(),
+            excerpts.to_vec(),
+        );
+        let excerpts = Vec::from_iter(results.iter().map(|result| result.as_ref().unwrap()));
+        let mut evaluation = evaluate_sensor_with_facts(&cell.registry, ALL_TIME, &[], &excerpts);
+        *evaluation.readings.remove(0).facts.unwrap()
+    };
+    let (sealed, certified) = (collect_facts(&seals), collect_facts(&testimony));
+    let mut merged = sealed.clone();
+    assert!(merged.merge(&certified) && !merged.merge(&certified) && !merged.merge(&sealed));
+    let list_fact_verdicts = |cell: &TestCell| {
+        let context = VerdictContext::new(&cell.registry, SENSOR, START_MS);
+        [&sealed, &certified, &merged].map(|facts| context.evaluate(facts).verdict)
+    };
+    assert_eq!(
+        list_fact_verdicts(&cell),
+        [Verified, AwaitingWitnesses, Verified]
+    );
+    cell.declare_stations(0..3, NEXT_PERIOD_MS, None);
+    assert_eq!(
+        list_fact_verdicts(&cell),
+        [NotariesCompromised, AwaitingWitnesses, Verified]
+    );
+    cell.declare_sensor(START_MS + 50_000);
+    assert_eq!(
+        list_fact_verdicts(&cell),
+        [
+            ReceivedAfterCompromise,
+            AwaitingWitnesses,
+            AwaitingWitnesses
+        ]
     );
 }
 
@@ -345,42 +444,25 @@ fn reading_is_retired_if_dated_after_the_end_and_received_after_the_cell_stored_
 }
 
 #[test]
-fn certificate_that_q_slots_let_expire_counts_for_nothing() {
+fn certificate_counts_after_the_retention() {
     let (cell, readings) = (&*TEST_CELL, receive_after(1));
     let as_of_ms = START_MS + Parameters::default().witness_retention_ms + 1;
     let testimony = cell.sign_testimony(0..5, &readings);
-    for (lister_count, expected) in [(2, Expired), (3, AwaitingWitnesses), (5, Verified)] {
+    for (lister_count, excerpts, expected) in [
+        (0, &testimony[..4], Expired),
+        (1, &testimony[..], AwaitingWitnesses),
+        (5, &testimony[..], Verified),
+    ] {
         let create_entry = |slot| match slot < lister_count {
             true => (slot, as_of_ms, create_listing(&readings, &[])),
             false => (slot, as_of_ms, create_listing(&create_uncertified(), &[])),
         };
         let listings = Vec::from_iter((0..7).map(create_entry));
         assert_eq!(
-            list_verdicts(&evaluate_slots(cell, ALL_TIME, &listings, &testimony)),
+            list_verdicts(&evaluate_slots(cell, ALL_TIME, &listings, excerpts)),
             [expected]
         );
     }
-}
-
-#[test]
-fn summary_from_before_the_expiry_does_not_void_a_certificate() {
-    let (cell, readings) = (&*TEST_CELL, receive_after(1));
-    let retained_ms = START_MS + Parameters::default().witness_retention_ms;
-    let testimony = cell.sign_testimony(0..5, &readings);
-    // Slots 5 and 6 can still accept the certificate, so a later quorum can list it.
-    let create_entry = |slot| {
-        let listed = match slot {
-            0..2 => readings.clone(),
-            _ => create_uncertified(),
-        };
-        let as_of_ms = retained_ms + u64::from(slot < 5);
-        (slot, as_of_ms, create_listing(&listed, &[]))
-    };
-    let listings = Vec::from_iter((0..7).map(create_entry));
-    assert_eq!(
-        list_verdicts(&evaluate_slots(cell, ALL_TIME, &listings, &testimony)),
-        [AwaitingWitnesses]
-    );
 }
 
 #[test]
@@ -606,7 +688,7 @@ proptest! {
     /// Stations hold different subsets of the testimony. Stations 0 and 1 are captured: they show
     /// everything to the first reader and nothing to the second.
     #[test]
-    fn reading_that_one_quorum_verifies_is_never_tainted_for_another(
+    fn reading_that_one_quorum_verifies_is_verified_or_written_back_by_another(
         delays_s in vec(prop::sample::select(vec![1, 90]), 7),
         holdings in vec(subsequence(Vec::from_iter(0..7_usize), 4..=7), 7),
         quorums in vec(subsequence(Vec::from_iter(0..7_u8), 5), 2),

@@ -25,6 +25,7 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../verifier/exhibit_encoding.py"),
     include_str!("../../../verifier/exhibit_registry.py"),
     include_str!("../../../verifier/exhibit_verdicts.py"),
+    include_str!("../../../verifier/exhibit_frozen_verdicts.py"),
     include_str!("../../../verifier/exhibit_totals.py"),
 ];
 

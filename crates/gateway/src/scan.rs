@@ -203,6 +203,8 @@ pub fn create_test_reading(
         verdict,
         received_at_s: (verdict != pastnet_evidence::Verdict::AwaitingWitnesses).then_some(2),
         is_omitted: false,
+        is_anchored: true,
+        facts: None,
     }
 }
 

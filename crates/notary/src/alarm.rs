@@ -365,13 +365,13 @@ fn find_certified_conflict(
     let mut listing = LeafWriter::new(sensor);
     listing.push(suspect.as_reading(), UNCERTIFIED);
     let mut conflict_ms = None;
-    for point in find_contradictions(ledger, segments, range, &listing.finish(), None)?
+    for point in find_contradictions(ledger, segments, range, &listing.finish())?
         .into_iter()
         .chain([range])
     {
         let mut scan = segments.begin_scan(LOOKUP_BUDGET_BYTES)?;
         let sealed = scan.find_leaves(sensor, point.from_ms, point.to_ms)?.sealed;
-        let unsealed = ledger.list_unsealed(point, u64::MAX);
+        let unsealed = ledger.list_unsealed(point);
         let leaves = sealed.iter().map(|leaf| &leaf.bytes).chain([&unsealed]);
         let conflicts = (leaves.filter_map(|leaf| LeafRef::parse(leaf).ok()))
             .flat_map(|leaf| leaf.iter())

@@ -139,7 +139,7 @@ impl<'a> Context<'a> {
         }
     }
 
-    /// Returns the timestamp before which readers may have reported uncertified readings as expired.
+    /// Returns the timestamp before which `witness_retention` has passed.
     pub fn get_expiry_ms(&self) -> u64 {
         (self.get_as_of_ms()).saturating_sub(self.parameters().witness_retention_ms)
     }

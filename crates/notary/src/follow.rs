@@ -258,7 +258,7 @@ impl Session {
                 .then_some(())?;
             let held = store
                 .ledger
-                .list_unsealed(Position::cover_span(sensor, span), context.now.wall_ms);
+                .list_unsealed(Position::cover_span(sensor, span));
             let marker = (store.ledger.get_series(sensor)).map_or(UNCERTIFIED, Series::get_marker);
             scan.create_listing(sensor, span, &held, marker)
         })

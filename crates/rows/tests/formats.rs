@@ -33,6 +33,8 @@ fn write_readings(writer: &mut RowWriter<Vec<u8>>, first_value: Decimal) {
             verdict,
             received_at_s,
             is_omitted: verdict == Verdict::Conflict,
+            is_anchored: true,
+            facts: None,
         }
     };
     let readings = vec![

@@ -21,7 +21,7 @@ pub fn list_unsettled_conditions(
     for slot in &status.slots {
         let certified_count = slot
             .unsealed_readings
-            .saturating_sub(slot.uncertified_readings + slot.contested_readings);
+            .saturating_sub(slot.uncertified_readings);
         if !slot.is_caught_up {
             conditions.push((
                 Rule::Liveness,

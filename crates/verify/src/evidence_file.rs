@@ -7,12 +7,13 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Rules, SignatureVerifier, Verdict};
+use pastnet_evidence::{SignatureVerifier, Verdict};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{Format, RowWriter};
 use rayon::prelude::*;
 
 use crate::format::{EVIDENCE_FILE, EvidencePage};
+use crate::frozen_rules::Rules;
 use crate::page_check::{CheckedPage, PageChecker};
 use crate::source::{Source, Unreadable};
 
@@ -22,9 +23,9 @@ const BATCH_BYTES: usize = 8 << 20;
 
 /// Returns the header of the rows, followed by the rows of `page`.
 fn encode_rows(checker: PageChecker<'_>, page: Option<&CheckedPage>) -> io::Result<Vec<u8>> {
-    let mut rows = match checker.rules {
-        Rules::Version1 => RowWriter::new_version_1_csv(Vec::new()),
-        Rules::Current => RowWriter::new(Format::Csv, Vec::new())?,
+    let mut rows = match checker.frozen_rules {
+        Some(Rules::Version1) => RowWriter::new_version_1_csv(Vec::new()),
+        _ => RowWriter::new(Format::Csv, Vec::new())?,
     };
     if let Some(page) = page {
         rows.write_readings(checker.registry, page.range.sensor, &page.readings)?;

@@ -21,7 +21,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 8] = [
+pub const ENCLOSED_FILES: [&str; 9] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -29,6 +29,7 @@ pub const ENCLOSED_FILES: [&str; 8] = [
     "exhibit_encoding.py",
     "exhibit_registry.py",
     "exhibit_verdicts.py",
+    "exhibit_frozen_verdicts.py",
     "exhibit_totals.py",
 ];
 /// Version 2 has this many of [`ENCLOSED_FILES`], from the first.

@@ -10,6 +10,7 @@ mod comparer;
 mod evidence_file;
 mod findings;
 pub mod format;
+mod frozen_rules;
 mod gaps;
 mod header;
 mod manifest;

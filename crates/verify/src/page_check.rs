@@ -6,13 +6,14 @@ use anyhow::{Context, Result, bail, ensure};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
 use pastnet_evidence::{
-    Reading, Registry, Rules, SignatureVerifier, SlotListing, VerifiedExcerpt, evaluate_sensor,
+    Reading, Registry, SignatureVerifier, SlotListing, VerifiedExcerpt, evaluate_sensor,
     reevaluate_sensor, verify_excerpts,
 };
 
 use crate::anchors::Anchors;
 use crate::findings::ChangeCause;
 use crate::format::EvidencePage;
+use crate::frozen_rules::{self, Rules};
 
 /// What pages are checked against.
 #[derive(Clone, Copy)]
@@ -21,8 +22,8 @@ pub(crate) struct PageChecker<'a> {
     /// `registry` together with the newer records, if any were given.
     pub newer_registry: Option<&'a Registry>,
     pub timestamp_roots: Option<&'a TrustedRoots>,
-    /// The verdict rules of the exhibit's version.
-    pub rules: Rules,
+    /// The verdict rules of an exhibit of format 1 or 2.
+    pub frozen_rules: Option<Rules>,
 }
 
 /// The result of a page that passed every check.
@@ -52,7 +53,7 @@ pub fn evaluate_page(
         registry,
         newer_registry: None,
         timestamp_roots: None,
-        rules: Rules::Current,
+        frozen_rules: None,
     };
     let page = checker.check_page(verifier, page)?;
     Ok((page.readings, page.as_of_ms))
@@ -81,7 +82,12 @@ impl PageChecker<'_> {
         .collect::<Result<_>>()?;
         let excerpts: Vec<&VerifiedExcerpt> = excerpts.iter().collect();
 
-        let evaluation = evaluate_sensor(self.rules, registry, range, &listings, &excerpts);
+        let evaluation = match self.frozen_rules {
+            Some(rules) => {
+                frozen_rules::evaluate_sensor(rules, registry, range, &listings, &excerpts)
+            }
+            None => evaluate_sensor(registry, range, &listings, &excerpts),
+        };
         if let Some(slot) = evaluation.undelivered_slots.first() {
             bail!(
                 "evidence is missing: the summary of slot {slot} lists a seal or certificate that the page lacks"
@@ -98,15 +104,22 @@ impl PageChecker<'_> {
         let later_registries = [
             (
                 ChangeCause::CorrectedRule,
-                Some(registry).filter(|_| self.rules != Rules::Current),
+                Some(registry).filter(|_| self.frozen_rules == Some(Rules::Version1)),
             ),
             (ChangeCause::NewerRecords, self.newer_registry),
         ];
         let reevaluate = |(cause, registry): (ChangeCause, Option<&Registry>)| {
-            Some((
-                cause,
-                reevaluate_sensor(Rules::Current, registry?, range, &listings, &excerpts).readings,
-            ))
+            let evaluation = match self.frozen_rules {
+                Some(_) => frozen_rules::reevaluate_sensor(
+                    Rules::Version2,
+                    registry?,
+                    range,
+                    &listings,
+                    &excerpts,
+                ),
+                None => reevaluate_sensor(registry?, range, &listings, &excerpts),
+            };
+            Some((cause, evaluation.readings))
         };
         let periods = excerpts
             .iter()

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_anchor::TrustedRoots;
-use pastnet_evidence::{Registry, RootFingerprint, Rules, decode_records};
+use pastnet_evidence::{Registry, RootFingerprint, decode_records};
 use pastnet_rows::format_timestamp;
 use sha2::{Digest, Sha256};
 
@@ -14,6 +14,7 @@ use crate::comparer::Comparer;
 use crate::evidence_file::check_pages;
 use crate::findings::{ChangeCause, Findings, FindingsBuilder, SensorFindings};
 use crate::format::*;
+use crate::frozen_rules::Rules;
 use crate::manifest::check_manifest;
 use crate::page_check::PageChecker;
 use crate::records_file::{RecordsFile, find_as_of_ms};
@@ -139,10 +140,10 @@ impl Exhibit {
             registry,
             newer_registry,
             timestamp_roots,
-            rules: if header.version == 1 {
-                Rules::Version1
-            } else {
-                Rules::Current
+            frozen_rules: match header.version {
+                1 => Some(Rules::Version1),
+                2 => Some(Rules::Version2),
+                _ => None,
             },
         };
         let mut findings = FindingsBuilder::new(registry, header)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pastnet_evidence::read::{Selection, SensorRange, Summary};
 use pastnet_evidence::{
-    Evaluation, Excerpt, Registry, Rules, SlotListing, UnstableReading, evaluate_sensor,
+    Evaluation, Excerpt, Registry, SlotListing, UnstableReading, evaluate_sensor,
 };
 use pastnet_protocol::SensorId;
 
@@ -90,8 +90,7 @@ impl PageEvaluation {
                 certified.map(|reading| (range.sensor, reading.index, reading.timestamp_ms))
             })
             .filter(|key| {
-                (self.unstable_readings.get(key))
-                    .is_none_or(|unstable| unstable.listing_slots != 0 || unstable.is_contested)
+                (self.unstable_readings.get(key)).is_none_or(|unstable| unstable.listing_slots != 0)
             })
             .collect()
     }
@@ -134,7 +133,7 @@ fn evaluate_sensors(
                 })
                 .collect();
             let excerpts: Vec<_> = pool.get_excerpts(range.sensor).iter().collect();
-            evaluate_sensor(Rules::Current, registry, range, &listings, &excerpts)
+            evaluate_sensor(registry, range, &listings, &excerpts)
         })
         .collect()
 }

@@ -1,9 +1,7 @@
 //! The exchange with one station about one page. At most one request is pending at a time.
 
 use pastnet_evidence::Excerpt;
-use pastnet_evidence::read::{
-    Request, Response, Selection, Summary, SummaryExcerpt, TARGET_RESPONSE_BYTES,
-};
+use pastnet_evidence::read::{Request, Response, Selection, Summary, TARGET_RESPONSE_BYTES};
 use pastnet_protocol::{CellId, StationId};
 
 use super::evidence_pool::{EvidencePool, get_size_bytes};
@@ -248,13 +246,7 @@ impl Slot {
     }
 
     /// Sends the next part of `excerpts`, if any. A new summary is requested after the last part.
-    pub(super) fn write_back(
-        &mut self,
-        session: &mut Session,
-        cell: CellId,
-        excerpts: &[Excerpt],
-        listings: &[SummaryExcerpt],
-    ) {
+    pub(super) fn write_back(&mut self, session: &mut Session, cell: CellId, excerpts: &[Excerpt]) {
         let mut size_bytes = 0;
         let has_capacity = |excerpt: &&Excerpt| {
             let has_capacity = size_bytes < TARGET_RESPONSE_BYTES;
@@ -274,7 +266,6 @@ impl Slot {
                 &Request::WriteBack {
                     cell,
                     excerpts: part,
-                    listings: listings.to_vec(),
                 },
                 pending,
             );

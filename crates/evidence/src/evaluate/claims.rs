@@ -1,16 +1,50 @@
 //! Merges listings, testimony and seals into one sequence that is sorted by reading.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use pastnet_protocol::{MAX_SLOTS, Quorum, ReadingRef};
+use smallvec::SmallVec;
 
 use super::SlotListing;
 use crate::read::{FORKED, SensorRange};
-use crate::receive_time::get_nth_smallest;
+use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
-    Hash, LeafIterator, LeafRef, Registry, Rules, StatementKind, TestimonyScope, UNCERTIFIED,
-    VerifiedExcerpt,
+    Attestation, Hash, LeafIterator, LeafRef, Proof, ReceiveTime, Registry, Signature,
+    StatementKind, UNCERTIFIED, VerifiedExcerpt, get_earliest_receipt_s,
 };
+
+/// A signature that counts for its statement.
+#[derive(Debug)]
+pub(super) struct CountedSigner {
+    /// Its `received_s` is the earliest time that the signature proves.
+    attestation: Attestation,
+    /// The reading timestamps for which it counts.
+    timestamps: Range<u64>,
+}
+
+impl CountedSigner {
+    fn new(signature: &Signature, slot: u8, timestamps: Range<u64>, received_s: u32) -> Self {
+        let (station, period) = (signature.station, signature.period);
+        Self {
+            attestation: Attestation {
+                slot,
+                station,
+                period,
+                received_s,
+            },
+            timestamps,
+        }
+    }
+
+    #[inline]
+    fn attest(&self, claim: &Claim<'_>) -> Option<Attestation> {
+        (self.timestamps.contains(&claim.reading.timestamp_ms)).then(|| Attestation {
+            received_s: claim.received_s.max(self.attestation.received_s),
+            ..self.attestation
+        })
+    }
+}
 
 /// Where claims come from, with the registry's rules already applied to the signatures.
 #[derive(Debug)]
@@ -20,16 +54,14 @@ pub(super) enum Source {
     },
     Testimony {
         excerpt_index: usize,
-        scope: TestimonyScope,
-        is_declared: bool,
+        signer: CountedSigner,
     },
     /// A seal that `q` slots signed.
     Seal {
         excerpt_index: usize,
+        signers: Vec<CountedSigner>,
         /// The earliest timestamp for which `q` of the signatures are within the retention.
         valid_from_ms: u64,
-        /// The same for `k + 1` undeclared signatures, if there are that many.
-        trusted_from_ms: Option<u64>,
         /// The bitmap of the slots whose listing names the leaf.
         listing_slots: u16,
     },
@@ -43,11 +75,9 @@ pub(super) struct Claim<'a> {
     source_index: u32,
 }
 
-/// All claims about one sensor's readings. [`Rules::Version1`] ignores those outside the range.
+/// All claims about one sensor's readings.
 pub(super) struct Claims<'a> {
     pub quorum: Quorum,
-    /// The deployment's `witness_retention_ms`.
-    pub retention_ms: u64,
     /// The first well-formed listing of each slot.
     pub listings: Vec<SlotListing<'a>>,
     /// The bitmap of the slots that list a reading as [`FORKED`].
@@ -67,37 +97,31 @@ fn classify_excerpt(
     if excerpt.statement.kind == StatementKind::Testimony {
         let signature = excerpt.signatures.first()?;
         let scope = registry.get_testimony_scope(cell, signature, root)?;
+        let earliest_s = get_earliest_receipt_s(signature.period);
         return Some(Source::Testimony {
             excerpt_index,
-            scope,
-            is_declared: registry.is_signature_declared(signature),
+            signer: CountedSigner::new(signature, scope.slot, scope.timestamps, earliest_s),
         });
     }
-    let find_threshold_ms = |slot_count, accepts_declared| {
-        let mut earliest_by_slot = [None::<u64>; MAX_SLOTS];
-        for signature in &excerpt.signatures {
-            if let Some(tenure) = registry.get_signer_tenure(cell, signature, root)
-                && (accepts_declared || !registry.is_signature_declared(signature))
-            {
-                let from_ms = registry.get_earliest_timestamp_ms(signature.period);
-                let earliest = &mut earliest_by_slot[usize::from(tenure.slot)];
-                *earliest = super::proof::get_earlier(*earliest, Some(from_ms));
-            }
-        }
-        get_nth_smallest(earliest_by_slot.into_iter().flatten(), slot_count)
+    let mut earliest_by_slot = [None::<u64>; MAX_SLOTS];
+    let count_signer = |signature: &Signature| {
+        let slot = registry.get_signer_tenure(cell, signature, root)?.slot;
+        let from_ms = registry.get_earliest_timestamp_ms(signature.period);
+        let earliest = &mut earliest_by_slot[usize::from(slot)];
+        *earliest = get_earlier(*earliest, Some(from_ms));
+        Some(CountedSigner::new(signature, slot, from_ms..u64::MAX, 0))
     };
-    let quorum = registry.parameters().quorum;
+    let quorum_size = registry.parameters().quorum.size();
     Some(Source::Seal {
         excerpt_index,
-        valid_from_ms: find_threshold_ms(quorum.size(), true)?,
-        trusted_from_ms: find_threshold_ms(usize::from(quorum.k) + 1, false),
+        signers: excerpt.signatures.iter().filter_map(count_signer).collect(),
+        valid_from_ms: get_nth_smallest(earliest_by_slot.into_iter().flatten(), quorum_size)?,
         listing_slots: (listing_slots.get(excerpt.get_leaf_hash()).copied()).unwrap_or(0),
     })
 }
 
 impl<'a> Claims<'a> {
     pub fn collect(
-        rules: Rules,
         registry: &Registry,
         range: SensorRange,
         listings: &[SlotListing<'a>],
@@ -139,12 +163,7 @@ impl<'a> Claims<'a> {
         let (mut claims, mut forked_slots) = (Vec::new(), 0);
         for (source_index, (source, readings)) in (0..).zip(leaves) {
             for (reading, mut received_s) in readings {
-                if rules == Rules::Version1 && !range.contains(reading.timestamp_ms) {
-                    continue;
-                }
-                if let (Rules::Current, FORKED, Source::Listing { slot }) =
-                    (rules, received_s, &source)
-                {
+                if let (FORKED, Source::Listing { slot }) = (received_s, &source) {
                     forked_slots |= 1 << slot;
                     received_s = UNCERTIFIED;
                 }
@@ -167,7 +186,6 @@ impl<'a> Claims<'a> {
             quorum,
             listings: slot_listings,
             forked_slots,
-            retention_ms: registry.parameters().witness_retention_ms,
             sources,
             claims,
         }
@@ -194,6 +212,95 @@ impl<'a> Claims<'a> {
                 Source::Listing { slot } => Some((*slot, claim.received_s)),
                 _ => None,
             })
+    }
+
+    /// Iterates over the claims in `group` of the seals that count for its reading.
+    #[inline]
+    fn list_seals<'b>(
+        &'b self,
+        group: &'b [Claim<'b>],
+    ) -> impl Iterator<Item = (&'b Claim<'b>, &'b [CountedSigner])> {
+        group
+            .iter()
+            .filter_map(|claim| match self.get_source(claim) {
+                Source::Seal {
+                    signers,
+                    valid_from_ms,
+                    ..
+                } if claim.reading.timestamp_ms >= *valid_from_ms => {
+                    Some((claim, signers.as_slice()))
+                }
+                _ => None,
+            })
+    }
+
+    fn list_testimony(&self, group: &[Claim<'_>]) -> impl Iterator<Item = Attestation> {
+        group
+            .iter()
+            .filter_map(|claim| match self.get_source(claim) {
+                Source::Testimony { signer, .. } => signer.attest(claim),
+                _ => None,
+            })
+    }
+
+    /// Returns the least time of the seals that count for the reading of `group`.
+    #[inline]
+    pub fn get_sealed_s(&self, group: &[Claim<'_>]) -> Option<u32> {
+        self.list_seals(group)
+            .map(|(claim, _)| claim.received_s)
+            .min()
+    }
+
+    #[inline]
+    fn get_certified_s(&self, group: &[Claim<'_>]) -> Option<u32> {
+        let testimony = (group.len() >= self.quorum.size()).then(|| self.list_testimony(group))?;
+        Some(ReceiveTime::from_attestations(self.quorum, testimony, |_| false)?.signed_s)
+    }
+
+    /// Returns the least time of the seals and the certificate of the reading of `group`.
+    #[inline]
+    pub fn get_proven_s(&self, group: &[Claim<'_>]) -> Option<u32> {
+        get_earlier(self.get_sealed_s(group), self.get_certified_s(group))
+    }
+
+    /// Returns the latest time that a seal or `k + 1` slots of the certificate state for the reading of `group`, or 0.
+    /// No certificate from this testimony has a later one.
+    pub fn get_latest_s(&self, group: &[Claim<'_>]) -> u32 {
+        let mut by_slot = [0; MAX_SLOTS];
+        let certificate = self
+            .get_certified_s(group)
+            .map(|_| self.list_testimony(group));
+        for attestation in certificate.into_iter().flatten() {
+            let latest_s = &mut by_slot[usize::from(attestation.slot)];
+            *latest_s = attestation.received_s.max(*latest_s);
+        }
+        by_slot.sort_unstable();
+        let sealed_times = self.list_seals(group).map(|(claim, _)| claim.received_s);
+        sealed_times.fold(
+            by_slot[MAX_SLOTS - 1 - usize::from(self.quorum.k)],
+            u32::max,
+        )
+    }
+
+    /// Returns the seals and the certificate of the reading of `group`.
+    pub fn collect_proofs(&self, group: &[Claim<'_>]) -> SmallVec<[Proof; 1]> {
+        let seals = self.list_seals(group).map(|(claim, signers)| {
+            Proof(
+                signers
+                    .iter()
+                    .filter_map(|signer| signer.attest(claim))
+                    .collect(),
+            )
+        });
+        let certificate = self.get_certified_s(group).map(|_| {
+            let mut attestations: SmallVec<[Attestation; 7]> = self.list_testimony(group).collect();
+            attestations.sort_unstable();
+            attestations.dedup_by(|later, earlier| {
+                later.station == earlier.station && later.received_s >= earlier.received_s
+            });
+            Proof(attestations)
+        });
+        seals.chain(certificate).collect()
     }
 
     /// Iterates over the indices of the excerpts that testify to the reading of `group`.

@@ -6,9 +6,12 @@ use std::collections::{BTreeMap, HashSet};
 use pastnet_protocol::{MAX_SLOTS, ReadingRef};
 
 use super::claims::Claims;
-use super::proof::Proof;
 use crate::read::SensorRange;
 use crate::{VerifiedExcerpt, is_certified};
+
+/// How far a listed time may follow those of the evidence. It keeps a captured slot from raising
+/// `received_at`, and spares the reader a fetch from each honest slot that holds other testimony.
+const MAX_LISTING_EXCESS_S: u32 = 10;
 
 /// Returns the slots whose listing lacks evidence, each with the timestamp from which it does.
 pub(super) fn find_undelivered_slots(
@@ -53,10 +56,14 @@ pub(super) fn find_undelivered_slots(
             .filter(|(_, received_s)| is_certified(*received_s))
             .peekable();
         if certified.peek().is_some() {
-            let earliest_s = Proof::assess(claims, group).earliest_s;
+            let earliest_s = claims.get_proven_s(group);
             let unproven = certified.filter(|&(slot, listed_s)| {
-                earliest_s.is_none_or(|proven_s| proven_s > listed_s)
-                    && is_needed(slot, group[0].reading)
+                let is_proven = earliest_s.is_some_and(|proven_s| {
+                    let floor_s = listed_s.saturating_sub(MAX_LISTING_EXCESS_S);
+                    proven_s <= listed_s
+                        && (floor_s <= proven_s || floor_s <= claims.get_latest_s(group))
+                });
+                !is_proven && is_needed(slot, group[0].reading)
             });
             let from_ms = Some(group[0].reading.timestamp_ms)
                 .filter(|time_ms| range.contains(*time_ms))

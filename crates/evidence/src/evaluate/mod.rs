@@ -4,23 +4,22 @@
 mod claims;
 mod conflicts;
 mod delivery;
-mod omission;
-mod proof;
-mod timeliness;
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pastnet_protocol::{ReadingRef, StationId, get_clock_error_ms};
+use pastnet_protocol::{ReadingRef, StationId};
 use smallvec::SmallVec;
 
 use crate::read::{Listing, SensorRange};
-use crate::verdict::{Context, Facts, compute_verdict};
-use crate::{Deadlines, Registry, Rules, Timeliness, Verdict, VerifiedExcerpt, WITNESS_MISMATCH};
+use crate::receive_time::{get_earlier, get_nth_smallest};
+use crate::{
+    ReadingFacts, Registry, Timeliness, Verdict, VerdictContext, VerifiedExcerpt, WITNESS_MISMATCH,
+    is_certified,
+};
 use claims::{Claim, Claims, Source};
-use conflicts::OrderedReading;
+use conflicts::{OrderedReading, find_conflicts};
 use delivery::find_undelivered_slots;
-use proof::Proof;
-use timeliness::Agreement;
 
 /// A reading with its verdict.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,11 +28,16 @@ pub struct Reading {
     pub timestamp_ms: u64,
     pub payload: SmallVec<[u8; 16]>,
     pub verdict: Verdict,
-    /// The proven receive time in Unix seconds, if the reading is certified or sealed.
+    /// The Unix second by which the reading was received, if it is certified or sealed. If it
+    /// `is_anchored`, `q` slots list this time or an earlier one.
     pub received_at_s: Option<u32>,
     /// Whether default output leaves the reading out: it has no certificate, and either only
     /// declared stations list it, or a verified reading of an undeclared sensor refutes it.
     pub is_omitted: bool,
+    /// Whether the reading has a trusted proof that every later quorum will find.
+    pub is_anchored: bool,
+    /// Set only by [`evaluate_sensor_with_facts`].
+    pub facts: Option<Box<ReadingFacts>>,
 }
 
 impl Reading {
@@ -41,6 +45,15 @@ impl Reading {
     /// what a station claims.
     pub fn is_certified(&self) -> bool {
         self.received_at_s.is_some()
+    }
+
+    /// Returns whether the reading is anchored, and only a new record can change its verdict.
+    pub fn is_final(&self) -> bool {
+        self.is_anchored
+            && matches!(
+                self.verdict,
+                Verdict::Verified | Verdict::AfterCompromise | Verdict::ClockUnknown
+            )
     }
 
     /// Returns the index of `reading` in `readings`, which is an [`Evaluation`]'s.
@@ -74,16 +87,14 @@ pub struct SlotListing<'a> {
     pub listing: &'a Listing,
 }
 
-/// A reading whose verdict awaits the listings of `q` slots. An earlier reader may have reported
-/// that verdict, so this one must not report another.
+/// A reading with a timely certificate that fewer than `q` slots list. An earlier reader may have
+/// reported it as verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnstableReading {
     /// The index in [`Evaluation::readings`].
     pub reading_index: usize,
-    /// The bitmap of the slots that list the reading with its proven timeliness.
+    /// The bitmap of the slots that list the reading with a timely receive time.
     pub listing_slots: u16,
-    /// Whether some slot lists another timeliness, or may have let the reading expire.
-    pub is_contested: bool,
 }
 
 /// The result of [`evaluate_sensor`].
@@ -113,228 +124,182 @@ pub struct Evaluation {
 /// Evaluates the readings in `range`. Excerpts of other sensors, repeated excerpts and a slot's
 /// second listing are ignored. Takes time linear in the number of sealed readings.
 pub fn evaluate_sensor(
-    rules: Rules,
     registry: &Registry,
     range: SensorRange,
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
-    let claims = Claims::collect(rules, registry, range, listings, excerpts);
-    let (undelivered_slots, undelivered_from_ms) = find_undelivered_slots(&claims, range, excerpts)
-        .into_iter()
-        .unzip();
-    let needs_agreement = rules == Rules::Current;
-    let evaluator = Evaluator::new(
-        rules,
-        registry,
-        range,
-        &claims,
-        undelivered_slots,
-        needs_agreement,
-    );
-    Evaluation {
-        undelivered_from_ms,
-        ..evaluator.evaluate()
-    }
+    let claims = Claims::collect(registry, range, listings, excerpts);
+    let undelivered = find_undelivered_slots(&claims, range, excerpts);
+    Evaluator::new(registry, range, &claims, undelivered).evaluate(false)
+}
+
+/// Like [`evaluate_sensor`], and sets [`Reading::facts`]. The facts of a sealed reading need no listing.
+pub fn evaluate_sensor_with_facts(
+    registry: &Registry,
+    range: SensorRange,
+    listings: &[SlotListing<'_>],
+    excerpts: &[&VerifiedExcerpt],
+) -> Evaluation {
+    let claims = Claims::collect(registry, range, listings, excerpts);
+    let undelivered = find_undelivered_slots(&claims, range, excerpts);
+    Evaluator::new(registry, range, &claims, undelivered).evaluate(true)
 }
 
 /// Evaluates under a newer `registry` the listings that all counted under an older one. Evidence
 /// that has lost its validity since then downgrades its readings, not the listings that name it.
-/// The slots could not agree on a deadline that they did not know, so the evidence alone decides.
 pub fn reevaluate_sensor(
-    rules: Rules,
     registry: &Registry,
     range: SensorRange,
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
-    let claims = Claims::collect(rules, registry, range, listings, excerpts);
-    Evaluator::new(rules, registry, range, &claims, Vec::new(), false).evaluate()
+    let claims = Claims::collect(registry, range, listings, excerpts);
+    Evaluator::new(registry, range, &claims, BTreeMap::new()).evaluate(false)
 }
 
 struct Evaluator<'a> {
-    registry: &'a Registry,
     range: SensorRange,
     claims: &'a Claims<'a>,
-    context: Context,
-    as_of_ms: u64,
-    undelivered_slots: Vec<u8>,
+    context: VerdictContext,
+    /// The `q`-th latest `as_of_ms` of the listings that count, if there are that many.
+    as_of_ms: Option<u64>,
+    /// The slots whose listings lack evidence, each with the timestamp from which they do.
+    undelivered: BTreeMap<u8, u64>,
     /// The bitmap of the slots whose listings count.
     counted_slots: u16,
-    /// Whether a timeliness other than [`Timeliness::Timely`] needs the listings of `q` slots.
-    needs_agreement: bool,
-}
-
-/// A reading that some seal, certificate or counted listing holds.
-struct Candidate<'a> {
-    group: &'a [Claim<'a>],
-    facts: Facts,
-    agreement: Option<Agreement>,
 }
 
 impl<'a> Evaluator<'a> {
     fn new(
-        rules: Rules,
-        registry: &'a Registry,
+        registry: &Registry,
         range: SensorRange,
         claims: &'a Claims<'a>,
-        undelivered_slots: Vec<u8>,
-        needs_agreement: bool,
+        undelivered: BTreeMap<u8, u64>,
     ) -> Self {
-        let mut as_of_times: Vec<u64> = (claims.listings.iter())
-            .filter(|listed| !undelivered_slots.contains(&listed.slot))
-            .map(|listed| listed.as_of_ms)
-            .collect();
-        as_of_times.sort_unstable();
-        let as_of_ms = as_of_times.into_iter().nth_back(claims.quorum.size() - 1);
+        let as_of_times = (claims.listings.iter())
+            .filter(|listed| !undelivered.contains_key(&listed.slot))
+            .map(|listed| Reverse(listed.as_of_ms));
+        let as_of_ms = get_nth_smallest(as_of_times, claims.quorum.size()).map(|time| time.0);
         // Without a quorum, everything that was reached is shown as pending.
-        let ignored_slots = undelivered_slots.iter().filter(|_| as_of_ms.is_some());
+        let ignored_slots = undelivered.keys().filter(|_| as_of_ms.is_some());
         Self {
-            registry,
             range,
             claims,
-            context: Context {
-                rules,
-                has_quorum: as_of_ms.is_some(),
-                deadlines: Deadlines::new(registry, range.sensor),
-                expiry_ms: as_of_ms.unwrap_or(0).saturating_sub(claims.retention_ms),
-            },
-            as_of_ms: as_of_ms.unwrap_or(0),
+            context: VerdictContext::new(registry, range.sensor, as_of_ms.unwrap_or(0)),
+            as_of_ms,
             counted_slots: ignored_slots.fold(u16::MAX, |slots, slot| slots & !(1 << slot)),
-            undelivered_slots,
-            needs_agreement,
+            undelivered,
         }
     }
 
-    fn evaluate(self) -> Evaluation {
+    fn evaluate(self, keeps_facts: bool) -> Evaluation {
         let (claims, context) = (self.claims, &self.context);
-        let candidates: Vec<Candidate<'_>> = (claims.list_groups())
-            .filter_map(|group| self.assess_group(group))
-            .collect();
-        let order_candidate = |Candidate { group, facts, .. }: &Candidate<'_>| OrderedReading {
-            index: group[0].reading.index,
-            timestamp_ms: facts.timestamp_ms,
-            is_certified: match context.rules {
-                Rules::Version1 => compute_verdict(context, facts, false) == Verdict::Verified,
-                Rules::Current => facts.is_trusted,
-            },
-        };
-        let ordered: Vec<_> = candidates.iter().map(order_candidate).collect();
-        let conflicts = conflicts::find_conflicts(&ordered);
+        let (groups, ordered): (Vec<_>, Vec<_>) = (claims.list_groups())
+            .filter_map(|group| Some((group, self.order_group(group)?)))
+            .unzip();
+        let conflicts = find_conflicts(&ordered);
         let mut evaluation = Evaluation {
-            has_quorum: context.has_quorum,
-            as_of_ms: self.as_of_ms,
-            readings: Vec::with_capacity(candidates.len()),
+            has_quorum: self.as_of_ms.is_some(),
+            as_of_ms: self.as_of_ms.unwrap_or(0),
+            readings: Vec::with_capacity(groups.len()),
+            undelivered_slots: self.undelivered.keys().copied().collect(),
+            undelivered_from_ms: self.undelivered.values().copied().collect(),
             ..Evaluation::default()
         };
-        let is_in_range =
-            |candidate: &Candidate<'_>| self.range.contains(candidate.facts.timestamp_ms);
         let mut write_back = BTreeSet::new();
-        for (index, candidate) in candidates.iter().enumerate() {
-            if !is_in_range(candidate) {
+        for (group_index, group) in groups.into_iter().enumerate() {
+            if !self.range.contains(group[0].reading.timestamp_ms) {
                 continue;
             }
-            let Candidate {
-                group,
-                facts,
-                agreement,
-            } = candidate;
-            let verdict = compute_verdict(context, facts, conflicts.binary_search(&index).is_ok());
-            // Only a taint overrides the other reasons for which a reading is unverifiable.
-            let is_open = || match verdict {
-                Verdict::Conflict | Verdict::ClockUnknown => {
-                    (facts.received_s)
-                        .map(|received_s| context.classify(facts.timestamp_ms, received_s))
-                        == Some(Timeliness::Compromised)
-                }
-                _ => verdict == Verdict::AwaitingWitnesses,
-            };
-            match agreement {
-                &Some(Agreement::Unlisted {
-                    listing_slots,
-                    is_contested,
-                }) if is_open() => {
+            let mut facts = self.collect_facts(group, keeps_facts || context.needs_proofs());
+            facts.is_refuted = conflicts.binary_search(&group_index).is_ok();
+            let mut reading = context.evaluate(&facts);
+            match (reading.verdict, facts.proven_s) {
+                _ if !evaluation.has_quorum => reading.verdict = Verdict::NoQuorum,
+                (Verdict::NotariesCompromised, _) => evaluation.lacks_evidence = true,
+                (Verdict::AwaitingWitnesses, Some(_)) => {
+                    let timely = self.list_times(group).filter(|(_, listed_s)| {
+                        context.classify(facts.timestamp_ms, *listed_s) == Timeliness::Timely
+                    });
                     evaluation.unstable_readings.push(UnstableReading {
                         reading_index: evaluation.readings.len(),
-                        listing_slots,
-                        is_contested,
+                        listing_slots: timely.fold(0, |slots, (slot, _)| slots | 1 << slot),
                     });
                     write_back.extend(claims.list_testimony_indices(group));
                 }
-                Some(Agreement::Unproven) if is_open() => evaluation.lacks_evidence = true,
-                _ => evaluation.lacks_evidence |= verdict == Verdict::NotariesCompromised,
+                _ => {}
             }
-            evaluation.readings.push(Reading {
-                index: group[0].reading.index,
-                timestamp_ms: facts.timestamp_ms,
-                payload: SmallVec::from_slice(group[0].reading.payload),
-                verdict,
-                received_at_s: facts.received_s,
-                is_omitted: false,
-            });
+            reading.facts = keeps_facts.then(|| Box::new(facts));
+            evaluation.readings.push(reading);
         }
-        let groups = (candidates.iter().filter(|candidate| is_in_range(candidate)))
-            .map(|candidate| candidate.group);
-        let readings = &mut evaluation.readings;
-        omission::mark_omitted_readings(self.registry, self.range.sensor, claims, groups, readings);
-        Evaluation {
-            undelivered_slots: self.undelivered_slots,
-            write_back: write_back.into_iter().collect(),
-            ..evaluation
-        }
+        evaluation.write_back.extend(write_back);
+        evaluation
     }
 
-    /// Assesses the reading that all of `group` claim. Returns `None` if nothing that counts holds it.
+    /// Returns `None` if no proof, seal or counted listing holds the reading of `group`.
     #[inline]
-    fn assess_group(&self, group: &'a [Claim<'a>]) -> Option<Candidate<'a>> {
+    fn order_group(&self, group: &[Claim<'_>]) -> Option<OrderedReading> {
+        let is_proven = self.claims.get_proven_s(group).is_some();
+        let is_sealed = |claim| matches!(self.claims.get_source(claim), Source::Seal { .. });
+        (is_proven || self.list_counted(group).next().is_some() || group.iter().any(is_sealed))
+            .then(|| OrderedReading {
+                index: group[0].reading.index,
+                timestamp_ms: group[0].reading.timestamp_ms,
+                is_certified: match self.context.needs_proofs() {
+                    true => {
+                        (self.context.get_trusted_s(&self.collect_facts(group, true))).is_some()
+                    }
+                    false => is_proven,
+                },
+            })
+    }
+
+    /// Iterates over the counted slots that list the reading of `group`, each with its time or marker.
+    #[inline]
+    fn list_counted(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
+        (self.claims.list_listed(group)).filter(|(slot, _)| self.counted_slots >> slot & 1 == 1)
+    }
+
+    /// Like [`Self::list_counted`], without the markers.
+    #[inline]
+    fn list_times(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
+        (self.list_counted(group)).filter(|(_, listed_s)| is_certified(*listed_s))
+    }
+
+    #[inline]
+    fn collect_facts(&self, group: &[Claim<'_>], has_proofs: bool) -> ReadingFacts {
         let (claims, reading) = (self.claims, group[0].reading);
-        let proof = Proof::assess(claims, group);
-        let classify = |received_s| self.context.classify(reading.timestamp_ms, received_s);
-        let mut agreement = proof.get_trusted_s().map(|received_s| {
-            timeliness::assess_agreement(
-                &self.context,
-                (claims, group),
-                self.counted_slots,
-                &proof,
-                received_s,
-            )
-        });
-        let is_void = agreement
-            .take_if(|agreement| self.needs_agreement && *agreement == Agreement::Expired)
-            .is_some();
-        let proven_s = (proof.get_trusted_s().or(proof.earliest_s)).filter(|_| !is_void);
-        let is_timely = |received_s| classify(received_s) == Timeliness::Timely;
-        let stable_s = match agreement {
-            Some(Agreement::Reached(stable_s)) if self.needs_agreement || is_timely(stable_s) => {
-                Some(stable_s)
-            }
-            Some(_) if self.needs_agreement => None,
-            _ => proven_s.filter(|proven_s| !is_timely(*proven_s)),
-        };
-        let mut facts = Facts {
+        let mut facts = ReadingFacts {
+            index: reading.index,
             timestamp_ms: reading.timestamp_ms,
-            is_clock_known: get_clock_error_ms(reading.payload).is_some(),
-            received_s: stable_s.or(proven_s),
-            is_trusted: agreement.is_some(),
-            timeliness: stable_s.map(classify),
-            has_witness_mismatch: false,
+            payload: SmallVec::from_slice(reading.payload),
+            proven_s: claims.get_proven_s(group),
+            ..ReadingFacts::default()
         };
-        if proven_s.is_none() {
-            let listed = || {
-                (claims.list_listed(group)).filter(|(slot, _)| self.counted_slots >> slot & 1 == 1)
-            };
-            let is_sealed =
-                |claim: &Claim<'_>| matches!(claims.get_source(claim), Source::Seal { .. });
-            if listed().next().is_none() && !group.iter().any(is_sealed) {
-                return None;
+        if facts.proven_s.is_some() {
+            let times = self.list_times(group).map(|(_, listed_s)| listed_s);
+            let listed_s = get_nth_smallest(times, claims.quorum.size());
+            facts.listed_s = get_earlier(listed_s, claims.get_sealed_s(group));
+            if has_proofs {
+                facts.proofs = claims.collect_proofs(group);
             }
-            let mismatches = listed().filter(|(_, listed_s)| *listed_s == WITNESS_MISMATCH);
-            facts.has_witness_mismatch = mismatches.count() > usize::from(claims.quorum.k);
+            return facts;
         }
-        Some(Candidate {
-            group,
-            facts,
-            agreement,
-        })
+        let mismatches =
+            (self.list_counted(group)).filter(|(_, marker)| *marker == WITNESS_MISMATCH);
+        facts.has_witness_mismatch = mismatches.count() > usize::from(claims.quorum.k);
+        facts.has_forked = claims.forked_slots.count_ones() > u32::from(claims.quorum.k);
+        let slots = group
+            .iter()
+            .fold(0, |slots, claim| match *claims.get_source(claim) {
+                Source::Listing { slot } => slots | 1 << slot,
+                Source::Seal { listing_slots, .. } => slots | listing_slots,
+                Source::Testimony { .. } => slots,
+            });
+        let listers = (claims.listings.iter()).filter(|listed| slots >> listed.slot & 1 == 1);
+        (facts.listing_stations).extend(listers.map(|listed| listed.station));
+        facts.listing_stations.sort_unstable();
+        facts
     }
 }

@@ -144,8 +144,6 @@ pub enum Request {
         cell: CellId,
         #[serde(with = "wire::excerpts")]
         excerpts: Vec<Excerpt>,
-        /// The slots' listings of the sensors for which they disagree on a reading's timeliness.
-        listings: Vec<SummaryExcerpt>,
     },
     /// The response holds those that the station has, up to [`TARGET_RESPONSE_BYTES`].
     GetRecords {

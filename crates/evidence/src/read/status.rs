@@ -89,8 +89,6 @@ pub struct SlotStatus {
     /// Of those, the readings that have no certificate.
     pub uncertified_readings: u64,
     /// Of those, the sealed readings whose earlier certificate would change their verdict. They are
-    /// sealed again only if `q` slots hold that certificate.
-    pub contested_readings: u64,
     /// The earliest timestamp of a reading without a certificate.
     pub oldest_uncertified_ms: Option<u64>,
     /// When this notary last stored a sealed segment, in Unix milliseconds.

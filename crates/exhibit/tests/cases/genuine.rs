@@ -175,6 +175,7 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
 }
 
 fn write_every_verdict(directory: &Path, History { mut cell, .. }: History) {
+    cell.signers = FIRST_SIGNERS.clone();
     let reading = TestReading::new;
     let unknown_clock = Payload::encode(ClockError::UNKNOWN, 0, &[None])
         .unwrap()

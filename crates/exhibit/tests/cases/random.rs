@@ -73,6 +73,7 @@ fn add_random_records(cell: &mut TestCell, random: &mut impl Rng) {
 }
 
 fn write_random_exhibit(directory: &Path, mut cell: TestCell, random: &mut impl Rng) {
+    cell.signers = FIRST_SIGNERS.clone();
     add_random_records(&mut cell, random);
     let mut excerpts: Vec<Excerpt> = Vec::new();
     // By station: the listed readings and seals.
@@ -100,9 +101,13 @@ fn write_random_exhibit(directory: &Path, mut cell: TestCell, random: &mut impl 
                 .clone()
                 .with_received_s(reading.received_s + delays_s.choose(random).unwrap())
         };
+        let mut times = Vec::new();
         for &station in signers {
-            excerpts.extend(cell.sign_testimony([station], &[draw_received()]));
+            let received = draw_received();
+            times.push(received.received_s);
+            excerpts.extend(cell.sign_testimony([station], &[received]));
         }
+        times.sort_unstable();
         let seal = cell.sign_seal(stations[..5].iter().copied(), &[draw_received()]);
         let is_sealed = !is_fork && random.random_bool(0.3);
         let is_listed_as_certified = signers.len() >= 5 && random.random_bool(0.85);
@@ -113,7 +118,8 @@ fn write_random_exhibit(directory: &Path, mut cell: TestCell, random: &mut impl 
                     seals.push(seal.clone());
                     continue;
                 }
-                1.. if is_listed_as_certified => reading.received_s + delays_s[1],
+                // The time of the certificate of any five signers.
+                1.. if is_listed_as_certified => times[random.random_range(2..times.len() - 2)],
                 1..4 => WITNESS_MISMATCH,
                 4 => FORKED,
                 _ => UNCERTIFIED,

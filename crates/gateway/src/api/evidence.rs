@@ -203,9 +203,9 @@ fn explain_verdict(registry: &Registry, sensor: SensorId, verdict: Verdict) -> S
             "This sensor was declared compromised from {compromise_time}, and the reading is dated at or after that time. Whoever \
              holds the sensor's keys could have produced it, so the notaries' signatures no longer prove that it is genuine."
         ),
-        Verdict::ReceivedAfterCompromise => format!(
-            "This sensor was declared compromised from {compromise_time}. The reading is dated earlier, but it reached the notaries \
-             at or after that time, so whoever holds the sensor's keys could have backdated it."
+        Verdict::ReceivedAfterCompromise | Verdict::TaintedByReceiveTime => format!(
+            "This sensor was declared compromised from {compromise_time}. The reading is dated earlier, but it has no proof of \
+             arrival before that time, so whoever holds the sensor's keys could have backdated it. It is verified if such a proof turns up."
         ),
         Verdict::Conflict => "A certified reading has the same index, or its index and time contradict this one's. Both cannot be genuine.".into(),
         Verdict::ClockUnknown => "The sensor had not synchronized its clock when it took this reading, so the timestamp proves nothing.".into(),

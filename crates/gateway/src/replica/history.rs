@@ -100,6 +100,8 @@ impl PackedReadings {
                 verdict: STORED_VERDICTS[usize::from(verdict)],
                 received_at_s: Some(received_s).filter(|received_s| *received_s != UNCERTIFIED),
                 is_omitted,
+                is_anchored: pastnet_evidence::is_certified(received_s),
+                facts: None,
             })
     }
 }

@@ -9,8 +9,8 @@ use anyhow::Result;
 use pastnet_archive::Archive;
 use pastnet_evidence::read::{Listing, SegmentId, SensorRange};
 use pastnet_evidence::{
-    LeafWriter, Registry, Rules, SignatureVerifier, SlotListing, StatementKind, Verdict,
-    VerifiedExcerpt, evaluate_sensor, get_leaf_sensor, verify_whole_statement,
+    LeafWriter, Registry, SignatureVerifier, SlotListing, StatementKind, Verdict, VerifiedExcerpt,
+    evaluate_sensor, get_leaf_sensor, verify_whole_statement,
 };
 use pastnet_follow::Position;
 use pastnet_protocol::SensorId;
@@ -140,7 +140,6 @@ impl Cell {
                 to_ms: u64::MAX,
             };
             let mut readings = evaluate_sensor(
-                Rules::Current,
                 registry,
                 range,
                 &listings,

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use pastnet_evidence::{Evaluation, Registry, Rules, SlotListing, evaluate_sensor};
+use pastnet_evidence::{Evaluation, Registry, SlotListing, evaluate_sensor};
 use pastnet_follow::{Position, Span, SpanKey};
 
 use super::history::get_position;
@@ -53,7 +53,7 @@ pub fn evaluate_span(
         Position::cover_span(key.sensor, &span),
         pool.list_excerpts(key.sensor, &span),
     );
-    let mut evaluation = evaluate_sensor(Rules::Current, registry, range, &listings, &excerpts);
+    let mut evaluation = evaluate_sensor(registry, range, &listings, &excerpts);
     let counted = parts
         .iter()
         .filter(|(slot, ..)| !evaluation.undelivered_slots.contains(slot));

@@ -84,8 +84,6 @@ pub(crate) struct Counters {
     pub certified_readings: u64,
     /// Entries of this station's own testimony that changed a row at an index that is not closed.
     pub open_own_entries: u64,
-    /// Entries of testimony that were ignored because of their timestamp.
-    pub excluded_entries: u64,
     pub sealed_readings: u64,
     pub skipped_samples: u64,
 }
@@ -404,11 +402,11 @@ impl Ledger {
         Some(series.view_timestamps(range.from_ms, range.to_ms))
     }
 
-    /// Returns a leaf of the unsealed readings in `range`, each with its final `received_at` or a marker.
-    pub fn list_unsealed(&self, range: SensorRange, wall_ms: u64) -> Vec<u8> {
+    /// Returns a leaf of the unsealed readings in `range`, each with its certificate's time or a marker.
+    pub fn list_unsealed(&self, range: SensorRange) -> Vec<u8> {
         let mut leaf = LeafWriter::new(range.sensor);
         if let Some(view) = self.view_range(range) {
-            view.list_unsealed(range, self.rules(), wall_ms, &mut leaf);
+            view.list_unsealed(range, self.rules(), &mut leaf);
         }
         leaf.finish()
     }
@@ -426,13 +424,6 @@ impl Ledger {
     }
 
     // Seals and checkpoints.
-
-    /// Returns the number of certificates that contest a seal.
-    pub fn count_contested(&self) -> usize {
-        (self.series.iter())
-            .map(|series| series.contested_indices().len())
-            .sum()
-    }
 
     pub fn list_uncertified(
         &self,

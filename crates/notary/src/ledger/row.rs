@@ -135,12 +135,11 @@ impl Row {
     /// Returns the times that `slot` signed for the reading.
     #[inline]
     pub fn get_slot_times(&self, slot: u8) -> Option<SlotTimes> {
-        let [earliest_s, undeclared_s, latest_s] =
+        let [earliest_s, undeclared_s] =
             (self.attested.contains(slot)).then(|| self.times.get_all(slot))?;
         Some(SlotTimes {
             earliest_s,
             undeclared_s: self.trusted.contains(slot).then_some(undeclared_s),
-            latest_s,
         })
     }
 
@@ -148,7 +147,7 @@ impl Row {
     pub fn has_repeated_testimony(&self) -> bool {
         matches!(self.times, ReceiveTimes::Wide(_))
             && (self.attested.iter())
-                .any(|slot| self.times.get_all(slot) != [self.times.get(slot); 3])
+                .any(|slot| self.times.get_all(slot) != [self.times.get(slot); 2])
     }
 
     /// Returns true if testimony of `slot` with `received_s` would change the row.
@@ -183,10 +182,8 @@ impl Row {
     ) {
         let times = SlotTimes::extend(Some(previous), received_s, !is_trusted);
         let undeclared_s = times.undeclared_s.unwrap_or(times.earliest_s);
-        if times.latest_s > times.earliest_s {
-            let slot_times = [times.earliest_s, undeclared_s, times.latest_s];
-            self.times.set_wide(slot, slot_times, self.attested);
-        }
+        self.times
+            .set_wide(slot, [times.earliest_s, undeclared_s], self.attested);
     }
 
     /// Marks the reading as sealed and forgets its testimony, which is about to be pruned.
@@ -323,8 +320,8 @@ enum ReceiveTimes {
         base_s: u32,
         offsets: [i8; NARROW_SLOTS],
     },
-    /// Each slot's earliest time, its earliest undeclared one, and its latest one.
-    Wide(Box<[[u32; 3]; MAX_SLOTS]>),
+    /// Each slot's earliest time, and its earliest undeclared one.
+    Wide(Box<[[u32; 2]; MAX_SLOTS]>),
 }
 
 impl ReceiveTimes {
@@ -344,9 +341,9 @@ impl ReceiveTimes {
     }
 
     #[inline]
-    fn get_all(&self, slot: u8) -> [u32; 3] {
+    fn get_all(&self, slot: u8) -> [u32; 2] {
         match self {
-            Self::Narrow { .. } => [self.get(slot); 3],
+            Self::Narrow { .. } => [self.get(slot); 2],
             Self::Wide(times) => times[usize::from(slot)],
         }
     }
@@ -364,15 +361,15 @@ impl ReceiveTimes {
                 return;
             }
         }
-        self.set_wide(slot, [received_s; 3], present);
+        self.set_wide(slot, [received_s; 2], present);
     }
 
     #[cold]
-    fn set_wide(&mut self, slot: u8, slot_times: [u32; 3], present: SlotSet) {
+    fn set_wide(&mut self, slot: u8, slot_times: [u32; 2], present: SlotSet) {
         if let Self::Narrow { .. } = self {
-            let mut times = Box::new([[0; 3]; MAX_SLOTS]);
+            let mut times = Box::new([[0; 2]; MAX_SLOTS]);
             for other in present.iter() {
-                times[usize::from(other)] = [self.get(other); 3];
+                times[usize::from(other)] = [self.get(other); 2];
             }
             *self = Self::Wide(times);
         }
@@ -421,15 +418,6 @@ mod tests {
         assert!(!row.is_certified(QUORUM));
         assert!(!row.is_improved_by(6, 10, true));
         assert!(row.is_improved_by(6, 9, true));
-    }
-
-    #[test]
-    fn earlier_second_testimony_does_not_lower_the_lower_bound() {
-        let mut row = create_row();
-        (0..5).for_each(|slot| row.add_testimony(slot, 90, true));
-        row.add_testimony(4, 10, true);
-        let time = row.get_receive_time(QUORUM).unwrap();
-        assert_eq!((time.trusted_s, time.lower_bound_s), (Some(90), 90));
     }
 
     #[test]

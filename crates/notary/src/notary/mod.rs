@@ -545,7 +545,6 @@ impl Notary {
             skipped_samples: counters.skipped_samples,
             unsealed_readings: self.store.ledger.certified_count() as u64 + uncertified_readings,
             uncertified_readings,
-            contested_readings: self.store.ledger.count_contested() as u64,
             oldest_uncertified_ms: (uncertified_readings > 0).then_some(oldest_ms),
             last_seal_ms: self.store.seal_log.last_seal.map(|seal| seal.stored_ms),
             damaged_segments: self.store.segments.list_damaged().len() as u64,

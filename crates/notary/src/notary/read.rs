@@ -43,10 +43,8 @@ impl Notary {
             Request::Evidence { selection } => (holdings
                 .collect_evidence(&mut self.actions, &selection))
             .map(|(excerpts, complete)| Response::Evidence { excerpts, complete }),
-            Request::WriteBack {
-                excerpts, listings, ..
-            } => Ok(
-                match read::store_certificates(&context, &mut self.store, excerpts, &listings)? {
+            Request::WriteBack { excerpts, .. } => Ok(
+                match read::store_certificates(&context, &mut self.store, excerpts)? {
                     true => Response::Stored,
                     false => Response::Refused(Refusal::Invalid(format!(
                         "no excerpt is valid testimony of cell {}",

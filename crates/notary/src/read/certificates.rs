@@ -52,7 +52,7 @@ pub fn visit_certificates(
             let has_recorded_time = |leaf: LeafRef<'_>| {
                 views
                     .get(&leaf.sensor())
-                    .is_some_and(|series| series.has_recorded_time(&leaf, attester.slot))
+                    .is_some_and(|series| series.has_recorded_time(&leaf, &attester))
             };
             LeafRef::parse(&excerpt.leaf).is_ok_and(has_recorded_time)
         };

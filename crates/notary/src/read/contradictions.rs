@@ -16,13 +16,11 @@ const SEARCH_STEP_MS: u64 = 3_600_000;
 
 /// Returns the ranges, each of one millisecond, of the nearest certified readings before and after
 /// `range` that contradict an uncertified reading of `unsealed`, which is the listing of `range`.
-/// With `as_of_ms`, only a reading that a summary of that time lists with a receive time counts.
 pub fn find_contradictions(
     ledger: &Ledger,
     segments: &SegmentStore,
     range: SensorRange,
     unsealed: &[u8],
-    as_of_ms: Option<u64>,
 ) -> io::Result<Vec<SensorRange>> {
     let mut indices = (LeafRef::parse(unsealed).into_iter())
         .flat_map(|leaf| leaf.iter())
@@ -33,10 +31,10 @@ pub fn find_contradictions(
         return Ok(Vec::new());
     };
     let indices = first_index..=indices.last().unwrap_or(first_index);
-    let spans = series.find_contradicting_spans(range, indices, ledger.rules(), as_of_ms);
+    let spans = series.find_contradicting_spans(range, indices, ledger.rules());
     let mut points = Vec::new();
     for span in spans.into_iter().flatten() {
-        let timestamp_ms = find_nearest_timestamp(ledger, segments, range, span, as_of_ms)?;
+        let timestamp_ms = find_nearest_timestamp(ledger, segments, range, span)?;
         points.extend(timestamp_ms.map(|from_ms| SensorRange {
             from_ms,
             to_ms: from_ms + 1,
@@ -52,7 +50,6 @@ fn find_nearest_timestamp(
     segments: &SegmentStore,
     range: SensorRange,
     mut span: Range<u64>,
-    as_of_ms: Option<u64>,
 ) -> io::Result<Option<u64>> {
     let mut scan = segments.begin_scan(SEARCH_BUDGET_BYTES)?;
     while !span.is_empty() && !scan.is_exhausted() {
@@ -66,7 +63,7 @@ fn find_nearest_timestamp(
             span.start += step_ms;
         }
         let sealed = (scan.find_leaves(step.sensor, step.from_ms, step.to_ms)?).sealed;
-        let unsealed = ledger.list_unsealed(step, as_of_ms.unwrap_or(u64::MAX));
+        let unsealed = ledger.list_unsealed(step);
         let leaves = sealed.iter().map(|leaf| &leaf.bytes).chain([&unsealed]);
         let nearest_ms = (leaves.filter_map(|leaf| LeafRef::parse(leaf).ok()))
             .flat_map(|leaf| leaf.iter())

@@ -97,7 +97,7 @@ impl Holdings<'_> {
     /// Returns a leaf of the readings in `range` that are in memory or in `unsigned` leaves.
     fn list_unsealed(&self, range: SensorRange, unsigned: &[Leaf]) -> Vec<u8> {
         let ledger = &self.store.ledger;
-        let held = ledger.list_unsealed(range, self.context.get_as_of_ms());
+        let held = ledger.list_unsealed(range);
         if unsigned.is_empty() {
             return held;
         }
@@ -118,19 +118,7 @@ impl Holdings<'_> {
         range: SensorRange,
         unsealed: &[u8],
     ) -> io::Result<Vec<SensorRange>> {
-        let (ledger, segments) = (&self.store.ledger, &self.store.segments);
-        let mut points = find_contradictions(ledger, segments, range, unsealed, None)?;
-        // A reader needs the evidence only of a reading that is listed with a time, and the nearest
-        // certified one may lack a final time.
-        if !points.is_empty() {
-            let as_of_ms = Some(self.context.get_as_of_ms());
-            points.extend(find_contradictions(
-                ledger, segments, range, unsealed, as_of_ms,
-            )?);
-            points.sort_unstable_by_key(|point| point.from_ms);
-            points.dedup();
-        }
-        Ok(points)
+        find_contradictions(&self.store.ledger, &self.store.segments, range, unsealed)
     }
 
     /// Returns the seals and certificates of `selection`, and how much of it they cover.

@@ -60,7 +60,7 @@ pub fn store_answer(
     excerpts: Vec<Excerpt>,
 ) -> Result<bool> {
     let sequence = store.log.sequence();
-    if excerpts.len() > MAX_ANSWER_EXCERPTS || !store_certificates(context, store, excerpts, &[])? {
+    if excerpts.len() > MAX_ANSWER_EXCERPTS || !store_certificates(context, store, excerpts)? {
         actions.report_invalid(slot);
     }
     Ok(store.log.sequence() > sequence)

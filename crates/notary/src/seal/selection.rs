@@ -32,11 +32,6 @@ pub(super) struct Selection {
     pub aged_until_s: u32,
     /// The earliest timestamp for which a new signature counts.
     pub earliest_ms: u64,
-    pub expiry_ms: u64,
-    /// Whether the certificates that contest a seal, are near a deadline or have timestamps before
-    /// `expiry_ms` are selected. A peer that has listed another verdict refuses them, so they must
-    /// not be in every proposal.
-    pub includes_contested: bool,
 }
 
 impl Selection {
@@ -48,8 +43,6 @@ impl Selection {
             quorum: parameters.quorum,
             live_slots: context.live_slots,
             aged_until_s: (wall_ms.saturating_sub(delay_ms) / 1000) as u32,
-            expiry_ms: wall_ms.saturating_sub(parameters.witness_retention_ms),
-            includes_contested: wall_ms / parameters.seal_interval_ms.max(1) % 2 == 1,
             // Signers may already be in the next key period.
             earliest_ms: context
                 .registry
@@ -59,13 +52,8 @@ impl Selection {
 
     /// Returns the `received_at` of `row` if it belongs in the next seal.
     pub fn select_row(&self, series: &Series, row: &Row) -> Option<u32> {
-        let received_s = row.get_sealable_time(self.quorum).filter(|received_s| {
-            let is_contested = row.timestamp_ms < self.expiry_ms
-                || series.contested_indices().contains(&row.index)
-                || series.is_near_deadline(row, *received_s, self.quorum);
-            row.timestamp_ms >= self.earliest_ms
-                && (self.includes_contested || !is_contested)
-                && !series.is_awaiting_withdrawal(row, self.quorum)
+        let received_s = row.get_sealable_time(self.quorum).filter(|_| {
+            row.timestamp_ms >= self.earliest_ms && !series.is_awaiting_withdrawal(row, self.quorum)
         })?;
         ((self.live_slots - row.attested).is_empty() || received_s <= self.aged_until_s)
             .then_some(received_s)
@@ -140,8 +128,7 @@ pub(super) struct Comparison {
     pub unsupported: Vec<SensorRange>,
 }
 
-/// Compares `leaves` with the ledger. Returns `None` if no certificate could make them acceptable,
-/// which includes a later time than the local one that would change a verdict.
+/// Compares `leaves` with the ledger. Returns `None` if no certificate could make them acceptable.
 pub(super) fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<Comparison> {
     let mut comparison = Comparison::default();
     for leaf in leaves {
@@ -155,13 +142,11 @@ pub(super) fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<Comp
             let row = series.find_unsealed_row(reading);
             let received_s = row.and_then(|row| row.get_sealable_time(ledger.rules().quorum));
             let classify = |received_s| series.classify_time(reading.timestamp_ms, received_s);
-            if received_s.is_some_and(|received_s| {
-                received_s < proposed_s && classify(received_s) != classify(proposed_s)
-            }) {
-                return None;
-            }
             comparison.exact_count += usize::from(received_s == Some(proposed_s));
-            let is_unsupported = received_s.is_none_or(|received_s| received_s > proposed_s);
+            // After a delivery limit was raised, the later time can be the timely one.
+            let is_unsupported = received_s.is_none_or(|received_s| {
+                received_s > proposed_s || classify(received_s) > classify(proposed_s)
+            });
             let (from_ms, to_ms) = (reading.timestamp_ms, reading.timestamp_ms.saturating_add(1));
             match comparison.unsupported.last_mut() {
                 Some(range) if is_unsupported && is_range_open => {

@@ -110,9 +110,7 @@ pub fn write_checkpoint(
             continue;
         };
         let is_sparse = matches!(&evidence, Evidence::Whole { statement, .. } if statement.leaf_count as usize > sensors.len() * MAX_LEAVES_PER_NEEDED_LEAF);
-        let from_ms = store.evidence.get_start_ms(number);
         if !is_sparse {
-            store.append_evidence_start(evidence.get_id(), from_ms);
             store.evidence.relocate(number, store.log.append(&bytes));
             continue;
         }
@@ -123,12 +121,11 @@ pub fn write_checkpoint(
             };
             let excerpt = Evidence::Excerpt(excerpt);
             let (id, time_bucket) = (excerpt.get_id(), excerpt.get_time_bucket());
-            store.append_evidence_start(id, from_ms);
             let location = store.append_record(&LogRecord::Evidence(excerpt));
             store.ledger.renumber_evidence(
                 sensor,
                 number,
-                store.evidence.insert(id, location, time_bucket, from_ms),
+                store.evidence.insert(id, location, time_bucket),
             );
         }
     }

@@ -1,7 +1,8 @@
 //! Verifies testimony, applies it to the ledger and logs it.
 
 use pastnet_evidence::{
-    Excerpt, LeafRef, MerkleTree, Signature, Statement, StatementKind, hash_leaf,
+    Excerpt, LeafRef, MerkleTree, Signature, Statement, StatementKind, get_earliest_receipt_s,
+    hash_leaf,
 };
 use pastnet_protocol::SensorId;
 use pastnet_storage::Location;
@@ -181,35 +182,16 @@ impl Store {
     /// Records verified testimony, and logs it if it changed a row. Returns false if its signer's
     /// quota is exhausted or its signer is retiring. `resolved` holds its leaves if they were built
     /// from the present rows.
-    ///
-    /// It no longer certifies an expired reading, except on a disk that is restoring what it held.
     pub fn store_evidence(
         &mut self,
         context: &Context<'_>,
         evidence: Evidence<'_>,
         resolved: Option<&ResolvedLeaves>,
     ) -> Result<bool> {
-        let from_ms = if self.is_stale {
-            0
-        } else {
-            context.get_expiry_ms()
-        };
-        self.store_evidence_from(context, evidence, resolved, from_ms)
-    }
-
-    /// Like [`Self::store_evidence`], for the readings with timestamps from `from_ms` on.
-    pub fn store_evidence_from(
-        &mut self,
-        context: &Context<'_>,
-        evidence: Evidence<'_>,
-        resolved: Option<&ResolvedLeaves>,
-        from_ms: u64,
-    ) -> Result<bool> {
         let id = evidence.get_id();
-        let Some(mut attester) = self.get_attester(context, &evidence) else {
+        let Some(attester) = self.get_attester(context, &evidence) else {
             return Ok(true);
         };
-        attester.timestamps.start = attester.timestamps.start.max(from_ms);
         if matches!(evidence, Evidence::Whole { .. })
             && !self.ledger.has_testimony_capacity(&attester)
         {
@@ -219,7 +201,6 @@ impl Store {
             return Ok(false);
         }
         let open_own_entries = self.ledger.counters().open_own_entries;
-        let excluded_entries = self.ledger.counters().excluded_entries;
         let has_changed = match resolved {
             Some(leaves) => {
                 self.ledger
@@ -237,46 +218,33 @@ impl Store {
                 self.mark_stale()?;
             }
             let time_bucket = evidence.get_time_bucket();
-            let from_ms =
-                (self.ledger.counters().excluded_entries > excluded_entries).then_some(from_ms);
-            self.append_evidence_start(id, from_ms);
             let location = self.append_record(&LogRecord::Evidence(evidence));
-            self.evidence.insert(id, location, time_bucket, from_ms);
+            self.evidence.insert(id, location, time_bucket);
         } else {
             self.evidence.mark_redundant(id);
         }
         Ok(true)
     }
 
-    /// Logs that the testimony `id`, whose record must follow, counts only from `from_ms` on.
-    pub(super) fn append_evidence_start(&mut self, id: EvidenceId, from_ms: Option<u64>) {
-        if let Some(from_ms) = from_ms {
-            self.append_record(&LogRecord::EvidenceStart { id, from_ms });
-        }
-    }
-
-    /// Replays a [`LogRecord::Evidence`], for the readings with timestamps from `from_ms` on.
-    /// Returns false if a replacement has voided it.
+    /// Replays a [`LogRecord::Evidence`]. Returns false if a replacement has voided it.
     pub fn restore_evidence(
         &mut self,
         context: &Context<'_>,
         evidence: &Evidence<'_>,
         location: Location,
-        from_ms: Option<u64>,
     ) -> bool {
         if let Some((statement, signature)) = evidence.get_parts() {
             self.statements.insert(statement, signature, true);
         }
         let id = evidence.get_id();
-        let Some(mut attester) = self.get_attester(context, evidence) else {
+        let Some(attester) = self.get_attester(context, evidence) else {
             let tenure = context.registry.get_tenure(self.cell(), id.signer);
             let station = context.membership.get_own_station();
             return tenure.is_none_or(|tenure| !tenure.may_void_data_of(station));
         };
-        attester.timestamps.start = attester.timestamps.start.max(from_ms.unwrap_or(0));
         if self.apply_evidence(evidence, &attester, context.get_arrival()) {
             self.evidence
-                .insert(id, location, evidence.get_time_bucket(), from_ms);
+                .insert(id, location, evidence.get_time_bucket());
         }
         true
     }
@@ -306,6 +274,7 @@ impl Store {
         Some(Attester {
             slot: scope.slot,
             timestamps: scope.timestamps,
+            earliest_s: get_earliest_receipt_s(signature.period),
             is_own: signature.station == context.membership.get_own_station(),
             is_trusted: !context.registry.is_signature_declared(signature),
         })

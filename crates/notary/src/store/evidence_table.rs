@@ -15,8 +15,6 @@ pub struct EvidenceTable {
     /// Each id with its location and time bucket.
     entries: BTreeMap<u32, (EvidenceId, Location, u32)>,
     numbers: BTreeMap<EvidenceId, u32>,
-    /// The first timestamp that counts, of each testimony that had expired readings on arrival.
-    start_times_ms: BTreeMap<u32, u64>,
     next_number: u32,
     /// Testimony from this number on may not be durable, and is shown to nobody.
     committed_count: u32,
@@ -38,19 +36,11 @@ impl EvidenceTable {
         self.committed_count = self.next_number;
     }
 
-    pub fn insert(
-        &mut self,
-        id: EvidenceId,
-        location: Location,
-        time_bucket: u32,
-        from_ms: Option<u64>,
-    ) -> u32 {
+    pub fn insert(&mut self, id: EvidenceId, location: Location, time_bucket: u32) -> u32 {
         let number = self.next_number;
         self.next_number += 1;
         self.entries.insert(number, (id, location, time_bucket));
         self.numbers.insert(id, number);
-        self.start_times_ms
-            .extend(from_ms.map(|from_ms| (number, from_ms)));
         number
     }
 
@@ -63,15 +53,12 @@ impl EvidenceTable {
     pub fn remove(&mut self, number: u32) {
         if let Some((id, ..)) = self.entries.remove(&number) {
             self.numbers.remove(&id);
-            self.start_times_ms.remove(&number);
         }
     }
 
     pub fn retain_needed<T>(&mut self, needed: &BTreeMap<u32, T>) {
         self.entries.retain(|number, _| needed.contains_key(number));
         self.numbers.retain(|_, number| needed.contains_key(number));
-        self.start_times_ms
-            .retain(|number, _| needed.contains_key(number));
     }
 
     /// Returns the number of the durable testimony `id`.
@@ -107,11 +94,6 @@ impl EvidenceTable {
     /// Returns the log location of the testimony `number`.
     pub fn get_location(&self, number: u32) -> Option<Location> {
         self.entries.get(&number).map(|(_, location, _)| *location)
-    }
-
-    /// Returns the first timestamp that counts, if the testimony `number` had expired readings on arrival.
-    pub fn get_start_ms(&self, number: u32) -> Option<u64> {
-        self.start_times_ms.get(&number).copied()
     }
 
     /// Returns the time bucket of the stored testimony `number`.

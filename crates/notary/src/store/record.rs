@@ -45,8 +45,8 @@ pub enum LogRecord<'a> {
     InUncertifiedSeal(#[serde(with = "serde_bytes")] &'a [u8]),
     /// A checkpoint of a sensor for which this slot has seen both sides of a fork.
     Forked(SensorId),
-    /// Precedes the [`Self::Evidence`] of `id` if its readings before `from_ms` had expired on arrival.
-    EvidenceStart { id: EvidenceId, from_ms: u64 },
+    /// Written by release 0.2 only, and ignored: the first timestamp for which testimony counted.
+    LegacyEvidenceStart(EvidenceId, u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -56,7 +56,6 @@ fn replay_log(
         stored_s: 0,
     };
     let (mut is_complete, mut saver) = (true, Saver::default());
-    let mut evidence_start = None;
     for &location in locations {
         let bytes = store.log.read(location)?;
         let record = LogRecord::decode(&bytes).ok_or_else(|| {
@@ -102,14 +101,8 @@ fn replay_log(
                     );
                 }
             }
-            LogRecord::EvidenceStart { id, from_ms } => evidence_start = Some((id, from_ms)),
             LogRecord::Evidence(evidence) => {
-                // A crash can separate the two records.
-                let start = evidence_start
-                    .take()
-                    .filter(|(id, _)| *id == evidence.get_id());
-                let from_ms = start.map(|(_, from_ms)| from_ms);
-                is_complete &= store.restore_evidence(context, &evidence, location, from_ms)
+                is_complete &= store.restore_evidence(context, &evidence, location)
             }
             LogRecord::Certified(leaf) => {
                 if let Ok(leaf) = LeafRef::parse(leaf) {
@@ -126,7 +119,9 @@ fn replay_log(
                 .restore_closed(sensor, &ranges, sealed_readings),
             LogRecord::Seal(bytes) => is_complete &= seals::replay_record(context, store, bytes)?,
             LogRecord::Forked(sensor) => store.ledger.restore_fork(sensor),
-            LogRecord::LegacyFence(_) | LogRecord::LegacyQuotaUsage(..) => {}
+            LogRecord::LegacyFence(_)
+            | LogRecord::LegacyQuotaUsage(..)
+            | LogRecord::LegacyEvidenceStart(..) => {}
             LogRecord::InUncertifiedSeal(leaf) => {
                 if let Ok(leaf) = LeafRef::parse(leaf) {
                     store.ledger.mark_in_uncertified_seal(&leaf);

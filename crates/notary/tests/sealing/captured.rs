@@ -80,7 +80,8 @@ fn excerpts_beyond_the_signers_quota_are_not_logged() {
     // Each excerpt lowers the signer's time for the same rows, so each changes the ledger.
     let offer_lower_time = |cell: &mut TestCell, step: u32| {
         let now_ms = std::mem::replace(&mut cell.now_ms, signed_at_ms);
-        let excerpt = sign_forged_readings(cell, CAPTURED, 1000..4000, MISSING_VALUE, 1000 - step);
+        let received_s = (signed_at_ms / 1000) as u32 - step;
+        let excerpt = sign_forged_readings(cell, CAPTURED, 1000..4000, MISSING_VALUE, received_s);
         cell.now_ms = now_ms;
         offer_excerpt(cell, CAPTURED, HONEST, excerpt);
         cell.run_for(100);
@@ -114,7 +115,6 @@ fn unusable_excerpt_does_not_void_a_write_back() {
         cell.send_request(
             HONEST,
             &Request::WriteBack {
-                listings: Vec::new(),
                 cell: CELL,
                 excerpts
             }

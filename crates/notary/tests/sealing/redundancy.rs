@@ -44,7 +44,6 @@ pub fn create_twin_write_back(
         cell.sign_testimony(signer, writer.finish())
     };
     Request::WriteBack {
-        listings: Vec::new(),
         cell: CELL,
         excerpts: (1..).zip(offsets_s).map(create_excerpt).collect(),
     }

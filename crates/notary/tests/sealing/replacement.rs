@@ -97,7 +97,6 @@ pub fn create_certificate(cell: &TestCell, index: u32) -> Vec<Excerpt> {
 
 pub fn write_back(cell: &mut TestCell, station_index: usize, excerpts: &[Excerpt]) {
     let request = Request::WriteBack {
-        listings: Vec::new(),
         cell: CELL,
         excerpts: excerpts.to_vec(),
     };

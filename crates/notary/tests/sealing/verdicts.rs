@@ -4,7 +4,7 @@ use pastnet_evidence::read::{
     FORKED, Listing, Refusal, Request, Response, Selection, SensorRange, Summary,
 };
 use pastnet_evidence::{
-    Declaration, KEY_PERIOD_MS, LeafRef, Parameters, RecordBody, RecordKey, Rules, SlotListing,
+    Declaration, KEY_PERIOD_MS, LeafRef, Parameters, RecordBody, RecordKey, SlotListing,
     StatementKind, Subject, UNCERTIFIED, Verdict, evaluate_sensor, verify_excerpts,
 };
 use pastnet_notary::message::{CellMessage, SealMessage};
@@ -150,8 +150,7 @@ fn overdue_seal_keeps_its_testimony_through_a_lost_disk() {
         })
         .collect();
     for expected in [Verdict::Verified, Verdict::NotariesCompromised] {
-        let readings =
-            evaluate_sensor(Rules::Current, &registry, range, &listings, &excerpts).readings;
+        let readings = evaluate_sensor(&registry, range, &listings, &excerpts).readings;
         assert_eq!(
             Vec::from_iter(readings.iter().map(|reading| reading.verdict)),
             [expected; 10]
@@ -188,58 +187,38 @@ fn declaration_is_listed_at_once_and_acknowledged_when_a_lease_ends() {
     }
 }
 
+/// Declares [`SENSOR`] compromised from the middle of the Unix second `at_s`.
+fn declare_sensor(cell: &mut TestCell, at_s: u32) {
+    let at_ms = u64::from(at_s) * 1000 + 500;
+    let declaration = create_declaration(cell, Subject::Sensors(vec![SENSOR]), at_ms);
+    send_to_all(cell, &declaration);
+}
+
 #[test]
-fn time_that_missing_testimony_can_move_before_a_declaration_is_listed_only_once_sealed() {
+fn slot_lists_its_best_certificate_whatever_the_deadlines() {
     let (twin, ids) = create_sealed_cell();
     let received_s = twin.read_segments(0, true)[&(SENSOR, 0)][0];
     let mut cell = start_cell();
     block_proposals(&mut cell);
     cell.is_sampling = false;
     cell.run_for(3 * INTERVAL_MS);
-    // Of the five stations that testify, the first received the readings 20 s before the others.
-    let testimony = create_twin_write_back(&cell, &twin, &ids[..1], &[0, 20, 20, 20, 20]);
-    send_to_all(&mut cell, &testimony);
-    assert_eq!(get_first_listed_s(&mut cell, 0), Some(received_s + 20));
-    let at_ms = u64::from(received_s + 10) * 1000;
-    let declaration = create_declaration(&cell, Subject::Sensors(vec![SENSOR]), at_ms);
-    send_to_all(&mut cell, &declaration);
-    assert_eq!(get_first_listed_s(&mut cell, 0), Some(UNCERTIFIED));
-    cell.filter = Box::new(|_, _, _| true);
-    cell.run_for(12 * INTERVAL_MS);
-    assert_eq!(cell.read_segments(0, true)[&(SENSOR, 0)], [received_s + 20]);
-}
-
-#[test]
-fn sealed_taint_yields_only_to_a_certificate_that_q_slots_list() {
-    let (mut cell, ids) = create_sealed_cell();
-    let sealed_s = cell.read_segments(0, true)[&(SENSOR, 0)][0];
-    let Request::WriteBack { excerpts, .. } =
-        create_twin_write_back(&cell, &cell, &ids[..1], &[-20; 5])
-    else {
-        panic!("the request is no write-back");
-    };
-    let create_request = |listings| Request::WriteBack {
-        cell: CELL,
-        excerpts: excerpts.clone(),
-        listings,
-    };
-    let mut listings = Vec::new();
-    for station_index in 1..=5 {
-        cell.send_request(station_index, &create_request(Vec::new()));
-        listings.extend(request_summary(&mut cell, station_index, 0).extract_excerpts(|_| true));
-    }
-    let at_ms = u64::from(sealed_s) * 1000 + 500;
-    let declaration = create_declaration(&cell, Subject::Sensors(vec![SENSOR]), at_ms);
-    send_to_all(&mut cell, &declaration);
-    let repeated = [&listings[..4], &listings[..4]].concat();
-    for (listings, expected) in [(repeated, None), (listings, Some(sealed_s - 20))] {
-        cell.send_request(0, &create_request(listings));
-        assert_eq!(get_first_listed_s(&mut cell, 0), expected);
+    declare_sensor(&mut cell, received_s + 10);
+    for (offsets_s, expected_s) in [
+        ([0, 20, 20, 20, 20], 20),
+        ([0, 0, 0, 20, 20], 0),
+        ([5; 5], 0),
+    ] {
+        let testimony = create_twin_write_back(&cell, &twin, &ids[..1], &offsets_s);
+        send_to_all(&mut cell, &testimony);
+        assert_eq!(
+            get_first_listed_s(&mut cell, 0),
+            Some(received_s + expected_s)
+        );
     }
 }
 
 #[test]
-fn restart_does_not_certify_a_reading_whose_testimony_arrived_after_its_expiry() {
+fn certificate_that_arrives_after_the_retention_is_listed_across_a_restart() {
     let (twin, ids) = create_sealed_cell();
     let mut cell = TestCell::start(Parameters {
         witness_retention_ms: 60 * INTERVAL_MS,
@@ -247,20 +226,17 @@ fn restart_does_not_certify_a_reading_whose_testimony_arrived_after_its_expiry()
     });
     block_proposals(&mut cell);
     cell.is_sampling = false;
-    cell.run_for(60 * INTERVAL_MS + INTERVAL_MS / 2);
+    cell.run_for(70 * INTERVAL_MS);
     let write_back = create_twin_write_back(&cell, &twin, &ids[..1], &[0; 5]);
     assert_eq!(cell.send_request(0, &write_back), Response::Stored);
-    let list_readings =
-        |cell: &mut TestCell| list_entries(&request_summary(cell, 0, 0).body.listings[0]);
-    let unexpired = list_readings(&mut cell);
-    assert_eq!(unexpired.first().map(|(index, _)| *index), Some(4));
     cell.restart(0);
-    cell.run_for(5000);
-    assert_eq!(list_readings(&mut cell), unexpired);
+    cell.run_for(2 * INTERVAL_MS);
+    let received_s = twin.read_segments(0, true)[&(SENSOR, 0)][0];
+    assert_eq!(get_first_listed_s(&mut cell, 0), Some(received_s));
 }
 
 #[test]
-fn sealing_continues_beside_certificates_on_both_sides_of_a_declaration() {
+fn earlier_of_two_certificates_on_both_sides_of_a_declaration_is_sealed() {
     let (twin, ids) = create_sealed_cell();
     let twin_times = twin.read_segments(0, true);
     let mut cell = start_cell();
@@ -281,26 +257,28 @@ fn sealing_continues_beside_certificates_on_both_sides_of_a_declaration() {
     send_to_all(&mut cell, &testimony);
     cell.filter = Box::new(|_, _, _| true);
     cell.run_for(16 * INTERVAL_MS);
-    let sealed_times = cell.read_segments(0, true);
-    assert!(!sealed_times.is_empty() && !sealed_times.contains_key(&(SENSOR, 0)));
+    for station_index in 0..STATION_COUNT {
+        let sealed_times = &cell.read_segments(station_index, true)[&(SENSOR, 0)];
+        assert_eq!(sealed_times.iter().min(), twin_times[&(SENSOR, 0)].first());
+        assert_eq!(cell.get_status(station_index).unsealed_readings, 0);
+    }
 }
 
 #[test]
-fn sealing_continues_beside_a_contested_certificate() {
+fn timely_certificate_is_sealed_after_a_seal_that_is_not_timely() {
     let (mut cell, ids) = create_sealed_cell();
     let sealed_s = cell.read_segments(0, true)[&(SENSOR, 0)][0];
     let write_back = create_twin_write_back(&cell, &cell, &ids[..1], &[-20; 5]);
     for station_index in 0..4 {
         cell.send_request(station_index, &write_back);
     }
-    let at_ms = u64::from(sealed_s) * 1000 + 500;
-    let declaration = create_declaration(&cell, Subject::Sensors(vec![SENSOR]), at_ms);
-    send_to_all(&mut cell, &declaration);
+    declare_sensor(&mut cell, sealed_s);
     cell.is_sampling = true;
     cell.run_for(8 * INTERVAL_MS);
-    assert_all_sealed(&mut cell, 4..STATION_COUNT);
-    assert!(cell.get_status(0).contested_readings > 0);
-    assert_eq!(cell.read_segments(0, true)[&(SENSOR, 0)], [sealed_s]);
+    assert_all_sealed(&mut cell, 0..STATION_COUNT);
+    let mut sealed_times = cell.read_segments(6, true)[&(SENSOR, 0)].clone();
+    sealed_times.sort_unstable();
+    assert_eq!(sealed_times, [sealed_s - 20, sealed_s]);
 }
 
 #[test]

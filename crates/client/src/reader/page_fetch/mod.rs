@@ -247,7 +247,7 @@ impl PageFetch {
             if !self.has_exhausted_slots(session) {
                 return remainder;
             }
-            if self.is_write_back_open() && !self.can_skip_write_back() {
+            if self.is_write_back_open() {
                 // The next call continues, because one call can return only one remainder.
                 self.check_deadline(session, session.now_ms + 1);
                 return remainder.or_else(|| self.narrow_or_fail(session));
@@ -259,11 +259,6 @@ impl PageFetch {
 
     pub(super) fn into_page(self, session: &Session) -> Page {
         let has_quorum = self.error.is_none();
-        // With evidence, the verdicts must be those that a verifier derives from it.
-        let contested_readings: BTreeSet<ReadingKey> = (self.list_awaited_readings())
-            .filter(|_| !session.keep_evidence)
-            .map(|(key, _)| *key)
-            .collect();
         let (sensors, counted_slots) = self
             .evaluation
             .map(|evaluation| (evaluation.sensors, evaluation.counted_slots))
@@ -282,17 +277,9 @@ impl PageFetch {
                 readings: evaluation.readings,
             })
             .collect();
-        if !has_quorum || !contested_readings.is_empty() {
-            for Series {
-                sensor, readings, ..
-            } in &mut series
-            {
-                for reading in readings {
-                    let key = (*sensor, reading.index, reading.timestamp_ms);
-                    if !has_quorum || contested_readings.contains(&key) && reading.is_certified() {
-                        reading.verdict = Verdict::NoQuorum;
-                    }
-                }
+        if !has_quorum {
+            for reading in series.iter_mut().flat_map(|series| &mut series.readings) {
+                reading.verdict = Verdict::NoQuorum;
             }
         }
         let evidence = (session.keep_evidence && has_quorum).then(|| {
@@ -421,13 +408,6 @@ impl PageFetch {
         })
     }
 
-    /// Returns whether the page can end with [`Verdict::NoQuorum`] for its awaited readings alone.
-    /// Slots may refuse a contested certificate for good.
-    fn can_skip_write_back(&self) -> bool {
-        !self.has_short_summary()
-            && (self.list_awaited_readings()).all(|(_, unstable)| unstable.is_contested)
-    }
-
     fn has_short_summary(&self) -> bool {
         let mut summaries = self.slots.iter().filter_map(|slot| slot.held.as_ref());
         summaries.any(|held| matches!(held.extent, Extent::Short(_)))
@@ -475,8 +455,7 @@ impl PageFetch {
             has_work && !slot.is_failing(session)
         };
         // A failed write-back loses the page's quorum, unless a shorter page gains slots.
-        let is_quorum_at_risk =
-            self.is_write_back_open() && !self.has_short_summary() && !self.can_skip_write_back();
+        let is_quorum_at_risk = self.is_write_back_open() && !self.has_short_summary();
         let wait_ms = match is_quorum_at_risk {
             true => session.options.page_timeout_ms,
             false => STRAGGLER_HEDGE_DELAYS * self.get_hedge_delay_ms(session),

@@ -1,15 +1,14 @@
 //! Chooses the requests that a page still needs, and the station that sends its evidence.
 
-use pastnet_evidence::read::{Selection, SensorRange, SummaryExcerpt};
+use pastnet_evidence::read::{Selection, SensorRange};
 use rand::Rng;
 
 use super::PageFetch;
-use crate::reader::page_evaluation::PageEvaluation;
 use crate::reader::slot::{EvidenceState, HeldSummary, Slot};
 use crate::reader::{Session, estimate_transfer_ms};
 
 /// The wait before a slot that still does not list a written-back reading is asked again. It may
-/// first have to fetch a seal, or see that `f` other slots list the certificate.
+/// first have to fetch a record.
 const WRITE_BACK_INTERVAL_MS: u64 = 2500;
 
 impl PageFetch {
@@ -112,22 +111,16 @@ impl PageFetch {
 
     /// Hands the awaited certificates to the counted slots that do not list them.
     fn send_write_backs(&mut self, session: &mut Session) {
-        let (Some(evaluation), Some(write_back)) = (&self.evaluation, &self.write_back) else {
+        let Some(write_back) = &self.write_back else {
             return;
         };
-        let listings = self.list_contested_listings(evaluation);
         let mut due_times_ms = Vec::new();
         for slot_index in self.list_lagging_slots() {
             let slot = &mut self.slots[slot_index];
             let due_ms = slot.get_write_back_due_ms(WRITE_BACK_INTERVAL_MS);
             match due_ms.filter(|_| slot.is_idle()) {
                 Some(due_ms) if due_ms > session.now_ms => due_times_ms.push(due_ms),
-                Some(_) => slot.write_back(
-                    session,
-                    self.selection.cell,
-                    &write_back.excerpts,
-                    &listings,
-                ),
+                Some(_) => slot.write_back(session, self.selection.cell, &write_back.excerpts),
                 None => {}
             }
         }
@@ -145,20 +138,6 @@ impl PageFetch {
             .flat_map(|evaluation| &evaluation.counted_slots);
         (counted.filter(|slot| lagging_slots >> **slot & 1 == 1))
             .map(|slot| usize::from(*slot))
-            .collect()
-    }
-
-    /// Returns the listings of the sensors with a reading whose timeliness the slots list differently.
-    fn list_contested_listings(&self, evaluation: &PageEvaluation) -> Vec<SummaryExcerpt> {
-        let is_contested = |range: &SensorRange| {
-            let keys = (range.sensor, 0, 0)..=(range.sensor, u32::MAX, u64::MAX);
-            (evaluation.unstable_readings.range(keys)).any(|(_, unstable)| unstable.is_contested)
-        };
-        if !self.selection.sensors.iter().any(is_contested) {
-            return Vec::new();
-        }
-        (self.slots.iter().filter_map(Slot::get_usable_summary))
-            .flat_map(|held| held.summary.extract_excerpts(is_contested))
             .collect()
     }
 

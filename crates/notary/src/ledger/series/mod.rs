@@ -17,7 +17,6 @@ mod view;
 pub mod vouch;
 mod witness;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use pastnet_evidence::read::FORKED;
@@ -27,12 +26,12 @@ use smallvec::SmallVec;
 
 use self::packing::Chunk;
 pub use self::view::SeriesView;
+use super::CellState;
 use super::closed::{ClosedRange, ClosedRanges};
 use super::cursors::Cursors;
 use super::quota::SensorUsage;
 use super::references::ReferenceList;
 use super::row::{Row, flag};
-use super::{CellState, Rules};
 
 /// More unpacked rows than a sensor with a sample period of a few seconds has.
 const BUSY_SENSOR_ROWS: usize = 128;
@@ -87,8 +86,6 @@ pub struct Series {
     schedule: anomalies::ScheduleWatch,
     /// The latest suspect windows, while they are too few to rule out a guess.
     suspect_run: Option<Box<suspects::SuspectRun>>,
-    /// The indices whose certificate gives the reading another timeliness than a seal does.
-    contested_indices: BTreeSet<u32>,
 }
 
 /// A window of this slot that awaits blocks, a matching witness or the clock.
@@ -157,7 +154,6 @@ impl Series {
             cleared_ms: 0,
             schedule: Default::default(),
             suspect_run: None,
-            contested_indices: BTreeSet::new(),
         }
     }
 
@@ -204,10 +200,6 @@ impl Series {
         self.closed.as_slice()
     }
 
-    pub fn contested_indices(&self) -> &BTreeSet<u32> {
-        &self.contested_indices
-    }
-
     pub(super) fn usage(&self) -> &SensorUsage {
         &self.usage
     }
@@ -245,32 +237,7 @@ impl Series {
         self.deadlines.classify(timestamp_ms, received_s)
     }
 
-    /// Returns true if captured slots could have given a peer a certificate of another timeliness
-    /// than that of `received_s`: one slot's time precedes a deadline, or `k + 1` follow one.
-    pub fn is_near_deadline(&self, row: &Row, received_s: u32, quorum: Quorum) -> bool {
-        let timeliness = self.classify_time(row.timestamp_ms, received_s);
-        let mut later_count = 0;
-        (row.attested.iter().filter_map(|slot| row.get_time(slot))).any(|time_s| {
-            let ordering = self
-                .classify_time(row.timestamp_ms, time_s)
-                .cmp(&timeliness);
-            later_count += u8::from(ordering.is_gt());
-            ordering.is_lt() || later_count > quorum.k
-        })
-    }
-
-    /// Returns the certificate's `received_at` if its [`pastnet_evidence::Timeliness`] is final.
-    /// A slot that lists a time thereby promises to keep the timeliness. A seal or the end of
-    /// `witness_retention` ends the wait for missing testimony.
-    pub fn get_final_time(&self, row: &Row, rules: &Rules, wall_ms: u64) -> Option<u32> {
-        let time = row.get_receive_time(rules.quorum)?;
-        (self.deadlines.is_final(row.timestamp_ms, time)
-            || self.closed.find(row.index).is_some()
-            || row.timestamp_ms < wall_ms.saturating_sub(rules.witness_retention_ms))
-        .then(|| time.get_received_s())
-    }
-
-    /// Returns the marker with which a reading without a final time is listed.
+    /// Returns the marker with which a reading without a certificate is listed.
     pub fn get_marker(&self) -> u32 {
         if self.has_forked { FORKED } else { UNCERTIFIED }
     }

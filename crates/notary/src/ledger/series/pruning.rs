@@ -52,14 +52,10 @@ pub fn mark_sealed(series: &mut Series, state: &mut CellState, leaf: &LeafRef<'_
             if row.has(flag::SEALED) {
                 continue;
             }
-            series.contested_indices.remove(&reading.index);
-            if let Some(trusted_s) = time.and_then(|time| time.trusted_s)
-                && trusted_s < sealed_s
+            if time
+                .and_then(|time| time.trusted_s)
+                .is_some_and(|time_s| time_s < sealed_s)
             {
-                let classify = |time_s| series.deadlines.classify(reading.timestamp_ms, time_s);
-                if classify(trusted_s) != classify(sealed_s) {
-                    series.contested_indices.insert(reading.index);
-                }
                 continue;
             }
             if time.is_some_and(|time| time.signed_s < sealed_s) {

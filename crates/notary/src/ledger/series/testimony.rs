@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use pastnet_evidence::{Deadlines, LeafRef};
-use pastnet_protocol::{Payload, Quorum};
+use pastnet_evidence::LeafRef;
+use pastnet_protocol::Payload;
 
 use super::Series;
 use super::prefetch::{RowAccess, prefetch_ahead, prefetch_resolved};
@@ -27,6 +27,8 @@ pub struct Attester {
     pub slot: u8,
     /// The reading timestamps for which the signature counts.
     pub timestamps: Range<u64>,
+    /// Earlier signed times count as this Unix second.
+    pub earliest_s: u32,
     /// True if the signer is this station.
     pub is_own: bool,
     /// False if the signer is declared captured before the end of the signature's key period.
@@ -117,7 +119,6 @@ pub fn apply_leaves(
         // Readings ascend, so an insertion never moves a row that is already in `entries`.
         for (reading, received_s) in leaf.iter() {
             if !attester.timestamps.contains(&reading.timestamp_ms) {
-                state.counters.excluded_entries += 1;
                 continue;
             }
             series.unpack_rows(reading.index, reading.index);
@@ -235,31 +236,23 @@ fn add_testimony<const IS_OWN_SLOT: bool>(
     for entry in entries {
         let row = &mut rows[entry.row_offset as usize];
         if !timestamps.contains(&row.timestamp_ms) {
-            state.counters.excluded_entries += 1;
             continue;
         }
+        let received_s = entry.received_s.max(attester.earliest_s);
         let is_new = !row.attested.contains(slot);
         let is_informative = is_new
-            || row.is_improved_by(slot, entry.received_s, is_trusted)
+            || row.is_improved_by(slot, received_s, is_trusted)
             || row.flags & vouch_flag != vouch_flag;
         if !is_informative || row.has(flag::SEALED) {
             continue;
         }
         let previous_count = row.attested.len();
         let slot_count = previous_count + usize::from(is_new);
-        // Only a slot that signs two times can undo a final timeliness.
-        if !IS_OWN_SLOT
-            && previous_count >= quorum_size
-            && (!is_new || row.has_repeated_testimony())
-            && changes_final_timeliness(&series.deadlines, quorum, row, attester, entry.received_s)
-        {
-            continue;
-        }
         if is_own {
             open_vouch_delta += i32::from(!row.has(flag::VOUCHED) && previous_count < quorum_size);
             state.counters.open_own_entries += u64::from(series.closed.find(row.index).is_none());
         }
-        row.add_testimony(slot, entry.received_s, is_trusted);
+        row.add_testimony(slot, received_s, is_trusted);
         row.flags |= vouch_flag;
         if row.has(flag::USES_QUOTA) && (is_own || slot_count > usize::from(quorum.k)) {
             state.quotas.release(row, &mut series.usage);
@@ -286,24 +279,6 @@ fn add_testimony<const IS_OWN_SLOT: bool>(
     state.certified_count += certified_count;
     state.counters.certified_readings += certified_count as u64;
     (first_index <= last_index).then_some((first_index, last_index))
-}
-
-/// Returns true if testimony with `received_s` would change a timeliness that this slot may have listed.
-#[cold]
-fn changes_final_timeliness(
-    deadlines: &Deadlines,
-    quorum: Quorum,
-    row: &Row,
-    attester: &Attester,
-    received_s: u32,
-) -> bool {
-    let classify = |received_s| deadlines.classify(row.timestamp_ms, received_s);
-    let mut changed_row = row.clone();
-    changed_row.add_testimony(attester.slot, received_s, attester.is_trusted);
-    (row.get_receive_time(quorum)).is_some_and(|time| {
-        deadlines.is_final(row.timestamp_ms, time)
-            && time.trusted_s.map(classify) > changed_row.get_sealable_time(quorum).map(classify)
-    })
 }
 
 /// Gives each reading of `leaf` an unsealed row, free of any quota, because its certificate follows.

@@ -268,6 +268,7 @@ fn equivocating_testimony_does_not_exhaust_the_window_search() {
     let attester = Attester {
         slot: 6,
         timestamps: 0..u64::MAX,
+        earliest_s: 0,
         is_own: false,
         is_trusted: true,
     };
@@ -319,6 +320,7 @@ fn certificate_with_an_earlier_time_outlives_a_seal() {
         let attester = Attester {
             slot,
             timestamps: 0..u64::MAX,
+            earliest_s: 0,
             is_own: false,
             is_trusted: true,
         };
@@ -376,6 +378,7 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
         let attester = Attester {
             slot,
             timestamps: 0..u64::MAX,
+            earliest_s: 0,
             is_own: false,
             is_trusted: true,
         };
@@ -397,16 +400,10 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
         to_ms: u64::MAX,
     };
     assert!(ledger.series[0].has_packed_rows(30, 30));
-    assert_eq!(
-        ledger.list_unsealed(everything, 0),
-        encode_leaf(&blocks, 3000)
-    );
+    assert_eq!(ledger.list_unsealed(everything), encode_leaf(&blocks, 3000));
     assert!(!testify(&mut ledger, 3, &blocks, 3000));
     assert!(testify(&mut ledger, 6, &blocks, 1500));
-    assert_eq!(
-        ledger.list_unsealed(everything, 0),
-        encode_leaf(&blocks, 2000)
-    );
+    assert_eq!(ledger.list_unsealed(everything), encode_leaf(&blocks, 2000));
 
     ledger.series[0].packing_due_ms = 0;
     ledger.series[0].pack_rows_if_due(&ledger.state.rules);

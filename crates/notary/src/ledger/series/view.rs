@@ -10,7 +10,7 @@ use pastnet_protocol::{BlockRef, Quorum, ReadingRef};
 use super::Series;
 use crate::ledger::closed::ClosedRange;
 use crate::ledger::row::{Row, flag};
-use crate::ledger::{IndexRange, Rules};
+use crate::ledger::{Attester, IndexRange, Rules};
 
 /// The size of an excerpt without its readings, roughly.
 const EXCERPT_OVERHEAD_BYTES: usize = 400;
@@ -73,16 +73,10 @@ impl<'a> SeriesView<'a> {
         (!leaf.is_empty()).then(|| leaf.finish())
     }
 
-    /// Adds the unsealed readings in `range` to `leaf`, each with its final `received_at` or a marker.
-    pub fn list_unsealed(
-        &self,
-        range: SensorRange,
-        rules: &Rules,
-        wall_ms: u64,
-        leaf: &mut LeafWriter,
-    ) {
+    /// Adds the unsealed readings in `range` to `leaf`, each with its certificate's time or a marker.
+    pub fn list_unsealed(&self, range: SensorRange, rules: &Rules, leaf: &mut LeafWriter) {
         for row in self.list_unsealed_rows(range) {
-            leaf.push(row.reading(), self.get_listed_s(row, rules, wall_ms));
+            leaf.push(row.reading(), self.get_listed_s(row, rules));
         }
     }
 
@@ -120,8 +114,8 @@ impl<'a> SeriesView<'a> {
         (range.to_ms, total_bytes)
     }
 
-    fn get_listed_s(&self, row: &Row, rules: &Rules, wall_ms: u64) -> u32 {
-        match self.get_final_time(row, rules, wall_ms) {
+    fn get_listed_s(&self, row: &Row, rules: &Rules) -> u32 {
+        match row.get_certified_time(rules.quorum) {
             Some(received_s) => received_s,
             None if !self.has_forked && self.has_mismatch(row.index) => WITNESS_MISMATCH,
             None => self.get_marker(),
@@ -143,15 +137,15 @@ impl<'a> SeriesView<'a> {
         references.map(|reference| reference.number).collect()
     }
 
-    /// Returns true if `leaf` has one of the times that some row holds for its `slot`.
-    pub fn has_recorded_time(&self, leaf: &LeafRef<'_>, slot: u8) -> bool {
+    /// Returns true if `leaf` has one of the times that some row holds for the slot of `attester`.
+    pub fn has_recorded_time(&self, leaf: &LeafRef<'_>, attester: &Attester) -> bool {
         leaf.iter().any(|(reading, received_s)| {
+            let received_s = received_s.max(attester.earliest_s);
             self.find_reading(reading).is_ok_and(|row_offset| {
                 self.rows[row_offset]
-                    .get_slot_times(slot)
+                    .get_slot_times(attester.slot)
                     .is_some_and(|times| {
-                        [times.earliest_s, times.latest_s].contains(&received_s)
-                            || times.undeclared_s == Some(received_s)
+                        times.earliest_s == received_s || times.undeclared_s == Some(received_s)
                     })
             })
         })
@@ -204,19 +198,17 @@ impl Series {
 
     /// Returns the time spans, before and after `range`, that hold a certified or sealed reading
     /// which contradicts a reading in `range` with an index in `indices`. The one nearest to `range`
-    /// in each span does. With `as_of_ms`, an unpacked row counts only if its time is final by then.
+    /// in each span does.
     pub fn find_contradicting_spans(
         &self,
         range: SensorRange,
         indices: RangeInclusive<u32>,
         rules: &Rules,
-        as_of_ms: Option<u64>,
     ) -> [Option<Range<u64>>; 2] {
-        let certified = self.rows.iter().filter(|row| {
-            row.is_certified(rules.quorum)
-                && as_of_ms
-                    .is_none_or(|as_of_ms| self.get_final_time(row, rules, as_of_ms).is_some())
-        });
+        let certified = self
+            .rows
+            .iter()
+            .filter(|row| row.is_certified(rules.quorum));
         let certified = certified.map(|row| ClosedRange {
             first_index: row.index,
             last_index: row.index,

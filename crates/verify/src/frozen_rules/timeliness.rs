@@ -4,28 +4,19 @@
 //! list it. Any other is stable once no missing testimony can change it, or a seal or the end of
 //! `witness_retention` has ended the wait, and `q` slots list it: each of them then refuses to change it.
 
+use pastnet_evidence::is_certified;
 use pastnet_protocol::MAX_SLOTS;
 
 use super::claims::{Claim, Claims, Source};
 use super::proof::{Proof, get_earlier};
-use crate::receive_time::get_nth_smallest;
-use crate::verdict::Context;
-use crate::{Rules, Timeliness, is_certified};
+use super::receive_time::{Timeliness, get_nth_smallest};
+use super::verdict::{Context, Rules};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Agreement {
     /// The timeliness is stable. It is that of this receive time.
     Reached(u32),
-    /// The evidence decides it, and an earlier reader may have reported it, but too few slots list it.
-    Unlisted {
-        /// The bitmap of the slots that do.
-        listing_slots: u16,
-        /// Whether some slot lists another timeliness, or may have let the reading expire.
-        is_contested: bool,
-    },
-    /// The evidence does not decide it, although a slot has listed a time.
-    Unproven,
-    /// Missing testimony can still change it.
+    /// Missing testimony can still change it, or too few slots list it.
     Open,
     /// `q` slots have let the reading expire without its certificate, which therefore counts for nothing.
     Expired,
@@ -44,7 +35,7 @@ pub(super) fn assess_agreement(
     let classify = |received_s| context.classify(group[0].reading.timestamp_ms, received_s);
     let is_timely = |received_s: &u32| classify(*received_s) == Timeliness::Timely;
     // Testimony that a seal keeps is as stable as the seal.
-    let is_kept = proof.is_sealed && context.rules == Rules::Current;
+    let is_kept = proof.is_sealed && context.rules == Rules::Version2;
     let sealed_s = proof.trusted_seal_s.or(is_kept.then_some(received_s));
     if sealed_s.filter(is_timely).is_some() {
         return Agreement::Reached(received_s);
@@ -92,18 +83,6 @@ pub(super) fn assess_agreement(
             let is_same = classify(agreed_s) == classify(received_s);
             Agreement::Reached(if is_same { received_s } else { agreed_s })
         }
-        _ if is_proven(received_s) => {
-            let is_same = |time_s: u32| classify(time_s) == classify(received_s);
-            let slots = (0..MAX_SLOTS).filter(|slot| by_slot[*slot].is_some_and(is_same));
-            let listing_slots = slots.fold(0, |bitmap, slot| bitmap | 1 << slot);
-            // A seal without trust or beyond the retention does not make a timely reading stable.
-            let is_stuck = u16::count_ones(listing_slots) as usize >= claims.quorum.size();
-            Agreement::Unlisted {
-                listing_slots: if is_stuck { 0 } else { listing_slots },
-                is_contested: is_stuck || is_expired || !times().all(is_same),
-            }
-        }
-        _ if times().next().is_some() => Agreement::Unproven,
         _ => Agreement::Open,
     }
 }

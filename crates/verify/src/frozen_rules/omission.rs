@@ -1,10 +1,9 @@
 //! Finds the rows that default output leaves out, because one captured station can invent them.
 
+use pastnet_evidence::{Reading, Registry, Verdict};
 use pastnet_protocol::SensorId;
 
-use super::Reading;
 use super::claims::{Claim, Claims, Source};
-use crate::{Registry, Verdict};
 
 /// Sets [`Reading::is_omitted`]. `groups` has the claims of each of `readings`.
 pub(super) fn mark_omitted_readings<'a>(

@@ -3,7 +3,7 @@
 use pastnet_protocol::MAX_SLOTS;
 
 use super::claims::{Claim, Claims, Source};
-use crate::{ReceiveTime, SlotTimes};
+use super::receive_time::{ReceiveTime, SlotTimes};
 
 /// Returns the smaller of the values that are present.
 #[inline]
