@@ -82,6 +82,8 @@ class Declaration:
     withdrawn_ms: float = math.inf
     # For an end of service, which is at `compromise_ms`: when the cell had stored it.
     stored_ms: int = 0
+    # The stored times that clients have seen attested, which replace `stored_ms`.
+    attested_ms: set[int] = field(default_factory=set)
     is_by_cell: bool = False
 
     def is_possible(self, answer: Answer) -> bool:
@@ -219,6 +221,10 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
         elif kind == "activated":
             record = declarations[event["id"]]
             record.compromise_ms, record.stored_ms = event["end_ms"], event["stored_ms"]
+        elif kind == "attested":
+            record = declarations[event["id"]]
+            record.attested_ms.add(max(event["stored_ms"], record.start_ms))
+            record.stored_ms = min(record.attested_ms)
         elif kind == "declared_by_cell":
             history.sensors[event["sensor"]].add_cell_declaration(event["compromise_ms"])
         elif kind == "summarized":

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 from history import (
     PROOF_AGE_MS,
@@ -125,6 +126,14 @@ def ignore_fork(sensor: SensorHistory, answer: Answer) -> None:
         answer.rows.append(Row(fork, "unverifiable", "conflict", None, None))
 
 
+def declare_after_receipt(sensor: SensorHistory, answer: Answer, verdict: str) -> None:
+    """Shows the first row as received after a compromise that follows its `received_at`."""
+    compromise_ms = (answer.rows[0].received_at_ms or 0) + 10_000
+    sensor.declarations.append(Declaration(compromise_ms, answer.start_ms - 2, answer.start_ms - 1))
+    reason = "received_after_compromise"
+    replace_first_row(answer, verdict=verdict, reason=reason, received_at_ms=compromise_ms)
+
+
 MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("durability", "omit an acked reading", lambda _, a: a.rows.pop(0)),
     ("durability", "omit an acked fork", omit_acked_fork),
@@ -166,6 +175,20 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("stability", "revert to pending", lambda _, a: replace_first_row(a, verdict="pending")),
     ("stability", "raise received_at", lambda _, a: replace_first_row(a, received_at_ms=a.end_ms)),
     ("soundness", "taint without cause", lambda _, a: replace_first_row(a, verdict="tainted")),
+    ("stability", "revoke after a declaration", partial(declare_after_receipt, verdict="pending")),
+    ("soundness", "taint by receive time", partial(declare_after_receipt, verdict="tainted")),
+    (
+        "soundness",
+        "invent a compromise",
+        lambda _, a: replace_first_row(
+            a, verdict="unverifiable", reason="received_after_compromise"
+        ),
+    ),
+    (
+        "quorum",
+        "succeed with a row that lacks a quorum",
+        lambda _, a: replace_first_row(a, verdict="pending", reason="no_quorum"),
+    ),
     ("soundness", "invent a conflict", invent_conflict),
     ("soundness", "invent a conflict without a fork", invent_conflict_after_theft),
     ("soundness", "invent a conflict beside closing blocks", invent_conflict_before_closing),

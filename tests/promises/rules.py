@@ -24,6 +24,7 @@ MAX_LEASE_MS = 30_000
 TAKEN_EVENT_DELAY_MS = 2_000
 # `received_at` is rounded down to a second.
 RECEIPT_SLACK_MS = CLOCK_TOLERANCE_MS + 1_000
+PROVISIONAL_REASONS = ("late", "retired", "expired", "received_after_compromise")
 
 
 @dataclass
@@ -35,7 +36,7 @@ class Report:
 
 
 class Verification(NamedTuple):
-    """A `verified` answer. No compromise time from `safe_ms` on may taint the reading."""
+    """A `verified` answer, with the least `received_at` so far. Later ones precede `safe_ms`."""
 
     end_ms: int
     received_at_ms: int
@@ -60,6 +61,14 @@ def is_forked(reading: Reading, sensor: SensorHistory) -> bool:
     )
 
 
+def may_be_compromised(time_ms: int, answer: Answer, sensor: SensorHistory) -> bool:
+    """Returns whether a declaration that `answer` may have seen covers `time_ms`."""
+    return any(
+        record.is_possible(answer) and record.compromise_ms <= time_ms
+        for record in sensor.declarations
+    )
+
+
 def is_retired(row: Row, end: Declaration) -> bool:
     """Returns whether `row` is dated after the end of service and arrived after that was stored."""
     is_after_end = row.reading.timestamp_ms >= end.compromise_ms
@@ -72,8 +81,10 @@ class Checker:
     def __init__(self, history: History) -> None:
         self.history = history
         self.report = Report()
-        # Per sensor and reading: the first `verified` answer, and each that lowered `safe_ms`.
+        # Per sensor and reading: the first `verified` answer, and each that lowered a time.
         self.verified: dict[str, dict[Reading, list[Verification]]] = defaultdict(dict)
+        # When a complete answer first showed a reading as certified but pending.
+        self.unsettled: dict[tuple[str, Reading], int] = {}
         self.finished_sensors: set[str] = set()
         # Per sensor, set of records and reading: the first final verdict, and its answer's end.
         self.verdicts: dict[tuple[str, tuple[int, ...]], dict[Reading, tuple[str, int]]] = (
@@ -105,6 +116,8 @@ class Checker:
                 self.check_verified_row(answer, sensor, row)
             elif row.verdict == "unverifiable" and row.reading in sensor.taken:
                 self.check_unverifiable_row(answer, sensor, row)
+            elif row.verdict == "pending" and row.received_at_ms and answer.is_complete:
+                self.unsettled.setdefault((answer.sensor, row.reading), answer.end_ms)
         if answer.is_complete:
             self.check_completeness(answer, sensor)
             self.check_one_verdict(answer, sensor)
@@ -118,8 +131,12 @@ class Checker:
             if row.verdict == "verified":
                 safe_ms = min(answer.end_ms + 1, compromise_ms)
                 reports = verified.setdefault(row.reading, [])
-                if not reports or safe_ms < reports[-1].safe_ms:
-                    reports.append(Verification(answer.end_ms, row.received_at_ms or 0, safe_ms))
+                received_at_ms = row.received_at_ms or 0
+                if reports:
+                    received_at_ms = min(received_at_ms, reports[-1].received_at_ms)
+                    safe_ms = min(safe_ms, reports[-1].safe_ms)
+                if not reports or (received_at_ms, safe_ms) != reports[-1][1:]:
+                    reports.append(Verification(answer.end_ms, received_at_ms, safe_ms))
 
     def check_freshness(self, answer: Answer) -> None:
         """The replica answers only under a recent proof."""
@@ -157,7 +174,7 @@ class Checker:
                     break
 
     def check_one_verdict(self, answer: Answer, sensor: SensorHistory) -> None:
-        """Under the same records, `verified` and `tainted` stay, and `unverifiable` never verifies.
+        """Under the same records, `verified` and `tainted` stay, and a conflict never verifies.
 
         The range of a query does not hide that a verified reading refutes an acked one.
         """
@@ -170,15 +187,17 @@ class Checker:
         ranked = sorted(answer.rows, key=lambda row: row.received_at_ms is not None)
         for reading, row in {row.reading: row for row in ranked}.items():
             verdict, end_ms = verdicts.get(reading, ("pending", 0))
-            is_opposite = "verified" in (verdict, row.verdict) and "pending" not in (
+            # Timely evidence can overturn the other reasons.
+            new_verdict = "pending" if row.reason in PROVISIONAL_REASONS else row.verdict
+            is_opposite = "verified" in (verdict, new_verdict) and "pending" not in (
                 verdict,
-                row.verdict,
+                new_verdict,
             )
             is_revoked = verdict in ("verified", "tainted") and end_ms < answer.start_ms
-            if verdict != row.verdict and (is_opposite or is_revoked):
+            if verdict != new_verdict and (is_opposite or is_revoked):
                 self.add_violation("one_verdict", answer, f"{verdict} at {end_ms}; now {row}")
-            elif verdict in ("pending", "unverifiable") and row.verdict not in ("pending", verdict):
-                verdicts[reading] = (row.verdict, answer.end_ms)
+            elif verdict in ("pending", "unverifiable") and new_verdict not in ("pending", verdict):
+                verdicts[reading] = (new_verdict, answer.end_ms)
             is_acked = sensor.acked.get(reading, math.inf) < answer.start_ms
             if row.verdict == "pending" and is_acked and sensor.theft:
                 for other, reports in self.verified[answer.sensor].items():
@@ -191,7 +210,11 @@ class Checker:
         delay_ms = (row.received_at_ms or 0) - row.reading.timestamp_ms
         is_late = delay_ms > self.history.max_delivery_delay_ms
         ends = [end for end in sensor.service_ends if is_retired(row, end)]
-        if row.verdict == "verified" and (is_late or any(end.is_certain(answer) for end in ends)):
+        is_past_end = any(
+            end.is_certain(answer) and (row.received_at_ms or 0) >= max(end.attested_ms, default=0)
+            for end in ends
+        )
+        if row.verdict == "verified" and (is_late or is_past_end):
             self.add_violation("deadline", answer, f"late or retired, but {row}")
         if (row.reason == "late" and not is_late) or (
             row.reason == "retired" and not any(end.is_possible(answer) for end in ends)
@@ -220,6 +243,8 @@ class Checker:
             "clock_unknown": row.clock_error_ms is None,
             "expired": expiry_ms <= answer.end_ms + CLOCK_TOLERANCE_MS,
             "notaries_compromised": self.is_cell_declared(answer, sensor),
+            "received_after_compromise": row.received_at_ms is not None
+            and may_be_compromised(row.received_at_ms + 999, answer, sensor),
             # `check_deadlines` tests these.
             "late": True,
             "retired": True,
@@ -245,6 +270,8 @@ class Checker:
 
     def check_quorum(self, answer: Answer, sensor: SensorHistory) -> None:
         """A reader without a quorum reports failure, and no verdict but `pending`."""
+        if answer.is_complete and any(row.reason == "no_quorum" for row in answer.rows):
+            self.add_violation("quorum", answer, "success, but a row lacks a quorum")
         if answer.is_cut_off or any(
             start_ms < answer.start_ms and answer.end_ms < end_ms
             for start_ms, end_ms in sensor.read_outages
@@ -268,7 +295,7 @@ class Checker:
             latest_ms = max(row.reading.timestamp_ms, (row.received_at_ms or 0) + 999)
             if row.verdict == "tainted":
                 self.report.counts["tainted rows"] += 1
-                if latest_ms < possible_ms:
+                if row.reading.timestamp_ms < possible_ms:
                     self.add_violation("soundness", answer, f"no declaration taints {row}")
             elif row.verdict == "verified":
                 forged_ms = sensor.forged.get(row.reading, 0)
@@ -342,17 +369,15 @@ class Checker:
                 and self.is_cell_declared(answer, sensor)
             ):
                 continue
-            # A later declaration covers its receipt, which missing testimony may still lower.
+            # A compromise time is not after the second that was shown as `received_at`.
             if (
                 row
-                and row.verdict == "pending"
-                and any(
-                    record.is_possible(answer) and record.compromise_ms <= received_at_ms + 999
-                    for record in sensor.declarations
-                )
+                and (row.verdict == "pending" or row.reason == "received_after_compromise")
+                and may_be_compromised(received_at_ms + 999, answer, sensor)
+                and (row.received_at_ms or 0) < safe_ms
             ):
                 continue
-            # `check_taint` tests that a taint has a cause, so a bound on `received_at` is enough.
+            # `check_taint` tests that a taint has a cause.
             if (
                 row is None
                 or row.verdict not in ("verified", "tainted")
@@ -377,6 +402,10 @@ class Checker:
         self.finished_sensors.add(answer.sensor)
         self.report.counts.update(f"finally {row.verdict}" for row in answer.rows)
         self.report.counts.update(f"finally {row.reason}" for row in answer.rows if row.reason)
+        for row in answer.rows:
+            seen_ms = self.unsettled.get((answer.sensor, row.reading), math.inf)
+            if row.verdict == "pending" and row.received_at_ms and seen_ms < answer.start_ms:
+                self.add_violation("liveness", answer, f"certified, but {row}")
         if not answer.is_complete:
             self.add_violation("liveness", answer, "the final query failed")
         elif sensor.can_finish and not sensor.theft:

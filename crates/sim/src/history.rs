@@ -88,6 +88,14 @@ pub enum Event {
     Withdrawn { id: String, at_ms: u64 },
     /// An operator signed a recovery record for the cell with this index into [`Setup::cells`].
     Recovered { cell: usize, at_ms: u64 },
+    /// From `from_ms` to `to_ms` readers will reach a quorum of honest, caught-up stations of `cell`.
+    /// Simulator only.
+    QuorumAssured {
+        cell: usize,
+        from_ms: u64,
+        to_ms: u64,
+        at_ms: u64,
+    },
     /// A reader finished a query.
     Query(Query),
     /// A station sent a response of `bytes` to a sweep.
@@ -249,10 +257,12 @@ pub enum Rule {
     Taint,
     /// No reading beyond the delivery limit or its sensor's end of service is verified.
     Deadline,
-    /// A verified reading stays verified, and under the same records a reading has one verdict.
+    /// A verified reading stays verified, and under the same records only timely evidence changes a verdict.
     Stability,
     /// A cell declares only a sensor whose keys a thief has used, and from no earlier time.
     FalseAlarm,
+    /// A cell declares a sensor whose fork it holds.
+    MissedAlarm,
     /// A verdict other than `pending` has its cause and a quorum behind it.
     Soundness,
     /// Default output has every certified row, and no refuted row of a sensor that is not compromised.
@@ -293,6 +303,7 @@ impl Event {
             | Self::Declared { at_ms, .. }
             | Self::Withdrawing { at_ms, .. }
             | Self::Withdrawn { at_ms, .. }
+            | Self::QuorumAssured { at_ms, .. }
             | Self::Recovered { at_ms, .. }
             | Self::Fault { at_ms, .. }
             | Self::Violation { at_ms, .. } => *at_ms,

@@ -3,9 +3,9 @@
 use std::io::Write;
 use std::path::Path;
 
-use pastnet_sim::checker::{Report, check_history};
+use pastnet_sim::checker::{Checker, Report, check_history};
 use pastnet_sim::expected_failures::{ExpectedFailures, Outcome};
-use pastnet_sim::history::{HistoryWriter, Rule};
+use pastnet_sim::history::{Event, HistoryWriter, Rule, Verdict, read_history};
 use pastnet_sim::scenario::{Scenario, generate_scenario};
 use pastnet_sim::simulator::simulate_scenario;
 use rayon::prelude::*;
@@ -145,6 +145,30 @@ fn readings_are_certified_before_a_sweep_sees_them() {
         "{report}"
     );
     assert!(report.read_bytes_per_reading > 0.0);
+}
+
+#[test]
+fn delivery_limit_excuses_no_row_without_a_quorum() {
+    let text = MINIMAL_SCENARIO.replace("stations = 7", "stations = 7, max_delivery_delay = '40s'");
+    let scenario = Scenario::parse(&text.replace("30s", "90s")).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    simulate_scenario(&scenario, Some(HistoryWriter::create(file.path()).unwrap())).unwrap();
+    // Either most readings never verify, or verified ones turn pending in the final query.
+    for (is_final_only, expected) in [(false, Rule::Liveness), (true, Rule::Stability)] {
+        let mut checker = Checker::default();
+        for mut event in read_history(file.path()).unwrap().map(Result::unwrap) {
+            if let Event::Query(query) = &mut event
+                && (query.is_final || !is_final_only)
+            {
+                for row in query.rows.iter_mut().filter(|row| row.index < 45) {
+                    (row.verdict, row.reason) = (Verdict::Pending, "no_quorum".to_owned());
+                }
+            }
+            checker.observe_event(&event).unwrap();
+        }
+        let report = checker.finish().unwrap();
+        assert!(report.violation_counts.contains_key(&expected), "{report}");
+    }
 }
 
 #[test]

@@ -43,6 +43,14 @@ pub(super) struct CompromiseBounds {
     pub certain_ms: Option<u64>,
     /// Over the declarations that the query may have seen.
     pub possible_ms: Option<u64>,
+    /// The same without the cell's own declarations.
+    pub by_operator_ms: Option<u64>,
+}
+
+impl CompromiseBounds {
+    pub fn add_certain_time(&mut self, time_ms: u64) {
+        self.certain_ms = Some(self.certain_ms.unwrap_or(time_ms).min(time_ms));
+    }
 }
 
 pub(super) struct ServiceEnd {
@@ -117,6 +125,7 @@ impl Declarations {
             .collect::<Option<Vec<_>>>()
             .and_then(|times| times.into_iter().max());
         CompromiseBounds {
+            by_operator_ms: find_earliest(Declaration::is_possible),
             certain_ms: find_earliest(Declaration::is_certain)
                 .into_iter()
                 .chain(certain_ms)

@@ -180,6 +180,14 @@ impl Checker {
                     .filter(|log| log.facts.cell == *cell)
                     .for_each(|log| (log.rekeyed_ms, log.has_stale_keys) = (Some(u64::MAX), true));
             }
+            Event::QuorumAssured {
+                cell,
+                from_ms,
+                to_ms,
+                ..
+            } => (self.sensors.values_mut())
+                .filter(|log| log.facts.cell == *cell)
+                .for_each(|log| log.quorum_spans_ms.push(*from_ms..=*to_ms)),
             Event::Fault { .. } => {}
             Event::Violation {
                 rule,
@@ -193,9 +201,10 @@ impl Checker {
     /// Returns whether every reading of `sensor` that can reach a verdict has been seen with one.
     pub fn is_settled(&self, sensor: &str) -> bool {
         self.sensors.get(sensor).is_none_or(|log| {
-            (0..log.taken.len())
-                .rev()
-                .all(|position| log.taken[position].has_verdict || log.may_lack_verdict(position))
+            log.unsettled.is_empty()
+                && (0..log.taken.len()).rev().all(|position| {
+                    log.taken[position].has_verdict || log.may_lack_verdict(position)
+                })
         })
     }
 

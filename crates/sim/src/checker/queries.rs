@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::declarations::{CompromiseBounds, Declarations, ServiceEnd};
 use super::report::{QueryCounts, Violations};
-use super::sensor_log::{ReadingKey, SensorLog, VerifiedReading};
+use super::sensor_log::{ReadingKey, SensorLog, TakenReading, VerifiedReading};
 use super::stability::RecordSet;
 use crate::history::{Query, Row, Rule, Setup, Verdict};
 
@@ -28,7 +28,12 @@ pub(super) fn check_query(
     counts.cut_off += u64::from(query.is_cut_off);
     counts.answered_points += u64::from(query.is_point && query.is_complete);
     counts.rows += query.rows.len() as u64;
-    let compromise = declarations.get_compromise_bounds(query);
+    let mut compromise = declarations.get_compromise_bounds(query);
+    if let Some((compromise_ms, shown_ms)) = log.cell_declaration
+        && shown_ms < query.started_ms
+    {
+        compromise.add_certain_time(compromise_ms);
+    }
     log.is_declared |= compromise.possible_ms.is_some();
     let declared_count = declarations.count_declared_stations(&setup.cells[log.facts.cell], query);
     let mut rows: Vec<_> = query
@@ -67,6 +72,7 @@ pub(super) fn check_query(
     }
     if query.is_final {
         check.check_liveness(&rows);
+        check.check_missed_alarm(&rows);
     }
 }
 
@@ -125,6 +131,13 @@ impl QueryCheck<'_> {
             self.report_query(
                 Rule::Soundness,
                 "a reader without a quorum claimed a complete answer",
+            );
+        }
+        let span_ms = self.query.started_ms..=self.query.at_ms;
+        if !self.query.is_complete && self.log.has_assured_quorum(&span_ms) {
+            self.report_query(
+                Rule::Liveness,
+                "the reader reached a quorum of intact stations, but failed",
             );
         }
         let verified_rows = self
@@ -192,6 +205,11 @@ impl QueryCheck<'_> {
         }
         if row.verdict != Verdict::Pending {
             self.log.record_verdict(self.query, key, row.verdict);
+        } else if self.query.is_complete && row.received_at_ms.is_some() {
+            self.log.unsettled.entry(key).or_insert(self.query.at_ms);
+        } else if self.query.is_complete {
+            // Only captured stations held the certificate.
+            self.log.unsettled.remove(&key);
         }
         match row.verdict {
             Verdict::Verified => {
@@ -204,16 +222,23 @@ impl QueryCheck<'_> {
             }
             Verdict::Tainted => self.check_tainted_row(key, row),
             Verdict::Unverifiable => self.check_unverifiable_row(key, row),
-            Verdict::Pending if row.reason == "no_quorum" => {}
+            Verdict::Pending if row.reason == "no_quorum" => {
+                if self.query.is_complete {
+                    self.report_reading(
+                        Rule::Soundness,
+                        key,
+                        "lacks a quorum in a complete answer",
+                    );
+                }
+            }
             Verdict::Pending => self.check_pending_row(key),
         }
-        let has_quorum = self.query.is_complete && row.reason != "no_quorum";
-        if row.verdict != Verdict::Pending || has_quorum {
+        if row.verdict != Verdict::Pending || self.query.is_complete {
             self.check_taint(key, row);
         }
         self.check_received_limit(key, row);
         if let Some(records) = &self.records
-            && has_quorum
+            && self.query.is_complete
             && !self.is_cell_declared
             && let Some(problem) = self.log.verdicts.add_row(self.query, records, key, row)
         {
@@ -277,13 +302,15 @@ impl QueryCheck<'_> {
     }
 
     fn check_taint(&mut self, key: ReadingKey, row: &Row) {
-        if let Some(compromise_ms) = self.compromise.certain_ms
-            && get_latest_time_ms(row) >= compromise_ms
-            && row.verdict != Verdict::Tainted
-            // Missing testimony may still prove an earlier receipt. Until then the row is pending,
-            // or unverifiable for a cause of its own, such as an unknown clock.
-            && (row.timestamp_ms >= compromise_ms || row.verdict == Verdict::Verified)
-        {
+        let Some(compromise_ms) = self.compromise.certain_ms else {
+            return;
+        };
+        let is_wrong = match row.verdict {
+            Verdict::Tainted => false,
+            Verdict::Verified => get_latest_time_ms(row) >= compromise_ms,
+            Verdict::Unverifiable | Verdict::Pending => row.timestamp_ms >= compromise_ms,
+        };
+        if is_wrong {
             let problem = format!(
                 "is {:?} despite a declaration at {compromise_ms}",
                 row.verdict
@@ -292,7 +319,7 @@ impl QueryCheck<'_> {
         }
     }
 
-    /// Checks that no compromise time could taint `row` that an earlier `verified` answer rules out.
+    /// Checks that `received_at` does not rise past a time that an earlier `verified` answer rules out.
     fn check_received_limit(&mut self, key: ReadingKey, row: &Row) {
         let Ok(position) = self.log.find_verified(key.index) else {
             return;
@@ -371,7 +398,10 @@ impl QueryCheck<'_> {
 
     fn check_ordering(&mut self, key: ReadingKey, row: &Row) {
         let position = match self.log.find_verified(key.index) {
-            Ok(position) if self.log.verified[position].key == key => return,
+            Ok(position) if self.log.verified[position].key == key => {
+                return self.log.verified[position]
+                    .lower_receipt(get_latest_time_ms(row), self.query.at_ms);
+            }
             Ok(_) => {
                 return self.report_reading(
                     Rule::Ordering,
@@ -398,48 +428,29 @@ impl QueryCheck<'_> {
         let verified = VerifiedReading {
             key,
             first_verified_ms: self.query.at_ms,
-            received_until_ms: get_latest_time_ms(row),
+            receipts: [(get_latest_time_ms(row), self.query.at_ms); 2],
             received_limit_ms: self.query.at_ms + self.get_clock_slack_ms() + 1,
             limited_ms: self.query.at_ms,
         };
         self.log.verified.insert(position, verified);
     }
 
-    /// Returns whether a declaration can cover the receipt of a reading first verified at `verified_ms`.
-    fn may_be_tainted(&self, verified_ms: u64) -> bool {
-        let received_until_ms =
-            verified_ms + self.get_clock_slack_ms() + RECEIVE_TIME_RESOLUTION_MS;
-        (self.compromise.possible_ms).is_some_and(|time_ms| time_ms < received_until_ms)
-    }
-
-    /// Returns whether honest slots can have committed to different verdicts for the reading of `row`.
-    fn may_stay_contested(&self, key: ReadingKey, row: &Row) -> bool {
-        let age_ms = self.query.at_ms.saturating_sub(key.timestamp_ms);
-        self.log.get_first_verified_ms(key).is_none()
-            && (age_ms > self.setup.witness_retention_ms
-                || (self.setup.max_delivery_delay_ms).is_some_and(|limit_ms| age_ms > limit_ms)
-                || (self.compromise.possible_ms).is_some_and(|time_ms| key.timestamp_ms < time_ms)
-                || self.list_ends(row).next().is_some())
+    /// Returns whether a declaration that the query may have seen covers `time_ms`.
+    fn may_be_compromised(&self, time_ms: u64) -> bool {
+        (self.compromise.possible_ms).is_some_and(|compromise_ms| compromise_ms <= time_ms)
     }
 
     fn check_tainted_row(&mut self, key: ReadingKey, row: &Row) {
-        let Some(compromise_ms) = self
-            .compromise
-            .possible_ms
-            .filter(|time_ms| get_latest_time_ms(row) >= *time_ms)
-        else {
-            return self.report_reading(
+        if !self.may_be_compromised(row.timestamp_ms) {
+            self.report_reading(
                 Rule::Soundness,
                 key,
                 "is tainted, but no declaration covers it",
             );
-        };
-        if let Some(verified_ms) = self.log.get_first_verified_ms(key)
-            && !self.may_be_tainted(verified_ms)
+        } else if (self.compromise.by_operator_ms).is_none_or(|time_ms| row.timestamp_ms < time_ms)
+            && (self.log.cell_declaration).is_none_or(|(time_ms, _)| row.timestamp_ms < time_ms)
         {
-            let problem =
-                format!("is tainted from {compromise_ms}, but was verified at {verified_ms}");
-            self.report_reading(Rule::Stability, key, &problem);
+            self.log.cell_declaration = Some((row.timestamp_ms, self.query.at_ms));
         }
     }
 
@@ -447,6 +458,9 @@ impl QueryCheck<'_> {
         let is_justified = match row.reason.as_str() {
             "conflict" => {
                 self.log.get_genuine(key).is_none() || self.log.has_contradicting_forgery(key)
+            }
+            "received_after_compromise" => {
+                row.received_at_ms.is_some() && self.may_be_compromised(get_latest_time_ms(row))
             }
             "late" => self.is_late(row),
             "retired" => self.list_ends(row).next().is_some(),
@@ -486,33 +500,26 @@ impl QueryCheck<'_> {
             }
         }
         for position in find_time_range(&self.log.verified, query, |verified| verified.key) {
-            let VerifiedReading {
-                key,
-                first_verified_ms,
-                received_until_ms,
-                ..
-            } = self.log.verified[position];
-            if first_verified_ms >= query.started_ms {
+            let verified = &self.log.verified[position];
+            let (key, first_verified_ms) = (verified.key, verified.first_verified_ms);
+            let Some(received_until_ms) = verified.get_receipt_ms(query.started_ms) else {
                 continue;
-            }
+            };
             let outcome = match find_row(rows, key) {
                 None => "missing".to_owned(),
                 Some(row) => match row.verdict {
+                    // `check_tainted_row` tests that the timestamp is declared.
                     Verdict::Verified | Verdict::Tainted => continue,
                     // `check_unverifiable_row` tests that more than `k` stations are declared.
                     Verdict::Unverifiable if row.reason == "notaries_compromised" => continue,
-                    // The scenario's operator dates an activation before it knows of the quorum.
+                    // The compromise time is not after the second that was shown as `received_at`.
                     Verdict::Pending | Verdict::Unverifiable
-                        if (row.verdict == Verdict::Pending || row.reason == "retired")
-                            && (self.service_ends.iter()).any(|end| {
-                                end.covers_reading(key.timestamp_ms, received_until_ms)
-                            }) =>
+                        if (row.verdict == Verdict::Pending
+                            || row.reason == "received_after_compromise")
+                            && self.may_be_compromised(received_until_ms) =>
                     {
                         continue;
                     }
-                    Verdict::Pending if row.reason == "no_quorum" => continue,
-                    // A later declaration covers the time that slots list, which missing testimony may lower.
-                    Verdict::Pending if self.may_be_tainted(first_verified_ms) => continue,
                     verdict => format!("{verdict:?} ({})", row.reason),
                 },
             };
@@ -524,7 +531,8 @@ impl QueryCheck<'_> {
         }
     }
 
-    /// Checks that every reading of an honest sensor has its verdict, unless its window cannot close.
+    /// Checks that every reading of an honest sensor has its verdict, unless its window cannot close,
+    /// and so has every reading whose certificate an earlier answer showed.
     fn check_liveness(&mut self, rows: &[(ReadingKey, &Row)]) {
         self.log.has_final_query = true;
         self.log.is_final_query_complete = self.query.is_complete;
@@ -534,20 +542,46 @@ impl QueryCheck<'_> {
         if !self.query.is_complete {
             return self.report_query(Rule::Liveness, "the final query has no quorum");
         }
-        for position in 0..self.log.taken.len() {
-            let key = self.log.taken[position].key;
-            let problem = match find_row(rows, key) {
-                _ if self.log.may_lack_verdict(position) => continue,
-                Some(row) if row.reason == "no_quorum" && self.may_stay_contested(key, row) => {
-                    continue;
-                }
-                Some(row) if row.verdict == Verdict::Pending => {
-                    format!("is still pending ({})", row.reason)
-                }
-                Some(_) => continue,
-                None => "was never saved".to_owned(),
-            };
-            self.report_reading(Rule::Liveness, key, &problem);
+        for (key, row) in rows {
+            let is_excused = (self.log.unsettled.get(key))
+                .is_none_or(|seen_ms| *seen_ms >= self.query.started_ms)
+                && (self.log.find_taken(key.index))
+                    .filter(|offset| self.log.taken[*offset].key == *key)
+                    .is_none_or(|offset| self.log.may_lack_verdict(offset));
+            if row.verdict == Verdict::Pending && !is_excused {
+                let problem = format!(
+                    "is still pending ({}), received_at {:?}",
+                    row.reason, row.received_at_ms
+                );
+                self.report_reading(Rule::Liveness, *key, &problem);
+            }
+        }
+        for offset in 0..self.log.taken.len() {
+            let key = self.log.taken[offset].key;
+            if !self.log.taken[offset].is_stored && !self.log.may_lack_verdict(offset) {
+                self.report_reading(Rule::Liveness, key, "was never saved");
+            }
+        }
+    }
+
+    /// Checks that the cell has declared a sensor of which two windows are acked and refuted. They
+    /// hold a valid witness for every slot, as does the verified side of the fork.
+    fn check_missed_alarm(&mut self, rows: &[(ReadingKey, &Row)]) {
+        if self.log.is_declared || self.log.theft.is_none() {
+            return;
+        }
+        let is_refuted = |taken: &TakenReading| {
+            taken.acked_ms.is_some()
+                && find_row(rows, taken.key).is_some_and(|row| row.reason == "conflict")
+        };
+        let mut runs = (self.log.taken).windows(2 * self.log.facts.window_length as usize);
+        if let Some(key) = runs
+            .find(|run| run.iter().all(is_refuted))
+            .map(|run| run[0].key)
+        {
+            let problem =
+                "starts two acked and refuted windows, but the cell has not declared the sensor";
+            self.report_reading(Rule::MissedAlarm, key, problem);
         }
     }
 }

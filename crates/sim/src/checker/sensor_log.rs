@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 
@@ -69,13 +70,25 @@ pub(super) struct VerifiedReading {
     pub key: ReadingKey,
     /// The end of the first query that reported the reading verified.
     pub first_verified_ms: u64,
-    /// The last millisecond in which it was received, as that query reported.
-    pub received_until_ms: u64,
-    /// Every later `received_at` must precede this time, or some declaration would taint the reading
+    /// The first and the least reported end of the second of receipt, each with the end of its query.
+    pub receipts: [(u64, u64); 2],
+    /// Every later `received_at` must precede this time, or some declaration would revoke the verdict
     /// although it was verified before, or in spite of, that declaration's compromise time.
     pub received_limit_ms: u64,
     /// The end of the query that set `received_limit_ms`.
     pub limited_ms: u64,
+}
+
+impl VerifiedReading {
+    pub fn lower_receipt(&mut self, received_until_ms: u64, at_ms: u64) {
+        self.receipts[1] = self.receipts[1].min((received_until_ms, at_ms));
+    }
+
+    /// Returns the time until which a query that ended before `time_ms` showed it as received.
+    pub fn get_receipt_ms(&self, time_ms: u64) -> Option<u64> {
+        let receipt = self.receipts.iter().rfind(|(_, at_ms)| *at_ms < time_ms);
+        receipt.map(|(received_until_ms, _)| *received_until_ms)
+    }
 }
 
 /// The first theft of a sensor's state. A later theft gives the thief nothing more.
@@ -95,6 +108,8 @@ pub(super) struct SensorLog {
     /// Ascending by index.
     pub verified: Vec<VerifiedReading>,
     pub verdicts: VerdictHistory,
+    /// The readings that complete answers have shown as certified but pending, and since when.
+    pub unsettled: BTreeMap<ReadingKey, u64>,
     pub theft: Option<Theft>,
     /// After a recovery of the cell: the time of the first ack after a rekey, or `u64::MAX` until then.
     pub rekeyed_ms: Option<u64>,
@@ -106,6 +121,10 @@ pub(super) struct SensorLog {
     pub first_declaration: Option<(u64, u64)>,
     /// The end of the first query after that start with a tainted row; `u64::MAX` until then.
     first_tainted_ms: u64,
+    /// The least timestamp that only the cell's own declaration has tainted, and the end of that query.
+    pub cell_declaration: Option<(u64, u64)>,
+    /// The spans in which readers reach a quorum of honest, caught-up stations.
+    pub quorum_spans_ms: Vec<RangeInclusive<u64>>,
     pub is_destroyed: bool,
     pub has_final_query: bool,
     pub is_final_query_complete: bool,
@@ -122,12 +141,15 @@ impl SensorLog {
             forged: BTreeMap::new(),
             verified: Vec::new(),
             verdicts: VerdictHistory::default(),
+            unsettled: BTreeMap::new(),
             theft: None,
             rekeyed_ms: None,
             has_stale_keys: false,
             skipped_ms: Vec::new(),
             first_declaration: None,
             first_tainted_ms: u64::MAX,
+            cell_declaration: None,
+            quorum_spans_ms: Vec::new(),
             is_destroyed: false,
             has_final_query: false,
             is_final_query_complete: false,
@@ -207,6 +229,7 @@ impl SensorLog {
 
     /// Records that `query` reported the reading `key` with a `verdict` other than `pending`.
     pub fn record_verdict(&mut self, query: &Query, key: ReadingKey, verdict: Verdict) {
+        self.unsettled.remove(&key);
         if verdict == Verdict::Tainted && self.first_declaration.is_some() {
             self.first_tainted_ms = self.first_tainted_ms.min(query.at_ms);
         }
@@ -271,6 +294,11 @@ impl SensorLog {
         let outlasts_retention =
             last_taken.taken_ms.saturating_sub(first_needed.taken_ms) >= self.witness_retention_ms;
         is_truncated || has_hole || lacks_predecessors || has_lost_notaries || outlasts_retention
+    }
+
+    pub fn has_assured_quorum(&self, span_ms: &RangeInclusive<u64>) -> bool {
+        (self.quorum_spans_ms.iter())
+            .any(|outer| outer.contains(span_ms.start()) && outer.contains(span_ms.end()))
     }
 
     /// Iterates over the intervals between the timestamps of consecutive readings.

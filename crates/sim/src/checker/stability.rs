@@ -1,4 +1,4 @@
-//! One reading, one verdict: what later answers with the same records may say about a reading.
+//! What later answers with the same records may say about a reading.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use crate::history::{Query, Row, Verdict};
 /// The positions of the declarations in force for a sensor and its cell, and the time of the cell's own.
 pub(super) type RecordSet = Vec<usize>;
 
-/// The verdicts that complete answers have given for one sensor's readings.
+/// The final verdicts that complete answers have given for one sensor's readings.
 #[derive(Default)]
 pub(super) struct VerdictHistory {
     /// The first such answer's verdict and end, for the latest records.
@@ -31,22 +31,24 @@ impl VerdictHistory {
             self.records.clone_from(records);
         }
         let earlier = self.verdicts.get(&key).copied();
-        // Without a declaration, the list of verified readings covers them in less memory.
+        // Without a declaration, the list of verified readings covers them in less memory. `tainted`
+        // follows from the records alone, and timely evidence can overturn the other reasons.
         let is_kept = match row.verdict {
             Verdict::Verified => !records.is_empty(),
-            Verdict::Tainted => row.reason != "after_compromise",
-            Verdict::Unverifiable => true,
-            Verdict::Pending => false,
+            Verdict::Unverifiable => matches!(row.reason.as_str(), "conflict" | "clock_unknown"),
+            Verdict::Tainted | Verdict::Pending => false,
         };
         if is_kept && earlier.is_none_or(|(verdict, _)| row.verdict < verdict) {
             self.verdicts.insert(key, (row.verdict, query.at_ms));
         }
         let (verdict, at_ms) = earlier.filter(|(verdict, _)| *verdict != row.verdict)?;
-        // Overlapping queries may see `pending` in either order, but never opposite verdicts.
-        let is_opposite =
-            [verdict, row.verdict].contains(&Verdict::Verified) && row.verdict != Verdict::Pending;
-        let is_revoked = verdict != Verdict::Unverifiable && at_ms < query.started_ms;
-        (is_opposite || is_revoked).then(|| {
+        let is_wrong = match verdict {
+            Verdict::Verified => {
+                at_ms < query.started_ms || is_kept || row.verdict == Verdict::Tainted
+            }
+            _ => row.verdict == Verdict::Verified,
+        };
+        is_wrong.then(|| {
             format!(
                 "was {verdict:?} at {at_ms}, but is {:?} ({}) under the same records",
                 row.verdict, row.reason

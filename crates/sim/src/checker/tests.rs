@@ -319,18 +319,37 @@ fn taint_needs_a_declaration_that_covers_the_reading() {
 }
 
 #[test]
-fn reading_verified_before_the_compromise_must_stay_verified() {
-    let mut events = vec![create_answer(110, Verdict::Verified, &[])];
-    events.extend(create_declaration(120, 130));
-    let row = Row {
-        received_at_ms: Some(125_000),
-        ..create_row(&create_genuine(), Verdict::Tainted)
-    };
-    assert_rules(
-        events,
-        [Event::Query(create_query(140, vec![row]))],
-        &[Rule::Stability],
-    );
+fn verified_reading_stays_verified_under_any_later_compromise_time() {
+    let after = "received_after_compromise";
+    for (compromise_s, verdict, reason, expected) in [
+        (104, Verdict::Verified, "", &[][..]),
+        (
+            104,
+            Verdict::Pending,
+            "awaiting_witnesses",
+            &[Rule::Stability],
+        ),
+        (104, Verdict::Unverifiable, after, &[Rule::Stability]),
+        (104, Verdict::Tainted, after, &[Rule::Soundness]),
+        (103, Verdict::Pending, "awaiting_witnesses", &[]),
+        (103, Verdict::Unverifiable, after, &[]),
+    ] {
+        let mut events = vec![
+            create_single_answer(110, Verdict::Verified, "", 105),
+            create_single_answer(120, Verdict::Verified, "", 103),
+        ];
+        events.extend(create_declaration(compromise_s, 130));
+        let received_s = if verdict == Verdict::Verified {
+            103
+        } else {
+            105
+        };
+        assert_rules(
+            events,
+            [create_single_answer(140, verdict, reason, received_s)],
+            expected,
+        );
+    }
 }
 
 #[test]
@@ -369,6 +388,7 @@ fn unverifiable_needs_a_cause() {
         "clock_unknown",
         "notaries_compromised",
         "expired",
+        "received_after_compromise",
     ] {
         let row = Row {
             reason: reason.to_owned(),
@@ -396,7 +416,7 @@ fn received_at_must_not_rise_past_a_verification_or_its_compromise_time() {
     for (compromise_s, received_s, verdict, expected) in [
         (500, 104, Verdict::Verified, &[][..]),
         (500, 120, Verdict::Verified, &[Rule::Stability]),
-        (103, 104, Verdict::Tainted, &[Rule::Stability]),
+        (103, 104, Verdict::Pending, &[Rule::Stability]),
     ] {
         let row = Row {
             received_at_ms: Some(received_s * 1000),
@@ -512,28 +532,67 @@ fn create_single_answer(at_s: u64, verdict: Verdict, reason: &str, received_s: u
 }
 
 #[test]
-fn taint_must_not_change_under_the_same_records() {
-    let tainted = || create_single_answer(130, Verdict::Tainted, "received_after_compromise", 120);
-    let pending = |at_s| create_single_answer(at_s, Verdict::Pending, "awaiting_witnesses", 120);
-    let verified = create_single_answer(140, Verdict::Verified, "", 101);
-    assert_rules(create_declaration(110, 125), [pending(126), tainted()], &[]);
-    for later in [verified, pending(140)] {
-        assert_rules(
-            create_declaration(110, 125),
-            [tainted(), later],
-            &[Rule::Stability],
-        );
+fn only_a_verdict_about_time_may_become_verified() {
+    let verified = || create_single_answer(140, Verdict::Verified, "", 101);
+    let after = create_single_answer(130, Verdict::Unverifiable, "received_after_compromise", 120);
+    assert_rules(create_declaration(110, 125), [after, verified()], &[]);
+    let conflict = create_single_answer(130, Verdict::Unverifiable, "conflict", 120);
+    let theft = create_theft(105, &[&create_reading(5, 110, "9", 110)]);
+    assert_rules(theft, [conflict, verified()], &[Rule::Stability]);
+}
+
+#[test]
+fn declaration_by_the_cell_must_not_lapse() {
+    let tainted = Query {
+        cell_declarations_ms: vec![Some(95_000)],
+        ..create_query(110, vec![create_row(&create_genuine(), Verdict::Tainted)])
+    };
+    let answers = [
+        Event::Query(tainted),
+        create_answer(120, Verdict::Verified, &[]),
+    ];
+    let theft = create_theft(90, &[&create_reading(6, 90, "9", 90)]);
+    assert_rules(theft, answers, &[Rule::Taint]);
+}
+
+#[test]
+fn cell_must_declare_a_sensor_with_two_refuted_windows() {
+    for (declarations_ms, expected) in [
+        (vec![Some(200_000)], &[][..]),
+        (vec![], &[Rule::MissedAlarm]),
+    ] {
+        let readings = [create_genuine(), create_reading(6, 110, "2", 110)];
+        let mut events = create_theft(105, &[&create_reading(7, 99, "9", 105)]);
+        events.push(Event::Taken(readings[1].clone()));
+        events.push(Event::Acked {
+            sensor: SENSOR.to_owned(),
+            index: 6,
+            requested_at_ms: None,
+            at_ms: 111_000,
+        });
+        let create_conflict = |reading| Row {
+            reason: "conflict".to_owned(),
+            ..create_row(reading, Verdict::Unverifiable)
+        };
+        let query = Query {
+            is_final: true,
+            cell_declarations_ms: declarations_ms,
+            ..create_query(500, readings.iter().map(create_conflict).collect())
+        };
+        assert_rules(events, [Event::Query(query)], expected);
     }
 }
 
 #[test]
-fn late_and_retired_need_a_cause_and_exclude_verified() {
+fn late_and_retired_need_a_cause_and_never_follow_verified() {
     let late = |received_s| create_single_answer(700, Verdict::Unverifiable, "late", received_s);
     let verified = |received_s| create_single_answer(700, Verdict::Verified, "", received_s);
     assert_rules(Vec::new(), [late(601)], &[]);
     assert_rules(Vec::new(), [late(600)], &[Rule::Soundness]);
     assert_rules(Vec::new(), [verified(601)], &[Rule::Deadline]);
-    assert_rules(Vec::new(), [late(601), verified(600)], &[Rule::Stability]);
+    assert_rules(Vec::new(), [late(601), verified(600)], &[]);
+    let earlier = create_single_answer(690, Verdict::Verified, "", 600);
+    assert_rules(Vec::new(), [earlier, late(601)], &[Rule::Stability]);
 
     let mut end = create_declaration(100, 110);
     if let Event::Declaring { stored_ms, .. } = &mut end[0] {
@@ -544,23 +603,36 @@ fn late_and_retired_need_a_cause_and_exclude_verified() {
     assert_rules(end.clone(), [retired(120)], &[]);
     assert_rules(end.clone(), [verified(119)], &[]);
     assert_rules(end.clone(), [retired(119)], &[Rule::Soundness]);
+    let earlier = create_single_answer(109, Verdict::Verified, "", 101);
+    assert_rules(
+        [vec![earlier], end.clone()].concat(),
+        [retired(120)],
+        &[Rule::Stability],
+    );
     assert_rules(end, [verified(120)], &[Rule::Deadline]);
 }
 
 #[test]
-fn final_row_may_lack_a_quorum_only_after_the_retention_and_if_it_was_never_verified() {
-    let create_final_answer = |at_s| {
+fn no_quorum_is_accepted_only_while_the_reader_lacks_one() {
+    for (is_complete, to_ms, expected) in [
+        (false, 110_000, &[][..]),
+        (false, 111_000, &[Rule::Liveness]),
+        (true, 110_000, &[Rule::Soundness]),
+    ] {
         let row = Row {
             reason: "no_quorum".to_owned(),
             ..create_row(&create_genuine(), Verdict::Pending)
         };
-        [Event::Query(Query {
-            is_final: true,
-            ..create_query(at_s, vec![row])
-        })]
-    };
-    let verified = vec![create_answer(110, Verdict::Verified, &[])];
-    assert_rules(Vec::new(), create_final_answer(1200), &[]);
-    assert_rules(Vec::new(), create_final_answer(500), &[Rule::Liveness]);
-    assert_rules(verified, create_final_answer(1200), &[Rule::Liveness]);
+        let query = Query {
+            is_complete,
+            ..create_query(110, vec![row])
+        };
+        let assurance = Event::QuorumAssured {
+            cell: 0,
+            from_ms: 0,
+            to_ms,
+            at_ms: 0,
+        };
+        assert_rules(vec![assurance], [Event::Query(query)], expected);
+    }
 }

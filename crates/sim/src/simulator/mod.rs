@@ -118,6 +118,8 @@ impl World {
             recorder,
         };
 
+        probes::record_assured_quorums(&context);
+
         let mut events = Schedule::default();
         for (position, fault) in timeline.faults.iter().enumerate() {
             if let FaultKind::OldDisk { age } = fault.kind {

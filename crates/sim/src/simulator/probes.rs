@@ -10,12 +10,17 @@ use pastnet_storage::FileSystem;
 
 use super::host::Host;
 use crate::forgery::decode_frame;
-use crate::history::Rule;
+use crate::history::{Event, Rule};
 use crate::scenario::FaultKind;
+use crate::timeline::NEVER;
 use crate::workload::RunContext;
 
 /// A station erases the key of a period at most this long after the period's end, or after its start-up.
 const MAX_EVOLUTION_DELAY_MS: u64 = 60_000;
+/// Stations serve readers at most this long after the start of the workload.
+const MAX_START_UP_MS: u64 = 10_000;
+/// Stations have caught up at most this long after the last fault of their cell.
+const MAX_CATCH_UP_MS: u64 = 60_000;
 
 /// Checks that whoever steals the keys directory of a running notary can sign for no past key period,
 /// and that a wrong clock has not pushed the keys into the future.
@@ -48,6 +53,58 @@ pub fn check_signing_keys(context: &RunContext, host: &Host, now_ms: u64) {
             context
                 .recorder
                 .record_violation(Rule::StationForwardSecurity, detail, now_ms);
+        }
+    }
+}
+
+/// Records, for each cell, the spans in which a reader has no excuse for lacking a quorum: until fewer
+/// than a quorum of members have never had a fault, and from [`MAX_CATCH_UP_MS`] after the last change.
+/// Links with a limited rate can be congested, so they assure nothing.
+pub fn record_assured_quorums(context: &RunContext) {
+    let RunContext {
+        topology, timeline, ..
+    } = context;
+    let quorum = topology.registry.parameters().quorum;
+    let spare_count = usize::from(quorum.f - 1);
+    if !context.scenario.backhaul.profiles.is_empty() {
+        return;
+    }
+    for (cell, cell_id) in topology.registry.list_cells().into_iter().enumerate() {
+        let list_faults = |station| {
+            (timeline.faults.iter()).filter(move |fault| {
+                fault.stations.contains(&station)
+                    && !matches!(fault.kind, FaultKind::Declare { .. })
+            })
+        };
+        let members = || topology.list_members(cell_id);
+        let faults = || members().flat_map(list_faults);
+        let get_first_fault_ms = |station| list_faults(station).map(|fault| fault.start_ms).min();
+        let mut first_faults_ms = Vec::from_iter(members().filter_map(get_first_fault_ms));
+        first_faults_ms.sort_unstable();
+        let successions = faults().filter(|fault| fault.kind.is_succession());
+        let succession_ms = successions.map(|fault| fault.start_ms).min();
+        let until_ms = (first_faults_ms.get(spare_count).copied().into_iter())
+            .chain(succession_ms)
+            .min();
+        let mut spans_ms = vec![(
+            timeline.start_ms + MAX_START_UP_MS,
+            until_ms.unwrap_or(NEVER).saturating_sub(1),
+        )];
+        let is_lost = |station: &_| list_faults(*station).any(|fault| fault.end_ms == NEVER);
+        let changes_ms = faults().flat_map(|fault| [fault.start_ms, fault.end_ms]);
+        if let Some(last_ms) = changes_ms.filter(|time_ms| *time_ms != NEVER).max()
+            && succession_ms.is_none()
+            && members().filter(is_lost).count() <= spare_count
+        {
+            spans_ms.push((last_ms + MAX_CATCH_UP_MS, NEVER));
+        }
+        for (from_ms, to_ms) in spans_ms {
+            context.recorder.record_event(Event::QuorumAssured {
+                cell,
+                from_ms,
+                to_ms,
+                at_ms: timeline.start_ms,
+            });
         }
     }
 }

@@ -5,11 +5,12 @@
 //! other fault may hit any number of nodes. Faults end before the workload does, except that up to
 //! `f - 1` stations may stay captured or down if no disk is lost. A station whose captor has signed
 //! testimony counts as having lost data, since its disk lacks that testimony; with `f` such stations a
-//! cell needs a recovery record.
+//! cell needs a recovery record. In an otherwise undisturbed cell, all stations may lose data in turn.
 
 mod faults;
 mod handover;
 mod links;
+mod rolling;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -128,7 +129,16 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         f: usize::from(f),
         k: usize::from(k),
     };
-    generator.add_faults();
+    // A generator of its own leaves the other seeds' faults unchanged.
+    let variants = &mut crate::create_random(seed, "variants", 0);
+    match !is_long && variants.random_ratio(1, 8) {
+        true => generator.add_rolling_losses(),
+        false => generator.add_faults(),
+    }
+    // As often as a gateway follows its cells.
+    if !is_long && variants.random_ratio(1, 5) {
+        generator.scenario.queries.sweep_interval.ms = variants.random_range(1_000..3_000);
+    }
     links::add_field_conditions(&mut generator.scenario);
     generator.add_retirement();
     generator.scenario.faults.sort_by_key(|fault| fault.at.ms);
