@@ -152,7 +152,9 @@ class Evaluation:
 
     def limit_time(self, received_s: int, period: int, excerpt: Excerpt) -> int:
         """Testimony proves no receipt more than an hour before its key period."""
-        is_exempt = excerpt.is_seal or self.version < 3
+        migrations = self.registry.list_records("migration")
+        is_bounded = any(record.issued_at_ms <= period * HOUR_MS for record in migrations)
+        is_exempt = excerpt.is_seal or self.version < 3 or not is_bounded
         return received_s if is_exempt else max(received_s, (period - 1) * HOUR_MS // 1000)
 
     def collect_proofs(self) -> None:

@@ -37,9 +37,7 @@ pub use leaf::{
 };
 pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
 pub use reader_store::ReaderStore;
-pub use receive_time::{
-    Attestation, Deadlines, Proof, ReceiveTime, SlotTimes, Timeliness, get_earliest_receipt_s,
-};
+pub use receive_time::{Deadlines, Proof, ReceiveTime, SignedTime, SlotTimes, Timeliness};
 pub use record::*;
 pub use registry::{Member, Registry, SensorChange, Tenure, TestimonyScope, TransportPeer};
 pub use signature::{

@@ -5,7 +5,7 @@ use pastnet_protocol::{MAX_SLOTS, Quorum, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{KEY_PERIOD_MS, Registry, get_period_start_ms};
+use crate::Registry;
 
 /// Returns the `rank`-th smallest of `values`, counted from 1, if there are that many.
 pub(crate) fn get_nth_smallest<T: Ord + Copy>(
@@ -26,16 +26,9 @@ pub(crate) fn get_earlier<T: Ord>(first: Option<T>, second: Option<T>) -> Option
     }
 }
 
-/// Returns the earliest receive time that testimony of key period `period` proves: one period before
-/// it began. Keys that are stolen later can therefore not make an old reading timely.
-pub fn get_earliest_receipt_s(period: u32) -> u32 {
-    let earliest_ms = get_period_start_ms(period).saturating_sub(KEY_PERIOD_MS);
-    u32::try_from(earliest_ms / 1000).unwrap_or(u32::MAX - 1)
-}
-
 /// One signature of a receive time for one reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Attestation {
+pub struct SignedTime {
     pub slot: u8,
     pub station: StationId,
     pub period: u32,
@@ -44,7 +37,7 @@ pub struct Attestation {
 
 /// The signatures of one seal, or the testimony for one reading. They are of at least `q` slots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proof(pub SmallVec<[Attestation; 7]>);
+pub struct Proof(pub SmallVec<[SignedTime; 7]>);
 
 impl Proof {
     /// Returns whether `other` proves no more than `self`, whichever stations are declared.
@@ -60,10 +53,7 @@ impl Proof {
 
     /// Returns the mean of the signed times.
     pub(crate) fn get_mean_time_s(&self) -> u64 {
-        let times = self
-            .0
-            .iter()
-            .map(|attestation| u64::from(attestation.received_s));
+        let times = self.0.iter().map(|signed| u64::from(signed.received_s));
         times.sum::<u64>() / self.0.len().max(1) as u64
     }
 }
@@ -122,19 +112,19 @@ impl ReceiveTime {
         })
     }
 
-    /// Like [`Self::compute`], for `attestations` in any order and of any number per slot.
-    pub(crate) fn from_attestations(
+    /// Like [`Self::compute`], for `signed_times` in any order and of any number per slot.
+    pub(crate) fn from_signed_times(
         quorum: Quorum,
-        attestations: impl Iterator<Item = Attestation>,
-        is_declared: impl Fn(&Attestation) -> bool,
+        signed_times: impl Iterator<Item = SignedTime>,
+        is_declared: impl Fn(&SignedTime) -> bool,
     ) -> Option<Self> {
         let mut by_slot = [None::<SlotTimes>; MAX_SLOTS];
-        for attestation in attestations {
-            let times = by_slot.get_mut(usize::from(attestation.slot))?;
+        for signed in signed_times {
+            let times = by_slot.get_mut(usize::from(signed.slot))?;
             *times = Some(SlotTimes::extend(
                 *times,
-                attestation.received_s,
-                is_declared(&attestation),
+                signed.received_s,
+                is_declared(&signed),
             ));
         }
         Self::compute(quorum, by_slot.into_iter().flatten())

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::receive_time::get_earlier;
-use crate::{Attestation, Deadlines, Proof, Reading, ReceiveTime, Registry, Timeliness};
+use crate::{Deadlines, Proof, Reading, ReceiveTime, Registry, SignedTime, Timeliness};
 
 /// Bounds [`ReadingFacts::merge`], since captured slots can vary a certificate without end.
 const MAX_MERGED_PROOFS: usize = 4;
@@ -198,14 +198,13 @@ impl VerdictContext {
         if !self.needs_proofs() {
             return facts.proven_s;
         }
-        let is_declared = |attestation: &Attestation| {
-            (self.capture_periods.iter()).any(|(station, period)| {
-                attestation.station == *station && attestation.period >= *period
-            })
+        let is_declared = |signed: &SignedTime| {
+            (self.capture_periods.iter())
+                .any(|(station, period)| signed.station == *station && signed.period >= *period)
         };
         (facts.proofs.iter())
             .filter_map(|proof| {
-                ReceiveTime::from_attestations(self.quorum, proof.0.iter().copied(), is_declared)?
+                ReceiveTime::from_signed_times(self.quorum, proof.0.iter().copied(), is_declared)?
                     .trusted_s
             })
             .min()

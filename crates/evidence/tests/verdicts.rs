@@ -307,12 +307,17 @@ fn testimony_proves_no_receipt_more_than_an_hour_before_its_key_period() {
     let mut testimony = cell.sign_testimony(3..7, &receive_after(90));
     cell.evolve_keys(NEXT_PERIOD_MS);
     let recent = [testimony.clone(), sign_delays(&cell, &[1; 3])].concat();
+    cell.evolve_keys(NEXT_PERIOD_MS + KEY_PERIOD_MS);
+    testimony.extend(sign_delays(&cell, &[1; 3]));
+    assert_eq!(
+        compute_verdicts(&cell, &receive_after(1), &testimony),
+        [Verified]
+    );
+    cell.migrate_registry(&[]);
     assert_eq!(
         compute_verdicts(&cell, &receive_after(1), &recent),
         [Verified]
     );
-    cell.evolve_keys(NEXT_PERIOD_MS + KEY_PERIOD_MS);
-    testimony.extend(sign_delays(&cell, &[1; 3]));
     assert_eq!(
         compute_verdicts(&cell, &receive_after(90), &testimony),
         [ReceivedAfterCompromise]

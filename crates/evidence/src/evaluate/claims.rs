@@ -10,15 +10,15 @@ use super::SlotListing;
 use crate::read::{FORKED, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
-    Attestation, Hash, LeafIterator, LeafRef, Proof, ReceiveTime, Registry, Signature,
-    StatementKind, UNCERTIFIED, VerifiedExcerpt, get_earliest_receipt_s,
+    Hash, LeafIterator, LeafRef, Proof, ReceiveTime, Registry, Signature, SignedTime,
+    StatementKind, UNCERTIFIED, VerifiedExcerpt,
 };
 
 /// A signature that counts for its statement.
 #[derive(Debug)]
 pub(super) struct CountedSigner {
     /// Its `received_s` is the earliest time that the signature proves.
-    attestation: Attestation,
+    signed: SignedTime,
     /// The reading timestamps for which it counts.
     timestamps: Range<u64>,
 }
@@ -27,7 +27,7 @@ impl CountedSigner {
     fn new(signature: &Signature, slot: u8, timestamps: Range<u64>, received_s: u32) -> Self {
         let (station, period) = (signature.station, signature.period);
         Self {
-            attestation: Attestation {
+            signed: SignedTime {
                 slot,
                 station,
                 period,
@@ -38,10 +38,10 @@ impl CountedSigner {
     }
 
     #[inline]
-    fn attest(&self, claim: &Claim<'_>) -> Option<Attestation> {
-        (self.timestamps.contains(&claim.reading.timestamp_ms)).then(|| Attestation {
-            received_s: claim.received_s.max(self.attestation.received_s),
-            ..self.attestation
+    fn get_signed_time(&self, claim: &Claim<'_>) -> Option<SignedTime> {
+        (self.timestamps.contains(&claim.reading.timestamp_ms)).then(|| SignedTime {
+            received_s: claim.received_s.max(self.signed.received_s),
+            ..self.signed
         })
     }
 }
@@ -97,10 +97,9 @@ fn classify_excerpt(
     if excerpt.statement.kind == StatementKind::Testimony {
         let signature = excerpt.signatures.first()?;
         let scope = registry.get_testimony_scope(cell, signature, root)?;
-        let earliest_s = get_earliest_receipt_s(signature.period);
         return Some(Source::Testimony {
             excerpt_index,
-            signer: CountedSigner::new(signature, scope.slot, scope.timestamps, earliest_s),
+            signer: CountedSigner::new(signature, scope.slot, scope.timestamps, scope.earliest_s),
         });
     }
     let mut earliest_by_slot = [None::<u64>; MAX_SLOTS];
@@ -234,11 +233,11 @@ impl<'a> Claims<'a> {
             })
     }
 
-    fn list_testimony(&self, group: &[Claim<'_>]) -> impl Iterator<Item = Attestation> {
+    fn list_testimony(&self, group: &[Claim<'_>]) -> impl Iterator<Item = SignedTime> {
         group
             .iter()
             .filter_map(|claim| match self.get_source(claim) {
-                Source::Testimony { signer, .. } => signer.attest(claim),
+                Source::Testimony { signer, .. } => signer.get_signed_time(claim),
                 _ => None,
             })
     }
@@ -254,7 +253,7 @@ impl<'a> Claims<'a> {
     #[inline]
     fn get_certified_s(&self, group: &[Claim<'_>]) -> Option<u32> {
         let testimony = (group.len() >= self.quorum.size()).then(|| self.list_testimony(group))?;
-        Some(ReceiveTime::from_attestations(self.quorum, testimony, |_| false)?.signed_s)
+        Some(ReceiveTime::from_signed_times(self.quorum, testimony, |_| false)?.signed_s)
     }
 
     /// Returns the least time of the seals and the certificate of the reading of `group`.
@@ -270,9 +269,9 @@ impl<'a> Claims<'a> {
         let certificate = self
             .get_certified_s(group)
             .map(|_| self.list_testimony(group));
-        for attestation in certificate.into_iter().flatten() {
-            let latest_s = &mut by_slot[usize::from(attestation.slot)];
-            *latest_s = attestation.received_s.max(*latest_s);
+        for signed in certificate.into_iter().flatten() {
+            let latest_s = &mut by_slot[usize::from(signed.slot)];
+            *latest_s = signed.received_s.max(*latest_s);
         }
         by_slot.sort_unstable();
         let sealed_times = self.list_seals(group).map(|(claim, _)| claim.received_s);
@@ -288,17 +287,17 @@ impl<'a> Claims<'a> {
             Proof(
                 signers
                     .iter()
-                    .filter_map(|signer| signer.attest(claim))
+                    .filter_map(|signer| signer.get_signed_time(claim))
                     .collect(),
             )
         });
         let certificate = self.get_certified_s(group).map(|_| {
-            let mut attestations: SmallVec<[Attestation; 7]> = self.list_testimony(group).collect();
-            attestations.sort_unstable();
-            attestations.dedup_by(|later, earlier| {
+            let mut signed_times: SmallVec<[SignedTime; 7]> = self.list_testimony(group).collect();
+            signed_times.sort_unstable();
+            signed_times.dedup_by(|later, earlier| {
                 later.station == earlier.station && later.received_s >= earlier.received_s
             });
-            Proof(attestations)
+            Proof(signed_times)
         });
         seals.chain(certificate).collect()
     }

@@ -87,7 +87,7 @@ impl Registry {
 
     /// Returns whether a migration has ended the rules of release 0.2.
     pub fn is_migrated(&self) -> bool {
-        self.has_migration
+        self.migration_ms.is_some()
     }
 
     pub(super) fn are_endorsements_effective(&self, record: &Record, claim: &dyn Claim) -> bool {

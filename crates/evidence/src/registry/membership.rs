@@ -8,8 +8,8 @@ use pastnet_protocol::{CellId, StationId};
 
 use super::Registry;
 use crate::{
-    Hash, Record, RecordBody, Recovery, Signature, SlotChange, Statement, get_key_period,
-    get_period_start_ms,
+    Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery, Signature, SlotChange, Statement,
+    get_key_period, get_period_start_ms,
 };
 
 /// The current holder of a slot.
@@ -55,6 +55,8 @@ impl Tenure {
 pub struct TestimonyScope {
     pub slot: u8,
     pub timestamps: Range<u64>,
+    /// An earlier signed time counts as this Unix second.
+    pub earliest_s: u32,
 }
 
 /// A cell's cell, replacement, recovery and root list records, and the state derived from them.
@@ -288,6 +290,20 @@ impl Registry {
         Some(TestimonyScope {
             slot: tenure.slot,
             timestamps: from_ms..tenure.until_ms.unwrap_or(u64::MAX),
+            earliest_s: self.get_earliest_receipt_s(signature.period),
         })
+    }
+
+    /// Returns the earliest receive time that testimony of key period `period` proves: one period
+    /// before it began, so that keys stolen later cannot make an old reading timely. The periods
+    /// that began before the migration have no such bound.
+    fn get_earliest_receipt_s(&self, period: u32) -> u32 {
+        let start_ms = get_period_start_ms(period);
+        match self.migration_ms.is_some_and(|time_ms| time_ms <= start_ms) {
+            true => {
+                u32::try_from(start_ms.saturating_sub(KEY_PERIOD_MS) / 1000).unwrap_or(u32::MAX - 1)
+            }
+            false => 0,
+        }
     }
 }

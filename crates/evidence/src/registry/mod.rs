@@ -70,7 +70,8 @@ pub struct Registry {
     stored_times: HashMap<Hash, Vec<Record>>,
     /// The ids that a migration, replacement or recovery lists.
     listed_ids: HashSet<Hash>,
-    has_migration: bool,
+    /// The issue time of the first migration.
+    migration_ms: Option<u64>,
     /// By the id of the superseded record.
     superseding_records: HashMap<Hash, Record>,
 }
@@ -148,7 +149,7 @@ impl Registry {
             withdrawals: HashMap::new(),
             stored_times: HashMap::new(),
             listed_ids: HashSet::new(),
-            has_migration: false,
+            migration_ms: None,
             superseding_records: HashMap::new(),
         }
     }
@@ -266,7 +267,10 @@ impl Registry {
                 self.sensor_views = Arc::default();
             }
             RecordBody::Migration(_) => {
-                self.has_migration = true;
+                self.migration_ms = crate::receive_time::get_earlier(
+                    self.migration_ms,
+                    Some(record.get_issued_at_ms()),
+                );
                 self.sensor_views = Arc::default();
             }
             RecordBody::Amendment(amendment) => {

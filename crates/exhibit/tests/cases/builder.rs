@@ -4,12 +4,11 @@ use std::fs;
 use std::io::{Cursor, Write};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::LazyLock;
 
 use pastnet_evidence::read::{Listing, Selection, SensorRange, Summary, SummaryBody};
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    Amendment, Excerpt, FieldValue, KEY_PERIOD_MS, MerkleTree, RecordBody, SensorAmendment, Signer,
+    Amendment, Excerpt, FieldValue, KEY_PERIOD_MS, MerkleTree, RecordBody, SensorAmendment,
     Statement, StatementKind, get_period_start_ms, hash_leaf,
 };
 use pastnet_exhibit::ExhibitWriter;
@@ -22,9 +21,6 @@ pub const DAY_MS: u64 = 86_400_000;
 pub const DAY_COUNT: u32 = 3;
 pub const READINGS_PER_DAY: u32 = 24;
 pub const END_MS: u64 = START_MS + DAY_COUNT as u64 * DAY_MS;
-
-/// The keys of the period of [`START_MS`]. Later testimony proves no receipt at that time.
-pub static FIRST_SIGNERS: LazyLock<Vec<Signer>> = LazyLock::new(|| TestCell::new(1).signers);
 
 /// Returns the hourly readings of `day`.
 pub fn create_day_readings(day: u32) -> Vec<TestReading> {

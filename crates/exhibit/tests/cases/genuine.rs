@@ -168,14 +168,13 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
     );
     add_case(
         "every-verdict",
-        "4 verified, 2 tainted, 3 unverifiable, 4 pending",
+        "4 verified, 1 tainted, 4 unverifiable, 4 pending",
         &write_every_verdict,
     );
     add_case("channels-and-formulas", "8 verified", &write_channels);
 }
 
 fn write_every_verdict(directory: &Path, History { mut cell, .. }: History) {
-    cell.signers = FIRST_SIGNERS.clone();
     let reading = TestReading::new;
     let unknown_clock = Payload::encode(ClockError::UNKNOWN, 0, &[None])
         .unwrap()

@@ -73,7 +73,6 @@ fn add_random_records(cell: &mut TestCell, random: &mut impl Rng) {
 }
 
 fn write_random_exhibit(directory: &Path, mut cell: TestCell, random: &mut impl Rng) {
-    cell.signers = FIRST_SIGNERS.clone();
     add_random_records(&mut cell, random);
     let mut excerpts: Vec<Excerpt> = Vec::new();
     // By station: the listed readings and seals.

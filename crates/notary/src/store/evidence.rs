@@ -1,8 +1,7 @@
 //! Verifies testimony, applies it to the ledger and logs it.
 
 use pastnet_evidence::{
-    Excerpt, LeafRef, MerkleTree, Signature, Statement, StatementKind, get_earliest_receipt_s,
-    hash_leaf,
+    Excerpt, LeafRef, MerkleTree, Signature, Statement, StatementKind, hash_leaf,
 };
 use pastnet_protocol::SensorId;
 use pastnet_storage::Location;
@@ -274,7 +273,7 @@ impl Store {
         Some(Attester {
             slot: scope.slot,
             timestamps: scope.timestamps,
-            earliest_s: get_earliest_receipt_s(signature.period),
+            earliest_s: scope.earliest_s,
             is_own: signature.station == context.membership.get_own_station(),
             is_trusted: !context.registry.is_signature_declared(signature),
         })

@@ -127,7 +127,8 @@ fn every_interface_shows_a_declaration_and_is_pending_without_a_quorum() {
         .count();
     let expected = [
         ("verified", verified_count),
-        ("tainted", rows.len() - verified_count),
+        ("unverifiable", 5 - verified_count),
+        ("tainted", rows.len() - 5),
     ];
     assert_verdict_counts(
         &cluster,

@@ -114,13 +114,20 @@ pub struct Deadlines {
 impl Deadlines {
     /// Collects the records of `registry` that are in force for `sensor`.
     pub fn new(registry: &Registry, sensor: SensorId) -> Self {
-        let ends = (registry.list_service_ends(sensor))
-            .filter_map(|(record, end)| Some((end.at_ms, registry.get_stored_time_ms(record)?)));
+        let ends = (registry.list_service_ends(sensor)).filter_map(|(record, end)| {
+            Some((
+                end.at_ms,
+                registry.get_stored_time_ms(record, sensor.cell())?,
+            ))
+        });
         let limits = registry
             .list_delivery_limits()
             .rev()
             .filter_map(|(record, limit)| {
-                Some((limit.max_delay_ms, registry.get_stored_time_ms(record)?))
+                Some((
+                    limit.max_delay_ms,
+                    registry.get_stored_time_ms(record, sensor.cell())?,
+                ))
             });
         Self {
             compromise_time_ms: registry.get_compromise_time_ms(sensor),
