@@ -3,9 +3,7 @@
 use std::cmp::Reverse;
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{
-    Evaluation, Reading, Registry, Rules, SlotListing, Verdict, evaluate_sensor,
-};
+use pastnet_evidence::{Evaluation, Reading, Registry, SlotListing, Verdict, evaluate_sensor};
 use pastnet_protocol::MAX_SLOTS;
 use smallvec::SmallVec;
 
@@ -142,8 +140,7 @@ impl Evaluator<'_> {
             // A listing can name a seal beyond `to_ms`, which must be delivered too.
             let excerpts = self.pool.list_excerpts(range);
             let prefix = SensorRange { to_ms, ..range };
-            let evaluation =
-                evaluate_sensor(Rules::Current, self.registry, prefix, listings, &excerpts);
+            let evaluation = evaluate_sensor(self.registry, prefix, listings, &excerpts);
             let listed_slots = to_bitmap(listings.iter().map(|listed| listed.slot));
             let undelivered_slots = to_bitmap(evaluation.undelivered_slots.iter().copied());
             open.undelivered_slots |= undelivered_slots;

@@ -262,11 +262,7 @@ impl CellFollower {
             }
             self.slots[slot_index].written_round = u64::MAX;
             let cell = self.cell;
-            let request = Request::WriteBack {
-                cell,
-                excerpts,
-                listings: Vec::new(),
-            };
+            let request = Request::WriteBack { cell, excerpts };
             self.send_request(slot_index, &request, Pending::WriteBack);
         }
     }

@@ -110,7 +110,7 @@ fn find_new_certificates(
         let leaves = lookup.unwrap_or_default().0.sealed;
         let entries = leaves
             .iter()
-            .flat_map(|leaf| super::list_entries(&leaf.bytes));
+            .flat_map(|leaf| pastnet_evidence::list_leaf_entries(&leaf.bytes));
         let mut sealed_times = BTreeMap::new();
         for (reading, sealed_s) in entries.filter(|(reading, _)| rows.contains_key(reading)) {
             let earliest_s = sealed_times.entry(reading).or_insert(sealed_s);
