@@ -96,6 +96,10 @@ impl PropertyPath {
             && ["phenomenonTime", "resultTime"].contains(&self.property.as_str())
     }
 
+    pub fn is_datastream_id(&self) -> bool {
+        self.relations == [Kind::Datastream] && self.property == "id"
+    }
+
     /// Returns the property of each entity that the relations reach from `entity`.
     pub fn list_values(&self, catalog: &Catalog, entity: Entity<'_>) -> Vec<Scalar> {
         let follow = |entities: Vec<Entity<'_>>, kind: &Kind| {
@@ -231,7 +235,7 @@ impl Filter {
             if let Self::Test(path, Condition::Compare(orders, Scalar::Time(time_ns))) = term
                 && path.is_observation_time()
             {
-                let time_ms = (time_ns / NANOSECONDS_PER_MS).max(0) as u64;
+                let time_ms = (time_ns / NANOSECONDS_PER_MS).clamp(0, i64::MAX.into()) as u64;
                 if !orders.contains(&Some(Ordering::Less)) {
                     from_ms = from_ms.max(time_ms);
                 }

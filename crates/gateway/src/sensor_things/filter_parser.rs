@@ -265,7 +265,10 @@ impl<'a> Parser<'a> {
                         .map(|time: jiff::Timestamp| Scalar::Time(time.as_nanosecond()))
                 };
                 number.or_else(time).ok_or_else(|| {
-                    report_unexpected(token, "a number or an RFC 3339 time with an offset")
+                    report_unexpected(
+                        token,
+                        "a number or an RFC 3339 time with an offset, whose + is %2B in a URL",
+                    )
                 })?
             }
             Some(Token::Word(word)) if !"(),".contains(word) => {
@@ -273,7 +276,34 @@ impl<'a> Parser<'a> {
             }
             _ => return Err(report_unexpected(token, "a property or a literal")),
         };
-        Ok(Operand::Literal(literal))
+        match literal {
+            Scalar::Time(time_ns) => Ok(Operand::Literal(Scalar::Time(
+                time_ns + self.parse_shift_ns()?,
+            ))),
+            literal => Ok(Operand::Literal(literal)),
+        }
+    }
+
+    /// Parses any number of `add duration'…'` and `sub duration'…'` after a time, and returns their sum.
+    fn parse_shift_ns(&mut self) -> ApiResult<i128> {
+        let mut shift_ns = 0;
+        while let Some(Token::Word(word)) =
+            (self.tokens).next_if(|token| matches!(token, Token::Word("add" | "sub")))
+        {
+            self.require_word("duration")?;
+            let token = self.tokens.next();
+            let duration = match &token {
+                Some(Token::Text(text)) => (text.parse::<jiff::Span>())
+                    .and_then(|span| span.to_duration(jiff::SpanRelativeTo::days_are_24_hours()))
+                    .ok(),
+                _ => None,
+            };
+            let duration = duration.ok_or_else(|| {
+                report_unexpected(token, "a duration in days or less, such as 'P1DT12H'")
+            })?;
+            shift_ns += duration.as_nanos() * if word == "sub" { -1 } else { 1 };
+        }
+        Ok(shift_ns)
     }
 }
 
@@ -354,6 +384,9 @@ mod tests {
         };
         let bounded = "phenomenonTime ge 1970-01-01T00:00:01Z and (1970-01-01T01:00:02+01:00 gt resultTime and result ne null)";
         assert_eq!(compute_bounds(bounded), 1000..2001);
+        let shifted =
+            "phenomenonTime ge 1970-01-02T00:00:00Z sub duration'P1D' add duration'PT1.5S'";
+        assert_eq!(compute_bounds(shifted), 1500..u64::MAX);
         assert_eq!(
             compute_bounds("phenomenonTime ge 1970-01-01T00:00:01Z or result gt 1"),
             0..u64::MAX
@@ -386,6 +419,8 @@ mod tests {
             ("parameters/verdikt eq 'verified'", "verdikt"),
             ("parameters/verdict eq 'Verified'", "'verified'"),
             ("phenomenonTime gt 2027-01-01T00:00:00", "with an offset"),
+            ("phenomenonTime gt 2027-01-01T00:00:00 05:30", "%2B"),
+            ("phenomenonTime gt now() sub duration'P1Y'", "days or less"),
             ("phenomenonTime gt '2027-01-01T00:00:00Z'", "unquoted"),
             ("Datastream/name eq 1", "quoted string"),
             ("Datastream/Observations/result eq 1", "cannot continue"),
@@ -404,7 +439,7 @@ mod tests {
 
     proptest::proptest! {
         #[test]
-        fn arbitrary_text_never_panics(text in "([ (),'\u{a0}é-]|result|eq|not|now|and|geography|1|startswith|.){0,12}") {
+        fn arbitrary_text_never_panics(text in "([ (),'\u{a0}é-]|result|eq|not|now|and|geography|sub|duration|1|startswith|.){0,12}") {
             let _ = parse_filter(Kind::Observation, &text);
         }
     }

@@ -114,17 +114,36 @@ impl Kind {
     /// Returns the properties besides the id, in output order.
     pub fn list_properties(self) -> &'static [&'static str] {
         match self {
-            Self::Thing => &["name", "description"],
-            Self::Location => &["name", "description", "encodingType", "location"],
+            Self::Thing => &["name", "description", "properties"],
+            Self::Location => &[
+                "name",
+                "description",
+                "encodingType",
+                "location",
+                "properties",
+            ],
             Self::HistoricalLocation => &["time"],
-            Self::FeatureOfInterest => &["name", "description", "encodingType", "feature"],
-            Self::Sensor => &["name", "description", "encodingType", "metadata"],
-            Self::ObservedProperty => &["name", "description", "definition"],
+            Self::FeatureOfInterest => &[
+                "name",
+                "description",
+                "encodingType",
+                "feature",
+                "properties",
+            ],
+            Self::Sensor => &[
+                "name",
+                "description",
+                "encodingType",
+                "metadata",
+                "properties",
+            ],
+            Self::ObservedProperty => &["name", "description", "definition", "properties"],
             Self::Datastream => &[
                 "name",
                 "description",
                 "unitOfMeasurement",
                 "observationType",
+                "properties",
             ],
             Self::Observation => &["phenomenonTime", "resultTime", "result", "parameters"],
         }
@@ -151,8 +170,8 @@ impl Kind {
             // A location may also be a GeoJSON feature, so clients test both members.
             "location/geometry/type" | "feature/geometry/type" => Some(ValueType::Text),
             "unitOfMeasurement/name" | "unitOfMeasurement/symbol" => Some(ValueType::Text),
-            "parameters" | "unitOfMeasurement" => None,
-            _ => (path == property).then_some(ValueType::Text),
+            "parameters" | "properties" | "unitOfMeasurement" => None,
+            _ => (path == property || property == "properties").then_some(ValueType::Text),
         }
     }
 }
@@ -199,8 +218,9 @@ impl Datastream {
             && get_channel_value(reading, self.channel).is_some()
     }
 
+    /// Returns the device's last description in this datastream.
     fn get_description(self, catalog: &Catalog) -> &Sensor {
-        (catalog.registry.get_sensor_at(self.sensor, self.from_ms))
+        (catalog.registry.get_sensor_at(self.sensor, self.to_ms - 1))
             .unwrap_or(catalog.get_sensor(self.sensor))
     }
 
@@ -456,6 +476,17 @@ impl Entity<'_> {
                 encode_url_text(&self.format_id(catalog))
             )
             .into(),
+            (
+                Self::Thing(site) | Self::Location(site) | Self::FeatureOfInterest(site),
+                "properties",
+            ) => {
+                json!(catalog.collect_attributes(&catalog.sites[site]))
+            }
+            (Self::Sensor(sensor), "properties") => json!(catalog.get_sensor(sensor).attributes),
+            (Self::Datastream(datastream), "properties") => {
+                json!(datastream.get_description(catalog).attributes)
+            }
+            (_, "properties") => json!({}),
             (_, "id" | "name" | "description") => self.format_id(catalog).into(),
             _ => Value::Null,
         }

@@ -1,13 +1,19 @@
 //! Reads one page of Observations from the replica.
 
-use pastnet_evidence::{Reading, Verdict};
+use std::cmp::Reverse;
 
-use super::filter::Filter;
-use super::model::{Datastream, Entity};
+use pastnet_client::rows::format_timestamp;
+use pastnet_evidence::{Reading, Verdict};
+use serde_json::Value;
+
+use super::filter::{Filter, PropertyPath};
+use super::model::{Datastream, Entity, Kind};
 use super::options::Options;
 use super::resolver::Resolver;
+use crate::api::selection::attest_sites;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
+use crate::parameters::Parameters;
 use crate::replica::Detail;
 use crate::scan::{LimitedScan, ReadingKey, count_expected_readings};
 
@@ -22,23 +28,47 @@ pub struct ObservationPage {
 
 impl Resolver<'_> {
     /// Returns the page of the Observations of `datastreams` that `options` selects. Without `$orderby`
-    /// they are ordered by datastream and then by time.
+    /// they are ordered by datastream and then by time. If `is_of_sites`, the answer also needs a quorum
+    /// for every other device of their sites, which an unknown amendment could have moved there.
     pub async fn read_observations(
         &mut self,
         mut datastreams: Vec<Datastream>,
         options: &Options,
+        is_of_sites: bool,
     ) -> ApiResult<ObservationPage> {
         let catalog = self.catalog;
         let (datastream_filter, filter) = options.filter.split_by_datastream();
         datastreams.retain(|datastream| {
             datastream_filter.matches(catalog, Entity::Datastream(*datastream))
         });
-        datastreams.sort_unstable();
-        let is_descending = options
-            .sort_keys
-            .first()
-            .is_some_and(|key| key.is_descending);
-        let is_time_ordered = !options.sort_keys.is_empty();
+        if is_of_sites {
+            let sites = (datastreams.iter()).filter_map(|datastream| datastream.get_site(catalog));
+            let names = sites.map(|site| &catalog.sites[site].name);
+            let shared = Vec::from_iter(
+                names.filter(|name| catalog.registry.list_site_devices(name).len() > 1),
+            );
+            self.attestation
+                .merge(&attest_sites(self.gateway, &shared).await?);
+        }
+        let get_direction = |is_key: fn(&PropertyPath) -> bool| {
+            let mut keys = options.sort_keys.iter();
+            keys.find(|key| is_key(&key.path))
+                .map(|key| key.is_descending)
+        };
+        let id_direction = get_direction(PropertyPath::is_datastream_id);
+        let time_direction = get_direction(PropertyPath::is_observation_time);
+        let is_descending = time_direction == Some(true);
+        // Unless this is set, one datastream follows another in the order of `get_rank`.
+        let is_time_ordered = time_direction.is_some() && id_direction.is_none();
+        let get_rank = |datastream: &Datastream| {
+            let id = id_direction.map(|_| Entity::Datastream(*datastream).format_id(catalog));
+            (
+                id.clone().filter(|_| id_direction == Some(false)),
+                Reverse(id),
+                *datastream,
+            )
+        };
+        datastreams.sort_by_cached_key(get_rank);
         if (is_time_ordered || options.has_count) && datastreams.len() > MAX_DATASTREAM_READS {
             return Err(report_too_many_reads());
         }
@@ -46,41 +76,42 @@ impl Resolver<'_> {
             true => Some(self.count_observations(&datastreams, &filter).await?),
             false => None,
         };
-        let get_position = |datastream: Datastream, key: ReadingKey| {
-            (
-                if is_time_ordered { key.timestamp_ms } else { 0 },
-                datastream,
-                key,
-            )
-        };
-        let previous = options
-            .skip_token
-            .map(|(datastream, key)| get_position(datastream, key));
+        let get_sort_key =
+            |datastream: Datastream, key: ReadingKey| (key.timestamp_ms, datastream, key);
+        if let Some((last, _)) = options.skip_token.filter(|_| !is_time_ordered) {
+            // A client can alter a token, so `last` need not be in the catalog.
+            let last_rank = catalog
+                .registry
+                .get_sensor(last.sensor)
+                .map(|_| get_rank(&last));
+            datastreams.drain(
+                ..datastreams.partition_point(|datastream| Some(get_rank(datastream)) < last_rank),
+            );
+        }
         let needed_count = options.skip + options.top + 1;
         let mut observations = Vec::new();
         for datastream in datastreams {
             let mut range_ms = datastream.narrow_range(filter.compute_time_bounds_ms());
-            match options.skip_token {
-                Some((last, _)) if !is_time_ordered && datastream < last => continue,
-                Some((_, key)) if is_descending => {
-                    range_ms.end = key
-                        .timestamp_ms
+            let previous = (options.skip_token)
+                .filter(|(last, _)| is_time_ordered || *last == datastream)
+                .map(|(last, key)| get_sort_key(last, key));
+            match previous {
+                Some((time_ms, ..)) if is_descending => {
+                    range_ms.end = time_ms
                         .saturating_add(1)
                         .clamp(range_ms.start, range_ms.end)
                 }
-                Some((last, key)) if is_time_ordered || datastream == last => {
-                    range_ms.start = key.timestamp_ms.clamp(range_ms.start, range_ms.end)
-                }
-                _ => {}
+                Some((time_ms, ..)) => range_ms.start = time_ms.clamp(range_ms.start, range_ms.end),
+                None => {}
             }
             let is_selected = |reading: &Reading| {
                 is_match(catalog, &filter, datastream, reading)
                     && previous.is_none_or(|previous| {
-                        let position = get_position(datastream, ReadingKey::new(reading));
+                        let sort_key = get_sort_key(datastream, ReadingKey::new(reading));
                         if is_descending {
-                            position < previous
+                            sort_key < previous
                         } else {
-                            position > previous
+                            sort_key > previous
                         }
                     })
             };
@@ -101,7 +132,7 @@ impl Resolver<'_> {
             observations.extend(readings.into_iter().map(|reading| (datastream, reading)));
             if is_time_ordered {
                 observations.sort_by_cached_key(|(datastream, reading)| {
-                    get_position(*datastream, ReadingKey::new(reading))
+                    get_sort_key(*datastream, ReadingKey::new(reading))
                 });
                 if is_descending {
                     observations.reverse();
@@ -124,6 +155,24 @@ impl Resolver<'_> {
             has_more,
             total_count,
         })
+    }
+
+    /// Returns the interval from the first to the last verified Observation, or null if there is none.
+    pub async fn read_phenomenon_time(&mut self, datastream: Datastream) -> ApiResult<Value> {
+        let mut times = Vec::new();
+        for order in ["phenomenonTime asc", "phenomenonTime desc"] {
+            let parameters = [("$top", "1"), ("$orderby", order)]
+                .map(|(name, value)| (name.into(), value.into()));
+            let options = Options::parse(Kind::Observation, true, Parameters(parameters.into()))?;
+            let page = self
+                .read_observations(vec![datastream], &options, false)
+                .await?;
+            times.extend(
+                (page.observations.iter())
+                    .map(|(_, reading)| format_timestamp(reading.timestamp_ms)),
+            );
+        }
+        Ok((times.len() == 2).then(|| times.join("/")).into())
     }
 
     async fn count_observations(

@@ -91,6 +91,8 @@ pub struct Options {
     /// The last Observation of the previous page.
     pub skip_token: Option<(Datastream, ReadingKey)>,
     pub has_count: bool,
+    /// Whether Observations are returned as arrays of values, grouped by datastream.
+    pub is_data_array: bool,
     pub select: Option<Vec<String>>,
     pub expansions: Vec<(Relation, Options)>,
 }
@@ -120,6 +122,7 @@ impl Options {
             skip: 0,
             skip_token: None,
             has_count: false,
+            is_data_array: false,
             select: remaining
                 .take_text("$select")?
                 .map(|text| parse_select(kind, &text))
@@ -164,14 +167,27 @@ impl Options {
                     limits::MAX_PAGE_SIZE
                 )));
             }
-            if options.sort_keys.len() > 1
-                || options
-                    .sort_keys
-                    .iter()
-                    .any(|key| !key.path.is_observation_time())
-            {
+            let time_keys = match &options.sort_keys[..] {
+                [first, others @ ..] if first.path.is_datastream_id() => others,
+                keys => keys,
+            };
+            if time_keys.len() > 1 || time_keys.iter().any(|key| !key.path.is_observation_time()) {
                 return Err(ApiError::unsupported(
-                    "$orderby on Observations supports only phenomenonTime or resultTime",
+                    "$orderby on Observations supports only Datastream/id, and then phenomenonTime or resultTime",
+                ));
+            }
+            let parse_format = |text: &str| {
+                (text == "dataArray")
+                    .then_some(())
+                    .ok_or("expected dataArray")
+            };
+            options.is_data_array = depth == 0
+                && remaining
+                    .take_parsed("$resultFormat", parse_format)?
+                    .is_some();
+            if options.is_data_array && !options.expansions.is_empty() {
+                return Err(ApiError::unsupported(
+                    "$resultFormat=dataArray cannot be combined with $expand",
                 ));
             }
         }
@@ -189,6 +205,7 @@ fn parse_select(kind: Kind, text: &str) -> ApiResult<Vec<String>> {
     let parse_name = |name: &str| match name.trim().trim_start_matches("@iot.") {
         name if ["id", "selfLink"].contains(&name)
             || kind.list_properties().contains(&name)
+            || (kind, name) == (Kind::Datastream, "phenomenonTime")
             || kind.find_relation(name).is_some() =>
         {
             Ok(name.into())
@@ -339,7 +356,8 @@ mod tests {
     #[test]
     fn unsupported_options_are_errors() {
         for (name, value) in [
-            ("$resultFormat", "dataArray"),
+            ("$resultFormat", "CSV"),
+            ("$orderby", "phenomenonTime,Datastream/id"),
             ("filter", "result eq 1"),
             ("$orderby", "result"),
             ("$select", "colour"),

@@ -1,6 +1,7 @@
 //! Follows a resource path and builds the JSON of entities, collections and their expansions.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -83,7 +84,7 @@ impl<'a> Resolver<'a> {
             (segments, self.is_reference) = (prefix, true);
         }
         let mut parent: Option<OwnedEntity> = None;
-        for (position, segment) in segments.iter().enumerate() {
+        for (index, segment) in segments.iter().enumerate() {
             let entity = parent.as_ref().map(OwnedEntity::as_entity);
             let not_found = || {
                 ApiError::not_found(format!(
@@ -100,8 +101,7 @@ impl<'a> Resolver<'a> {
                     Some(relation) => (relation.target, relation.is_collection),
                     None => {
                         parameters.reject_unknown()?;
-                        return self
-                            .resolve_property(entity, &segments[position..])
+                        return (self.resolve_property(entity, &segments[index..]).await?)
                             .ok_or_else(not_found);
                     }
                 },
@@ -114,7 +114,7 @@ impl<'a> Resolver<'a> {
                         .pop()
                         .ok_or_else(not_found)?,
                 ),
-                (None, _) if position + 1 == segments.len() => {
+                (None, _) if index + 1 == segments.len() => {
                     let options = Options::parse(kind, true, parameters)?;
                     return Ok(Resource::Json(
                         self.build_collection(entity, kind, &options, url, None)
@@ -140,15 +140,30 @@ impl<'a> Resolver<'a> {
             .map(Resource::Json)
     }
 
-    fn resolve_property(&self, entity: Entity<'_>, segments: &[Segment]) -> Option<Resource> {
-        let name = segments[0].name.as_str();
-        let value = (name == "id" || entity.get_kind().list_properties().contains(&name))
-            .then(|| entity.get_property(self.catalog, name))?;
-        match &segments[1..] {
-            [] => Some(Resource::Json(json!({ name: value }))),
-            [last] if last.name == "$value" => Some(Resource::RawValue(value)),
-            _ => None,
-        }
+    /// Returns the property that the first of `segments` names, or the member that the others lead to.
+    async fn resolve_property(
+        &mut self,
+        entity: Entity<'_>,
+        segments: &[Segment],
+    ) -> ApiResult<Option<Resource>> {
+        let mut names = Vec::from_iter(segments.iter().map(|segment| segment.name.as_str()));
+        let is_raw = names.pop_if(|name| *name == "$value").is_some();
+        let property = match (entity, &names[..]) {
+            (Entity::Datastream(datastream), ["phenomenonTime"]) => {
+                self.read_phenomenon_time(datastream).await?
+            }
+            (_, [name, ..])
+                if *name == "id" || entity.get_kind().list_properties().contains(name) =>
+            {
+                entity.get_property(self.catalog, name)
+            }
+            _ => return Ok(None),
+        };
+        let member = (names[1..].iter()).try_fold(&property, |value, name| value.get(name));
+        Ok(member.map(|value| match is_raw {
+            true => Resource::RawValue(value.clone()),
+            false => Resource::Json(json!({ names[names.len() - 1]: value })),
+        }))
     }
 
     async fn find_entity(
@@ -198,25 +213,27 @@ impl<'a> Resolver<'a> {
         url: &str,
         relation_name: Option<&str>,
     ) -> ApiResult<Map<String, Value>> {
-        let (entities, total_count, mut has_more): (Vec<OwnedEntity>, _, _) = if kind
-            == Kind::Observation
-        {
-            let page =
-                (self.read_observations(list_datastreams(self.catalog, parent), options)).await?;
-            let entities = page.observations.into_iter();
-            let entities =
-                entities.map(|(datastream, reading)| OwnedEntity::Observation(datastream, reading));
-            (entities.collect(), page.total_count, page.has_more)
-        } else {
-            let entities = self.list_entities(parent, kind, options)?;
-            let page = entities.iter().skip(options.skip).take(options.top);
-            let total_count = options.has_count.then_some(entities.len() as u64);
-            (
-                page.copied().map(OwnedEntity::Listed).collect(),
-                total_count,
-                options.skip + options.top < entities.len(),
-            )
-        };
+        let (entities, total_count, mut has_more): (Vec<OwnedEntity>, _, _) =
+            if kind == Kind::Observation {
+                let is_of_sites = !matches!(parent, Some(Entity::Datastream(_)));
+                let datastreams = list_datastreams(self.catalog, parent);
+                let page = self
+                    .read_observations(datastreams, options, is_of_sites)
+                    .await?;
+                let entities = page.observations.into_iter();
+                let entities = entities
+                    .map(|(datastream, reading)| OwnedEntity::Observation(datastream, reading));
+                (entities.collect(), page.total_count, page.has_more)
+            } else {
+                let entities = self.list_entities(parent, kind, options)?;
+                let page = entities.iter().skip(options.skip).take(options.top);
+                let total_count = options.has_count.then_some(entities.len() as u64);
+                (
+                    page.copied().map(OwnedEntity::Listed).collect(),
+                    total_count,
+                    options.skip + options.top < entities.len(),
+                )
+            };
         let max_work_count = MAX_WORK_COUNT * if relation_name.is_some() { 2 } else { 1 };
         let mut values = Vec::new();
         for entity in &entities {
@@ -240,6 +257,9 @@ impl<'a> Resolver<'a> {
                         &encode_cursor(&(datastream, ReadingKey::new(reading))),
                     ),
                 });
+        if options.is_data_array {
+            values = self.build_data_arrays(&entities[..values.len()], options);
+        }
         let prefix = relation_name.unwrap_or_default();
         let mut members =
             Map::from_iter([(relation_name.unwrap_or("value").into(), values.into())]);
@@ -251,6 +271,42 @@ impl<'a> Resolver<'a> {
             )
         }));
         Ok(members)
+    }
+
+    /// Returns one array of the selected properties' values for each datastream of `observations`.
+    fn build_data_arrays(&self, observations: &[OwnedEntity], options: &Options) -> Vec<Value> {
+        let names = ["id"].iter().chain(Kind::Observation.list_properties());
+        let mut components = Vec::from_iter(names.filter(|name| options.is_selected(name)));
+        components.sort_by_key(|name| {
+            (options.select.iter().flatten()).position(|selected| selected == *name)
+        });
+        let mut arrays = BTreeMap::<Datastream, Vec<Value>>::new();
+        for entity in observations.iter().map(OwnedEntity::as_entity) {
+            if let Entity::Observation(datastream, _) = entity {
+                let values = components
+                    .iter()
+                    .map(|name| entity.get_property(self.catalog, name));
+                arrays.entry(datastream).or_default().push(values.collect());
+            }
+        }
+        let describe_array = |(datastream, rows): (Datastream, Vec<Value>)| {
+            json!({
+                "Datastream@iot.navigationLink": self.format_self_link(Entity::Datastream(datastream)),
+                "components": components,
+                "dataArray@iot.count": rows.len(),
+                "dataArray": rows,
+            })
+        };
+        arrays.into_iter().map(describe_array).collect()
+    }
+
+    fn format_self_link(&self, entity: Entity<'_>) -> String {
+        let id = encode_url_text(&entity.format_id(self.catalog).replace('\'', "''"));
+        format!(
+            "{}/{}('{id}')",
+            self.root_url,
+            entity.get_kind().get_set_name()
+        )
     }
 
     fn list_entities(
@@ -306,13 +362,7 @@ impl<'a> Resolver<'a> {
         async move {
             self.work_count += 1;
             let (catalog, kind) = (self.catalog, entity.get_kind());
-            let id = entity.format_id(catalog);
-            let self_link = format!(
-                "{}/{}('{}')",
-                self.root_url,
-                kind.get_set_name(),
-                encode_url_text(&id.replace('\'', "''"))
-            );
+            let (id, self_link) = (entity.format_id(catalog), self.format_self_link(entity));
             if self.is_reference {
                 return Ok(json!({ "@iot.selfLink": self_link }));
             }
@@ -329,6 +379,16 @@ impl<'a> Resolver<'a> {
                 .filter(|name| options.is_selected(name))
             {
                 members.insert((*name).into(), entity.get_property(catalog, name));
+            }
+            // It takes two reads, so only a request that names it gets it.
+            if let Entity::Datastream(datastream) = entity
+                && options.select.is_some()
+                && options.is_selected("phenomenonTime")
+            {
+                members.insert(
+                    "phenomenonTime".into(),
+                    self.read_phenomenon_time(datastream).await?,
+                );
             }
             for relation in kind
                 .list_relations()

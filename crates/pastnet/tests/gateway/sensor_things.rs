@@ -19,7 +19,10 @@ fn fetch_entities(cluster: &Cluster, target: &str) -> Vec<Value> {
 
 #[test]
 fn sensor_things_queries_filter_order_and_page() {
-    let cluster = start_cluster();
+    let sensors = SENSORS.lines().zip(["owner", "Farm", "Mill"]);
+    let cluster = start_cluster_with(&String::from_iter(
+        sensors.map(|(line, owner)| format!("{line},{owner}\n")),
+    ));
     let rows = query_stage_rows(&cluster);
     let timestamps = list_members(&rows, "/timestamp");
     let fetch_times = |query: &str| {
@@ -33,7 +36,7 @@ fn sensor_things_queries_filter_order_and_page() {
         fetch_times("$top=3&$skip=2&$orderby=phenomenonTime desc"),
         timestamps.iter().rev().skip(2).cloned().collect::<Vec<_>>()
     );
-    let [from, to] = [2, 9].map(|position| timestamps[position].as_str().unwrap());
+    let [from, to] = [2, 9].map(|index| timestamps[index].as_str().unwrap());
     let filter = format!(
         "$filter=phenomenonTime gt {from} and phenomenonTime le {to} and parameters/verdict eq 'verified'"
     );
@@ -70,6 +73,64 @@ fn sensor_things_queries_filter_order_and_page() {
         fetch_entities(&cluster, "/sta/v1.1/Observations?$top=11").len(),
         all_times.len()
     );
+
+    let grouped = "/sta/v1.1/Observations?$orderby=Datastream/id desc,phenomenonTime desc&$top=7";
+    let grouped = list_members(&fetch_entities(&cluster, grouped), "/phenomenonTime");
+    // The rows of `a` alternate between its two variables, and those of `b` follow.
+    let (times_of_a, times_of_b) = all_times.split_at(2 * timestamps.len());
+    let descending = times_of_b
+        .iter()
+        .rev()
+        .chain(times_of_a.iter().rev().step_by(2).cycle());
+    assert_eq!(
+        grouped,
+        Vec::from_iter(descending.take(all_times.len()).cloned())
+    );
+    assert_eq!(
+        fetch_times("$filter=phenomenonTime gt now() sub duration'P1D'"),
+        timestamps
+    );
+    let arrays = fetch_entities(
+        &cluster,
+        &format!("{OBSERVATIONS}?$resultFormat=dataArray&$select=result,phenomenonTime&$top=7"),
+    );
+    assert_eq!(
+        (&arrays[0]["components"], &arrays[0]["dataArray@iot.count"]),
+        (&json!(["result", "phenomenonTime"]), &json!(7))
+    );
+    let array_rows = arrays
+        .iter()
+        .flat_map(|array| array["dataArray"].as_array().unwrap());
+    assert_eq!(
+        list_members(&Vec::from_iter(array_rows.cloned()), "/1"),
+        timestamps
+    );
+    let [first, last] =
+        [timestamps.first(), timestamps.last()].map(|time| time.unwrap().as_str().unwrap());
+    for (target, expected) in [
+        (
+            "Datastreams('a:0')?$select=id,phenomenonTime",
+            json!({ "@iot.id": "a:0", "phenomenonTime": format!("{first}/{last}") }),
+        ),
+        (
+            "Datastreams('a:1')/unitOfMeasurement/name",
+            json!({ "name": "degC" }),
+        ),
+        (
+            "Things('007')/properties",
+            json!({ "properties": { "owner": "Mill" } }),
+        ),
+        (
+            "Things?$filter=properties/owner eq 'Mill'&$select=id",
+            json!({ "value": [{ "@iot.id": "007" }] }),
+        ),
+    ] {
+        assert_eq!(
+            fetch_ok(&cluster, &format!("/sta/v1.1/{target}")).parse_json(),
+            expected,
+            "{target}"
+        );
+    }
 
     let polygon = "geography'POLYGON((-75 40,-74 40,-74 41,-75 41,-75 40))'";
     let site = json!(["O'Neil/1 (east)"]);
