@@ -159,7 +159,9 @@ def main() -> None:
     serial, qemu_serial = socket.socketpair()
     monitor, qemu_monitor = socket.socketpair()
     radios: list[UdpRadio | Concentrator] = [
-        Concentrator(address, REGIONS[arguments.lora], arguments.antenna_gain) if arguments.lora else UdpRadio(address)
+        Concentrator(address, REGIONS[arguments.lora], arguments.antenna_gain)
+        if arguments.lora
+        else UdpRadio(address)
         for address in arguments.relays
     ]
     bridge = Bridge(serial, arguments.state.read_bytes(), radios)

@@ -123,7 +123,9 @@ class Concentrator:
         if len(packet) > MAX_PACKET_BYTES or is_too_long:
             raise ValueError(f"the sensor sent {len(packet)} bytes")
         counter, frequency = self.read_counter(), random.choice(list(region.first_windows_mhz))
-        for index, mhz in enumerate([region.first_windows_mhz[frequency], region.second_window_mhz]):
+        for index, mhz in enumerate(
+            [region.first_windows_mhz[frequency], region.second_window_mhz]
+        ):
             start = (counter + (5 + index) * 1_000_000) % COUNTER_MODULUS
             self.windows[start, mhz] = region.max_powers_dbm[index]
         received = {

@@ -4,6 +4,7 @@ set -euo pipefail
 source "$(dirname "$0")/../environment.sh"
 cd "$REPOSITORY/crates/gateway/dashboard"
 require_dashboard_packages
+npm run --silent types
 npx prettier --check .
 npx eslint --max-warnings 0 .
 npx tsc

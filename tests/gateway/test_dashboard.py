@@ -5,6 +5,8 @@ import json
 import os
 import random
 import re
+import shlex
+import shutil
 import signal
 import zipfile
 from collections.abc import Iterator
@@ -50,9 +52,10 @@ def write_tables(directory: Path) -> None:
     tables = {
         "stations.csv": ["id,latitude,longitude"]
         + [f"relay-{index},{north},{east}" for index, (north, east) in enumerate(stations)],
-        "sensors.csv": ["id,site,latitude,longitude,variables,units"]
+        "sensors.csv": ["id,site,latitude,longitude,variables,units,right"]
         + [
             f"gauge-{index},{sites.get(index, f'reach-{index}')},{north},{east},flow;stage,cfs;ft"
+            f",WR-{7000 + index}"
             for index, (north, east) in enumerate(positions)
         ],
         "spare.csv": [
@@ -140,7 +143,7 @@ def test_map_to_sensor_to_tainted_reading_to_exhibit(
         )
 
         # The edge of the red dot lies over the centre of a neighbour.
-        search_for(page, "gauge-7")
+        page.goto(f"{url}#{fragment}&sensor=gauge-7")
         expect(title).to_have_text("gauge-7")
         x, y = get_point(page, ".map")
         page.mouse.click(x + 3, y)
@@ -174,6 +177,8 @@ def test_click_on_a_station_does_not_hit_the_sensors_beneath(url: str) -> None:
         x, y = get_point(page, ".map")
         page.mouse.click(x + 3, y)
         expect(page.locator("#panel h2")).to_contain_text("relay-0 serving")
+        page.locator("#panel").get_by_role("button", name="show all").click()
+        expect(page.locator("#panel").get_by_role("link", name="gauge-100")).to_be_visible()
         page.get_by_role("link", name=re.compile("^cell-")).click()
         expect(page.locator("#panel")).to_contain_text("7 of 7 stations serve")
         check_view(page, "cell")
@@ -186,6 +191,7 @@ def test_search_opens_the_exact_match_of_the_present_text(url: str) -> None:
             ("gauge-15", "gauge-15"),
             ("RIO FRIO", SITE),
             ("relay-1", "relay-1"),
+            ("wr-7033", "gauge-33"),
         ]:
             page.get_by_role("combobox", name="Search").fill("gauge-2")
             search_for(page, text)
@@ -195,6 +201,26 @@ def test_search_opens_the_exact_match_of_the_present_text(url: str) -> None:
         check_view(page, "search")
         page.keyboard.press("Enter")
         expect(title).to_have_text("reach-290")
+
+
+def test_map_follows_search_back_and_a_pasted_url(url: str) -> None:
+    def expect_at_centre(expected: str) -> None:
+        def is_hovered() -> bool:
+            x, y = get_point(page, ".map")
+            page.mouse.move(x + 1, y)
+            page.mouse.move(x, y)
+            return page.locator(".tooltip").inner_text().startswith(expected)
+
+        wait_until(f"{expected} is at the centre", is_hovered)
+
+    with open_dashboard(url, "map={},{},9".format(*STATION_POSITION)) as page:
+        expect_at_centre("relay-0:")
+        search_for(page, "gauge-280")
+        expect_at_centre("gauge-280 at")
+        page.go_back()
+        expect_at_centre("relay-0:")
+        page.goto(url + "#map={},{},12".format(*SENSOR_POSITION))
+        expect_at_centre(f"{SENSOR} at")
 
 
 def test_download_is_of_the_present_sensor_and_variable(url: str) -> None:
@@ -253,9 +279,12 @@ def test_sites_are_compared_over_a_typed_range_with_totals(
 ) -> None:
     start, end = (rows[index]["timestamp"][:19] for index in (4, -1))
     with open_dashboard(url, "site=reach-3") as page:
+        page.set_viewport_size({"width": 1280, "height": 800})
         for label, text in [("From", start), ("To", end)]:
             page.get_by_label(label, exact=True).fill(text.removesuffix(":00"))
-        page.get_by_role("button", name="Show", exact=True).click()
+        # A download applies the typed range, as Show does.
+        name = download_file(page, "Download CSV").suggested_filename
+        assert name == f"reach-3_flow_{start}Z_{end}Z.csv".replace(":", "")
         expect(page.locator(".readout")).to_contain_text(f"From {start.replace('T', ' ')} UTC")
         page.get_by_role("combobox", name="Compare").fill("reach-4")
         page.keyboard.press("Enter")
@@ -265,6 +294,8 @@ def test_sites_are_compared_over_a_typed_range_with_totals(
         output = cluster.run_command("total", "--site=reach-4", "--format=csv", *arguments)
         expected = next(csv.DictReader(output.splitlines()))["total"]
         expect(page.locator("#totals")).to_contain_text(f"{expected} m3")
+        totals = page.get_by_role("group", name="Totals")
+        assert totals.evaluate("element => element.scrollWidth <= element.clientWidth")
         check_view(page, "sites")
 
         page.goto(f"{url}#site=reach-3&zone=America/Boise")
@@ -307,6 +338,60 @@ def test_phone_shows_the_chosen_sensor_and_zooms_by_touch(url: str, rows: list[A
         wait_until("the plot zooms", lambda: get_parameters(page)["from"] > start)
 
 
+def test_silence_of_every_sensor_is_not_green_and_the_list_is_exact_and_sortable(
+    cluster: Cluster, url: str
+) -> None:
+    with open_dashboard(url, "list=silent") as page:
+        expect(page.locator("#health h2 .badge")).to_have_text("sensors silent")
+        expect(page.get_by_role("link", name="301 silent sensors")).to_be_visible()
+        expect(page.locator("#panel")).to_contain_text("301 sensors.")
+        page.get_by_role("link", name="Sensor ▲").click()
+        first_row = page.locator("#panel tbody tr").first
+        expect(first_row.locator("td").first).to_have_text("gauge-300")
+        last_time = cluster.query_rows("--sensor", "gauge-300")[-1]["timestamp"]
+        shown_time = first_row.locator("time").get_attribute("datetime") or ""
+        # The blocks that close the sensor's windows follow its last reading at once.
+        offset = datetime.fromisoformat(shown_time) - datetime.fromisoformat(last_time)
+        assert abs(offset) <= timedelta(seconds=1.5)
+        check_view(page, "all-silent")
+
+
+def test_amended_sensor_keeps_its_old_unit_name_and_site(cluster: Cluster, url: str) -> None:
+    rows = cluster.query_rows("--sensor", "gauge-60", "--variable", "flow")
+    text = "id,site,variables,units\ngauge-60,new weir,flow;level,m3/s;ft\n"
+    (cluster.directory / "amended.csv").write_text(text)
+    cluster.run_command("add", "--sensors-file=amended.csv", "--update", "--yes")
+    with open_dashboard(url, format_fragment(rows, sensor="gauge-60")) as page:
+        expect(page.locator(".plot .legend")).to_contain_text(f"{len(rows)} verified")
+        page.mouse.move(*get_point(page, ".u-over", 0.9))
+        expect(page.locator(".readout")).to_contain_text(re.compile(r"\d cfs at"))
+        page.get_by_label("Variable").select_option("stage")
+        expect(page.locator(".chart")).to_have_attribute("aria-label", re.compile("^stage"))
+        lines = download_file(page, "Download CSV").path().read_text().splitlines()
+        assert len(lines) == len(rows) + 1
+        page.get_by_role("link", name="reach-60").click()
+        expect(page.locator("#series")).to_contain_text("has moved to new weir")
+        expect(page.locator(".plot .legend")).to_contain_text(f"{len(rows)} verified")
+        page.get_by_role("link", name="new weir").click()
+        expect(page.locator(".plot .legend")).to_contain_text(re.compile("^0 verified"))
+
+
+def test_cloned_sensor_has_a_link_a_warning_and_a_remedy(cluster: Cluster, url: str) -> None:
+    ignored = shutil.ignore_patterns("stations", "gateway", "run")
+    shutil.copytree(cluster.directory / "deployment", cluster.directory / "clone", ignore=ignored)
+    for value, deployment in [("999", "clone"), ("1", "deployment")]:
+        (cluster.directory / "values.csv").write_text("flow\n" + f"{value}\n" * 20)
+        options = ["--sensor=gauge-70", "--column=flow", "--variable=flow", "--timeout=5s"]
+        cluster.try_command("replay", "values.csv", f"--deployment={deployment}", *options)
+    with open_dashboard(url) as page:
+        page.locator("#health").get_by_role("link", name="gauge-70").click()
+        expect(page.locator("#series")).to_contain_text("may be a thief's")
+        check_view(page, "clone")
+        command = shlex.split(page.locator("#series .notice code").inner_text())
+        cluster.run_command(*command[1:], "--yes")
+        expect(page.locator("#series")).not_to_contain_text("may be a thief's")
+
+
 def test_registry_changes_are_marked(cluster: Cluster, url: str) -> None:
     cluster.run_command("add", "--sensors-file", "spare.csv")
     cluster.run_command("replace-sensor", "--id", "gauge-20", "--new-id", "gauge-20b")
@@ -335,7 +420,7 @@ def test_registry_changes_are_marked(cluster: Cluster, url: str) -> None:
             button.click()
         expect(log.get_by_role("link", name=re.compile(r"gauge-2\d\d"))).to_have_count(30)
 
-        page.get_by_role("link", name="silent sensors").click()
+        page.get_by_role("link", name="silent sensors").first.click()
         expect(page.locator("#panel")).to_contain_text("44.30000°, -114.00000°never")
         check_view(page, "silent")
         text = download_file(page, "Download CSV").path().read_text()
@@ -380,9 +465,14 @@ def test_stopped_stations_are_named_and_make_readings_pending(
         os.kill(pids[other_cell[2]], signal.SIGKILL)
         expect(health).to_contain_text("unavailable")
         expect(legend).to_contain_text(re.compile(r"^[1-9]\d* verified"))
+        # No later plot arrives, so the page itself must stop showing the last one as verified.
+        page.route("**/plot?*", lambda _: None)
         for name in sorted(own_cell, key=lambda name: name != signer)[:3]:
             os.kill(pids[name], signal.SIGKILL)
         expect(legend).to_contain_text(re.compile(r"^0 verified [1-9]\d* pending"))
         expect(page.locator(".explanation .badge")).to_have_text("pending")
         expect(page.locator("#map .legend")).to_contain_text("6 stations unreachable")
         check_view(page, "no-quorum")
+        page.unroute_all(behavior="ignoreErrors")
+        search_for(page, other_cell[3])
+        expect(page.locator("#panel h2")).to_contain_text("running, without a quorum")

@@ -23,4 +23,4 @@ mod statistics;
 mod streaming;
 
 pub use config::{CONFIG_FILE_NAME, Config};
-pub use server::run_gateway;
+pub use server::{format_openapi_document, run_gateway};

@@ -85,6 +85,7 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         config,
     )?);
     let gateway = Arc::new(Gateway::new(
+        deployment.clone(),
         client,
         replica.clone(),
         archive,
@@ -175,7 +176,12 @@ fn create_cors_layer(origins: &[String]) -> CorsLayer {
         ])
 }
 
-fn build_router(gateway: Arc<Gateway>, policy: AccessPolicy, config: &Config) -> Router {
+/// Returns the JSON that `/openapi.json` serves.
+pub fn format_openapi_document() -> Result<String> {
+    Ok(build_documented_routes().1.to_json()?)
+}
+
+fn build_documented_routes() -> (Router<Arc<Gateway>>, utoipa::openapi::OpenApi) {
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .merge(api::build_router())
         .merge(sensor_things::build_router())
@@ -183,6 +189,11 @@ fn build_router(gateway: Arc<Gateway>, policy: AccessPolicy, config: &Config) ->
         .routes(routes!(metrics::get_metrics))
         .split_for_parts();
     complete_document(&mut document);
+    (router, document)
+}
+
+fn build_router(gateway: Arc<Gateway>, policy: AccessPolicy, config: &Config) -> Router {
+    let (router, document) = build_documented_routes();
     let router = router
         .merge(assets::build_router())
         .route("/openapi.json", get(async move || axum::Json(document)))

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use pastnet_archive::Archive;
 use pastnet_client::Client;
+use pastnet_deployment::Deployment;
 use pastnet_exhibit::ExhibitList;
 use pastnet_health::{Health, collect_health};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -51,6 +52,7 @@ pub struct ReadPermit {
 }
 
 pub struct Gateway {
+    pub deployment: Deployment,
     pub client: Client,
     pub replica: Arc<Replica>,
     pub archive: Option<Archive>,
@@ -66,6 +68,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(
+        deployment: Deployment,
         client: Client,
         replica: Arc<Replica>,
         archive: Option<Archive>,
@@ -74,6 +77,7 @@ impl Gateway {
     ) -> Self {
         Self {
             catalog: Mutex::new(Arc::new(Catalog::build(client.get_registry()))),
+            deployment,
             client,
             replica,
             archive,

@@ -46,6 +46,7 @@ pub fn assess_health(
         silent_sensors: Vec::new(),
         awaited_sensors: Vec::new(),
         off_schedule_sensors: Vec::new(),
+        cell_declarations: Vec::new(),
     };
     let mut assessor = Assessor {
         registry,
@@ -69,6 +70,7 @@ pub fn assess_health(
 struct SlotFindings {
     causes: Vec<Cause>,
     idle_slot_count: usize,
+    lacks_quorum: bool,
     bytes_per_day: f64,
 }
 
@@ -256,6 +258,7 @@ impl<'a> Assessor<'a> {
             .get(&station)
             .and_then(|result| result.as_ref().ok());
         let status = observation.map(|observation| &observation.status);
+        let lacks_quorum = reported.len() < self.registry.parameters().quorum.size();
         let findings = [
             (
                 Cause::StationDeclared,
@@ -281,7 +284,7 @@ impl<'a> Assessor<'a> {
             ),
             (
                 Cause::StationCatchingUp,
-                status.is_some() && !slot.is_some_and(|slot| slot.is_caught_up),
+                status.is_some() && !lacks_quorum && !slot.is_some_and(|slot| slot.is_caught_up),
             ),
             (
                 Cause::LinkSaturated,
@@ -296,6 +299,7 @@ impl<'a> Assessor<'a> {
                 .filter_map(|(cause, applies)| applies.then_some(cause)),
         );
         entry.idle_slot_count += usize::from(!slot.is_some_and(is_serving));
+        entry.lacks_quorum |= lacks_quorum;
         entry
     }
 
@@ -310,6 +314,7 @@ impl<'a> Assessor<'a> {
         let SlotFindings {
             mut causes,
             idle_slot_count,
+            lacks_quorum,
             bytes_per_day,
         } = findings.unwrap_or_default();
         let error = observation
@@ -323,6 +328,7 @@ impl<'a> Assessor<'a> {
             id: station.name.clone(),
             state: match observation {
                 None => StationState::Unknown,
+                Some(_) if lacks_quorum => StationState::WithoutQuorum,
                 Some(_) if idle_slot_count > 0 => StationState::CatchingUp,
                 Some(_) => StationState::Serving,
             },

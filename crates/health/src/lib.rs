@@ -11,8 +11,10 @@ use std::collections::BTreeMap;
 
 pub use assessment::{Observation, assess_health};
 pub use collection::{collect_health, sample_verdicts};
+use pastnet_evidence::CompromiseCause;
 use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// One observation of every station, cell and sensor.
 #[derive(Clone, Debug, Serialize)]
@@ -34,6 +36,23 @@ pub struct Health {
     /// The names of the sensors that have sent readings far faster than their sample period in the
     /// last day. They do not affect `state`: `replay` does the same.
     pub off_schedule_sensors: Vec<String>,
+    /// The declarations in force that cells have made by themselves.
+    pub cell_declarations: Vec<CellDeclaration>,
+}
+
+/// A sensor that its cell has declared.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct CellDeclaration {
+    /// The sensor's name.
+    pub id: String,
+    /// `fork` or `tamper`.
+    #[schema(value_type = String)]
+    pub cause: CompromiseCause,
+    /// The timestamp of the evidence. Readings from it to `compromised_at_ms` may be a thief's.
+    pub suspect_from_ms: u64,
+    pub compromised_at_ms: u64,
+    /// The arguments of the command that moves the compromise back, unless an operator has declared it.
+    pub remedy: Option<Vec<String>>,
 }
 
 impl Health {
@@ -58,7 +77,7 @@ impl Health {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DeploymentState {
     Healthy,
@@ -68,17 +87,19 @@ pub enum DeploymentState {
     Unavailable,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum StationState {
     Serving,
     /// It answers, and one of its slots does not count towards a quorum.
     CatchingUp,
+    /// It answers, and too few others of its cell do for it to serve.
+    WithoutQuorum,
     /// It does not answer.
     Unknown,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct StationHealth {
     #[serde(skip)]
     pub station: StationId,
@@ -96,7 +117,7 @@ pub struct StationHealth {
     pub spooled_frames: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct CellHealth {
     pub id: u16,
     /// Station names by slot.

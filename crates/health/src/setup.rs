@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::Deployment;
 use pastnet_evidence::{Device, Record, Registry};
 
-use crate::{ArchiveProgress, Cause, Health};
+use crate::{ArchiveProgress, Cause, CellDeclaration, Health};
 
 /// The gateway's last timestamp is missing once it is this much older than the last seal.
 const MAX_ANCHOR_LAG_MS: u64 = 86_400_000;
@@ -13,12 +14,38 @@ const MAX_ANCHOR_LAG_MS: u64 = 86_400_000;
 impl Health {
     /// Adds the records that the operator has yet to sign or publish.
     pub(crate) fn assess_records(&mut self, registry: &Registry) {
-        for sensor in registry
-            .list_unreviewed_sensors()
-            .into_iter()
-            .filter_map(|id| registry.get_sensor(id))
-        {
-            self.add_problem(Cause::SensorDeclaredByCell, &sensor.name);
+        let unreviewed = registry.list_unreviewed_sensors();
+        for (id, sensor) in registry.list_sensors() {
+            let Some((_, proof)) = registry.find_cell_declaration(id) else {
+                continue;
+            };
+            let at_ms = proof.claim.at_ms;
+            let suspect_from_ms =
+                (proof.get_median_finding()).map_or(at_ms, |finding| finding.dated_ms.min(at_ms));
+            let (time, reason) = (
+                format_timestamp(suspect_from_ms),
+                "Compromised, as its cell found",
+            );
+            let words = [
+                "declare",
+                "--sensor",
+                &sensor.name,
+                "--at",
+                &time,
+                "--reason",
+                reason,
+            ];
+            let is_unreviewed = unreviewed.binary_search(&id).is_ok();
+            if is_unreviewed {
+                self.add_problem(Cause::SensorDeclaredByCell, &sensor.name);
+            }
+            self.cell_declarations.push(CellDeclaration {
+                id: sensor.name.clone(),
+                cause: proof.claim.cause,
+                suspect_from_ms,
+                compromised_at_ms: registry.get_compromise_time_ms(id).unwrap_or(at_ms),
+                remedy: is_unreviewed.then(|| words.map(str::to_owned).into()),
+            });
         }
         if registry.list_delivery_limits().next().is_none() {
             self.add_problem(Cause::DeliveryLimitMissing, "max-delivery-delay");

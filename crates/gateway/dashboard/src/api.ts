@@ -1,134 +1,34 @@
-// Requests to the gateway's HTTP API. The types mirror the schemas of /openapi.json.
+// Requests to the gateway's HTTP API. `npm run types` generates schema.d.ts from its OpenAPI document.
+
+import type { components } from "./schema";
+
+/** The gateway writes `null` for an absent value, and omits no field. */
+type Complete<T> = T extends object ? { [Key in keyof T]-?: Complete<T[Key]> } : T;
+type Schemas = Complete<components["schemas"]>;
 
 export const VERDICTS = ["verified", "pending", "tainted", "unverifiable"] as const;
-export type Verdict = (typeof VERDICTS)[number];
-export type MarkerState = "healthy" | "warning" | "unheard" | "declared" | "unknown" | "retired";
+export type BasinMap = Schemas["BasinMap"];
+export type CellHealth = Schemas["CellHealth"];
+export type Declaration = Schemas["Declaration"];
+export type DeclarationList = Schemas["DeclarationList"];
+export type Evidence = Schemas["Evidence"];
+export type MapLayer = Schemas["MapLayer"];
+export type MarkerState = Schemas["MarkerState"];
+export type Plot = Schemas["PlotBody"];
+export type Point = Schemas["PlotPoint"];
+export type Reading = Schemas["ReadingEvidence"];
+export type Sensor = Schemas["Sensor"];
+export type SilentSensor = Schemas["SilentSensor"];
+export type Site = Schemas["Site"];
+export type StationHealth = Schemas["StationHealth"];
 
-/** Parallel arrays. All but `states` are empty if the request named the present `layout`. */
-export interface MapLayer {
-  ids: string[];
-  latitudes: (number | null)[];
-  longitudes: (number | null)[];
-  cells: (number | null)[];
-  sites: string[];
-  variables: string[][];
-  states: MarkerState[];
-}
-export interface StationHealth {
-  id: string;
-  state: "serving" | "catching_up" | "unknown";
-  error: string | null;
-  release: string | null;
-  clock_offset_ms: number | null;
-  disk_days_left: number | null;
-  spooled_frames: number | null;
-}
-export interface CellHealth {
-  id: number;
-  stations: string[];
-  serving_count: number;
-  quorum_size: number;
-  unsealed_readings: number | null;
-  pending_readings: number | null;
-  oldest_pending_ms: number | null;
-  last_seal_ms: number | null;
-}
-export interface Problem {
-  description: string;
-  subjects: string[];
-}
-export interface BasinMap {
-  as_of: string;
-  state: "healthy" | "degraded" | "unavailable";
-  root_fingerprint: string;
-  time_zone: string | null;
-  layout: string;
-  problems: Problem[];
-  cell_health: CellHealth[];
-  station_health: StationHealth[];
-  stations: MapLayer;
-  sensors: MapLayer;
-}
-export interface SilentSensor {
-  sensor: string;
-  site: string;
-  latitude: number | null;
-  longitude: number | null;
-  last_reading: string | null;
-}
-export interface Variable {
-  name: string;
-  unit: string;
-}
-export interface Sensor {
-  id: string;
-  site: string;
-  cell: string;
-  variables: Variable[];
-  sample_period_ms: number;
-  installed_at: string;
-  successor: string | null;
-}
-export interface Declaration {
-  id: string;
-  sensors: string[];
-  stations: string[];
-  compromised_at: string;
-  reason: string;
-  declared_at: string;
-  declared_by: string | null;
-  withdrawal: { reason: string; withdrawn_at: string; withdrawn_by: string | null } | null;
-}
-export interface DeclarationList {
-  has_quorum: boolean;
-  items: Declaration[];
-  voided: Declaration[];
-}
-export interface Point {
-  index: number;
-  timestamp_ms: number;
-  value: string | null;
-  claimed_value: string | null;
-  verdict: Verdict;
-}
-export interface Plot {
-  has_quorum: boolean;
-  variable: Variable;
-  verdict_counts: Record<Verdict, number>;
-  missing_count: number;
-  points: Point[];
-  latest: Point[];
-  gaps: { from_ms: number; to_ms: number }[];
-  compromised_at_ms: number | null;
-}
-export interface Reading {
-  index: number;
-  timestamp: string;
-  values: { variable: string; value: string | null; claimed_value: string | null; unit: string }[];
-  verdict: Verdict;
-  reason: string | null;
-  explanation: string;
-  received_at: string | null;
-  clock_error_ms: number | null;
-  vouches: {
-    station: string;
-    kind: "testimony" | "seal";
-    received_at: string | null;
-    key_period_start: string;
-    is_declared: boolean;
-  }[];
-}
-export interface ReadingEvidence {
-  quorum_size: number;
-  slot_count: number;
-  items: Reading[];
-}
+/** The columns of `pastnet total` that the page shows. */
 export interface Total {
   site: string;
   from: string;
   to: string;
-  /** An exact decimal. */
-  total: string;
+  /** An exact decimal, or `null` without any coverage. */
+  total: string | null;
   unit: string;
   coverage: number;
   overlaps: string;
@@ -169,7 +69,7 @@ export async function fetchTotals(parameters: QueryParameters, signal: AbortSign
   const lines = (await response.text()).split("\n").filter(Boolean);
   // A total keeps its digits, which a JavaScript number would round.
   const keepDigits = (key: string, value: unknown, context?: { source: string }) =>
-    key === "total" ? (context?.source ?? String(value)) : value;
+    key === "total" && value !== null ? (context?.source ?? String(value)) : value;
   return lines.map((line) => JSON.parse(line, keepDigits));
 }
 

@@ -20,7 +20,7 @@ function Panel({ route }: { route: Route }) {
   if (route.sensor || route.site) return <SeriesPanel key={route.sensor ?? ""} route={route} />;
   if (route.station) return <StationPanel id={route.station} />;
   if (route.cell) return <CellPanel id={route.cell} />;
-  if (route.list === "silent") return <SilentPanel />;
+  if (route.list === "silent") return <SilentPanel route={route} />;
   return (
     <section>
       <h2>Choose a site, a sensor or a station</h2>
@@ -44,7 +44,12 @@ function App() {
           <h1>
             <a href={formatLink({})}>pastnet</a>
           </h1>
-          {basin && <Search label="Search sites, sensors and stations" getLink={formatLink} />}
+          {basin && (
+            <Search
+              label="Search sites, sensors and stations"
+              getLink={(subject) => formatLink({ ...subject, map: undefined })}
+            />
+          )}
           <select
             aria-label="Time zone"
             value={zone}

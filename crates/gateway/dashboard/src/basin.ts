@@ -2,7 +2,7 @@
 
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
-import { fetchJson, type BasinMap, type CellHealth, type MapLayer, type MarkerState } from "./api";
+import { fetchJson, type BasinMap, type CellHealth, type MapLayer, type MarkerState, type Sensor } from "./api";
 
 export interface Device {
   kind: "sensor" | "station";
@@ -10,7 +10,8 @@ export interface Device {
   /** The device's index in its layer of the map. */
   index: number;
   site?: string;
-  variables: string[];
+  /** The names of its variables, and its attributes. */
+  notes: string[];
   cell: number | null;
   latitude: number | null;
   longitude: number | null;
@@ -52,6 +53,11 @@ export function hasQuorum(cell: CellHealth): boolean {
   return cell.serving_count >= cell.quorum_size;
 }
 
+/** Returns whether the cell of `sensor` has a quorum. Without one, a loaded verdict no longer holds. */
+export function hasSensorQuorum({ map }: Basin, sensor: Sensor): boolean {
+  return map.cell_health.every((cell) => String(cell.id) !== sensor.cell || hasQuorum(cell));
+}
+
 /** Returns the value of the `Epoch` context. */
 export function getEpoch({ map }: Basin): string {
   return [map.layout, ...map.cell_health.filter((cell) => !hasQuorum(cell)).map((cell) => cell.id)].join();
@@ -63,7 +69,7 @@ function listDevices(kind: Device["kind"], layer: MapLayer): Device[] {
     id,
     index,
     site: layer.sites[index],
-    variables: layer.variables[index] ?? [],
+    notes: [...(layer.variables[index] ?? []), ...(layer.attributes[index] ?? [])],
     cell: layer.cells[index],
     latitude: layer.latitudes[index],
     longitude: layer.longitudes[index],

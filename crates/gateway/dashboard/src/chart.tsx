@@ -33,7 +33,7 @@ export interface Trace {
 }
 
 /** A point, or a break in the line of `trace`. */
-interface Entry {
+interface Vertex {
   time: number;
   trace: Trace;
   point?: Point;
@@ -44,7 +44,7 @@ interface Content {
   traces: Trace[];
   range: Range;
   route: Route;
-  entries: Entry[];
+  vertices: Vertex[];
   gaps: Range[];
 }
 
@@ -52,12 +52,12 @@ export function selectReading(device: string, point: Point): Route {
   return { device, index: String(point.index), timestamp: new Date(point.timestamp_ms).toISOString() };
 }
 
-function listEntries(traces: Trace[]): Entry[] {
-  const entries = traces.flatMap((trace) => [
+function listVertices(traces: Trace[]): Vertex[] {
+  const vertices = traces.flatMap((trace) => [
     ...trace.plot.points.map((point) => ({ time: point.timestamp_ms, trace, point })),
     ...trace.plot.gaps.map((gap) => ({ time: (gap.from_ms + gap.to_ms) / 2, trace })),
   ]);
-  return entries.sort((left, right) => left.time - right.time);
+  return vertices.sort((left, right) => left.time - right.time);
 }
 
 /** Returns the past parts of `range` in which no device has certified readings. */
@@ -98,9 +98,9 @@ function drawAnnotations(chart: uPlot, { traces, gaps, range }: Content): void {
   context.restore();
 }
 
-function drawSelection(chart: uPlot, { entries, route }: Content): void {
+function drawSelection(chart: uPlot, { vertices, route }: Content): void {
   const device = route.device ?? route.sensor;
-  const point = entries.find(
+  const point = vertices.find(
     ({ trace, point }) => trace.sensor.id === device && String(point?.index) === route.index,
   )?.point;
   if (!point || point.value === null) return;
@@ -156,7 +156,7 @@ function createChart(
   container: HTMLElement,
   getContent: () => Content,
   zone: string,
-  setHovered: (entry?: Entry) => void,
+  setHovered: (vertex?: Vertex) => void,
 ): uPlot {
   const { name, unit } = getContent().traces[0].plot.variable;
   const axis = { stroke: getColor("muted"), grid: { stroke: getColor("border"), width: 1 } };
@@ -165,11 +165,11 @@ function createChart(
     width: 1.5,
     points: { show: true, size: 6, fill: color, filter: listMarkerIndices },
   }));
-  const findEntry = (chart: uPlot, x: number) => {
+  const findVertex = (chart: uPlot, x: number) => {
     const time = chart.posToVal(x, "x");
-    const getDistance = (entry?: Entry) => (entry?.point ? Math.abs(entry.time - time) : Infinity);
-    return getContent().entries.reduce<Entry | undefined>(
-      (best, entry) => (getDistance(entry) < getDistance(best) ? entry : best),
+    const getDistance = (vertex?: Vertex) => (vertex?.point ? Math.abs(vertex.time - time) : Infinity);
+    return getContent().vertices.reduce<Vertex | undefined>(
+      (best, vertex) => (getDistance(vertex) < getDistance(best) ? vertex : best),
       undefined,
     );
   };
@@ -200,26 +200,34 @@ function createChart(
       drawClear: [(chart) => drawAnnotations(chart, getContent())],
       draw: [(chart) => drawSelection(chart, getContent())],
       setSelect: [zoomToSelection],
-      setCursor: [(chart) => setHovered(chart.cursor.left! < 0 ? undefined : findEntry(chart, chart.cursor.left!))],
+      setCursor: [(chart) => setHovered(chart.cursor.left! < 0 ? undefined : findVertex(chart, chart.cursor.left!))],
     },
   };
   const chart = new uPlot(options, [[]], container);
   chart.over.addEventListener("click", (event) => {
-    const entry = findEntry(chart, event.clientX - chart.over.getBoundingClientRect().left);
-    if (entry?.point) changeRoute(selectReading(entry.trace.sensor.id, entry.point));
+    const vertex = findVertex(chart, event.clientX - chart.over.getBoundingClientRect().left);
+    if (vertex?.point) changeRoute(selectReading(vertex.trace.sensor.id, vertex.point));
   });
   listenForPinch(chart);
   return chart;
 }
 
-export function Chart({ traces, range, route }: { traces: Trace[]; range: Range; route: Route }) {
+interface ChartProperties {
+  traces: Trace[];
+  /** Also those in other units, whose times are no gap. */
+  allTraces: Trace[];
+  range: Range;
+  route: Route;
+}
+
+export function Chart({ traces, allTraces, range, route }: ChartProperties) {
   const zone = useContext(Zone);
   const container = useRef<HTMLDivElement>(null);
   const chart = useRef<uPlot | null>(null);
   const content = useRef<Content | null>(null);
-  const [hovered, setHovered] = useState<Entry>();
+  const [hovered, setHovered] = useState<Vertex>();
   if (content.current?.traces !== traces) {
-    content.current = { traces, range, route, entries: listEntries(traces), gaps: listGaps(traces, range) };
+    content.current = { traces, range, route, vertices: listVertices(traces), gaps: listGaps(allTraces, range) };
   }
   const { name, unit } = traces[0].plot.variable;
   useEffect(() => {
@@ -235,16 +243,16 @@ export function Chart({ traces, range, route }: { traces: Trace[]; range: Range;
     };
   }, [traces.length, name, unit, zone]);
   useEffect(() => {
-    const { entries } = content.current!;
+    const { vertices } = content.current!;
     // uPlot breaks a line at `null`, and continues it across `undefined`.
     const columns = traces.flatMap((trace) =>
       VERDICTS.map((verdict) =>
-        entries.map(({ trace: owner, point }) =>
+        vertices.map(({ trace: owner, point }) =>
           owner !== trace ? undefined : point?.verdict === verdict && point.value !== null ? Number(point.value) : null,
         ),
       ),
     );
-    chart.current!.setData([entries.map(({ time }) => time), ...columns]);
+    chart.current!.setData([vertices.map(({ time }) => time), ...columns]);
   }, [traces, zone]);
 
   const formatRange = ([start, end]: Range) => `from ${formatTime(start, zone)} to ${formatTime(end, zone)}`;

@@ -41,7 +41,13 @@ export function PanelHeading({ subject, children }: { subject: string; children?
   );
 }
 
-export function Table({ label, columns, rows }: { label: string; columns: string[]; rows: ComponentChildren[][] }) {
+interface TableProperties {
+  label: string;
+  columns: ComponentChildren[];
+  rows: ComponentChildren[][];
+}
+
+export function Table({ label, columns, rows }: TableProperties) {
   return (
     <div hidden={rows.length === 0} class="scroll" tabIndex={0} role="group" aria-label={label}>
       <table>
@@ -104,7 +110,7 @@ export function Loaded<T>({ resource, children }: { resource: Resource<T>; child
 interface DownloadProperties {
   label: string;
   path: string;
-  /** Returns the request's parameters and the file's name at the time of the click. */
+  /** Returns the request's parameters and the file's name at the time of the click, or throws. */
   describe: () => [QueryParameters, string];
 }
 
@@ -113,7 +119,8 @@ export function Download({ label, path, describe }: DownloadProperties) {
   const startDownload = () => {
     if (state.isBusy) return;
     setState({ isBusy: true });
-    downloadFile(path, ...describe()).then(
+    const download = async () => downloadFile(path, ...describe());
+    download().then(
       () => setState({}),
       (error: Error) => setState({ error: error.message }),
     );

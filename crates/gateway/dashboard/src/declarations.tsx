@@ -4,7 +4,7 @@ import { fetchJson, type Declaration, type DeclarationList } from "./api";
 import { Badge, DeviceLink, InlineList, Loaded, Time } from "./components";
 import { useResource } from "./resource";
 
-function Entry({ declaration, isVoided }: { declaration: Declaration; isVoided: boolean }) {
+function LogItem({ declaration, isVoided }: { declaration: Declaration; isVoided: boolean }) {
   const { sensors, stations, withdrawal } = declaration;
   const state = isVoided ? "voided" : withdrawal ? "withdrawn" : "in force";
   const kind = sensors.length > 0 ? "sensor" : "station";
@@ -43,7 +43,7 @@ export function DeclarationLog() {
               {[...items, ...voided]
                 .sort((left, right) => right.declared_at.localeCompare(left.declared_at))
                 .map((item) => (
-                  <Entry key={item.id} declaration={item} isVoided={voided.includes(item)} />
+                  <LogItem key={item.id} declaration={item} isVoided={voided.includes(item)} />
                 ))}
             </ul>
           </>

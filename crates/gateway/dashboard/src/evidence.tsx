@@ -1,14 +1,15 @@
 // The evidence for one reading, and the terms that it uses.
 
-import { fetchJson, type Reading, type ReadingEvidence } from "./api";
+import { fetchJson, type Reading, type Evidence } from "./api";
 import { Badge, DeviceLink, Facts, Loaded, PanelHeading, Table, Time } from "./components";
 import { useResource } from "./resource";
+import { TheftWarning } from "./theft";
 import { formatDuration } from "./time";
 
 const TERMS = [
   [<Badge style="verified" />, "A quorum of independent notaries vouched for the reading's index, time and values."],
   [<Badge style="pending" />, "Its proof has not arrived yet, or too few notaries answer at the moment."],
-  [<Badge style="tainted" />, "It was taken or received at or after the time from which its sensor is compromised."],
+  [<Badge style="tainted" />, "It is dated at or after the time from which its sensor is compromised."],
   [<Badge style="unverifiable" />, "The evidence cannot prove it."],
   ["Cell", "The stations that store and check one group of sensors. Each of them is a notary."],
   ["Quorum", "The number of a cell's notaries that must agree."],
@@ -19,6 +20,12 @@ const TERMS = [
   ["Clock bound", "How far the sensor's clock could have been from the stations' when it took the reading."],
 ];
 
+const WITHOUT_QUORUM = {
+  verdict: "pending",
+  reason: "no_quorum",
+  explanation: "Too few notaries answer at the moment.",
+} as const;
+
 export function Glossary() {
   return <dl>{TERMS.map(([term, meaning]) => [<dt>{term}</dt>, <dd>{meaning}</dd>])}</dl>;
 }
@@ -28,7 +35,7 @@ export function formatValue(value: string | null, claimedValue: string | null, u
   return claimedValue === null ? "missing" : `${claimedValue} ${unit} (claimed, not proved)`;
 }
 
-function Details({ reading, evidence }: { reading: Reading; evidence: ReadingEvidence }) {
+function Details({ reading, evidence }: { reading: Reading; evidence: Evidence }) {
   const notaryCount = new Set(reading.vouches.map((vouch) => vouch.station)).size;
   return (
     <>
@@ -66,13 +73,24 @@ function Details({ reading, evidence }: { reading: Reading; evidence: ReadingEvi
   );
 }
 
-export function EvidencePanel(selection: { sensor: string; index: string; timestamp?: string }) {
-  const resource = useResource([selection], (signal) => fetchJson<ReadingEvidence>("evidence", selection, signal));
+interface EvidenceProperties {
+  selection: { sensor: string; index: string; timestamp?: string };
+  hasQuorum: boolean;
+}
+
+export function EvidencePanel({ selection, hasQuorum }: EvidenceProperties) {
+  const resource = useResource([selection], (signal) => fetchJson<Evidence>("evidence", selection, signal));
+  const renderReading = (reading: Reading, evidence: Evidence) => (
+    <>
+      <Details reading={hasQuorum ? reading : { ...reading, ...WITHOUT_QUORUM }} evidence={evidence} />
+      <TheftWarning sensor={selection.sensor} timestamp={reading.timestamp} />
+    </>
+  );
   return (
     <section id="reading">
       <PanelHeading subject={`Reading ${selection.index} of ${selection.sensor}`} />
       <Loaded resource={resource}>
-        {(evidence) => evidence.items.map((reading) => <Details reading={reading} evidence={evidence} />)}
+        {(evidence) => evidence.items.map((reading) => renderReading(reading, evidence))}
       </Loaded>
       <details>
         <summary>Glossary</summary>

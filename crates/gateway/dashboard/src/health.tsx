@@ -16,10 +16,13 @@ import {
   Time,
 } from "./components";
 import { useResource, type Resource } from "./resource";
-import { formatLink } from "./route";
+import { formatChange, formatLink, type Route } from "./route";
 import { formatDuration } from "./time";
 
 const MAX_SILENT_ROWS = 500;
+/** From this share of silent sensors on, the page is not green although the stations are healthy. */
+const ALARMING_SILENT_SHARE = 0.1;
+const SILENT_COLUMNS = { sensor: "Sensor", site: "Site", latitude: "Position", last_reading: "Last reading" } as const;
 const STATE_SENTENCES = {
   healthy: "Every station answers, and every cell has a quorum.",
   degraded: "Every cell has a quorum, but something needs attention.",
@@ -28,26 +31,37 @@ const STATE_SENTENCES = {
 const STATION_STATES = {
   serving: <Badge style="healthy">serving</Badge>,
   catching_up: <Badge style="warning">catching up</Badge>,
+  without_quorum: <Badge style="warning">running, without a quorum</Badge>,
   unknown: <Badge style="unknown">unreachable</Badge>,
 };
 
 function ProblemSubject({ subject }: { subject: string }) {
+  const { map } = useBasin();
   const cell = /^cell-(\d+)$/.exec(subject)?.[1];
-  if (useBasin().map.station_health.some(({ id }) => id === subject)) return <DeviceLink kind="station" id={subject} />;
+  if (map.station_health.some(({ id }) => id === subject)) return <DeviceLink kind="station" id={subject} />;
+  if (map.cell_declarations.some(({ id }) => id === subject)) return <DeviceLink kind="sensor" id={subject} />;
   return cell ? <CellLink id={cell} /> : <>{subject}</>;
 }
 
+/** Returns the style, the label and the sentence of the page's top line. */
+function summarizeHealth({ map }: Basin, { isOutOfDate, error }: Resource<Basin>): string[] {
+  const cause = error ?? "the gateway does not answer";
+  if (isOutOfDate) return ["unknown", "out of date", `This page shows old data, because ${cause}.`];
+  const sensorCount = map.sensors.states.filter((state) => state !== "retired").length;
+  if (map.state !== "healthy" || map.silent_sensor_count <= ALARMING_SILENT_SHARE * sensorCount)
+    return [map.state, map.state, STATE_SENTENCES[map.state]];
+  const share = `${formatCount(map.silent_sensor_count)} of ${formatCount(sensorCount, "sensor")}`;
+  return ["degraded", "sensors silent", `The stations are healthy, but no readings arrive from ${share}.`];
+}
+
 export function HealthSummary({ resource }: { resource: Resource<Basin> }) {
-  const { map } = useBasin();
-  const silentCount = map.sensors.states.filter((state) => state === "warning" || state === "unheard").length;
-  const style = resource.isOutOfDate ? "unknown" : map.state;
+  const basin = useBasin();
+  const { map } = basin;
+  const [style, label, sentence] = summarizeHealth(basin, resource);
   return (
     <section id="health" class={style}>
       <h2 aria-live="polite">
-        <Badge style={style}>{resource.isOutOfDate ? "out of date" : map.state}</Badge>{" "}
-        {resource.isOutOfDate
-          ? `This page shows old data, because ${resource.error ?? "the gateway does not answer"}.`
-          : STATE_SENTENCES[map.state]}
+        <Badge style={style}>{label}</Badge> {sentence}
       </h2>
       <ul class="data" hidden={map.problems.length === 0}>
         {map.problems.map(({ description, subjects }) => (
@@ -57,7 +71,7 @@ export function HealthSummary({ resource }: { resource: Resource<Basin> }) {
         ))}
       </ul>
       <p class="muted">
-        <a href={formatLink({ list: "silent" })}>{formatCount(silentCount, "silent sensor")}</a> · as of{" "}
+        <a href={formatLink({ list: "silent" })}>{formatCount(map.silent_sensor_count, "silent sensor")}</a> · as of{" "}
         <Time time={Math.floor(Date.parse(map.as_of) / 1000) * 1000} />
       </p>
     </section>
@@ -90,6 +104,18 @@ function describeQuorum(cell: CellHealth): string {
   return `${cell.serving_count} of ${cell.stations.length} stations serve; a quorum is ${cell.quorum_size}`;
 }
 
+function AudibleSensors({ station }: { station: string }) {
+  const resource = useResource([station], (signal) =>
+    fetchJson<{ items: string[] }>("audible-sensors", { station }, signal),
+  );
+  const renderSensor = (id: string) => <DeviceLink kind="sensor" id={id} />;
+  return (
+    <Loaded resource={resource}>
+      {({ items }) => (items.length > 0 ? <InlineList items={items} render={renderSensor} /> : "none")}
+    </Loaded>
+  );
+}
+
 export function StationPanel({ id }: { id: string }) {
   const { map, devices } = useBasin();
   const station = map.station_health.find((station) => station.id === id);
@@ -109,6 +135,7 @@ export function StationPanel({ id }: { id: string }) {
               "Notary of",
               cells.length > 0 ? <InlineList items={cells} render={renderCell} /> : "no cell; it only relays",
             ],
+            ["Sensors in range", <AudibleSensors station={id} />],
             ["Connection", station.error ?? "answers"],
             ["Position", device.latitude === null ? null : `${device.latitude}°, ${device.longitude}°`],
             ["Clock offset", station.clock_offset_ms === null ? null : formatDuration(station.clock_offset_ms)],
@@ -167,7 +194,21 @@ export function CellPanel({ id }: { id: string }) {
   );
 }
 
-export function SilentPanel() {
+function sortSilentSensors(items: SilentSensor[], sort: string): SilentSensor[] {
+  const column = sort.replace(/^-/, "") as keyof typeof SILENT_COLUMNS;
+  const { compare } = new Intl.Collator("en", { numeric: true });
+  const sorted = items.toSorted(({ [column]: left }, { [column]: right }) =>
+    typeof left === "number" && typeof right === "number" ? left - right : compare(`${left ?? ""}`, `${right ?? ""}`),
+  );
+  return sort === column ? sorted : sorted.reverse();
+}
+
+export function SilentPanel({ route: { sort = "sensor" } }: { route: Route }) {
+  const columns = Object.entries(SILENT_COLUMNS).map(([column, label]) => (
+    <a href={formatChange({ sort: sort === column ? `-${column}` : column })}>
+      {label} {{ [column]: "▲", [`-${column}`]: "▼" }[sort]}
+    </a>
+  ));
   const resource = useResource(["silent"], (signal) =>
     fetchJson<{ items: SilentSensor[] }>("silent-sensors", {}, signal),
   );
@@ -190,8 +231,8 @@ export function SilentPanel() {
             </p>
             <Table
               label="Silent sensors"
-              columns={["Sensor", "Site", "Position", "Last reading"]}
-              rows={items
+              columns={columns}
+              rows={sortSilentSensors(items, sort)
                 .slice(0, MAX_SILENT_ROWS)
                 .map(({ sensor, site, latitude, longitude, last_reading }) => [
                   <DeviceLink kind="sensor" id={sensor} />,

@@ -6,9 +6,11 @@ import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { describeState, STATE_LABELS, useBasin, type Basin, type Device } from "./basin";
 import { DeviceLink, formatCount } from "./components";
 import { createMarkers, groupMarkers, MarkerView, type Marker } from "./markers";
-import { formatChange, formatLink, type Route } from "./route";
+import { formatChange, formatLink, getRoute, type Route } from "./route";
 
 const MAX_LISTED_COUNT = 40;
+/** A view of about 15 km. */
+const SUBJECT_ZOOM = 12;
 
 function Legend({ basin: { map } }: { basin: Basin }) {
   const listCounts = (kind: Device["kind"], states: string[]) =>
@@ -20,7 +22,7 @@ function Legend({ basin: { map } }: { basin: Basin }) {
           : states.filter((other) => other === state).length;
       return (
         <span hidden={count === 0}>
-          <span class={`marker ${state} ${kind === "station" ? "square" : ""}`} />
+          <span class={`marker ${state} ${kind === "station" ? "square outline" : ""}`} />
           {formatCount(count, kind)} {label}{" "}
         </span>
       );
@@ -33,10 +35,23 @@ function Legend({ basin: { map } }: { basin: Basin }) {
   );
 }
 
-function showAll(map: L.Map, markers: Marker[]): void {
-  if (markers.length > 0)
-    map.fitBounds(L.latLngBounds(markers.map(({ position }) => position)), { padding: [24, 24], animate: false });
+function showMarkers(map: L.Map, markers: Marker[], maxZoom?: number): void {
+  const bounds = L.latLngBounds(markers.map(({ position }) => position));
+  if (markers.length > 0) map.fitBounds(bounds, { padding: [24, 24], animate: false, maxZoom });
   else map.setView([0, 0], 0);
+}
+
+function isSelected(route: Route, { kind, id, site, cell }: Device): boolean {
+  return route[kind] === id || route.site?.includes(site!) || (kind === "station" && String(cell) === route.cell);
+}
+
+/** Moves `map` to the view of `route`, or else to its subject, or else to all markers. */
+function showRoute(map: L.Map, route: Route, markers: Marker[]): void {
+  const [latitude, longitude, zoom] = (route.map ?? "").split(",").map(parseFloat);
+  const selected = markers.filter(({ device }) => isSelected(route, device));
+  if ([latitude, longitude, zoom].every(Number.isFinite)) map.setView([latitude, longitude], zoom, { animate: false });
+  else if (selected.length > 0) showMarkers(map, selected, SUBJECT_ZOOM);
+  else showMarkers(map, markers);
 }
 
 export function BasinMapView({ route }: { route: Route }) {
@@ -51,24 +66,29 @@ export function BasinMapView({ route }: { route: Route }) {
   useEffect(() => {
     const options = { attributionControl: false, zoomAnimation: false, zoomSnap: 0, maxZoom: 22, preferCanvas: true };
     const map = L.map(container.current!, options);
-    const [latitude, longitude, zoom] = (route.map ?? "").split(",").map(parseFloat);
-    if ([latitude, longitude, zoom].every(Number.isFinite)) map.setView([latitude, longitude], zoom);
-    else showAll(map, markers);
+    showRoute(map, route, markers);
     if (!isSchematic) L.control.scale().addTo(map);
     map.on("moveend", () => {
       const view = [map.getCenter().lat.toFixed(6), map.getCenter().lng.toFixed(6), map.getZoom().toFixed(2)];
       history.replaceState(null, "", formatChange({ map: view.join() }));
     });
+    // The first view is in the URL too, so that a link to another subject keeps it.
+    map.fire("moveend");
     setMap(map);
     return () => map.remove();
   }, []);
 
   useEffect(() => {
+    const handleChange = () => map && showRoute(map, getRoute(), markers);
+    addEventListener("hashchange", handleChange);
+    return () => removeEventListener("hashchange", handleChange);
+  }, [map, markers]);
+
+  useEffect(() => {
     if (!map) return;
     let view: MarkerView;
-    const isSelected = ({ kind, id, site, cell }: Device) =>
-      route[kind] === id || route.site?.includes(site!) || (kind === "station" && String(cell) === route.cell);
-    const drawMarkers = () => (view = new MarkerView(map, groups)).draw(canvas.current!, isSelected);
+    const drawMarkers = () =>
+      (view = new MarkerView(map, groups)).draw(canvas.current!, (device) => isSelected(route, device));
     const listDevices = () => {
       const topFirst = view.groups.toReversed().flatMap((group) => group.markers.slice(0, MAX_LISTED_COUNT));
       setListed(topFirst.slice(0, MAX_LISTED_COUNT).map(({ device }) => device));
@@ -105,7 +125,7 @@ export function BasinMapView({ route }: { route: Route }) {
       <div class="map data">
         <canvas ref={canvas} />
         <div ref={container} role="application" aria-label="Map. Arrow keys pan; plus and minus zoom." />
-        <button onClick={() => map && showAll(map, markers)}>Show all</button>
+        <button onClick={() => map && showMarkers(map, markers)}>Show all</button>
         <p class="tooltip" hidden={!hovered}>
           {hovered && `${hovered.id}${hovered.site ? ` at ${hovered.site}` : ""}: ${describeState(basin, hovered)}`}
         </p>

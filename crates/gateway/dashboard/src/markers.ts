@@ -8,7 +8,7 @@ import { getColor } from "./color";
 
 /** Later states are drawn over earlier ones, and so take a click first. */
 const STATE_ORDER: MarkerState[] = ["retired", "healthy", "unknown", "unheard", "warning", "declared"];
-const STATION_RADIUS_PX = 7;
+const STATION_RADIUS_PX = 9;
 const DECLARED_RADIUS_PX = 5;
 /** A click that hits no marker takes the nearest one within this distance. */
 const MAX_CLICK_DISTANCE_PX = 12;
@@ -102,16 +102,17 @@ export class MarkerView {
       context.beginPath();
       context.arc(x, y, radius, 0, 2 * Math.PI);
     };
-    context.strokeStyle = "white";
+    context.lineWidth = this.sensorRadiusPx < 2 ? 1.5 : 2.5;
     for (const group of this.groups) {
       const radius = this.getRadius(group);
-      context.fillStyle = getColor(group.state);
+      context.fillStyle = context.strokeStyle = getColor(group.state);
       for (const marker of group.markers) {
         const [x, y] = this.locateMarker(marker);
-        // Tiny squares are much faster to draw than circles, and look the same.
-        if (group.kind === "station" || radius < 2) context.fillRect(x - radius, y - radius, 2 * radius, 2 * radius);
+        // A station is an outline, so that the sensors around it stay visible.
         if (group.kind === "station") context.strokeRect(x - radius, y - radius, 2 * radius, 2 * radius);
-        else if (radius >= 2) {
+        // Tiny squares are much faster to draw than circles, and look the same.
+        else if (radius < 2) context.fillRect(x - radius, y - radius, 2 * radius, 2 * radius);
+        else {
           traceCircle(x, y, radius);
           context.fill();
         }

@@ -38,20 +38,44 @@ export function selectRange([fromMs, toMs]: Range): void {
   });
 }
 
-function RangeForm({ range }: { range: Range }) {
+/** The range as the user types it. */
+export interface RangeDraft {
+  texts: string[];
+  error?: string;
+  setTexts: (texts: string[]) => void;
+  /** Selects the typed range, if it has been edited. Returns the error, if it is invalid. */
+  applyTexts: () => string | undefined;
+}
+
+export function useRangeDraft(route: Route, range: Range): RangeDraft {
   const zone = useContext(Zone);
+  const key = [route.range, route.from, route.to, zone].join();
   // While the user edits, a range that ends now must not overwrite the inputs.
-  const [draft, setDraft] = useState<string[]>();
-  const [error, setError] = useState("");
-  const texts = draft ?? range.map((time) => formatLocalTime(time, zone));
+  const [state, setState] = useState<{ key: string; texts: string[]; isEdited: boolean; error?: string }>();
+  const draft = state?.key === key ? state : undefined;
+  const texts = draft?.texts ?? range.map((time) => formatLocalTime(time, zone));
+  const applyTexts = () => {
+    if (!draft?.isEdited) return;
+    const [starts, ends] = texts.map((text) => parseLocalTime(text, zone));
+    let error;
+    if (texts.includes("")) error = "Enter a complete start and end.";
+    else if (starts.length !== 1 || ends.length !== 1)
+      error = `The clocks of ${zone} skip or repeat that time. Choose the time zone UTC to enter it.`;
+    else if (starts[0] >= ends[0]) error = "The start must be before the end.";
+    else selectRange([starts[0], ends[0]]);
+    setState(error ? { ...draft, error } : undefined);
+    return error;
+  };
+  const setTexts = (next: string[]) =>
+    setState({ key, texts: next, isEdited: Boolean(draft?.isEdited) || next !== texts });
+  return { texts, error: draft?.error, setTexts, applyTexts };
+}
+
+function RangeForm({ draft: { texts, error, setTexts, applyTexts } }: { draft: RangeDraft }) {
+  const zone = useContext(Zone);
   const submitRange = (event: Event) => {
     event.preventDefault();
-    const [starts, ends] = texts.map((text) => parseLocalTime(text, zone));
-    if (starts.length !== 1 || ends.length !== 1) {
-      return setError(`The clocks of ${zone} skip or repeat that time. Choose the time zone UTC to enter it.`);
-    }
-    if (starts[0] >= ends[0]) return setError("The start must be before the end.");
-    selectRange([starts[0], ends[0]]);
+    applyTexts();
   };
   return (
     <form class="toolbar" onSubmit={submitRange}>
@@ -65,8 +89,8 @@ function RangeForm({ range }: { range: Range }) {
             max="9999-01-01T00:00"
             required
             value={texts[index]}
-            onFocus={() => setDraft(texts)}
-            onInput={(event) => setDraft(texts.with(index, event.currentTarget.value))}
+            onFocus={() => setTexts(texts)}
+            onInput={(event) => setTexts(texts.with(index, event.currentTarget.value))}
           />
         </label>
       ))}
@@ -77,7 +101,7 @@ function RangeForm({ range }: { range: Range }) {
   );
 }
 
-export function RangeControls({ route, range }: { route: Route; range: Range }) {
+export function RangeControls({ route, range, draft }: { route: Route; range: Range; draft: RangeDraft }) {
   const [fromMs, toMs] = range;
   const moves = { Earlier: [-0.5, -0.5], "Zoom in": [0.25, -0.25], "Zoom out": [-0.5, 0.5], Later: [0.5, 0.5] };
   return (
@@ -102,7 +126,7 @@ export function RangeControls({ route, range }: { route: Route; range: Range }) 
           ))}
         </span>
       </div>
-      <RangeForm key={[route.range, route.from, route.to, route.zone].join()} range={range} />
+      <RangeForm draft={draft} />
     </>
   );
 }

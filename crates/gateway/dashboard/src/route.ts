@@ -10,6 +10,8 @@ export interface Route {
   station?: string;
   cell?: string;
   list?: "silent";
+  /** The column by which the list is sorted, after a minus sign for descending order. */
+  sort?: string;
   /** The name of a range that ends now, unless `from` is set. */
   range?: string;
   from?: string;
@@ -23,7 +25,7 @@ export interface Route {
   unit?: string;
   interval?: string;
   zone?: string;
-  /** The map's latitude, longitude and zoom. */
+  /** The map's latitude, longitude and zoom. Without it the map shows the subject. */
   map?: string;
 }
 
@@ -41,7 +43,7 @@ export function formatChange(changes: Route): string {
 /** Returns the link to another subject, with the same range, time zone and map. */
 export function formatLink(subject: Route): string {
   const { range, from, to, zone, map } = getRoute();
-  return `#${encodeQuery({ ...subject, range, from, to, zone, map })}`;
+  return `#${encodeQuery({ range, from, to, zone, map, ...subject })}`;
 }
 
 export function changeRoute(changes: Route): void {

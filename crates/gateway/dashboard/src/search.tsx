@@ -28,9 +28,7 @@ function listEntries(devices: Device[]): Entry[] {
   });
   const sites = new Set(devices.flatMap((device) => device.site ?? []));
   return [
-    ...devices.map(({ kind, id, site, variables }) =>
-      createEntry(kind, id, [site ?? [], ...variables].flat().join(", ")),
-    ),
+    ...devices.map(({ kind, id, site, notes }) => createEntry(kind, id, [site ?? [], ...notes].flat().join(", "))),
     ...[...sites].map((site) => createEntry("site", site)),
   ];
 }
@@ -43,6 +41,7 @@ function findMatches(entries: Entry[], text: string): Entry[] {
     (entry) => entry.foldedId === query,
     (entry) => entry.foldedId.startsWith(query),
     (entry) => entry.foldedId.includes(query),
+    (entry) => `${entry.foldedNote},`.includes(` ${query},`),
     (entry) => entry.foldedNote.includes(query),
   ];
   const matches = new Set<Entry>();

@@ -1,15 +1,27 @@
 // The page of one sensor, of one site across its devices, or of several sites on one time axis.
 
-import { useContext } from "preact/hooks";
-import { fetchJson, VERDICTS, type Plot, type QueryParameters, type Sensor } from "./api";
-import { describeState, getState, useBasin } from "./basin";
+import { useContext, useMemo } from "preact/hooks";
+import { fetchJson, VERDICTS, type Plot, type Point, type QueryParameters, type Sensor, type Site } from "./api";
+import { describeState, getEpoch, getState, hasSensorQuorum, useBasin } from "./basin";
 import { Chart, selectReading, type Trace } from "./chart";
-import { Badge, CellLink, DeviceLink, Download, formatCount, Loaded, PanelHeading, Table, Time } from "./components";
+import {
+  Badge,
+  CellLink,
+  DeviceLink,
+  Download,
+  formatCount,
+  InlineList,
+  Loaded,
+  PanelHeading,
+  Table,
+  Time,
+} from "./components";
 import { EvidencePanel, formatValue } from "./evidence";
-import { formatRange, getRange, RangeControls, type Range } from "./range";
+import { formatRange, getRange, RangeControls, useRangeDraft, type Range } from "./range";
 import { useResource } from "./resource";
-import { changeRoute, formatChange, formatLink, type Route } from "./route";
+import { changeRoute, formatChange, formatLink, getRoute, type Route } from "./route";
 import { Search } from "./search";
+import { TheftWarning } from "./theft";
 import { formatDuration, Zone } from "./time";
 import { Totals } from "./totals";
 
@@ -18,16 +30,17 @@ const MAX_SITE_COUNT = 8;
 function DeviceLine({ sensor, route }: { sensor: Sensor; route: Route }) {
   const basin = useBasin();
   const device = basin.devices.find(({ kind, id }) => kind === "sensor" && id === sensor.id);
+  const renderSite = (site: string) => <a href={formatLink({ site: [site] })}>{site}</a>;
+  const formerSites = [...new Set(sensor.spans.map(({ site }) => site))].filter((site) => site !== sensor.site);
   return (
     <p class="muted">
-      {route.site ? (
-        <DeviceLink kind="sensor" id={sensor.id} />
-      ) : (
-        ["At ", <a href={formatLink({ site: [sensor.site] })}>{sensor.site}</a>]
-      )}{" "}
-      {device && <Badge style={getState(basin, device)}>{describeState(basin, device)}</Badge>} every{" "}
-      {formatDuration(sensor.sample_period_ms)} since{" "}
+      {route.site && [<DeviceLink kind="sensor" id={sensor.id} />, " "]}
+      {!route.site?.includes(sensor.site) && [route.site ? "has moved to " : "At ", renderSite(sensor.site), " "]}
+      {device && <Badge style={getState(basin, device)}>{describeState(basin, device)}</Badge>} Samples every{" "}
+      {formatDuration(sensor.sample_period_ms)}, installed{" "}
       <Time time={Math.floor(Date.parse(sensor.installed_at) / 1000) * 1000} />, in <CellLink id={sensor.cell} />
+      {!route.site &&
+        formerSites.length > 0 && [", earlier at ", <InlineList items={formerSites} render={renderSite} />]}
       {sensor.successor && [", replaced by ", <DeviceLink kind="sensor" id={sensor.successor} />]}
     </p>
   );
@@ -35,7 +48,7 @@ function DeviceLine({ sensor, route }: { sensor: Sensor; route: Route }) {
 
 function PlotSummary({ traces }: { traces: Trace[] }) {
   const sumPlots = (getCount: (plot: Plot) => number) => traces.reduce((sum, { plot }) => sum + getCount(plot), 0);
-  const latest = traces.flatMap(({ sensor, plot }) => plot.latest.map((point) => ({ sensor, plot, point })));
+  const latest = traces.flatMap(({ sensor, plot }) => plot.latest.map((point) => ({ sensor, point })));
   latest.sort((left, right) => right.point.timestamp_ms - left.point.timestamp_ms);
   return (
     <>
@@ -57,12 +70,12 @@ function PlotSummary({ traces }: { traces: Trace[] }) {
         <Table
           label="Latest readings"
           columns={["Taken", "Sensor", "Value", "Verdict"]}
-          rows={latest.map(({ sensor, plot, point }) => [
+          rows={latest.map(({ sensor, point }) => [
             <a href={formatChange(selectReading(sensor.id, point))}>
               <Time time={point.timestamp_ms} />
             </a>,
             sensor.id,
-            formatValue(point.value, point.claimed_value, plot.variable.unit),
+            formatValue(point.value, point.claimed_value, point.unit),
             <Badge style={point.verdict} />,
           ])}
         />
@@ -71,34 +84,78 @@ function PlotSummary({ traces }: { traces: Trace[] }) {
   );
 }
 
+/** Returns `plot` as the gateway answers without a quorum. A response can be older than the loss of it. */
+function markPending(plot: Plot): Plot {
+  const markPoint = (point: Point): Point => ({ ...point, verdict: "pending" });
+  const pending = Object.values(plot.verdict_counts).reduce((sum, count) => sum + count, 0);
+  return {
+    ...plot,
+    has_quorum: false,
+    verdict_counts: { verified: 0, pending, tainted: 0, unverifiable: 0 },
+    points: plot.points.map(markPoint),
+    latest: plot.latest.map(markPoint),
+  };
+}
+
+/** Returns the traces of one chart per unit. An amendment can change the unit within a trace. */
+function groupByUnit(traces: Trace[]): Trace[][] {
+  const parts = traces.flatMap(({ sensor, plot }) => {
+    const units = new Set(plot.points.length > 0 ? plot.points.map(({ unit }) => unit) : [plot.variable.unit]);
+    return [...units].map((unit) => ({
+      sensor,
+      plot: {
+        ...plot,
+        variable: { ...plot.variable, unit },
+        points: plot.points.filter((point) => point.unit === unit),
+      },
+    }));
+  });
+  return [...Map.groupBy(parts, ({ plot }) => plot.variable.unit).values()];
+}
+
+function listSpans(sensor: Sensor, sites?: string[]): Sensor["spans"] {
+  return sensor.spans.filter(({ site }) => sites?.includes(site) ?? true);
+}
+
 interface PlotProperties {
+  /** On a site's page, only the readings that were taken there are plotted. */
+  site?: string;
   sensors: Sensor[];
   variable: string;
   route: Route;
   getPresentRange: () => Range;
 }
 
-function DevicePlot({ sensors, variable, route, getPresentRange }: PlotProperties) {
-  const measuring = sensors.filter((sensor) => sensor.variables.some(({ name }) => name === variable));
+function DevicePlot({ site, sensors, variable, route, getPresentRange }: PlotProperties) {
+  const measuring = sensors.filter((sensor) =>
+    listSpans(sensor, site === undefined ? undefined : [site]).some((span) => span.variable === variable),
+  );
   const key = [measuring.map(({ id }) => id), variable, route.range, route.from, route.to, route.site];
   const resource = useResource(key, async (signal) => {
     const range = getPresentRange();
     const loadTrace = async (sensor: Sensor) => ({
       sensor,
-      plot: await fetchJson<Plot>("plot", { sensor: sensor.id, variable, ...formatRange(range) }, signal),
+      plot: await fetchJson<Plot>("plot", { sensor: sensor.id, site, variable, ...formatRange(range) }, signal),
     });
     return { range, traces: await Promise.all(measuring.map(loadTrace)) };
   });
+  const basin = useBasin();
+  const markTrace = ({ sensor, plot }: Trace) => ({
+    sensor,
+    plot: hasSensorQuorum(basin, sensor) ? plot : markPending(plot),
+  });
+  const traces = useMemo(() => resource.data?.traces.map(markTrace) ?? [], [resource.data, getEpoch(basin)]);
+  const charts = useMemo(() => groupByUnit(traces), [traces]);
   if (measuring.length === 0) return <p class="notice">Nothing here measures {variable}.</p>;
   return (
     <Loaded resource={resource}>
-      {({ range, traces }) => (
+      {({ range }) => (
         <div class="plot">
           <p class="notice" hidden={traces.every(({ plot }) => plot.has_quorum)}>
             The cell has no quorum, so these readings are pending and some may be absent.
           </p>
-          {Object.values(Object.groupBy(traces, ({ plot }) => plot.variable.unit)).map((group) => (
-            <Chart traces={group!} range={range} route={route} />
+          {charts.map((group) => (
+            <Chart traces={group} allTraces={traces} range={range} route={route} />
           ))}
           <PlotSummary traces={traces} />
         </div>
@@ -110,11 +167,20 @@ function DevicePlot({ sensors, variable, route, getPresentRange }: PlotPropertie
 function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
   const zone = useContext(Zone);
   const sites = route.site ?? [];
-  const variables = [...new Set(sensors.flatMap((sensor) => sensor.variables.map(({ name }) => name)))];
+  // The present variables come first.
+  const spans = sensors.flatMap((sensor) => listSpans(sensor, route.site));
+  spans.sort((left, right) => Number(left.to_ms !== null) - Number(right.to_ms !== null));
+  const variables = [...new Set(spans.map(({ variable }) => variable))];
   const variable = route.variable ?? variables[0];
-  const getPresentRange = () => getRange(route, Math.min(...sensors.map((sensor) => Date.parse(sensor.installed_at))));
+  const getPresentRange = () =>
+    getRange(getRoute(), Math.min(...sensors.map((sensor) => Date.parse(sensor.installed_at))));
+  const draft = useRangeDraft(route, getPresentRange());
+  const basin = useBasin();
+  const hasQuorum = sensors.every((sensor) => hasSensorQuorum(basin, sensor));
   const describeFile =
     (title: string, extension: string, parameters: QueryParameters) => (): [QueryParameters, string] => {
+      const error = draft.applyTexts();
+      if (error) throw new Error(error);
       const { from, to } = formatRange(getPresentRange());
       const name = [route.sensor ?? sites.join("+"), title, from, to].join("_").replaceAll(".000Z", "Z");
       const selection = { sensor: route.sensor, site: route.site, from, to, ...parameters };
@@ -140,9 +206,9 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
           describe={describeFile("exhibit", "zip", { ...totalOptions, time_zone: zone })}
         />
       </div>
-      <RangeControls route={route} range={getPresentRange()} />
-      {(route.site ?? [sensors[0].site]).map((site) => {
-        const devices = sensors.filter((sensor) => sensor.site === site);
+      <RangeControls route={route} range={getPresentRange()} draft={draft} />
+      {(route.site ?? [undefined]).map((site) => {
+        const devices = sensors.filter((sensor) => site === undefined || listSpans(sensor, [site]).length > 0);
         return (
           <div key={site}>
             {sites.length > 1 && (
@@ -151,9 +217,18 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
               </h3>
             )}
             {devices.map((sensor) => (
-              <DeviceLine sensor={sensor} route={route} />
+              <>
+                <DeviceLine sensor={sensor} route={route} />
+                <TheftWarning sensor={sensor.id} />
+              </>
             ))}
-            <DevicePlot sensors={devices} variable={variable} route={route} getPresentRange={getPresentRange} />
+            <DevicePlot
+              site={site}
+              sensors={devices}
+              variable={variable}
+              route={route}
+              getPresentRange={getPresentRange}
+            />
           </div>
         );
       })}
@@ -165,19 +240,18 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
           getLink={({ site }) => formatChange({ site: [...new Set([...sites, ...site!])] })}
         />
       )}
-      {route.site && <Totals route={route} variable={variable} getPresentRange={getPresentRange} />}
+      {route.site && (
+        <Totals hasQuorum={hasQuorum} route={route} variable={variable} getPresentRange={getPresentRange} />
+      )}
     </>
   );
 }
 
 export function SeriesPanel({ route }: { route: Route }) {
-  const { devices } = useBasin();
-  const ids = route.site
-    ? devices.filter(({ site }) => route.site!.includes(site!)).map(({ id }) => id)
-    : [route.sensor!];
-  const resource = useResource([ids, route.site], async (signal) => {
-    const unknownSite = route.site?.find((site) => !devices.some((device) => device.site === site));
-    if (unknownSite !== undefined) throw new Error(`no site is named ${unknownSite}`);
+  const basin = useBasin();
+  const resource = useResource([route.sensor, route.site], async (signal) => {
+    const sites = route.site && (await fetchJson<{ items: Site[] }>("sites", { site: route.site }, signal));
+    const ids = sites ? [...new Set(sites.items.flatMap((site) => site.sensors))] : [route.sensor!];
     const sensors = await Promise.all(
       ids.map((id) => fetchJson<Sensor>(`sensors/${encodeURIComponent(id)}`, {}, signal)),
     );
@@ -188,7 +262,7 @@ export function SeriesPanel({ route }: { route: Route }) {
     <>
       <section id="series">
         <PanelHeading subject={route.site?.join(", ") ?? route.sensor!}>
-          <small>{route.site ? formatCount(ids.length, "device") : "sensor"}</small>
+          <small>{route.site ? resource.data && formatCount(resource.data.length, "device") : "sensor"}</small>
         </PanelHeading>
         {resource.data ? (
           <SeriesView route={route} sensors={resource.data} />
@@ -196,7 +270,12 @@ export function SeriesPanel({ route }: { route: Route }) {
           <Loaded resource={resource}>{() => null}</Loaded>
         )}
       </section>
-      {device && route.index && <EvidencePanel sensor={device} index={route.index} timestamp={route.timestamp} />}
+      {device && route.index && (
+        <EvidencePanel
+          selection={{ sensor: device, index: route.index, timestamp: route.timestamp }}
+          hasQuorum={(resource.data ?? []).every((sensor) => sensor.id !== device || hasSensorQuorum(basin, sensor))}
+        />
+      )}
     </>
   );
 }

@@ -12,6 +12,7 @@ const UNITS = ["m3", "l", "ML", "ft3", "gal", "Mgal", "acre-ft"];
 
 interface TotalsProperties {
   route: Route;
+  hasQuorum: boolean;
   variable: string;
   getPresentRange: () => Range;
 }
@@ -32,14 +33,15 @@ function TotalsTable({ route, variable, getPresentRange }: TotalsProperties) {
       {(totals) => (
         <Table
           label="Totals"
-          columns={["Site", "From", "To", "Total", "Coverage"]}
+          columns={["Site", "Total", "Coverage", "Period"]}
           rows={totals.map((row) => [
-            row.site,
-            <Time time={row.from} />,
-            <Time time={row.to} />,
-            `${row.total} ${row.unit}`,
+            <span class="wrap">{row.site}</span>,
+            row.total === null ? "none" : `${row.total} ${row.unit}`,
             // Rounded down, so that 100% means no gap.
-            `${Math.floor(row.coverage * 1000) / 10}%${row.overlaps && `; overlap of ${row.overlaps}`}`,
+            <span class="wrap">{`${Math.floor(row.coverage * 1000) / 10}%${row.overlaps && `; overlap of ${row.overlaps}`}`}</span>,
+            <span class="wrap">
+              <Time time={row.from} /> to <Time time={row.to} />
+            </span>,
           ])}
         />
       )}
@@ -74,7 +76,12 @@ export function Totals(properties: TotalsProperties) {
         </select>
         <span class="muted">Of a flow rate, from verified readings only. The exhibit includes them.</span>
       </div>
-      {unit && <TotalsTable {...properties} />}
+      {unit &&
+        (properties.hasQuorum ? (
+          <TotalsTable {...properties} />
+        ) : (
+          <p class="notice">A cell has no quorum, so there is no total.</p>
+        ))}
     </div>
   );
 }

@@ -8,11 +8,12 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use pastnet_client::rows::{Format, escape_csv, format_timestamp};
 use pastnet_health::Health;
+use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::readings::get_content_type;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::parameters::Parameters;
 use crate::state::Gateway;
 
@@ -107,4 +108,48 @@ pub async fn list_silent_sensors(
         text += &format!("{sensor},{site},{latitude},{longitude},{last_reading}\n");
     }
     Ok((get_content_type(Format::Csv), text).into_response())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct StationParameter {
+    #[param(example = "station-0")]
+    station: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct NameList {
+    items: Vec<String>,
+}
+
+/// The sensors in service that the plan puts in radio range of a station
+#[utoipa::path(
+    get, path = "/api/v1/audible-sensors", params(StationParameter),
+    responses((status = OK, description = "Their ids, by the deployment's `coverage` file.", body = NameList)),
+)]
+pub async fn list_audible_sensors(
+    State(gateway): State<Arc<Gateway>>,
+    mut parameters: Parameters,
+) -> ApiResult<Json<NameList>> {
+    let StationParameter { station: name } = parameters.take_fields()?;
+    parameters.reject_unknown()?;
+    let catalog = gateway.get_catalog();
+    let station = (catalog
+        .registry
+        .list_stations()
+        .find(|station| station.name == name))
+    .ok_or_else(|| ApiError::not_found(format!("no station has the id {name:?}")))?;
+    let coverage =
+        tokio::task::block_in_place(|| gateway.deployment.load_coverage()).map_err(|_| {
+            ApiError::not_found("the gateway's deployment has no readable `coverage` file")
+        })?;
+    let is_audible = |id: &&SensorId| {
+        coverage.get_audible_stations(**id).contains(&station.id)
+            && !catalog.registry.is_sensor_retired(**id)
+    };
+    let sensors = catalog.sensors.iter().filter(is_audible);
+    let items = sensors
+        .map(|id| catalog.get_sensor(*id).name.clone())
+        .collect();
+    Ok(Json(NameList { items }))
 }

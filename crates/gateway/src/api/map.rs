@@ -9,7 +9,9 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Coordinates, Registry};
-use pastnet_health::{CellHealth, DeploymentState, Health, StationHealth, StationState};
+use pastnet_health::{
+    CellDeclaration, CellHealth, DeploymentState, Health, StationHealth, StationState,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -51,6 +53,8 @@ struct MapLayer<'a> {
     sites: Vec<&'a str>,
     /// Empty for stations.
     variables: Vec<Vec<&'a str>>,
+    /// Each as `name: value`. Empty for stations.
+    attributes: Vec<Vec<String>>,
     states: Vec<MarkerState>,
 }
 
@@ -75,7 +79,6 @@ struct Problem<'a> {
 struct BasinMap<'a> {
     #[schema(format = DateTime)]
     as_of: String,
-    #[schema(value_type = String)]
     state: DeploymentState,
     root_fingerprint: String,
     time_zone: Option<&'a str>,
@@ -83,10 +86,11 @@ struct BasinMap<'a> {
     layout: String,
     /// The most severe one first.
     problems: Vec<Problem<'a>>,
-    #[schema(value_type = Vec<Object>)]
     cell_health: &'a [CellHealth],
-    #[schema(value_type = Vec<Object>)]
     station_health: &'a [StationHealth],
+    cell_declarations: &'a [CellDeclaration],
+    /// The length of `/api/v1/silent-sensors`.
+    silent_sensor_count: usize,
     stations: MapLayer<'a>,
     sensors: MapLayer<'a>,
 }
@@ -122,6 +126,8 @@ pub async fn get_map(State(gateway): State<Arc<Gateway>>, mut parameters: Parame
         problems: problems.collect(),
         cell_health: &health.cells,
         station_health: &health.stations,
+        cell_declarations: &health.cell_declarations,
+        silent_sensor_count: health.list_unreported_sensors().count(),
         stations: build_station_layer(&registry, &health, needs_layout),
         sensors: build_sensor_layer(&registry, &health, needs_layout),
     };
@@ -179,6 +185,12 @@ fn build_sensor_layer<'a>(
         if needs_layout {
             layer.add_marker(&sensor.name, sensor.coordinates, Some(id.cell().0));
             layer.sites.push(&sensor.site);
+            let attributes = sensor.attributes.iter();
+            layer.attributes.push(
+                attributes
+                    .map(|(name, value)| format!("{name}: {value}"))
+                    .collect(),
+            );
             layer.variables.push(
                 sensor
                     .variables

@@ -32,6 +32,7 @@ pub fn build_router() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(declarations::list_declarations))
         .routes(routes!(health::get_health))
         .routes(routes!(health::list_silent_sensors))
+        .routes(routes!(health::list_audible_sensors))
         .routes(routes!(map::get_map))
         .routes(routes!(readings::get_readings))
         .routes(routes!(readings::export_day))

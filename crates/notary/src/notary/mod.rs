@@ -564,7 +564,7 @@ impl Notary {
                 .ledger
                 .list_series()
                 .iter()
-                .map(|series| (series.last_reading_ms() / 1000) as u32)
+                .map(|series| (series.find_newest_timestamp_ms() / 1000) as u32)
                 .collect(),
             fetched_testimonies: self.sync.exchange.fetched_count,
             repaired_blocks: self.sync.stored_block_count,

@@ -29,9 +29,16 @@ pub struct Arguments {
     /// Serve only these cells, instead of those of `cells` in gateway.toml or all
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
     cells: Option<Vec<u16>>,
+    /// Print the API's OpenAPI document and exit
+    #[arg(long)]
+    print_openapi: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    if arguments.print_openapi {
+        anstream::println!("{}", pastnet_gateway::format_openapi_document()?);
+        return Ok(ExitCode::SUCCESS);
+    }
     let deployment = Deployment::open(&arguments.deployment.directory)?;
     let mut config = Config::load(&deployment.get_gateway_directory())?;
     config.listen = arguments.listen.or(config.listen);

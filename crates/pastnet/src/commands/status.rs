@@ -8,7 +8,6 @@ use std::time::Duration;
 use anstream::{print, println};
 use anyhow::Result;
 use pastnet_client::Client;
-use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::Deployment;
 use pastnet_deployment::time::format_duration;
 use pastnet_evidence::{DeliveryLimit, Registry};
@@ -92,7 +91,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         gateway_url: deployment.get_gateway_url(),
         gateway_pid: Service::for_gateway(&deployment).find_pid()?,
         problems: &health.problems,
-        remedies: list_remedies(&arguments.deployment, &client.get_registry(), &health),
+        remedies: list_remedies(&arguments.deployment, &health),
         stations: list_stations(&deployment, &health)?,
         cells: &health.cells,
         sensor_count: health.sensor_count,
@@ -114,11 +113,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }))
 }
 
-fn list_remedies(
-    deployment: &DeploymentArgument,
-    registry: &Registry,
-    health: &Health,
-) -> BTreeMap<Cause, String> {
+fn list_remedies(deployment: &DeploymentArgument, health: &Health) -> BTreeMap<Cause, String> {
     let default_delay = format_duration(DeliveryLimit::default().max_delay_ms);
     let build_remedy = |(cause, subjects): (&Cause, &Vec<String>)| {
         let words = match cause {
@@ -126,20 +121,9 @@ fn list_remedies(
                 vec!["configure", "--max-delivery-delay", &default_delay]
             }
             Cause::SensorDeclaredByCell => {
-                let commands = subjects.iter().filter_map(|name| {
-                    let (_, proof) = registry.find_cell_declaration(registry.find_sensor(name)?)?;
-                    let at = format_timestamp(
-                        proof.get_median_finding()?.dated_ms.min(proof.claim.at_ms),
-                    );
-                    deployment.format_command(&[
-                        "declare",
-                        "--sensor",
-                        name,
-                        "--at",
-                        &at,
-                        "--reason",
-                        "Compromised, as its cell found",
-                    ])
+                let commands = health.cell_declarations.iter().filter_map(|declaration| {
+                    let words = declaration.remedy.as_ref()?.iter().map(String::as_str);
+                    deployment.format_command(&Vec::from_iter(words))
                 });
                 return Some((*cause, Vec::from_iter(commands).join("\n")));
             }

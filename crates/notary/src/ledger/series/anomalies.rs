@@ -36,6 +36,18 @@ impl ScheduleWatch {
 }
 
 impl Series {
+    /// Returns the timestamp of the newest reading. One that awaits its witness counts only within a
+    /// window of `last_reading_ms`, so that forged blocks cannot hide a silent sensor.
+    pub fn find_newest_timestamp_ms(&self) -> u64 {
+        let window_length = self.layout.window_length;
+        let limit_ms = self.last_reading_ms + u64::from(window_length) * self.sample_period_ms;
+        let newest_rows = self.rows.iter().rev().take(window_length.into());
+        (newest_rows
+            .map(|row| row.timestamp_ms)
+            .filter(|time_ms| *time_ms <= limit_ms))
+        .fold(self.last_reading_ms, u64::max)
+    }
+
     /// Returns true if the sensor has recently sent readings far faster than its sample period.
     pub fn is_off_schedule(&self, wall_ms: u64) -> bool {
         let off_schedule_ms = self.schedule.off_schedule_ms;

@@ -192,10 +192,6 @@ impl Series {
         self.has_forked
     }
 
-    pub fn last_reading_ms(&self) -> u64 {
-        self.last_reading_ms
-    }
-
     pub fn closed_ranges(&self) -> &[ClosedRange] {
         self.closed.as_slice()
     }
