@@ -53,7 +53,7 @@ def write_configuration(path: Path, sections: list[tuple[str, dict[str, object]]
 
 
 def update_keys(output: Path, names: list[str], captured_names: list[str]) -> dict[str, str | None]:
-    """Returns the private keys. Their order numbers the hosts, so a removed host keeps an empty entry."""
+    """Returns the private keys. Their order numbers the hosts, so a removed one keeps its entry."""
     path = output / "keys.json"
     private_keys: dict[str, str | None] = json.loads(path.read_text()) if path.exists() else {}
     for name, key in private_keys.items():
