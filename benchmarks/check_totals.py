@@ -1,4 +1,7 @@
-"""Computes the totals of season.sh again from an exhibit's rows, in exact arithmetic."""
+"""Computes the totals of season.sh again from an exhibit's rows, in exact arithmetic.
+
+Arguments: the exhibit's directory, and the compromise time of sensor-7.
+"""
 
 import csv
 import sys
@@ -59,6 +62,8 @@ def main() -> None:
                 device = sites[site][int(sensor.removeprefix("sensor-"))]
                 device.unit = unit
                 device.add_reading(parse_time_ms(timestamp), value)
+    stolen = sites["site-7"][7]
+    stolen.ends[-1] = min(stolen.ends[-1], parse_time_ms(sys.argv[2]))
     totals = list(csv.DictReader((directory / "totals.csv").read_text().splitlines()))
     for row in totals:
         volume, covered_ms = Fraction(0), 0
@@ -68,9 +73,10 @@ def main() -> None:
             volume += sum(part[0] for part in parts)
             covered_ms += sum(part[1] for part in parts)
             gaps = [gap for part in parts for gap in part[2]]
-        expected = round(volume / (43_560 * CUBIC_FOOT), 6), covered_ms
-        if expected != (Fraction(row["total"]), int(row["covered_ms"])):
-            sys.exit(f"expected {float(expected[0])} over {covered_ms} ms: {row}")
+        expected = round(volume / (43_560 * CUBIC_FOOT), 6) if covered_ms else None
+        total = Fraction(row["total"]) if row["total"] else None
+        if (expected, covered_ms) != (total, int(row["covered_ms"])):
+            sys.exit(f"expected {expected} over {covered_ms} ms: {row}")
     print(f"all {len(totals)} totals equal the calculation from {row_count - 1} rows")
 
 

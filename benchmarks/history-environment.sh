@@ -7,8 +7,8 @@ trap '"$pastnet" down >/dev/null 2>&1; rm -rf "$directory"' EXIT
 
 # Runs pastnet, and prints its time and peak memory.
 measure_command() {
-    /usr/bin/time -o "$directory/time" -f "$1: %e s, %U s CPU, %M KB" "$pastnet" "$@" >"$directory/output" 2>&1 ||
-        { tail "$directory/output"; return 1; }
+    /usr/bin/time -o "$directory/time" -f "$1: %e s, %U s CPU, %M KB" "$pastnet" "$@" >"$directory/output" 2>"$directory/errors" ||
+        { tail "$directory/output" "$directory/errors"; return 1; }
     cat "$directory/time"
 }
 

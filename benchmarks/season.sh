@@ -9,7 +9,9 @@ days=${1:?usage: season.sh DAYS}
 
 root=$(build_history --days "$days" --full-sensors 21 --season)
 "$pastnet" up >/dev/null 2>&1
-"$pastnet" declare --sensor sensor-7 --at "$(date -u -d "-$((days / 3)) days" +%FT%TZ)" --reason stolen --yes >/dev/null 2>&1
+"$pastnet" publish >/dev/null
+compromise=$(date -u -d "-$((days / 3)) days" +%FT%TZ)
+"$pastnet" declare --sensor sensor-7 --at "$compromise" --reason stolen --yes >/dev/null 2>&1
 archive=$PASTNET_DEPLOYMENT/gateway/archive
 until [ "$(find "$archive" -name '*.checkpoint' 2>/dev/null | wc -l)" -ge $((24 * days - 3)) ]; do sleep 5; done
 
@@ -27,4 +29,4 @@ for source in stations archive; do
     cmp "$directory/totals.csv" "$directory/exhibit/totals.csv"
 done
 du -h "$directory"/exhibit/{readings.csv,evidence.jsonl}
-python3 benchmarks/check_totals.py "$directory/exhibit"
+python3 benchmarks/check_totals.py "$directory/exhibit" "$compromise"

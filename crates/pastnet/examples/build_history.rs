@@ -11,9 +11,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_deployment::{Deployment, DeploymentSpec, SensorClass};
+use pastnet_deployment::{
+    ChangeBuilder, Deployment, DeploymentEditor, DeploymentSpec, SensorClass,
+};
 use pastnet_evidence::{
-    KEY_PERIOD_MS, LeafWriter, Signer, Variable, get_key_period, get_period_start_ms,
+    KEY_PERIOD_MS, LeafWriter, RecordBody, SensorBatch, Signer, Variable, get_key_period,
+    get_period_start_ms,
 };
 use pastnet_fleet::generate_value;
 use pastnet_notary::get_segment_directory;
@@ -113,6 +116,18 @@ fn link_directory(source: &Path, target: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Redefines `successor` as the replacement of sensor-0. `pastnet publish` sends that to the stations.
+fn commit_replacement(deployment: &Deployment, successor: SensorId) -> Result<()> {
+    let registry = deployment.load_registry()?;
+    let mut sensor =
+        (registry.get_sensor(successor).cloned()).context("--full-sensors exceeds --sensors")?;
+    sensor.predecessor = Some(SensorId::new(CELL, 0));
+    let (coverage, key) = (deployment.load_coverage()?, deployment.load_root_key()?);
+    let mut builder = ChangeBuilder::new(registry, coverage, key, get_wall_time_ms());
+    builder.add_record(RecordBody::Sensors(SensorBatch::new(successor, [sensor])))?;
+    DeploymentEditor::open(deployment)?.commit(&builder.finish())
+}
+
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     ensure!(
@@ -157,6 +172,9 @@ fn main() -> Result<()> {
         &spec,
         get_period_start_ms(first_period),
     )?;
+    if arguments.season {
+        commit_replacement(&deployment, SensorId::new(CELL, arguments.full_sensors - 1))?;
+    }
 
     let stations = deployment.list_local_stations()?;
     let mut signers = Vec::new();
