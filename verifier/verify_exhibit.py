@@ -87,7 +87,7 @@ def check_text_form(name: str, start: bytes) -> None:
         raise UnreadableError(f"{name} has converted line endings or a byte order mark")
 
 
-class Source:
+class ExhibitFiles:
     """The files of an exhibit: in a ZIP file, in a directory, or in a directory's subdirectory."""
 
     def __init__(self, path: Path) -> None:
@@ -134,14 +134,14 @@ class Exhibit:
     """An exhibit's claim and records. Raises ValueError if they are invalid."""
 
     def __init__(self, path: Path, fingerprint: bytes) -> None:
-        self.source = Source(path)
-        claim = parse_json(self.source.read_file("exhibit.json"))
+        self.files = ExhibitFiles(path)
+        claim = parse_json(self.files.read_file("exhibit.json"))
         self.version = get_integer(claim["version"])
         if self.version not in (1, 2, 3):
             raise UnreadableError(f"exhibit version {self.version} is not supported")
         self.ranges = {get_integer(item["sensor"]): get_range(item) for item in claim["ranges"]}
         require(0 < len(self.ranges) == len(claim["ranges"]), "ranges is empty or repeats a sensor")
-        self.records = list(parse_records(self.source.read_file("registry.txt"), fingerprint))
+        self.records = list(parse_records(self.files.read_file("registry.txt"), fingerprint))
         self.registry = Registry(self.records, fingerprint)
         self.registry.check_disclosure(set(self.ranges))
         is_unattested = self.version > 2 and self.registry.has_unattested_activation()
@@ -170,7 +170,7 @@ class Exhibit:
 
     def read_pages(self) -> Iterator[Page]:
         """Yields the verified pages, which must tile the ranges."""
-        with self.source.open_file("evidence.jsonl") as lines:
+        with self.files.open_file("evidence.jsonl") as lines:
             for sensor, times_ms in self.ranges.items():
                 from_ms, to_ms = times_ms.start, times_ms.stop
                 require(from_ms < to_ms, f"the range of sensor {sensor} is empty")
@@ -194,7 +194,7 @@ class Exhibit:
         header = COLUMNS + ",claimed_value" * (self.version > 1) + "\n"
         row_counts: Counter[str] = Counter()
         last_indices: dict[int, int] = defaultdict(lambda: -1)
-        with self.source.open_file("readings.csv") as rows:
+        with self.files.open_file("readings.csv") as rows:
             require(rows.read(len(header)) == header.encode(), "readings.csv has the wrong header")
             for page in self.read_pages():
                 evaluation = (
@@ -226,15 +226,15 @@ class Exhibit:
         if self.totals:
             rows = "".join(row for totals in self.totals for row in totals.format_rows(offsets))
             expected = f"{TOTAL_COLUMNS}{',partial_ms' * (self.version > 2)}\n{rows}".encode()
-            require(self.source.read_file("totals.csv") == expected, "totals.csv is wrong")
+            require(self.files.read_file("totals.csv") == expected, "totals.csv is wrong")
             print(f"totals: all {len(self.totals)} sites match the evidence")
 
     def verify_manifest(self) -> None:
         names = FILES + VERSION_2_FILES * (self.version > 1) + ["totals.csv"] * bool(self.totals)
         names += VERSION_3_FILES * (self.version > 2)
-        hashes = {name: self.source.compute_hash(name) for name in names}
+        hashes = {name: self.files.compute_hash(name) for name in names}
         expected = [f"{digest.hex()}  {name}\n".encode() for name, digest in hashes.items()]
-        lines = BytesIO(self.source.read_file("SHA256SUMS")).readlines()
+        lines = BytesIO(self.files.read_file("SHA256SUMS")).readlines()
         require(sorted(lines) == sorted(expected), "SHA256SUMS does not match the files")
         parts = (hashes[name] for name in ("exhibit.json", "registry.txt", "evidence.jsonl"))
         print("exhibit id", hash_parts(b"pastnet/exhibit-id/v1", *parts)[:16].hex("-", 4))

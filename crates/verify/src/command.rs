@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::RootFingerprint;
 
+use crate::files::read_outside_file;
 use crate::report::shorten_list;
-use crate::source::read_outside_file;
 use crate::{Findings, RecordsFile, Requirements, Unreadable, VerifyOptions, verify_exhibit};
 
 const REJECTED: u8 = 1;

@@ -12,10 +12,10 @@ use pastnet_protocol::SensorId;
 use pastnet_rows::{Format, RowWriter};
 use rayon::prelude::*;
 
+use crate::files::{ExhibitFiles, Unreadable};
 use crate::format::{EVIDENCE_FILE, EvidencePage};
 use crate::frozen_rules::Rules;
 use crate::page_check::{CheckedPage, PageChecker};
-use crate::source::{Source, Unreadable};
 
 const MAX_LINE_BYTES: u64 = 256 << 20;
 /// Lines are checked in parallel, in batches of about this size.
@@ -36,7 +36,7 @@ fn encode_rows(checker: PageChecker<'_>, page: Option<&CheckedPage>) -> io::Resu
 /// Checks every page, and that the pages tile `ranges`. Writes their rows to `output` and passes
 /// them to `consume_page`, in order.
 pub(crate) fn check_pages(
-    source: &Source,
+    files: &ExhibitFiles,
     checker: PageChecker<'_>,
     ranges: &[SensorRange],
     mut output: impl Write,
@@ -52,7 +52,7 @@ pub(crate) fn check_pages(
     thread::scope(|scope| {
         let (sender, batches) = mpsc::sync_channel(0);
         let reader = scope.spawn(move || {
-            source.stream_file(EVIDENCE_FILE, |input| {
+            files.stream_file(EVIDENCE_FILE, |input| {
                 check_batches(input, checker, |batch| sender.send(batch).is_ok())
             })
         });

@@ -10,8 +10,8 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
+use crate::files::Unreadable;
 use crate::format::VERSION;
-use crate::source::Unreadable;
 use crate::totals::TotalsRequest;
 
 /// The longest free text, in characters.

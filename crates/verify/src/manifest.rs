@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use crate::Header;
+use crate::files::ExhibitFiles;
 use crate::format::*;
-use crate::source::Source;
 
 /// Returns the names of an exhibit's files, apart from the manifest.
 fn list_files(header: &Header) -> Vec<&'static str> {
@@ -31,16 +31,16 @@ fn list_files(header: &Header) -> Vec<&'static str> {
     names
 }
 
-fn format_line(source: &Source, name: &'static str) -> Result<String> {
-    Ok(format!("{}  {name}\n", hex::encode(source.get_hash(name)?)))
+fn format_line(files: &ExhibitFiles, name: &'static str) -> Result<String> {
+    Ok(format!("{}  {name}\n", hex::encode(files.get_hash(name)?)))
 }
 
 /// Writes the manifest of the exhibit in `directory`, replacing any earlier one.
 pub fn write_manifest(directory: &Path, header: &Header) -> Result<()> {
-    let source = Source::open(directory)?;
+    let files = ExhibitFiles::open(directory)?;
     let compute_line = |name| {
-        source.stream_file(name, |input| Ok(io::copy(input, &mut io::sink())?))?;
-        format_line(&source, name)
+        files.stream_file(name, |input| Ok(io::copy(input, &mut io::sink())?))?;
+        format_line(&files, name)
     };
     let text: String =
         (list_files(header).into_par_iter().map(compute_line)).collect::<Result<_>>()?;
@@ -49,12 +49,12 @@ pub fn write_manifest(directory: &Path, header: &Header) -> Result<()> {
 }
 
 /// Checks that the manifest lists exactly the exhibit's files, with their hashes.
-pub(crate) fn check_manifest(source: &Source, header: &Header) -> Result<()> {
-    let bytes = source.read_file(MANIFEST_FILE)?;
+pub(crate) fn check_manifest(files: &ExhibitFiles, header: &Header) -> Result<()> {
+    let bytes = files.read_file(MANIFEST_FILE)?;
     let list_lines = || bytes.split_inclusive(|byte| *byte == b'\n');
     let names = list_files(header);
     for &name in &names {
-        let expected = format_line(source, name)?;
+        let expected = format_line(files, name)?;
         ensure!(
             list_lines().any(|line| line == expected.as_bytes()),
             "{MANIFEST_FILE} does not have the hash of {name}"

@@ -76,9 +76,7 @@ impl PageChecker<'_> {
         let excerpts: Vec<VerifiedExcerpt> = (verify_excerpts(registry, verifier, excerpts)
             .into_iter()
             .enumerate())
-        .map(|(position, result)| {
-            result.with_context(|| format!("excerpt {} is invalid", position + 1))
-        })
+        .map(|(index, result)| result.with_context(|| format!("excerpt {} is invalid", index + 1)))
         .collect::<Result<_>>()?;
         let excerpts: Vec<&VerifiedExcerpt> = excerpts.iter().collect();
 

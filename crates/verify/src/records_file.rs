@@ -5,9 +5,9 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Record, Registry, SignatureVerifier, decode_records, encode_records};
 use serde::{Deserialize, Serialize};
 
+use crate::files::{Unreadable, check_text_form};
 use crate::format::EvidencePage;
 use crate::page_check::{check_summaries, has_trusted_summaries};
-use crate::source::{Unreadable, check_text_form};
 
 const VERSION: u32 = 1;
 

@@ -12,6 +12,7 @@ use sha2::{Digest, Sha256};
 
 use crate::comparer::Comparer;
 use crate::evidence_file::check_pages;
+use crate::files::ExhibitFiles;
 use crate::findings::{ChangeCause, Findings, FindingsBuilder, SensorFindings};
 use crate::format::*;
 use crate::frozen_rules::Rules;
@@ -20,7 +21,6 @@ use crate::page_check::PageChecker;
 use crate::records_file::{RecordsFile, find_as_of_ms};
 use crate::report::{self, Plots};
 use crate::requirements::{Requirements, check_site, check_total_range};
-use crate::source::Source;
 use crate::total_changes::{TotalsRecalculation, list_label_changes};
 use crate::totals::{SiteIntegrator, TotalsRules, format_csv};
 use crate::{Header, version1};
@@ -37,7 +37,7 @@ pub struct VerifyOptions {
 
 /// An exhibit whose header and records are valid.
 struct Exhibit {
-    source: Source,
+    files: ExhibitFiles,
     header: Header,
     registry: Registry,
 }
@@ -49,20 +49,20 @@ struct Derived<'a> {
     version1_report: Option<String>,
 }
 
-fn parse_header(source: &Source) -> Result<Header> {
-    Header::parse(&source.read_file(HEADER_FILE)?).context(HEADER_FILE)
+fn parse_header(files: &ExhibitFiles) -> Result<Header> {
+    Header::parse(&files.read_file(HEADER_FILE)?).context(HEADER_FILE)
 }
 
 /// Returns what the exhibit at `path` claims to cover, without verifying it.
 pub fn read_header(path: &Path) -> Result<Header> {
-    parse_header(&Source::open(path)?)
+    parse_header(&ExhibitFiles::open(path)?)
 }
 
 impl Exhibit {
     fn open(path: &Path, fingerprint: RootFingerprint) -> Result<Self> {
-        let source = Source::open(path)?;
-        let header = parse_header(&source)?;
-        let registry = decode_records(&source.read_file(REGISTRY_FILE)?)
+        let files = ExhibitFiles::open(path)?;
+        let header = parse_header(&files)?;
+        let registry = decode_records(&files.read_file(REGISTRY_FILE)?)
             .and_then(|records| Registry::from_disclosed_records(fingerprint, records))
             .with_context(|| {
                 format!(
@@ -91,7 +91,7 @@ impl Exhibit {
             check_site(&registry, &header.ranges, site, end_ms)?;
         }
         Ok(Self {
-            source,
+            files,
             header,
             registry,
         })
@@ -150,7 +150,7 @@ impl Exhibit {
         let mut integrators = self.create_integrators(newer_registry)?;
         let mut plots = Plots::default();
         let mut version1_report = (header.version == 1).then(version1::Report::default);
-        check_pages(&self.source, checker, &header.ranges, output, |page| {
+        check_pages(&self.files, checker, &header.ranges, output, |page| {
             findings.add_page(page);
             let certified = page
                 .readings
@@ -186,7 +186,7 @@ impl Exhibit {
     fn compute_id(&self) -> Result<String> {
         let mut hasher = Sha256::new_with_prefix(b"pastnet/exhibit-id/v1");
         for name in [HEADER_FILE, REGISTRY_FILE, EVIDENCE_FILE] {
-            hasher.update(self.source.get_hash(name)?);
+            hasher.update(self.files.get_hash(name)?);
         }
         let groups: Vec<String> = hasher.finalize()[..16].chunks(4).map(hex::encode).collect();
         Ok(groups.join("-"))
@@ -198,7 +198,7 @@ impl Exhibit {
         name: &'static str,
         write: impl FnOnce(&mut dyn Write) -> Result<T>,
     ) -> Result<T> {
-        self.source.stream_file(name, |input| {
+        self.files.stream_file(name, |input| {
             let mut comparer = Comparer::new(name, input);
             let output = write(&mut comparer)?;
             comparer.finish()?;
@@ -218,7 +218,7 @@ impl Exhibit {
         }
         let expected = match &derived.version1_report {
             Some(report) => report,
-            None => match report::accept_template(self.source.read_file(TEMPLATE_FILE)?) {
+            None => match report::accept_template(self.files.read_file(TEMPLATE_FILE)?) {
                 Some(template) => &self.render_report(&template, derived)?,
                 None => {
                     return Ok(Some(format!(
@@ -229,7 +229,7 @@ impl Exhibit {
             },
         };
         ensure!(
-            self.source.read_file(REPORT_FILE)? == expected.as_bytes(),
+            self.files.read_file(REPORT_FILE)? == expected.as_bytes(),
             "{REPORT_FILE} does not match the evidence"
         );
         Ok(None)
@@ -303,7 +303,7 @@ pub fn verify_exhibit(
         exhibit.derive_rows(newer_registry, options.timestamp_roots.as_ref(), output)
     })?;
     let report_warning = exhibit.check_summary_files(&derived)?;
-    check_manifest(&exhibit.source, &exhibit.header)?;
+    check_manifest(&exhibit.files, &exhibit.header)?;
 
     let mut findings = Findings {
         records_as_of_ms,

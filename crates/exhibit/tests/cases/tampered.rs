@@ -115,13 +115,13 @@ fn add_row_cases(cases: &mut CaseWriter<'_>) {
             replace_text(directory, CSV, old, new)
         });
     }
-    for (name, error, position) in [
+    for (name, error, index) in [
         ("removed-first-row", "line 2 ", 1),
         ("removed-middle-row", "line 31 ", 30),
         ("removed-last-row", "line 73 ", 72),
     ] {
         cases.add_tampered(name, error, |directory, _| {
-            edit_lines(directory, CSV, |lines| drop(lines.remove(position)))
+            edit_lines(directory, CSV, |lines| drop(lines.remove(index)))
         });
     }
     cases.add_tampered("changed-value.zip", ROW_MISMATCH, |path, _| {

@@ -14,7 +14,7 @@ use super::receive_time::get_nth_smallest;
 
 /// Where claims come from, with the registry's rules already applied to the signatures.
 #[derive(Debug)]
-pub(super) enum Source {
+pub(super) enum ClaimSource {
     Listing {
         slot: u8,
     },
@@ -51,7 +51,7 @@ pub(super) struct Claims<'a> {
     pub listings: Vec<SlotListing<'a>>,
     /// The bitmap of the slots that list a reading as [`FORKED`].
     pub forked_slots: u16,
-    sources: Vec<Source>,
+    sources: Vec<ClaimSource>,
     claims: Vec<Claim<'a>>,
 }
 
@@ -61,12 +61,12 @@ fn classify_excerpt(
     excerpt: &VerifiedExcerpt,
     excerpt_index: usize,
     listing_slots: &HashMap<Hash, u16>,
-) -> Option<Source> {
+) -> Option<ClaimSource> {
     let (cell, root) = (excerpt.statement.cell, &excerpt.statement.root);
     if excerpt.statement.kind == StatementKind::Testimony {
         let signature = excerpt.signatures.first()?;
         let scope = registry.get_testimony_scope(cell, signature, root)?;
-        return Some(Source::Testimony {
+        return Some(ClaimSource::Testimony {
             scope,
             is_declared: registry.is_signature_declared(signature),
         });
@@ -85,7 +85,7 @@ fn classify_excerpt(
         get_nth_smallest(earliest_by_slot.into_iter().flatten(), slot_count)
     };
     let quorum = registry.parameters().quorum;
-    Some(Source::Seal {
+    Some(ClaimSource::Seal {
         excerpt_index,
         valid_from_ms: find_threshold_ms(quorum.size(), true)?,
         trusted_from_ms: find_threshold_ms(usize::from(quorum.k) + 1, false),
@@ -102,7 +102,7 @@ impl<'a> Claims<'a> {
         excerpts: &[&'a VerifiedExcerpt],
     ) -> Self {
         let quorum = registry.parameters().quorum;
-        let mut leaves: Vec<(Source, LeafIterator<'a>)> = Vec::new();
+        let mut leaves: Vec<(ClaimSource, LeafIterator<'a>)> = Vec::new();
         let mut listing_slots = HashMap::new();
         let mut slot_listings: Vec<SlotListing<'a>> = Vec::new();
         for listed in listings {
@@ -115,7 +115,7 @@ impl<'a> Claims<'a> {
                 && leaf.sensor() == range.sensor
             {
                 slot_listings.push(*listed);
-                leaves.push((Source::Listing { slot: listed.slot }, leaf.iter()));
+                leaves.push((ClaimSource::Listing { slot: listed.slot }, leaf.iter()));
                 for hash in &listed.listing.sealed {
                     *listing_slots.entry(*hash).or_default() |= 1 << listed.slot;
                 }
@@ -140,7 +140,7 @@ impl<'a> Claims<'a> {
                 if rules == Rules::Version1 && !range.contains(reading.timestamp_ms) {
                     continue;
                 }
-                if let (Rules::Version2, FORKED, Source::Listing { slot }) =
+                if let (Rules::Version2, FORKED, ClaimSource::Listing { slot }) =
                     (rules, received_s, &source)
                 {
                     forked_slots |= 1 << slot;
@@ -179,7 +179,7 @@ impl<'a> Claims<'a> {
     }
 
     #[inline]
-    pub fn get_source(&self, claim: &Claim<'_>) -> &Source {
+    pub fn get_source(&self, claim: &Claim<'_>) -> &ClaimSource {
         &self.sources[claim.source_index as usize]
     }
 
@@ -189,7 +189,7 @@ impl<'a> Claims<'a> {
         group
             .iter()
             .filter_map(|claim| match self.get_source(claim) {
-                Source::Listing { slot } => Some((*slot, claim.received_s)),
+                ClaimSource::Listing { slot } => Some((*slot, claim.received_s)),
                 _ => None,
             })
     }
@@ -197,7 +197,7 @@ impl<'a> Claims<'a> {
     /// Iterates over the indices of the excerpts of seals that `q` slots signed.
     pub fn list_seal_indices(&self) -> impl Iterator<Item = usize> {
         self.sources.iter().filter_map(|source| match source {
-            Source::Seal { excerpt_index, .. } => Some(*excerpt_index),
+            ClaimSource::Seal { excerpt_index, .. } => Some(*excerpt_index),
             _ => None,
         })
     }

@@ -16,7 +16,7 @@ use pastnet_evidence::{
 };
 use pastnet_protocol::get_clock_error_ms;
 
-use claims::{Claim, Claims, Source};
+use claims::{Claim, ClaimSource, Claims};
 use conflicts::OrderedReading;
 use delivery::find_undelivered_slots;
 use proof::Proof;
@@ -210,7 +210,7 @@ impl<'a> Evaluator<'a> {
                 (claims.list_listed(group)).filter(|(slot, _)| self.counted_slots >> slot & 1 == 1)
             };
             let is_sealed =
-                |claim: &Claim<'_>| matches!(claims.get_source(claim), Source::Seal { .. });
+                |claim: &Claim<'_>| matches!(claims.get_source(claim), ClaimSource::Seal { .. });
             if listed().next().is_none() && !group.iter().any(is_sealed) {
                 return None;
             }

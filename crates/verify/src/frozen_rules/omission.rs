@@ -3,7 +3,7 @@
 use pastnet_evidence::{Reading, Registry, Verdict};
 use pastnet_protocol::SensorId;
 
-use super::claims::{Claim, Claims, Source};
+use super::claims::{Claim, ClaimSource, Claims};
 
 /// Sets [`Reading::is_omitted`]. `groups` has the claims of each of `readings`.
 pub(super) fn mark_omitted_readings<'a>(
@@ -28,10 +28,10 @@ pub(super) fn mark_omitted_readings<'a>(
         let is_refuted = reading.verdict == Verdict::Conflict && !is_compromised;
         let is_listed = || {
             group.iter().any(|claim| match *claims.get_source(claim) {
-                Source::Listing { slot } => is_undeclared(slot),
-                Source::Seal { listing_slots, .. } => (0..u16::BITS as u8)
+                ClaimSource::Listing { slot } => is_undeclared(slot),
+                ClaimSource::Seal { listing_slots, .. } => (0..u16::BITS as u8)
                     .any(|slot| listing_slots >> slot & 1 == 1 && is_undeclared(slot)),
-                Source::Testimony { .. } => false,
+                ClaimSource::Testimony { .. } => false,
             })
         };
         reading.is_omitted = !reading.is_certified() && (is_refuted || !is_listed());

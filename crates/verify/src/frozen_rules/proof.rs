@@ -2,7 +2,7 @@
 
 use pastnet_protocol::MAX_SLOTS;
 
-use super::claims::{Claim, Claims, Source};
+use super::claims::{Claim, ClaimSource, Claims};
 use super::receive_time::{ReceiveTime, SlotTimes};
 
 /// Returns the smaller of the values that are present.
@@ -34,7 +34,7 @@ impl Proof {
         let mut proof = Self::default();
         for claim in group {
             let timestamp_ms = claim.reading.timestamp_ms;
-            if let Source::Seal {
+            if let ClaimSource::Seal {
                 valid_from_ms,
                 trusted_from_ms,
                 ..
@@ -59,7 +59,7 @@ impl Proof {
     fn add_certificate(&mut self, claims: &Claims<'_>, group: &[Claim<'_>]) {
         let mut by_slot = [None::<SlotTimes>; MAX_SLOTS];
         for claim in group {
-            if let Source::Testimony {
+            if let ClaimSource::Testimony {
                 scope, is_declared, ..
             } = claims.get_source(claim)
                 && scope.timestamps.contains(&claim.reading.timestamp_ms)

@@ -7,7 +7,7 @@
 use pastnet_evidence::is_certified;
 use pastnet_protocol::MAX_SLOTS;
 
-use super::claims::{Claim, Claims, Source};
+use super::claims::{Claim, ClaimSource, Claims};
 use super::proof::{Proof, get_earlier};
 use super::receive_time::{Timeliness, get_nth_smallest};
 use super::verdict::{Context, Rules};
@@ -54,9 +54,9 @@ pub(super) fn assess_agreement(
     let mut by_slot = [None::<u32>; MAX_SLOTS];
     for claim in group.iter().filter(|claim| is_certified(claim.received_s)) {
         let slots = match claims.get_source(claim) {
-            Source::Listing { slot } => 1 << slot,
-            Source::Seal { listing_slots, .. } => *listing_slots,
-            Source::Testimony { .. } => 0,
+            ClaimSource::Listing { slot } => 1 << slot,
+            ClaimSource::Seal { listing_slots, .. } => *listing_slots,
+            ClaimSource::Testimony { .. } => 0,
         };
         for slot in (0..MAX_SLOTS).filter(|slot| slots >> slot & 1 == 1 && is_counted(*slot)) {
             by_slot[slot] = get_earlier(by_slot[slot], Some(claim.received_s.max(received_s)));

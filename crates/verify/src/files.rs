@@ -36,7 +36,7 @@ enum Location {
 
 /// An exhibit's files. It keeps the hash of each file as it was read, so the bytes that the
 /// manifest is compared with are those that were checked.
-pub(crate) struct Source {
+pub(crate) struct ExhibitFiles {
     location: Location,
     hashes: Mutex<BTreeMap<&'static str, Hash>>,
 }
@@ -115,7 +115,7 @@ fn select_only<T>(path: &Path, candidates: Vec<T>) -> Result<T, Unreadable> {
     Ok(candidate)
 }
 
-impl Source {
+impl ExhibitFiles {
     /// Opens the exhibit at `path`: a ZIP file, an exhibit's directory, or the parent of one.
     pub fn open(path: &Path) -> Result<Self> {
         let location = if path.join(HEADER_FILE).exists() {
