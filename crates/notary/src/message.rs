@@ -9,6 +9,8 @@ use pastnet_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub use crate::alarm::AlarmMessage;
+pub use crate::backlog::{compress_backlog, expand_backlog};
+use crate::frame_list::{Receiver, expand_frames};
 pub use crate::ledger::{IndexRange, encode_compact_leaves};
 pub use crate::seal::SealMessage;
 pub use crate::sync::{FetchedEvidence, SyncMessage, encode_blocks};
@@ -24,8 +26,6 @@ pub enum PeerMessage<'a> {
     /// From a relay to the origin that a frame addresses.
     Forward {
         token: u16,
-        /// A spooled frame is saved even if another relay has forwarded it.
-        is_spooled: bool,
         #[serde(with = "serde_bytes")]
         frame: &'a [u8],
     },
@@ -54,7 +54,7 @@ pub enum PeerMessage<'a> {
     },
     Registry(RegistryMessage),
     /// From an origin to a relay: another relay has forwarded the frame and gets its ack, or the
-    /// readings of a spooled frame are certified.
+    /// cell has the blocks of a spooled frame.
     Duplicate {
         token: u16,
     },
@@ -71,6 +71,18 @@ pub enum PeerMessage<'a> {
         link_tag: LinkTag,
         #[serde(borrow)]
         hint: RelayHint<'a>,
+    },
+    /// Like [`Self::Forward`] for old frames in bulk form, with tokens that count up.
+    Backlog {
+        first_token: u16,
+        /// No sensor awaits the ack of a spooled frame.
+        is_spooled: bool,
+        #[serde(with = "serde_bytes")]
+        frames: &'a [u8],
+    },
+    /// From an origin to a relay: it has no capacity for the frame of a backlog now.
+    Deferred {
+        token: u16,
     },
 }
 
@@ -118,11 +130,26 @@ pub enum CellMessage<'a> {
 /// The frames that an origin collected in one window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SaveBatch<'a> {
+    /// Odd for a backlog.
     pub number: u16,
     pub stated_time_ms: u64,
-    /// A [`crate::frame_list`].
+    /// A [`crate::frame_list`], which is compressed for a backlog.
     #[serde(with = "serde_bytes")]
     pub frames: &'a [u8],
+}
+
+impl SaveBatch<'_> {
+    pub fn is_backlog(&self) -> bool {
+        self.number % 2 == 1
+    }
+
+    /// Returns the packed frames, or `None` if they are malformed.
+    pub fn expand_frames(&self) -> Option<Vec<u8>> {
+        match self.is_backlog() {
+            true => expand_backlog(self.frames, Receiver::Slot),
+            false => expand_frames(self.frames, Receiver::Slot),
+        }
+    }
 }
 
 /// What each slot tells the others once per testimony interval.
@@ -255,10 +282,12 @@ impl<'a> PeerMessage<'a> {
         let Self::Cell { message, .. } = self else {
             return match self {
                 Self::Registry(_) => TrafficClass::Records,
+                Self::Backlog { .. } => TrafficClass::Bulk,
                 _ => TrafficClass::Save,
             };
         };
         match message {
+            CellMessage::Save(batch) if batch.is_backlog() => TrafficClass::Repair,
             CellMessage::Save(_) | CellMessage::Shares { .. } | CellMessage::Heartbeat(_) => {
                 TrafficClass::Save
             }
@@ -325,12 +354,12 @@ mod tests {
     fn documented_examples_have_their_documented_bytes() {
         let cell = CellId(2);
         let save = CellMessage::Save(SaveBatch {
-            number: 7,
+            number: 6,
             stated_time_ms: 1_800_000_000_000,
             frames: &[2, 0xaa, 0xbb, 1, 0xcc],
         });
         let shares = CellMessage::Shares {
-            batch: 7,
+            batch: 6,
             refused: vec![1],
             shares: &[1, 2, 3, 4, 5, 6, 7, 8],
         };
@@ -338,7 +367,6 @@ mod tests {
         for message in [
             PeerMessage::Forward {
                 token: 300,
-                is_spooled: false,
                 frame: &[0xaa, 0xbb],
             },
             PeerMessage::Cell {

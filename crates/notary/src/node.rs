@@ -8,13 +8,16 @@ use pastnet_evidence::{Record, RecordBody, Registry, RootFingerprint, TimeConfir
 use pastnet_protocol::{CellId, Frame, StationId};
 use pastnet_storage::FileSystem;
 
+use crate::backlog::expand_backlog;
+use crate::frame_list::Receiver;
 use crate::keys::{KeyStore, MAX_CONFIRMATION_OFFSET_MS};
 use crate::message::PeerMessage;
 use crate::notary::Notary;
+use crate::packed::iterate_items;
 use crate::read::Leases;
 use crate::relay::{Outcome, Relay};
 use crate::replica::Replica;
-use crate::save::Route;
+use crate::save::{Lane, Route};
 use crate::shared::{Outbox, Shared};
 use crate::{Input, Now, Output, Result, StationLogic, Status, Tuning};
 
@@ -113,23 +116,30 @@ impl Node {
     fn handle_peer_message(&mut self, peer: StationId, bytes: &[u8]) -> Result<()> {
         let shared = &mut self.shared;
         match PeerMessage::decode(bytes) {
-            Some(PeerMessage::Forward {
-                token,
+            Some(PeerMessage::Forward { token, frame }) => {
+                self.handle_forward(Route::new(peer, token, Lane::Fresh), frame)?
+            }
+            Some(PeerMessage::Backlog {
+                first_token,
                 is_spooled,
-                frame,
-            }) => match Frame::parse(frame) {
-                Ok(frame) => {
-                    if let Some(notary) = self.notaries.get_mut(&frame.sensor().cell()) {
-                        notary.handle_forward(
-                            shared,
-                            Route { relay: peer, token },
-                            is_spooled,
-                            &frame,
-                        )?;
-                    }
+                frames,
+            }) => {
+                let lane = if is_spooled {
+                    Lane::Spool
+                } else {
+                    Lane::Backlog
+                };
+                let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
+                for (frame, offset) in iterate_items(&frames).zip(0..) {
+                    self.handle_forward(
+                        Route::new(peer, first_token.wrapping_add(offset), lane),
+                        frame,
+                    )?;
                 }
-                Err(_) => shared.outbox.send(peer, &PeerMessage::Rejected { token }),
-            },
+            }
+            Some(PeerMessage::Deferred { token }) => {
+                (self.relay).handle_outcome(shared, peer, token, Outcome::Deferred)
+            }
             Some(PeerMessage::Saved { token, ack }) => {
                 self.relay
                     .handle_outcome(shared, peer, token, Outcome::Answered(ack))
@@ -176,6 +186,17 @@ impl Node {
                 .for_each(|notary| notary.count_invalid_message(peer)),
         }
         Ok(())
+    }
+
+    fn handle_forward(&mut self, route: Route, frame: &[u8]) -> Result<()> {
+        let Ok(frame) = Frame::parse(frame) else {
+            (self.shared.outbox).send(route.relay, &PeerMessage::Rejected { token: route.token });
+            return Ok(());
+        };
+        match self.notaries.get_mut(&frame.sensor().cell()) {
+            Some(notary) => notary.handle_forward(&mut self.shared, route, &frame),
+            None => Ok(()),
+        }
     }
 
     fn handle_request(&mut self, bytes: &[u8]) -> Result<Response> {

@@ -34,10 +34,14 @@ pub fn compress(bytes: &[u8]) -> Vec<u8> {
 
 /// Reverses [`compress`]. Returns `None` if `bytes` are malformed or expand to more than 4 MiB.
 pub fn decompress(bytes: &[u8]) -> Option<Vec<u8>> {
+    decompress_at_most(bytes, MAX_DECOMPRESSED_BYTES)
+}
+
+pub fn decompress_at_most(bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
     match bytes {
         [] => Some(Vec::new()),
         [0, bytes @ ..] => Some(bytes.to_vec()),
-        [1, stream @ ..] => pastnet_evidence::decompress(stream, MAX_DECOMPRESSED_BYTES),
+        [1, stream @ ..] => pastnet_evidence::decompress(stream, max_bytes),
         _ => None,
     }
 }

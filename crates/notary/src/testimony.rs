@@ -18,7 +18,11 @@ const URGENT_AGE_MS: u64 = 38_000;
 const URGENT_ROUND_TRIPS: u64 = 4;
 /// The time between attempts to rebuild short-form testimony whose blocks may still be in flight.
 const REBUILD_RETRY_MS: u64 = 250;
-/// The longest such wait, after which the testimony is fetched in full.
+/// The blocks of a backlog travel in a lower class than their testimony. So testimony waits up to
+/// [`MAX_BACKLOG_WAIT_MS`] longer if a batch of a backlog has arrived within this time.
+const BACKLOG_PAUSE_MS: u64 = 3000;
+const MAX_BACKLOG_WAIT_MS: u64 = 8000;
+/// The longest wait otherwise, after which the testimony is fetched in full.
 const MAX_REBUILD_WAIT_MS: u64 = 4000;
 /// The deferred testimony of one slot, in compact bytes plus [`DEFERRED_OVERHEAD_BYTES`] each.
 const MAX_DEFERRED_BYTES_PER_SLOT: usize = 2 << 20;
@@ -48,6 +52,8 @@ pub struct Testifier {
     leaves: ResolvedLeaves,
     /// The last key proof that each slot sent, this one included.
     key_proofs: [Vec<u8>; MAX_SLOTS],
+    /// When a batch of a backlog last arrived.
+    pub backlog_ms: Option<u64>,
     /// In order of `retry_ms`.
     deferred: VecDeque<DeferredTestimony>,
 }
@@ -102,7 +108,13 @@ impl Testifier {
             if self.accept_compact(context, store, &deferred.testimony)? {
                 continue;
             }
-            if now_ms >= deferred.deadline_ms {
+            let backlog_end_ms = (self.backlog_ms).map_or(0, |time_ms| time_ms + BACKLOG_PAUSE_MS);
+            if now_ms
+                >= backlog_end_ms.clamp(
+                    deferred.deadline_ms,
+                    deferred.deadline_ms + MAX_BACKLOG_WAIT_MS,
+                )
+            {
                 missing.push((deferred.slot, deferred.testimony.get_id()));
             } else {
                 deferred.retry_ms = now_ms + REBUILD_RETRY_MS;
@@ -257,10 +269,14 @@ impl Testifier {
             signature,
             compact_leaves,
         } = testimony;
-        let is_rebuilt = (store
-            .ledger
-            .rebuild_leaves(compact_leaves, &mut self.leaves))
-        .is_some()
+        let ledger = &mut store.ledger;
+        // The rows of a backlog may be packed as soon as `q` slots have signed.
+        let is_rebuilt = (ledger.rebuild_leaves(compact_leaves, &mut self.leaves))
+            .or_else(|| {
+                ledger.unpack_compact_leaves(compact_leaves);
+                ledger.rebuild_leaves(compact_leaves, &mut self.leaves)
+            })
+            .is_some()
             && store.verify_statement(context, statement, signature, self.leaves.as_bytes());
         if is_rebuilt {
             self.store_leaves(context, store, testimony)?;

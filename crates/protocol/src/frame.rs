@@ -202,6 +202,19 @@ impl<'a> Frame<'a> {
         }
     }
 
+    /// The timestamp of the first block, which needs no [`WindowLayout`].
+    pub fn first_timestamp_ms(&self) -> Option<u64> {
+        if let Some((_, timestamp_ms)) = self.compact_block {
+            return Some(timestamp_ms);
+        }
+        let mut reader = ByteReader::new(self.body);
+        let [_, base_ms, descriptor] = [(); 3].map(|()| reader.read_varint::<u64>().ok());
+        match descriptor? & 1 {
+            0 => base_ms,
+            _ => Some(base_ms?.saturating_add(reader.read_varint().ok()?)),
+        }
+    }
+
     /// Whether the frame has no block and only synchronizes the sensor's clock.
     pub fn is_empty(&self) -> bool {
         self.compact_block.is_none() && self.body.is_empty()

@@ -11,9 +11,9 @@ pub enum TrafficClass {
     Records,
     /// Longer responses to followers.
     Follow,
-    /// Requests and short answers of repair, catch-up and sealing.
+    /// Saves of a backlog, and the requests and short answers of repair, catch-up and sealing.
     Repair,
-    /// Backlogs of frames, catch-up copies and segments.
+    /// Backlogs on their way to an origin, catch-up copies and segments.
     Bulk,
     /// Short responses to one-off reads.
     ShortRead,

@@ -28,6 +28,7 @@ pub(crate) use self::series::admission::Admission;
 pub use self::series::compact::encode_compact_leaves;
 pub(crate) use self::series::prefetch::RowAccess;
 pub use self::series::repair::IndexRange;
+pub(crate) use self::series::repair::RepairBudget;
 pub(crate) use self::series::resolved::{
     MAX_TESTIMONY_BYTES, MAX_TESTIMONY_LEAF_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,
 };
@@ -273,14 +274,14 @@ impl Ledger {
         &mut self,
         monotonic_ms: u64,
         transit_ms: u64,
-        limit: usize,
+        limits: (usize, &mut RepairBudget),
     ) -> Vec<(IndexRange, bool)> {
         repair::collect_repairs(
             &mut self.series,
             &mut self.state,
             monotonic_ms,
             transit_ms,
-            limit,
+            limits,
         )
     }
 
@@ -327,8 +328,8 @@ impl Ledger {
         self.state.unsigned_vouch_count > 0
     }
 
-    /// Returns the earliest timestamp of the readings that were vouched for without a certificate
-    /// since the last [`Self::take_vouches`], or `u64::MAX`.
+    /// Returns the earliest timestamp of the readings, other than a backlog's, that were vouched
+    /// for without a certificate since the last [`Self::take_vouches`], or `u64::MAX`.
     pub fn oldest_vouch_ms(&self) -> u64 {
         self.state.oldest_vouch_ms
     }

@@ -8,15 +8,16 @@ use pastnet_protocol::{CellId, Frame, LinkTag, StationId};
 use pastnet_storage::{Log, SegmentStore, get_segment_directory};
 
 use crate::alarm::Alarms;
+use crate::backlog::is_backlog;
 use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
 use crate::context::{Actions, Context, Membership};
 use crate::diagnosis::Diagnosis;
 use crate::endorsement::Attester;
 use crate::follow::FollowServer;
 use crate::ledger::{Ledger, Rules};
-use crate::message::{CellMessage, Heartbeat, SealMessage};
+use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::replacement::RecentStatements;
-use crate::save::{FrameInput, Origin, Route, Saver};
+use crate::save::{FrameInput, Lane, Origin, Route, Saver};
 use crate::seal::Sealer;
 use crate::shared::Shared;
 use crate::store::{Store, replay};
@@ -60,7 +61,8 @@ pub(crate) struct Notary {
     diagnosis: Diagnosis,
     /// The monotonic time by which the first heartbeats are overdue.
     diagnosis_start_ms: u64,
-    origin: Origin,
+    /// For fresh frames, and for backlogs.
+    origins: [Origin; 2],
     saver: Saver,
     testifier: Testifier,
     alarms: Alarms,
@@ -134,7 +136,7 @@ impl Notary {
             clock: ClockAgreement::new(*parameters, incarnation),
             diagnosis: Diagnosis::default(),
             diagnosis_start_ms: shared.now.monotonic_ms + MAX_CLOCK_OFFSET_MS,
-            origin: Origin::new(incarnation as u16),
+            origins: [0, 1].map(|parity| Origin::new((incarnation as u16) << 1 | parity)),
             saver: Saver::default(),
             testifier: Testifier::default(),
             alarms: Alarms::new(shared.now.wall_ms),
@@ -213,24 +215,34 @@ impl Notary {
 
     /// Returns true if a timer ends the present batch window, and no frame is likely to be sent sooner.
     pub fn is_collecting_batch(&self) -> bool {
-        self.origin.is_collecting_batch()
+        self.origins[0].is_collecting_batch()
     }
 
     pub fn handle_forward(
         &mut self,
         shared: &mut Shared,
         route: Route,
-        is_spooled: bool,
         frame: &Frame<'_>,
     ) -> Result<()> {
         let context = &self.create_context(shared);
+        if route.lane == Lane::Spool && self.saver.is_frame_sealed(&self.store, frame) {
+            let token = route.token;
+            (self.actions).send_to_station(route.relay, &PeerMessage::Duplicate { token });
+            return self.perform_actions(shared);
+        }
+        let is_backlog = route.lane != Lane::Fresh || is_backlog(frame, shared.now.wall_ms);
         let (ledger, rekeys) = (&self.store.ledger, &self.saver.rekeys);
         let input = FrameInput {
             context,
             ledger,
             rekeys,
         };
-        (self.origin).handle_forward(&input, &mut self.actions, route, is_spooled, frame);
+        self.origins[usize::from(is_backlog)].handle_forward(
+            &input,
+            &mut self.actions,
+            route,
+            frame,
+        );
         self.perform_actions(shared)
     }
 
@@ -248,7 +260,7 @@ impl Notary {
             ledger,
             rekeys,
         };
-        (self.origin).handle_heard(&input, &mut self.actions, relay, frames, link_tags);
+        self.origins[0].handle_heard(&input, &mut self.actions, relay, frames, link_tags);
         self.perform_actions(shared)
     }
 
@@ -277,6 +289,9 @@ impl Notary {
         let (store, actions) = (&mut self.store, &mut self.actions);
         match message {
             CellMessage::Save(batch) => {
+                if batch.is_backlog() {
+                    self.testifier.backlog_ms = Some(context.now.monotonic_ms);
+                }
                 (self.saver).handle_save(context, store, actions, slot, batch)?;
                 // While a slot is missing, the last witness of a reading is urgent.
                 let is_degraded = context.live_slots.len() < self.membership.slot_count();
@@ -289,7 +304,8 @@ impl Notary {
                 batch,
                 refused,
                 shares,
-            } => (self.origin).handle_shares(context, actions, slot, batch, &refused, shares),
+            } => self.origins[usize::from(batch % 2)]
+                .handle_shares(context, actions, slot, batch, &refused, shares),
             CellMessage::Alarm(message) => self
                 .alarms
                 .handle_message(context, store, actions, slot, message),
@@ -345,7 +361,8 @@ impl Notary {
 
     pub fn get_next_timeout(&self) -> u64 {
         (self.commit_ms.min(self.heartbeat_ms))
-            .min(self.origin.get_next_timeout())
+            .min(self.origins[0].get_next_timeout())
+            .min(self.origins[1].get_next_timeout())
             .min(self.saver.get_next_timeout())
             .min(self.testifier.get_next_timeout())
             .min(self.sync.catch_up.get_next_timeout())
@@ -370,7 +387,9 @@ impl Notary {
                 self.actions.schedule_commit(context.get_batch_arrival_ms());
             }
         }
-        self.origin.handle_timeout(context, &mut self.actions);
+        for origin in &mut self.origins {
+            origin.handle_timeout(context, &mut self.actions);
+        }
         if !missing_testimony.is_empty() || now_ms >= self.sync.catch_up.get_next_timeout() {
             for (slot, id) in missing_testimony {
                 self.sync.exchange.add_missing(slot, id);
@@ -533,10 +552,12 @@ impl Notary {
             is_disk_intact: !self.store.is_stale(),
             is_clock_confirmed: shared.keys.trusted_time.is_plausible(now)
                 && self.clock.has_quorum(now),
-            refused_frames: self.origin.refused_frames + self.saver.refused_frames,
+            refused_frames: self.origins[0].refused_frames
+                + self.origins[1].refused_frames
+                + self.saver.refused_frames,
             is_clock_refuted: self.diagnosis.is_clock_refuted,
             is_link_saturated: self.diagnosis.is_link_saturated,
-            acked_frames: self.origin.acked_frames,
+            acked_frames: self.origins[0].acked_frames + self.origins[1].acked_frames,
             commits: self.store.commit_count(),
             stored_blocks: counters.stored_blocks,
             vouched_readings: counters.vouched_readings,

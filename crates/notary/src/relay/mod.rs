@@ -4,6 +4,7 @@
 
 mod admission;
 mod broadcast;
+mod pacing;
 mod reassembly;
 mod spool;
 mod usage;
@@ -14,17 +15,21 @@ use std::net::SocketAddr;
 use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
 use pastnet_protocol::{
     CellId, Fragment, Frame, FrameMode, LinkTag, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES,
-    MAX_REPLY_BYTES, SensorId, StationId, encode_custody_receipt, encode_negative_ack,
-    split_datagram,
+    MAX_REPLY_BYTES, SensorId, StationId, WindowLayout, encode_custody_receipt,
+    encode_negative_ack, split_datagram,
 };
 use pastnet_storage::Location;
 use smallvec::SmallVec;
 
 use self::admission::Admission;
 use self::broadcast::Broadcasts;
+use self::pacing::BacklogPacer;
 use self::reassembly::Reassembly;
 use self::spool::{Destination, Spool, get_destination};
+use crate::backlog::{compress_backlog, is_backlog};
+use crate::frame_list::{MAX_LIST_FRAMES, Receiver};
 use crate::message::{PeerMessage, RelayHint};
+use crate::packed::push_item;
 use crate::shared::Shared;
 use crate::{FORWARDER_IP, RelayStatus, Result};
 
@@ -44,6 +49,7 @@ const MAX_NEGATIVE_ACK_DELAY_MS: u64 = 1000;
 const UNREACHABLE_AFTER_MS: u64 = 15_000;
 /// How long custody receipts wait for more frames to share their commit.
 const SPOOL_COMMIT_DELAY_MS: u64 = 250;
+const DRAIN_DELAY_MS: u64 = 50;
 
 enum Source {
     /// A frame from the radio. It is kept until it is saved, rejected or spooled.
@@ -63,6 +69,7 @@ pub(crate) enum Outcome<'a> {
     Answered(&'a [u8]),
     Rejected,
     Duplicate,
+    Deferred,
 }
 
 struct PendingFrame {
@@ -73,6 +80,8 @@ struct PendingFrame {
     is_origin_unreachable: bool,
     /// Whether another relay may have received an answer to this frame.
     is_answered_elsewhere: bool,
+    /// The frame's length if it counts against its destination's [`BacklogPacer`], or else 0.
+    backlog_bytes: usize,
     source: Source,
 }
 
@@ -89,6 +98,9 @@ pub(crate) struct Relay {
     /// For each cell, when the oldest frame since its last save was sent.
     waiting_since_ms: BTreeMap<CellId, u64>,
     spool: Spool,
+    pacers: BTreeMap<Destination, BacklogPacer>,
+    /// When to send spooled frames. It follows a run of replies, so that many share a message.
+    drain_ms: u64,
     receipts: Vec<(SocketAddr, Vec<u8>)>,
     /// LoRa replies that wait for their frame's first receive window to pass, by the end of that wait.
     deferred_replies: BTreeMap<(u64, SensorId), (SocketAddr, FrameMode, Vec<u8>)>,
@@ -108,6 +120,8 @@ impl Relay {
             unreachable_ms: BTreeMap::new(),
             waiting_since_ms: BTreeMap::new(),
             spool: Spool::open(shared.data.clone())?,
+            pacers: BTreeMap::new(),
+            drain_ms: u64::MAX,
             receipts: Vec::new(),
             deferred_replies: BTreeMap::new(),
             commit_ms: u64::MAX,
@@ -131,6 +145,7 @@ impl Relay {
         self.commit_ms
             .min(self.broadcasts.get_next_timeout())
             .min(deferred_ms)
+            .min(self.drain_ms)
     }
 
     /// Returns false if no frame awaits a reply from `origin`. A long list is not searched.
@@ -213,12 +228,17 @@ impl Relay {
         frame: &Frame<'_>,
     ) {
         let datagram = frame.as_bytes();
+        let (now_ms, destination) = (shared.now.monotonic_ms, get_destination(frame));
+        let is_backlog = is_backlog(frame, shared.now.wall_ms);
+        if is_backlog && !(self.pacers.entry(destination).or_default()).admit_live_frame(now_ms) {
+            self.spool_frame(shared, address, frame);
+            return;
+        }
         let (token, frame_count) = (self.get_next_token(), self.pending.len());
         if !(self.admission).admit_frame(frame, token, frame_count, self.pending_bytes) {
             self.status.dropped_frames += 1;
             return;
         }
-        let now_ms = shared.now.monotonic_ms;
         let is_unreachable = now_ms
             - *self
                 .waiting_since_ms
@@ -229,18 +249,27 @@ impl Relay {
         let retained = SmallVec::from_slice(if is_spooled { &[] } else { datagram });
         self.pending_bytes += retained.len();
         self.status.forwarded_frames += 1;
-        self.forward_frame(
-            shared,
-            origin,
-            get_destination(frame),
-            datagram,
-            Source::Radio {
-                address,
-                sensor: frame.sensor(),
-                mode: frame.mode(),
-                frame: retained,
-            },
-        );
+        let source = Source::Radio {
+            address,
+            sensor: frame.sensor(),
+            mode: frame.mode(),
+            frame: retained,
+        };
+        let backlog_bytes = usize::from(is_backlog) * datagram.len();
+        self.push_pending(now_ms, origin, destination, backlog_bytes, source);
+        if is_backlog {
+            let mut frames = Vec::new();
+            push_item(&mut frames, datagram);
+            send_backlog(shared, origin, token, false, &frames);
+        } else {
+            (shared.outbox).send(
+                origin,
+                &PeerMessage::Forward {
+                    token,
+                    frame: datagram,
+                },
+            );
+        }
     }
 
     /// Handles an origin's verdict on the frame with `token`.
@@ -257,7 +286,19 @@ impl Relay {
         while self.pending.front().is_some_and(Option::is_none) {
             self.pop_pending();
         }
+        let (now_ms, is_deferred) = (
+            shared.now.monotonic_ms,
+            matches!(outcome, Outcome::Deferred),
+        );
+        if pending.backlog_bytes > 0 {
+            let pacer = self.pacers.entry(pending.destination).or_default();
+            match is_deferred {
+                true => pacer.record_failure(pending.backlog_bytes, now_ms),
+                false => pacer.record_answer(pending.backlog_bytes, now_ms - pending.sent_ms),
+            }
+        }
         match outcome {
+            Outcome::Deferred => {}
             Outcome::Rejected => self.status.invalid_frames += 1,
             // After a duplicate the other relay waits for the cell, and spools if it must.
             _ => drop(self.waiting_since_ms.remove(&pending.destination.0)),
@@ -281,6 +322,11 @@ impl Relay {
                             transmit_reply(shared, address, sensor, mode, reply);
                         }
                     }
+                    (Outcome::Deferred, _) => {
+                        if let Ok(frame) = Frame::parse(&frame) {
+                            self.spool_frame(shared, address, &frame);
+                        }
+                    }
                     // Every relay forwards a retry, so its duplicates say nothing about turns.
                     (Outcome::Duplicate, FrameMode::Request(request)) if !request.is_retry => {
                         self.broadcasts.set_standby(sensor, true);
@@ -288,9 +334,12 @@ impl Relay {
                     _ => {}
                 }
             }
+            Source::Spool(location) if is_deferred => {
+                (self.spool).requeue_frame(pending.destination, location, true)
+            }
             Source::Spool(location) => {
-                self.spool.remove_frame(pending.destination, location);
-                self.drain_spool(shared, pending.destination);
+                self.spool.remove_frame(location);
+                self.drain_ms = self.drain_ms.min(now_ms + DRAIN_DELAY_MS);
             }
         }
     }
@@ -371,6 +420,9 @@ impl Relay {
         {
             transmit_reply(shared, address, sensor, mode, &reply);
         }
+        if shared.now.monotonic_ms >= self.drain_ms {
+            self.drain_spool(shared);
+        }
         if shared.now.monotonic_ms >= self.commit_ms {
             self.commit_ms = u64::MAX;
             self.spool.commit()?;
@@ -402,6 +454,10 @@ impl Relay {
                 continue;
             };
             self.status.timed_out_frames += 1;
+            if pending.backlog_bytes > 0 {
+                (self.pacers.entry(pending.destination).or_default())
+                    .record_failure(pending.backlog_bytes, now_ms);
+            }
             match pending.source {
                 Source::Radio { address, frame, .. } => {
                     self.pending_bytes -= frame.len();
@@ -416,15 +472,13 @@ impl Relay {
                 }
                 Source::Spool(location) => {
                     self.spool
-                        .requeue_frame(pending.destination, location, now_ms)
+                        .requeue_frame(pending.destination, location, false)
                 }
             }
         }
         self.admission.usage.decay_counters();
         self.spool.compact()?;
-        for destination in self.spool.list_destinations() {
-            self.drain_spool(shared, destination);
-        }
+        self.drain_spool(shared);
         Ok(())
     }
 
@@ -433,7 +487,13 @@ impl Relay {
         if frame.is_empty() || frame.ack_request().range.is_some() {
             return false;
         }
-        if !self.spool.append(frame) {
+        let parameters = shared.registry().parameters();
+        let layout = (shared.registry().get_sensor(frame.sensor())).map(|sensor| WindowLayout {
+            slot_count: parameters.quorum.slot_count() as u8,
+            window_length: sensor.window_length,
+            witness_length: parameters.witness_length,
+        });
+        if !self.spool.append(frame, layout) {
             self.status.dropped_frames += 1;
             return false;
         }
@@ -446,44 +506,62 @@ impl Relay {
         true
     }
 
-    fn drain_spool(&mut self, shared: &mut Shared, destination: Destination) {
-        let Some(origin) = find_origin(shared, destination) else {
-            return;
-        };
-        while self.pending.len() < MAX_PENDING_FRAMES / 2
-            && let Some((location, frame)) =
-                self.spool.take_frame(destination, shared.now.monotonic_ms)
-        {
-            self.forward_frame(shared, origin, destination, &frame, Source::Spool(location));
+    /// Sends each origin one message with as many spooled frames as its pacer allows.
+    fn drain_spool(&mut self, shared: &mut Shared) {
+        let now_ms = shared.now.monotonic_ms;
+        self.drain_ms = u64::MAX;
+        for destination in self.spool.list_destinations() {
+            let Some(origin) = find_origin(shared, destination) else {
+                continue;
+            };
+            let quota_bytes =
+                (self.pacers.entry(destination).or_default()).take_spool_quota(now_ms);
+            let max_pending_count =
+                (self.pending.len() + MAX_LIST_FRAMES).min(MAX_PENDING_FRAMES / 2);
+            let (first_token, mut frames) = (self.get_next_token(), Vec::new());
+            while frames.len() < quota_bytes
+                && self.pending.len() < max_pending_count
+                && let Some((location, frame)) = self.spool.take_frame(destination)
+            {
+                push_item(&mut frames, &frame);
+                self.push_pending(
+                    now_ms,
+                    origin,
+                    destination,
+                    frame.len(),
+                    Source::Spool(location),
+                );
+            }
+            if !frames.is_empty() {
+                send_backlog(shared, origin, first_token, true, &frames);
+            }
         }
     }
 
-    fn forward_frame(
+    fn push_pending(
         &mut self,
-        shared: &mut Shared,
+        sent_ms: u64,
         origin: StationId,
         destination: Destination,
-        frame: &[u8],
+        backlog_bytes: usize,
         source: Source,
     ) {
-        let token = self.get_next_token();
-        let is_spooled = matches!(source, Source::Spool(_));
+        if backlog_bytes > 0 {
+            self.pacers
+                .entry(destination)
+                .or_default()
+                .window
+                .pending_bytes += backlog_bytes;
+        }
         self.pending.push_back(Some(PendingFrame {
             origin,
             destination,
-            sent_ms: shared.now.monotonic_ms,
+            sent_ms,
             is_origin_unreachable: false,
             is_answered_elsewhere: false,
+            backlog_bytes,
             source,
         }));
-        shared.outbox.send(
-            origin,
-            &PeerMessage::Forward {
-                token,
-                is_spooled,
-                frame,
-            },
-        );
     }
 
     fn get_next_token(&self) -> u16 {
@@ -505,6 +583,21 @@ impl Relay {
         self.first_token = self.first_token.wrapping_add(1);
         self.pending.pop_front().flatten()
     }
+}
+
+fn send_backlog(
+    shared: &mut Shared,
+    origin: StationId,
+    first_token: u16,
+    is_spooled: bool,
+    frames: &[u8],
+) {
+    let message = PeerMessage::Backlog {
+        first_token,
+        is_spooled,
+        frames: &compress_backlog(frames, Receiver::Origin),
+    };
+    shared.outbox.send(origin, &message);
 }
 
 /// Transmits `reply`, in fragments if the frame with `mode` asked for them.

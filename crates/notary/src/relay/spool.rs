@@ -1,9 +1,10 @@
 //! The disk queue of frames that a relay could not get saved, with one queue per addressed origin.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use pastnet_protocol::{CellId, Frame};
+use pastnet_protocol::{CellId, Frame, WindowLayout};
 use pastnet_storage::{FileSystem, Location, Log};
 
 use crate::Result;
@@ -13,25 +14,18 @@ const MAX_FRAMES: usize = 500_000;
 const MAX_BYTES: u64 = 256 << 20;
 /// Delivered frames that may remain in the log before it is rewritten.
 const MAX_GARBAGE_BYTES: u64 = 4 << 20;
-/// The most frames in flight to one origin.
-const MAX_WINDOW: usize = 64;
-const RETRY_INTERVAL_MS: u64 = 3000;
+/// A spooled block is remembered for one to two generations of this many.
+const MAX_GENERATION_BLOCKS: usize = 1 << 17;
 
 /// A cell and the slot that a frame addresses.
 pub type Destination = (CellId, u8);
 
-#[derive(Default)]
-struct Queue {
-    waiting: VecDeque<Location>,
-    in_flight_count: usize,
-    /// How many frames beyond one may be in flight. Grows with each success, and a timeout resets it.
-    extra_window: usize,
-    retry_ms: u64,
-}
-
 pub struct Spool {
     log: Log,
-    queues: BTreeMap<Destination, Queue>,
+    /// The frames that are not in flight.
+    queues: BTreeMap<Destination, VecDeque<Location>>,
+    /// Hashes of the latest blocks, which a sensor repeats in ever different frames until their ack.
+    block_hashes: [HashSet<u64>; 2],
     frame_count: usize,
     frame_bytes: u64,
 }
@@ -50,6 +44,7 @@ impl Spool {
         let mut spool = Self {
             log,
             queues: BTreeMap::new(),
+            block_hashes: Default::default(),
             frame_count: 0,
             frame_bytes: 0,
         };
@@ -63,14 +58,36 @@ impl Spool {
         self.frame_count
     }
 
-    /// Appends `frame`, which is durable after [`Self::commit`]. Returns false if the spool is full.
-    pub fn append(&mut self, frame: &Frame<'_>) -> bool {
-        let has_capacity = self.frame_count < MAX_FRAMES && self.frame_bytes < MAX_BYTES;
-        if has_capacity {
-            let location = self.log.append(frame.as_bytes());
-            self.enqueue(get_destination(frame), location);
+    /// Appends `frame` unless the spool has taken all its blocks before. They are durable after
+    /// [`Self::commit`]. Returns false if the spool is full.
+    pub fn append(&mut self, frame: &Frame<'_>, layout: Option<WindowLayout>) -> bool {
+        let (hasher, mut hashes) = (BuildHasherDefault::<DefaultHasher>::new(), Vec::new());
+        let result = layout.map(|layout| {
+            frame.decode_blocks(&layout, |block| {
+                let reading = block.reading;
+                let fields = (reading.index, reading.timestamp_ms, reading.payload);
+                hashes.push(hasher.hash_one((
+                    frame.sensor(),
+                    frame.key_epoch(),
+                    fields,
+                    block.witnesses,
+                )));
+            })
+        });
+        let is_known = |hash| self.block_hashes.iter().any(|known| known.contains(hash));
+        if result == Some(Ok(())) && hashes.iter().all(is_known) {
+            return true;
         }
-        has_capacity
+        if self.frame_count >= MAX_FRAMES || self.frame_bytes >= MAX_BYTES {
+            return false;
+        }
+        if self.block_hashes[0].len() >= MAX_GENERATION_BLOCKS {
+            self.block_hashes = [HashSet::new(), std::mem::take(&mut self.block_hashes[0])];
+        }
+        self.block_hashes[0].extend(hashes);
+        let location = self.log.append(frame.as_bytes());
+        self.enqueue(get_destination(frame), location);
+        true
     }
 
     pub fn commit(&mut self) -> Result<()> {
@@ -82,57 +99,36 @@ impl Spool {
         self.queues.keys().copied().collect()
     }
 
-    /// Returns the next frame that may be sent to `destination`. The caller must report its outcome.
-    pub fn take_frame(
-        &mut self,
-        destination: Destination,
-        monotonic_ms: u64,
-    ) -> Option<(Location, Vec<u8>)> {
+    /// Returns the next frame for `destination`. The caller must remove it or requeue it.
+    pub fn take_frame(&mut self, destination: Destination) -> Option<(Location, Vec<u8>)> {
         loop {
-            let queue = self.queues.get_mut(&destination)?;
-            if monotonic_ms < queue.retry_ms || queue.in_flight_count > queue.extra_window {
+            let Some(location) = self.queues.get_mut(&destination)?.pop_front() else {
+                self.queues.remove(&destination);
                 return None;
-            }
-            let location = queue.waiting.pop_front()?;
-            queue.in_flight_count += 1;
+            };
             match self.log.read(location) {
                 Ok(frame) => return Some((location, frame)),
                 Err(error) => {
                     tracing::warn!(%error, "dropping an unreadable spooled frame");
-                    self.remove_frame(destination, location);
+                    self.remove_frame(location);
                 }
             }
         }
     }
 
     /// Forgets a frame that was saved or rejected.
-    pub fn remove_frame(&mut self, destination: Destination, location: Location) {
-        let Some(queue) = self.queues.get_mut(&destination) else {
-            return;
-        };
-        queue.in_flight_count -= 1;
-        queue.extra_window = (queue.extra_window + 1).min(MAX_WINDOW - 1);
+    pub fn remove_frame(&mut self, location: Location) {
         self.frame_count -= 1;
         self.frame_bytes -= u64::from(location.length());
-        if queue.in_flight_count == 0 && queue.waiting.is_empty() {
-            self.queues.remove(&destination);
+        if self.frame_count == 0 {
+            self.block_hashes = Default::default();
         }
     }
 
-    /// Puts a frame that got no reply at the end of its queue, so that it cannot block the others.
-    pub fn requeue_frame(
-        &mut self,
-        destination: Destination,
-        location: Location,
-        monotonic_ms: u64,
-    ) {
-        let Some(queue) = self.queues.get_mut(&destination) else {
-            return;
-        };
-        queue.in_flight_count -= 1;
-        queue.waiting.push_back(location);
-        queue.extra_window = 0;
-        queue.retry_ms = monotonic_ms + RETRY_INTERVAL_MS;
+    /// A frame that got no reply goes to the end of its queue, so that it cannot block the others.
+    pub fn requeue_frame(&mut self, destination: Destination, location: Location, is_next: bool) {
+        let queue = self.queues.entry(destination).or_default();
+        queue.insert(if is_next { 0 } else { queue.len() }, location);
     }
 
     /// Rewrites the log without the settled frames if they dominate it and none is in flight.
@@ -144,16 +140,12 @@ impl Spool {
             2 * live_bytes + MAX_GARBAGE_BYTES
         };
         if self.log.size_bytes() <= max_log_bytes
-            || self.queues.values().any(|queue| queue.in_flight_count > 0)
+            || self.queues.values().map(VecDeque::len).sum::<usize>() < self.frame_count
         {
             return Ok(());
         }
         let file_number = self.log.rotate()?;
-        for location in self
-            .queues
-            .values_mut()
-            .flat_map(|queue| &mut queue.waiting)
-        {
+        for location in self.queues.values_mut().flatten() {
             // An unreadable frame keeps its location, and is dropped when its turn comes.
             if let Ok(frame) = self.log.read(*location) {
                 *location = self.log.append(&frame);
@@ -163,11 +155,7 @@ impl Spool {
     }
 
     fn enqueue(&mut self, destination: Destination, location: Location) {
-        self.queues
-            .entry(destination)
-            .or_default()
-            .waiting
-            .push_back(location);
+        self.requeue_frame(destination, location, false);
         self.frame_count += 1;
         self.frame_bytes += u64::from(location.length());
     }

@@ -13,10 +13,11 @@ use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTE
 use super::intake::{Intake, Sighting, send_gap_report, send_hint};
 use super::rekey::Rekeys;
 use super::streamed::{find_gap, find_hole};
+use crate::backlog::{BACKLOG_FRAME_BYTES, BacklogWindow, compress_backlog};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
 use crate::frame_list::{MAX_LIST_FRAMES, Receiver, compress_frames, expand_frames};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Source};
 use crate::message::{CellMessage, PeerMessage, RelayHint, SaveBatch};
 use crate::packed::{iterate_items, push_item};
 
@@ -26,12 +27,12 @@ const MAX_PENDING_BYTES: usize = 8 << 20;
 /// How long further answers are awaited after the first `q`: one more round trip plus this, and at most.
 const STRAGGLER_MARGIN_MS: u64 = 500;
 const MAX_STRAGGLER_WAIT_MS: u64 = 5000;
-/// Retransmitted and spooled frames are dropped while this many bytes queue for the other slots.
+/// Retransmitted frames are dropped while this many bytes queue for the other slots.
 const MAX_RETRANSMISSION_QUEUE_BYTES: usize = 4096;
 /// Longer than the round trip to any peer whose clock can agree.
 const BATCH_TIMEOUT_MS: u64 = 2 * MAX_CLOCK_OFFSET_MS + 5000;
-/// A frame of this length has a backlog behind it, which its sensor sends only after the ack.
-const BACKLOG_FRAME_BYTES: usize = 256;
+/// The queueing delay at which a backlog's batches are to be answered.
+const BACKLOG_DELAY_MS: u64 = 1200;
 /// An origin that is slower than its peers divides the batch window by at most this.
 const MAX_WINDOW_DIVISOR: u64 = 8;
 /// Both clocks are rounded down, so a window's timer can expire this long before its end.
@@ -42,6 +43,21 @@ const CLOCK_ROUNDING_MS: u64 = 2;
 pub struct Route {
     pub relay: StationId,
     pub token: u16,
+    pub lane: Lane,
+}
+
+impl Route {
+    pub fn new(relay: StationId, token: u16, lane: Lane) -> Self {
+        Self { relay, token, lane }
+    }
+}
+
+/// How a relay forwarded a frame.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lane {
+    Fresh,
+    Backlog,
+    Spool,
 }
 
 /// What an origin reads to accept a frame.
@@ -71,6 +87,7 @@ struct Batch {
     responses: Vec<(u8, Vec<Option<Share>>)>,
 }
 
+/// A notary has one for fresh frames, with even batch numbers, and one for backlogs, with odd ones.
 pub struct Origin {
     frames: Vec<u8>,
     frame_count: usize,
@@ -82,11 +99,15 @@ pub struct Origin {
     expects_small_batch: bool,
     /// True if the present batch does not wait for the end of the window.
     is_early: bool,
-    /// Indexed by batch number minus `first_batch`. Finished batches are `None`.
+    /// Indexed by [`Self::find_batch_index`]. Finished batches are `None`.
     batches: VecDeque<Option<Batch>>,
     first_batch: u16,
     pending_bytes: usize,
     congestion: CongestionLimit,
+    /// Counts only the frames of a backlog.
+    window: BacklogWindow,
+    /// The Unix second in which a frame was last left without an ack.
+    failed_s: u32,
     /// When to stop waiting for extra shares or to drop a batch.
     review_ms: u64,
     pub acked_frames: u64,
@@ -109,6 +130,8 @@ impl Origin {
             first_batch,
             pending_bytes: 0,
             congestion: CongestionLimit::default(),
+            window: BacklogWindow::default(),
+            failed_s: u32::MAX,
             review_ms: u64::MAX,
             acked_frames: 0,
             refused_frames: 0,
@@ -117,6 +140,18 @@ impl Origin {
 
     pub fn get_next_timeout(&self) -> u64 {
         (self.flush_ms.min(self.review_ms)).min(self.intake.get_next_timeout())
+    }
+
+    fn is_backlog(&self) -> bool {
+        self.first_batch % 2 == 1
+    }
+
+    fn get_next_batch_number(&self) -> u16 {
+        self.first_batch.wrapping_add(2 * self.batches.len() as u16)
+    }
+
+    fn find_batch_index(&self, number: u16) -> usize {
+        usize::from(number.wrapping_sub(self.first_batch) / 2)
     }
 
     /// Returns false while the cell is so far behind that a further frame must be dropped.
@@ -147,15 +182,21 @@ impl Origin {
                 > MAX_RETRANSMISSION_QUEUE_BYTES
     }
 
-    fn finish_batch(&mut self, batch_index: usize) {
+    fn finish_batch(&mut self, context: &Context<'_>, batch_index: usize) {
         if let Some(batch) = self.batches[batch_index].take() {
+            if batch.requests.iter().any(Option::is_some) {
+                self.failed_s = (context.now.wall_ms / 1000) as u32;
+            }
+            if self.is_backlog() && batch.responses.len() < context.quorum().size() {
+                self.window.record_failure(batch.frames.len());
+            }
             self.pending_bytes -= batch.frames.len();
         }
     }
 
     fn trim_batches(&mut self) {
         while self.batches.pop_front_if(|batch| batch.is_none()).is_some() {
-            self.first_batch = self.first_batch.wrapping_add(1);
+            self.first_batch = self.first_batch.wrapping_add(2);
         }
         if self.batches.is_empty() {
             self.review_ms = u64::MAX;
@@ -169,21 +210,30 @@ impl Origin {
         input: &FrameInput<'_>,
         actions: &mut Actions,
         route: Route,
-        is_spooled: bool,
         frame: &Frame<'_>,
     ) {
-        let Route { relay, token } = route;
+        let (context, Route { relay, token, lane }) = (input.context, route);
+        let is_spooled = lane == Lane::Spool;
         // Every relay forwards a retry, and on LoRa their copies of the message would all collide.
         let may_rekey = !frame.ack_request().is_retry || get_relay_rank(frame, relay) >> 31 == 0;
         if let Some(datagram) = input.rekeys.get_message(frame).filter(|_| may_rekey) {
             actions.send_to_station(relay, &PeerMessage::Downlink { token, datagram });
         }
-        // Recovery takes only the rate that new frames leave, or each timeout would cause more.
-        let is_repeated = is_spooled
-            || frame.ack_request().is_retry
+        // Several relays spool each frame, and the sensor has often delivered its blocks since.
+        self.failed_s = self.failed_s.min((context.now.wall_ms / 1000) as u32);
+        if is_spooled && is_frame_redundant(input, frame, self.failed_s) {
+            return actions.send_to_station(relay, &PeerMessage::Duplicate { token });
+        }
+        // Recovery takes only the rate that new frames leave, or each timeout would cause more. Without
+        // a quorum, each origin would store other blocks, which the cell must then repair.
+        let is_repeated = frame.ack_request().is_retry
             || (frame.mode() == FrameMode::Unicast
                 && (1..MIN_CHALLENGE).contains(&frame.header().attempt));
-        if is_repeated && self.is_queueing(input.context) {
+        let has_quorum = context.live_slots.len() >= context.quorum().size();
+        if self.is_backlog() && (self.window.get_spare_bytes() == 0 || !has_quorum) {
+            return actions.send_to_station(relay, &PeerMessage::Deferred { token });
+        }
+        if !self.is_backlog() && is_repeated && (self.is_queueing(context) || !has_quorum) {
             self.refused_frames += 1;
             return;
         }
@@ -191,10 +241,6 @@ impl Origin {
             None => return,
             Some(true) if frame.requests_ack() => {}
             Some(_) => return actions.send_to_station(relay, &PeerMessage::Rejected { token }),
-        }
-        // Several relays spool each retransmission, and the sensor has often delivered its blocks since.
-        if is_spooled && is_frame_redundant(input, frame) {
-            return actions.send_to_station(relay, &PeerMessage::Duplicate { token });
         }
         let now_ms = input.context.now.monotonic_ms;
         if frame.mode() != FrameMode::Unicast && !is_spooled {
@@ -204,7 +250,7 @@ impl Origin {
                     // On LoRa a second ack must not take the receive window of the first.
                     send_hint(actions, relay, frame.link_tag(), RelayHint::Duplicate);
                 }
-                if let Some(Route { relay, token }) = duplicate {
+                if let Some(Route { relay, token, .. }) = duplicate {
                     return actions.send_to_station(relay, &PeerMessage::Duplicate { token });
                 }
             }
@@ -288,7 +334,7 @@ impl Origin {
             arrival_ms: now_ms,
             sensor: frame.sensor(),
             relay,
-            batch: self.first_batch.wrapping_add(self.batches.len() as u16),
+            batch: self.get_next_batch_number(),
             request_index: self.requests.len() as u16,
             gap_index,
         };
@@ -310,7 +356,7 @@ impl Origin {
         {
             return Some(route);
         }
-        let index = usize::from(sighting.batch.wrapping_sub(self.first_batch));
+        let index = self.find_batch_index(sighting.batch);
         let requests = match index == self.batches.len() {
             true => &mut self.requests,
             false => &mut self.batches.get_mut(index)?.as_mut()?.requests,
@@ -329,11 +375,16 @@ impl Origin {
             let delay_ms = compute_flush_delay_ms(context, now.wall_ms);
             self.flush_ms = self.flush_ms.min(now.monotonic_ms + delay_ms);
         }
+        let previous_bytes = self.frames.len();
         push_item(&mut self.frames, frame.as_bytes());
         self.frame_count += 1;
+        if self.is_backlog() {
+            self.window.pending_bytes += self.frames.len() - previous_bytes;
+        }
         if self.frames.len() >= MAX_BATCH_BYTES || self.frame_count >= MAX_LIST_FRAMES {
             self.flush_batch(context, actions);
         } else if self.frames.len() >= tuning.early_batch_bytes
+            || self.is_backlog()
             || frame.is_empty()
             || frame.as_bytes().len() >= BACKLOG_FRAME_BYTES
         {
@@ -363,7 +414,7 @@ impl Origin {
                     .as_ref()
                     .is_some_and(|batch| now_ms - batch.sent_ms >= BATCH_TIMEOUT_MS)
                 {
-                    self.finish_batch(batch_index);
+                    self.finish_batch(context, batch_index);
                 }
             }
             self.trim_batches();
@@ -380,7 +431,7 @@ impl Origin {
         refused: &[u16],
         shares: &[u8],
     ) {
-        let batch_index = usize::from(number.wrapping_sub(self.first_batch));
+        let batch_index = self.find_batch_index(number);
         let Some(Some(batch)) = self.batches.get_mut(batch_index) else {
             return;
         };
@@ -407,8 +458,12 @@ impl Origin {
             let delay_ms = (now_ms - batch.sent_ms).max(context.delays.max_round_trip_ms);
             batch.straggler_deadline_ms =
                 now_ms + MAX_STRAGGLER_WAIT_MS.min(delay_ms + STRAGGLER_MARGIN_MS);
-            self.congestion
-                .record_answer(batch.frames.len(), now_ms - batch.sent_ms, now_ms);
+            let (byte_count, delay_ms) = (batch.frames.len(), now_ms - batch.sent_ms);
+            self.congestion.record_answer(byte_count, delay_ms, now_ms);
+            if self.is_backlog() {
+                let target_ms = context.delays.min_round_trip_ms * 5 / 4 + BACKLOG_DELAY_MS;
+                self.window.record_answer(byte_count, delay_ms, target_ms);
+            }
         }
         self.send_acks(context, actions, batch_index);
         self.trim_batches();
@@ -432,9 +487,9 @@ impl Origin {
             std::mem::take(&mut self.frames),
             std::mem::take(&mut self.requests),
         );
-        let number = self.first_batch.wrapping_add(self.batches.len() as u16);
+        let number = self.get_next_batch_number();
         // A challenge gets a share only if it arrives within the tolerance of the stated time.
-        let slack_ms = context.parameters().clock_tolerance_ms / 2;
+        let slack_ms = u64::from(!self.is_backlog()) * context.parameters().clock_tolerance_ms / 2;
         let arrival_ms = now.wall_ms + context.delays.arrival_lag_ms.saturating_sub(slack_ms);
         let stated_time_ms = arrival_ms - arrival_ms % STATED_TIME_UNIT_MS;
         self.last_flush_ms = now.monotonic_ms;
@@ -443,7 +498,10 @@ impl Origin {
         let message = CellMessage::Save(SaveBatch {
             number,
             stated_time_ms,
-            frames: &compress_frames(&frames, Receiver::Slot),
+            frames: &match self.is_backlog() {
+                true => compress_backlog(&frames, Receiver::Slot),
+                false => compress_frames(&frames, Receiver::Slot),
+            },
         });
         actions.broadcast(message.clone());
         actions.send(context.membership.slot, message);
@@ -474,7 +532,7 @@ impl Origin {
             (frames.filter(Frame::requests_ack).zip(&mut batch.requests)).enumerate()
         {
             let Some(Request {
-                route: Route { relay, token },
+                route: Route { relay, token, lane },
                 gap_index,
             }) = *request
             else {
@@ -499,13 +557,8 @@ impl Origin {
             if shares.len() >= quorum_size {
                 let mut ack = [0; MAX_REPLY_BYTES];
                 let length = encode_ack(&frame, batch.stated_time_ms, &shares, &mut ack);
-                actions.send_to_station(
-                    relay,
-                    &PeerMessage::Saved {
-                        token,
-                        ack: &ack[..length],
-                    },
-                );
+                let ack = &ack[..if lane == Lane::Spool { 0 } else { length }];
+                actions.send_to_station(relay, &PeerMessage::Saved { token, ack });
                 self.acked_frames += 1;
                 *request = None;
             } else if let Some(index) = gap_index {
@@ -515,7 +568,7 @@ impl Origin {
             }
         }
         if has_all_responses || batch.requests.iter().all(Option::is_none) {
-            self.finish_batch(batch_index);
+            self.finish_batch(context, batch_index);
         }
     }
 }
@@ -527,8 +580,9 @@ fn get_relay_rank(frame: &Frame<'_>, relay: StationId) -> u32 {
     (first ^ second.wrapping_mul(0x85EB_CA6B)).wrapping_mul(0x9E37_79B9)
 }
 
-/// Returns true if saving `frame` would add nothing to the cell's certificates.
-fn is_frame_redundant(input: &FrameInput<'_>, frame: &Frame<'_>) -> bool {
+/// Returns true if saving `frame` would add nothing: each block is certified, or this origin has put
+/// it in a batch after `failed_s`.
+fn is_frame_redundant(input: &FrameInput<'_>, frame: &Frame<'_>, failed_s: u32) -> bool {
     let (Some(series), Some(first_index)) =
         (input.ledger.get_series(frame.sensor()), frame.first_index())
     else {
@@ -537,7 +591,12 @@ fn is_frame_redundant(input: &FrameInput<'_>, frame: &Frame<'_>) -> bool {
     let view = series.view_indices(first_index, first_index.saturating_add(u8::MAX.into()));
     let mut is_redundant = true;
     let result = frame.decode_blocks(&series.layout(), |block| {
-        is_redundant &= view.is_block_redundant(block.reading, input.context.quorum())
+        let is_batched = view.find_unsealed_row(block.reading).is_some_and(|row| {
+            row.source == Source::Origin(input.context.membership.slot)
+                && row.stored_s > failed_s
+                && row.witnesses() == Some(block.witnesses)
+        });
+        is_redundant &= is_batched || view.is_block_redundant(block.reading, input.context.quorum())
     });
     is_redundant && result.is_ok()
 }

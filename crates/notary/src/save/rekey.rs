@@ -19,6 +19,8 @@ pub struct Rekeys {
     first_own_epoch: u16,
     /// When each sensor whose last frame had an outdated key epoch was heard.
     awaiting: BTreeMap<SensorId, u64>,
+    /// The greatest key epoch above 0 in each sensor's frames. An older frame is a replay.
+    epochs: BTreeMap<SensorId, u16>,
 }
 
 impl Rekeys {
@@ -69,6 +71,13 @@ impl Rekeys {
     }
 
     pub fn record_frame(&mut self, frame: &Frame<'_>, now: Now) {
+        let (sensor, epoch) = (frame.sensor(), frame.key_epoch());
+        if self.epochs.get(&sensor).is_some_and(|seen| epoch < *seen) {
+            return;
+        }
+        if epoch > 0 && self.messages.contains_key(&(sensor, epoch - 1)) {
+            self.epochs.insert(sensor, epoch);
+        }
         if self.get_message(frame).is_some() {
             self.awaiting.insert(frame.sensor(), now.monotonic_ms);
         } else {

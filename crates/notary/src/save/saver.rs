@@ -13,7 +13,6 @@ use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
-use crate::frame_list::{Receiver, expand_frames};
 use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Source};
 use crate::message::{CellMessage, SaveBatch};
 use crate::packed::{iterate_items, push_item};
@@ -74,7 +73,7 @@ impl Saver {
         origin: u8,
         batch: SaveBatch<'_>,
     ) -> Result<()> {
-        let Some(frames) = &expand_frames(batch.frames, Receiver::Slot) else {
+        let Some(frames) = &batch.expand_frames() else {
             actions.report_invalid(origin);
             return Ok(());
         };
@@ -270,6 +269,30 @@ impl Saver {
             arrival.monotonic_ms,
         );
         is_valid
+    }
+
+    /// Returns true if segments hold all readings of `frame`, and no window needs its witnesses.
+    pub fn is_frame_sealed(&mut self, store: &Store, frame: &Frame<'_>) -> bool {
+        let (ledger, arrival) = (
+            &store.ledger,
+            Arrival {
+                monotonic_ms: 0,
+                stored_s: 0,
+            },
+        );
+        (ledger.get_series(frame.sensor())).is_some_and(|series| {
+            frame
+                .first_index()
+                .is_some_and(|index| series.is_closed(index))
+                && self.decode_frame(frame, series.layout(), arrival)
+                && self.drop_sealed_blocks(
+                    ledger,
+                    &store.segments,
+                    frame.sensor(),
+                    Some(frame.origin()),
+                )
+                && self.blocks.is_empty()
+        })
     }
 
     fn admit_frame(

@@ -27,6 +27,7 @@ const START_MS: u64 = 1_800_000_000_000;
 const ROUTE: Route = Route {
     relay: StationId(0),
     token: 0,
+    lane: Lane::Spool,
 };
 
 /// The inputs of the components.
@@ -43,6 +44,7 @@ struct TestSlot {
     store: Store,
     actions: Actions,
     origin: Origin,
+    is_backlog: bool,
     saver: Saver,
     frame: Vec<u8>,
 }
@@ -136,6 +138,7 @@ impl TestSlot {
             store,
             actions: Actions::new(membership),
             origin: Origin::new(0),
+            is_backlog: false,
             saver: Saver::default(),
             frame: buffer[..length].to_vec(),
         }
@@ -179,7 +182,7 @@ impl TestSlot {
         };
         let frame = Frame::parse(&self.frame).unwrap();
         for _ in 0..count {
-            (self.origin).handle_forward(&input, &mut self.actions, ROUTE, true, &frame);
+            (self.origin).handle_forward(&input, &mut self.actions, ROUTE, &frame);
         }
     }
 
@@ -196,7 +199,8 @@ impl TestSlot {
     fn answer_batch(&mut self, elapsed_ms: u64, slot: u8, frame_count: usize) {
         let context = &self.environment.create_context(elapsed_ms);
         let shares = vec![slot; frame_count * SHARE_BYTES];
-        (self.origin).handle_shares(context, &mut self.actions, slot, 0, &[], &shares);
+        let number = u16::from(self.is_backlog);
+        (self.origin).handle_shares(context, &mut self.actions, slot, number, &[], &shares);
     }
 }
 
@@ -255,16 +259,29 @@ fn origin_acks_at_a_quorum_of_distinct_slots_however_late() {
 }
 
 #[test]
-fn spooled_frames_are_dropped_only_while_a_quorum_is_late() {
+fn frames_of_a_backlog_are_deferred_until_a_quorum_has_answered_the_window() {
     let mut slot = TestSlot::new(false);
-    let frame_count = 6000 / slot.frame.len();
-    slot.forward_spooled_frames(0, frame_count);
+    (slot.origin, slot.is_backlog) = (Origin::new(1), true);
+    let count_deferred = |slot: &mut TestSlot, elapsed_ms, frame_count| {
+        slot.forward_spooled_frames(elapsed_ms, frame_count);
+        let is_deferral = |bytes: &[u8]| {
+            matches!(
+                PeerMessage::decode(bytes),
+                Some(PeerMessage::Deferred { .. })
+            )
+        };
+        (slot.actions.messages.drain(..))
+            .filter(|(_, bytes)| is_deferral(bytes))
+            .count()
+    };
+    let frame_count = 2400_usize.div_ceil(slot.frame.len() + 1);
+    assert_eq!(count_deferred(&mut slot, 0, frame_count + 3), 3);
     let sent_ms = slot.flush_batch();
-    slot.forward_spooled_frames(sent_ms + 700, 1);
-    assert_eq!(slot.origin.refused_frames, 0);
-    slot.forward_spooled_frames(sent_ms + 701, 1);
-    assert_eq!(slot.origin.refused_frames, 1);
-    (0..5).for_each(|responder| slot.answer_batch(sent_ms + 702, responder, frame_count));
-    slot.forward_spooled_frames(sent_ms + 703, 1);
-    assert_eq!(slot.origin.refused_frames, 1);
+    (0..4).for_each(|responder| slot.answer_batch(sent_ms + 300, responder, frame_count));
+    assert_eq!(count_deferred(&mut slot, sent_ms + 300, 1), 1);
+    slot.answer_batch(sent_ms + 300, 4, frame_count);
+    assert_eq!(
+        count_deferred(&mut slot, sent_ms + 300, 3 * frame_count),
+        frame_count
+    );
 }

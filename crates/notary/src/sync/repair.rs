@@ -4,17 +4,21 @@ use super::blocks::{BlockWriter, Purpose, store_blocks};
 use super::message::{Fingerprint, SyncMessage, compute_digest};
 use super::requests::{Requests, list_slots};
 use crate::context::{Actions, Context};
-use crate::ledger::{IndexRange, Ledger};
+use crate::ledger::{IndexRange, Ledger, RepairBudget};
 use crate::message::Block;
 use crate::store::Store;
 
 /// The most ranges in one request. A peer has one open request, so repair drains at its rate.
 const MAX_RANGES: usize = 1024;
+/// See [`RepairBudget`]. A request of one window has about 15 bytes.
+const CREDIT_PER_SECOND: usize = 32;
+const CREDIT_PER_BLOCK: usize = 4;
 const MAX_FINGERPRINTS: usize = 32;
 
 pub struct Repairer {
     pub requests: Requests<()>,
     request_count: usize,
+    budget: RepairBudget,
 }
 
 impl Repairer {
@@ -22,6 +26,7 @@ impl Repairer {
         Self {
             requests: Requests::new(incarnation),
             request_count: 0,
+            budget: RepairBudget::default(),
         }
     }
 
@@ -42,8 +47,10 @@ impl Repairer {
         .filter(|slot| self.requests.count(*slot) == 0)
         .collect();
         let limit = if idle_slots.is_empty() { 0 } else { MAX_RANGES };
+        self.budget.credit = (self.budget.credit + CREDIT_PER_SECOND).min(MAX_RANGES);
+        let limits = (limit, &mut self.budget);
         let repairs =
-            ledger.collect_repairs(context.now.monotonic_ms, context.get_transit_ms(), limit);
+            ledger.collect_repairs(context.now.monotonic_ms, context.get_transit_ms(), limits);
         self.request_count += usize::from(!repairs.is_empty());
         for (rank, slot) in idle_slots.into_iter().enumerate() {
             let mut ranges = (repairs.iter())
@@ -69,7 +76,9 @@ impl Repairer {
         blocks: &[u8],
     ) -> u64 {
         self.requests.finish(slot, token);
-        store_blocks(context, store, actions, slot, blocks, Purpose::Repair)
+        let stored_count = store_blocks(context, store, actions, slot, blocks, Purpose::Repair);
+        self.budget.credit += CREDIT_PER_BLOCK * stored_count as usize;
+        stored_count
     }
 }
 

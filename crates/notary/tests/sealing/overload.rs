@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use pastnet_notary::message::{CellMessage, PeerMessage};
+use pastnet_notary::frame_list::Receiver;
+use pastnet_notary::message::{CellMessage, PeerMessage, compress_backlog};
+use pastnet_notary::packed::push_item;
 use pastnet_notary::{Input, StationLogic};
 use pastnet_protocol::{
     Decimal, Frame, FrameHeader, FrameWriter, MAX_FRAME_BYTES, SensorId, StationId,
@@ -107,10 +109,12 @@ fn spooled_frame_is_saved_unless_its_reading_is_certified() {
     });
     let origin = cell.find_holder(Frame::parse(&frame).unwrap().origin().into());
     for (frame, expected_count) in [(&frame, 6), (&frame, 0), (&conflicting_frame, 6)] {
-        let message = PeerMessage::Forward {
-            token: 0,
+        let mut frames = Vec::new();
+        push_item(&mut frames, frame);
+        let message = PeerMessage::Backlog {
+            first_token: 0,
             is_spooled: true,
-            frame,
+            frames: &compress_backlog(&frames, Receiver::Origin),
         };
         let input = Input::Peer {
             station: StationId(u16::from(origin == 0)),

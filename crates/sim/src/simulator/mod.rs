@@ -313,6 +313,18 @@ impl World {
             let packet = Packet::Request(id, request.message);
             self.send_event(Event::Deliver(request.station, packet));
         }
+        if let Some(readers) = self.readers.get_mut(position)
+            && !readers.cancelled_ids.is_empty()
+        {
+            let cancelled_ids = std::mem::take(&mut readers.cancelled_ids);
+            let cancelled = Vec::from_iter(self.requests.extract_if(.., |_, request| {
+                request.0 == position && cancelled_ids.contains(&request.1)
+            }));
+            for (id, (.., station)) in cancelled {
+                let id = id | u64::from(RequestNumber(id as u32).to_cancellation().0);
+                self.send_event(Event::Deliver(station, Packet::Request(id, Vec::new())));
+            }
+        }
     }
 
     fn send_output(&mut self, sender: StationId, output: Output) {

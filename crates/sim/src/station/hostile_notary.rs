@@ -1,9 +1,9 @@
 //! What a captured station does on the backhaul.
 
 use pastnet_evidence::{Hash, RecordBody, Registry};
-use pastnet_notary::frame_list::{Receiver, expand_frames};
+use pastnet_notary::frame_list::Receiver;
 use pastnet_notary::message::{
-    CellMessage, PeerMessage, RegistryMessage, SaveBatch, SealMessage, SyncMessage,
+    CellMessage, PeerMessage, RegistryMessage, SaveBatch, SealMessage, SyncMessage, expand_backlog,
 };
 use pastnet_notary::packed::iterate_items;
 use pastnet_protocol::{Frame, FrameMode, GapCheck, StationId, WindowLayout};
@@ -32,10 +32,14 @@ impl Adversary {
             } => self.observe_proposal(registry, now_ms, *cell, segment),
             PeerMessage::Forward { frame, .. } => self.observe_frame(registry, frame),
             PeerMessage::Cell {
-                message: CellMessage::Save(SaveBatch { frames, .. }),
+                message: CellMessage::Save(batch),
                 ..
             } => {
-                let frames = expand_frames(frames, Receiver::Slot).unwrap_or_default();
+                let frames = batch.expand_frames().unwrap_or_default();
+                iterate_items(&frames).for_each(|frame| self.observe_frame(registry, frame));
+            }
+            PeerMessage::Backlog { frames, .. } => {
+                let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
                 iterate_items(&frames).for_each(|frame| self.observe_frame(registry, frame));
             }
             _ => {}

@@ -72,6 +72,8 @@ pub struct CellReaders {
     /// The unanswered requests of sweeps, also of those that have finished.
     sweep_request_ids: BTreeSet<u64>,
     outgoing: VecDeque<OutgoingRequest>,
+    /// The open requests of finished tasks, which the driver may cancel.
+    pub cancelled_ids: BTreeSet<u64>,
     open_submission_count: usize,
     /// The sensors without a final query.
     unfinished: BTreeSet<SensorId>,
@@ -116,6 +118,7 @@ impl CellReaders {
             next_request_id: 0,
             sweep_request_ids: BTreeSet::new(),
             outgoing: VecDeque::new(),
+            cancelled_ids: BTreeSet::new(),
             open_submission_count: 0,
             unfinished: sensors.iter().map(|sensor| sensor.id).collect(),
             context,
@@ -292,7 +295,8 @@ impl CellReaders {
             }
         }
         if is_finished {
-            self.requests.retain(|_, (owner, ..)| *owner != task_id);
+            let open = (self.requests).extract_if(.., |_, (owner, ..)| *owner == task_id);
+            self.cancelled_ids.extend(open.map(|(id, _)| id));
         } else {
             self.tasks.insert(task_id, task);
         }

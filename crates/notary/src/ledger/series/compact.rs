@@ -1,8 +1,8 @@
 //! The short form of testimony, from which a peer that holds the same readings rebuilds the leaves.
 //!
 //! Each leaf is a sensor number (as a difference from the previous leaf's) and runs of consecutive
-//! indices with one delay: `count, index gap, zigzag(received_s - timestamp_ms / 1000)`, all
-//! varints. A count of 0 ends the leaf.
+//! indices with one delay: `count, index gap, zigzag(delay - the leaf's previous delay)`, all
+//! varints, where a delay is `received_s - timestamp_ms / 1000`. A count of 0 ends the leaf.
 
 use pastnet_evidence::{LeafRef, is_certified, push_varint};
 use pastnet_protocol::ReadingRef;
@@ -51,12 +51,12 @@ fn encode_entries<'a>(
                 }),
             }
         }
-        let mut next_index = 0;
+        let (mut next_index, mut delay_s) = (0, 0);
         for run in runs.drain(..) {
             push_varint(&mut bytes, run.count);
             push_varint(&mut bytes, run.first_index - next_index);
-            push_varint(&mut bytes, encode_zigzag(run.delay_s));
-            next_index = run.first_index + run.count;
+            push_varint(&mut bytes, encode_zigzag(run.delay_s - delay_s));
+            (next_index, delay_s) = (run.first_index + run.count, run.delay_s);
         }
         bytes.push(0);
     }
@@ -77,6 +77,7 @@ fn decode_compact_leaves(compact: &[u8]) -> Option<CompactLeaves> {
             .checked_add(reader.read_varint().ok()?)
             .filter(|number| Some(*number) != previous_number)?;
         let (first_run, first_reading, mut next_index) = (runs.len(), reading_count, 0u32);
+        let mut delay_s = 0i64;
         while let count @ 1.. = reader.read_varint::<u16>().ok()? {
             let first_index = next_index.checked_add(reader.read_varint().ok()?)?;
             next_index = first_index.checked_add(count.into())?;
@@ -84,10 +85,11 @@ fn decode_compact_leaves(compact: &[u8]) -> Option<CompactLeaves> {
             if reading_count > MAX_TESTIMONY_READINGS {
                 return None;
             }
+            delay_s = delay_s.checked_add(decode_zigzag(reader.read_varint().ok()?))?;
             runs.push(Run {
                 first_index: first_index.into(),
                 count: count.into(),
-                delay_s: decode_zigzag(reader.read_varint().ok()?),
+                delay_s,
             });
         }
         let access = RowAccess {

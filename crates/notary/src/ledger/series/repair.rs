@@ -45,6 +45,16 @@ impl IndexRange {
     }
 }
 
+/// Limits the repairs of windows that no peer is known to hold. While a backlog arrives, most
+/// windows have a hole, and the peers have the same one.
+#[derive(Default)]
+pub struct RepairBudget {
+    /// The requests of one window from one peer that may still be made.
+    pub credit: usize,
+    /// The number of the sensor that is examined first.
+    next_number: usize,
+}
+
 /// Returns about `limit` windows whose repair is due, each with whether every peer is to be asked,
 /// and backs them off. Also drops the windows that certificates have settled, and requeues those
 /// that wait for the clock. `transit_ms` is how long a block may be in flight.
@@ -53,11 +63,12 @@ pub fn collect_repairs(
     state: &mut CellState,
     monotonic_ms: u64,
     transit_ms: u64,
-    limit: usize,
+    (limit, budget): (usize, &mut RepairBudget),
 ) -> Vec<(IndexRange, bool)> {
     (state.reputation).update_suspects(monotonic_ms, state.rules.quorum.k);
     let mut ranges = Vec::new();
-    for series in table {
+    let (earlier, later) = table.split_at_mut(budget.next_number.min(table.len()));
+    for series in later.iter_mut().chain(earlier) {
         let mut windows = std::mem::take(&mut series.open_windows);
         let mut needs_evaluation = false;
         let tail_delay_ms = (series.sample_period_ms + NEXT_BLOCK_GRACE_MS + transit_ms)
@@ -74,11 +85,14 @@ pub fn collect_repairs(
             if window.is_changed || is_too_early || ranges.len() >= limit {
                 return true;
             }
-            if is_settled(
-                series.get_rows(window.first_index, window.last_index),
-                &state.rules,
-            ) {
+            let rows = series.get_rows(window.first_index, window.last_index);
+            if is_settled(rows, &state.rules) {
                 return false;
+            }
+            let is_attested = |row: &&Row| state.reputation.get_support(row).0 > 0;
+            let is_held_by_peer = rows.iter().filter(is_attested).count() >= window.count_indices();
+            if !is_held_by_peer && budget.credit == 0 {
+                return true;
             }
             let progress = find_progress(series, state, window);
             window.has_unsent_tail = progress != Progress::Overdue;
@@ -97,6 +111,15 @@ pub fn collect_repairs(
                 };
                 let is_repeated = window.repair_count > 0 && progress != Progress::Unsupported;
                 ranges.push((range, is_repeated));
+                if !is_held_by_peer {
+                    let peer_count = if is_repeated {
+                        state.rules.quorum.slot_count() - 1
+                    } else {
+                        1
+                    };
+                    budget.credit = budget.credit.saturating_sub(peer_count);
+                    budget.next_number = series.sensor.number() as usize + 1;
+                }
                 window.updated_ms = monotonic_ms;
                 window.repair_count = window.repair_count.saturating_add(1);
             }

@@ -230,7 +230,7 @@ fn window_waits_for_the_clock_but_not_for_a_far_future_timestamp() {
             get_sample(3).1 - ahead_ms,
         );
         assert_eq!(take_vouches(&mut ledger), []);
-        ledger.collect_repairs(0, 1000, 0);
+        ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
         ledger.vouch_changed_windows(get_sample(3).1);
         assert_eq!(take_vouches(&mut ledger).len(), expected_count);
     }
@@ -506,7 +506,11 @@ fn junk_of_a_refuted_origin_causes_no_early_repair_and_loses_the_rebuild() {
         blocks
     };
     let list_repairs = |ledger: &mut Ledger, monotonic_ms| {
-        let repairs = ledger.collect_repairs(monotonic_ms, 1000, 100).into_iter();
+        let mut budget = RepairBudget::default();
+        budget.credit = 100;
+        let repairs = ledger
+            .collect_repairs(monotonic_ms, 1000, (100, &mut budget))
+            .into_iter();
         Vec::from_iter(repairs.map(|(range, asks_all)| (range.first_index, asks_all)))
     };
     let mut ledger = create_started_ledger();

@@ -11,6 +11,7 @@ use super::witness::{
     Branch, UnambiguousRun, compute_unambiguous_runs, detect_fork, search_window,
 };
 use super::{OpenWindow, Series, Vouch};
+use crate::backlog::BACKLOG_AGE_MS;
 use crate::ledger::row::{Row, flag};
 use crate::ledger::{CellState, Rules};
 
@@ -201,7 +202,7 @@ fn evaluate_window(
             .map_or(0, |payload| u64::from(payload.skipped_count()));
         state.counters.vouched_readings += 1;
         state.unsigned_vouch_count += 1;
-        if !row.is_settled(rules.quorum) {
+        if !row.is_settled(rules.quorum) && row.timestamp_ms + BACKLOG_AGE_MS >= wall_ms {
             state.oldest_vouch_ms = state.oldest_vouch_ms.min(row.timestamp_ms);
         }
         let (index, timestamp_ms) = (row.index, row.timestamp_ms);
