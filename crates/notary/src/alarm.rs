@@ -8,10 +8,9 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use pastnet_evidence::read::{SensorRange, is_listed_time};
 use pastnet_evidence::{
-    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Hash, LeafRef, LeafWriter,
-    Record, Signature, Signer, UNCERTIFIED,
+    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Hash, Record, Signature,
+    Signer,
 };
 use pastnet_protocol::SensorId;
 use pastnet_storage::SegmentStore;
@@ -19,9 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::{Actions, Context};
 use crate::endorsement::{Endorsements, ROUND_MS, compute_claim_time_ms};
-use crate::ledger::{Ledger, SuspectReading, SuspectRun};
+use crate::ledger::{Ledger, SuspectRun};
 use crate::message::CellMessage;
-use crate::read::find_contradictions;
+use crate::read::find_certified_conflict;
 use crate::store::Store;
 
 /// The claims that this slot remembers of one case.
@@ -32,7 +31,6 @@ const MAX_CASES_PER_RUN: usize = 4;
 const MAX_RESEND_DELAY_MS: u64 = 3_600_000;
 /// A case with `k + 1` findings is endorsed in this many rounds before the delay starts to double.
 const EAGER_ROUND_COUNT: u32 = 12;
-const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
 
 type Subject = (SensorId, CompromiseCause);
 
@@ -348,37 +346,4 @@ impl Case {
         self.send_count += 1;
         Some(message)
     }
-}
-
-/// Returns the latest timestamp of a certified or sealed reading next to `suspect` that contradicts it.
-fn find_certified_conflict(
-    ledger: &Ledger,
-    segments: &SegmentStore,
-    sensor: SensorId,
-    suspect: &SuspectReading,
-) -> io::Result<Option<u64>> {
-    let range = SensorRange {
-        sensor,
-        from_ms: suspect.timestamp_ms,
-        to_ms: suspect.timestamp_ms.saturating_add(1),
-    };
-    let mut listing = LeafWriter::new(sensor);
-    listing.push(suspect.as_reading(), UNCERTIFIED);
-    let mut conflict_ms = None;
-    for point in find_contradictions(ledger, segments, range, &listing.finish())?
-        .into_iter()
-        .chain([range])
-    {
-        let mut scan = segments.begin_scan(LOOKUP_BUDGET_BYTES)?;
-        let sealed = scan.find_leaves(sensor, point.from_ms, point.to_ms)?.sealed;
-        let unsealed = ledger.list_unsealed(point);
-        let leaves = sealed.iter().map(|leaf| &leaf.bytes).chain([&unsealed]);
-        let conflicts = (leaves.filter_map(|leaf| LeafRef::parse(leaf).ok()))
-            .flat_map(|leaf| leaf.iter())
-            .filter(|(reading, listed_s)| {
-                is_listed_time(*listed_s) && suspect.contradicts(*reading)
-            });
-        conflict_ms = conflict_ms.max(conflicts.map(|(reading, _)| reading.timestamp_ms).max());
-    }
-    Ok(conflict_ms)
 }

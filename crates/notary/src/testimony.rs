@@ -9,6 +9,7 @@ use crate::Result;
 use crate::context::{Actions, Context};
 use crate::ledger::{MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use crate::message::{CellMessage, Evidence, EvidenceId};
+use crate::read::find_certified_conflict;
 use crate::store::{Store, build_tree};
 
 /// A vouch is urgent if its reading is this old and has no certificate. With the default windows
@@ -44,6 +45,8 @@ pub struct Testifier {
     urgent_testimony_ms: Option<u64>,
     /// The earliest time of the next urgent testimony.
     urgent_resume_ms: u64,
+    /// True once windows have been evaluated since the catch-up.
+    has_vouched: bool,
     /// When changed windows are evaluated next.
     vouching_ms: Option<u64>,
     /// Own testimony that waits for the commit.
@@ -142,7 +145,19 @@ impl Testifier {
         if !context.is_ready() {
             return Ok(());
         }
+        if !std::mem::replace(&mut self.has_vouched, true) {
+            store.ledger.bind_expired_testimony(context.get_expiry_ms());
+        }
         store.ledger.vouch_changed_windows(now.wall_ms);
+        while let Some((sensor, readings)) = store.ledger.pop_possible_fork() {
+            let is_contradicted = |reading| {
+                find_certified_conflict(&store.ledger, &store.segments, sensor, reading)
+                    .is_ok_and(|conflict_ms| conflict_ms.is_some())
+            };
+            if readings.iter().any(is_contradicted) {
+                store.ledger.mark_forked(sensor);
+            }
+        }
         let lead_ms = (URGENT_ROUND_TRIPS * context.delays.min_round_trip_ms).min(URGENT_AGE_MS);
         let age_ms = now.wall_ms.saturating_sub(store.ledger.oldest_vouch_ms());
         let is_urgent = age_ms > URGENT_AGE_MS - lead_ms;

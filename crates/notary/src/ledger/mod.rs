@@ -109,6 +109,8 @@ pub(crate) struct CellState {
     /// Numbers of the sensors with unsigned vouches.
     unsigned_series: Vec<u32>,
     suspects: std::collections::BTreeMap<SensorId, SuspectRun>,
+    /// A valid window at closed indices, for each sensor that is not known to have forked.
+    possible_forks: BTreeMap<SensorId, Vec<SuspectReading>>,
     /// The index and timestamp of each newly certified tamper reading.
     tamper_readings: BTreeMap<SensorId, (u32, u64)>,
 }
@@ -144,6 +146,7 @@ impl Ledger {
             changed_series: Vec::new(),
             unsigned_series: Vec::new(),
             suspects: Default::default(),
+            possible_forks: BTreeMap::new(),
             tamper_readings: BTreeMap::new(),
         };
         let mut ledger = Self {
@@ -412,6 +415,35 @@ impl Ledger {
         leaf.finish()
     }
 
+    /// Iterates over the timestamps that each sensor's closed indices span, from `from_ms` of `sensor` on.
+    pub fn list_closed_spans(
+        &self,
+        sensor: SensorId,
+        from_ms: u64,
+    ) -> impl Iterator<Item = SensorRange> {
+        (self
+            .series
+            .iter()
+            .filter(move |series| series.sensor() >= sensor))
+        .filter_map(move |series| {
+            let last_ms = series
+                .closed_ranges()
+                .iter()
+                .map(|range| range.last_ms)
+                .max()?;
+            Some(SensorRange {
+                sensor: series.sensor(),
+                from_ms: if series.sensor() == sensor {
+                    from_ms
+                } else {
+                    0
+                },
+                to_ms: last_ms.saturating_add(1),
+            })
+        })
+        .filter(|range| range.from_ms < range.to_ms)
+    }
+
     pub fn limit_range(&self, range: SensorRange, budget_bytes: usize) -> (u64, usize) {
         (self.view_range(range)).map_or((range.to_ms, 0), |view| {
             view.limit_range(range, self.rules().quorum, budget_bytes)
@@ -459,6 +491,13 @@ impl Ledger {
         self.assert_totals();
     }
 
+    pub fn bind_expired_testimony(&mut self, expiry_ms: u64) {
+        let quorum = self.rules().quorum;
+        for series in &mut self.series {
+            pruning::bind_expired_testimony(series, quorum, expiry_ms);
+        }
+    }
+
     pub fn remove_expired(&mut self, expiry_ms: u64) {
         (self.series.iter_mut())
             .for_each(|series| pruning::remove_expired(series, &mut self.state, expiry_ms));
@@ -478,8 +517,14 @@ impl Ledger {
         self.update_series(sensor, |series, _| series.restore_closed(ranges));
     }
 
-    pub fn restore_fork(&mut self, sensor: SensorId) {
-        self.update_series(sensor, |series, _| series.restore_fork());
+    pub fn mark_forked(&mut self, sensor: SensorId) {
+        self.update_series(sensor, |series, _| series.mark_forked());
+    }
+
+    /// Removes and returns a window that shows a fork if a sealed reading contradicts it. It can
+    /// also be a second copy of readings whose segment is unreadable, or that have expired.
+    pub fn pop_possible_fork(&mut self) -> Option<(SensorId, Vec<SuspectReading>)> {
+        self.state.possible_forks.pop_first()
     }
 
     /// Removes and returns windows of one sensor that may prove a fork.

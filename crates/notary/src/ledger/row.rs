@@ -39,7 +39,7 @@ pub mod flag {
     pub const STORED_WHILE_ALIVE: u8 = 1 << 3;
     /// This station vouched for the reading.
     pub const VOUCHED: u8 = 1 << 4;
-    /// An earlier holder of this slot vouched for the reading.
+    /// An earlier holder of this slot vouched for the reading, or `k + 1` slots did before it expired.
     pub const INHERITED: u8 = 1 << 5;
     /// The reading is in a sealed segment. The row remains only to complete an adjacent window.
     pub const SEALED: u8 = 1 << 6;

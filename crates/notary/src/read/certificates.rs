@@ -10,6 +10,50 @@ use crate::context::{Actions, Context};
 use crate::store::LogRecord;
 use crate::store::Store;
 
+/// The most ranges in one request for certificates.
+pub const MAX_REQUESTED_RANGES: usize = 1024;
+/// A page covers about this much evidence.
+const PAGE_BUDGET_BYTES: usize = 32 << 10;
+/// Hard limits of a page, for testimony that a hostile signer has padded.
+const MAX_PAGE_LEAF_BYTES: usize = 8 << 20;
+pub const MAX_PAGE_EXCERPTS: usize = 4096;
+
+/// Returns the testimony that certifies the unsealed readings in the first of `ranges`, and the
+/// sensor and timestamp at which it ends unless it covers them all.
+pub fn collect_certificates(
+    context: &Context<'_>,
+    store: &Store,
+    actions: &mut Actions,
+    ranges: &[SensorRange],
+) -> (Vec<Excerpt>, Option<(SensorId, u64)>) {
+    let (mut answered, mut budget_bytes, mut end) = (Vec::new(), PAGE_BUDGET_BYTES, None);
+    for range in
+        (ranges.iter().take(MAX_REQUESTED_RANGES)).filter(|range| range.from_ms < range.to_ms)
+    {
+        let (to_ms, cost_bytes) = store.ledger.limit_range(*range, budget_bytes);
+        answered.push(SensorRange { to_ms, ..*range });
+        budget_bytes = budget_bytes.saturating_sub(cost_bytes);
+        if budget_bytes == 0 {
+            end = Some((range.sensor, to_ms));
+            break;
+        }
+    }
+    answered.sort_by_key(|range| range.sensor);
+    let mut excerpts = Vec::new();
+    visit_certificates(context, store, actions, &answered, |found| {
+        excerpts.extend(found)
+    });
+    // Cutting the list in sensor order leaves the first certificates whole.
+    excerpts.sort_by_key(Excerpt::get_sensor);
+    excerpts.truncate(MAX_PAGE_EXCERPTS);
+    let mut leaf_bytes = 0;
+    excerpts.retain(|excerpt| {
+        leaf_bytes += excerpt.leaf.len();
+        leaf_bytes <= MAX_PAGE_LEAF_BYTES
+    });
+    (excerpts, end)
+}
+
 /// Calls `visit` with the needed excerpts of each testimony that certifies an unsealed reading in
 /// `ranges`, which are ordered by sensor.
 pub fn visit_certificates(

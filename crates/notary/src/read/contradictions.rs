@@ -4,11 +4,12 @@
 use std::io;
 use std::ops::Range;
 
-use pastnet_evidence::LeafRef;
 use pastnet_evidence::read::{SensorRange, is_listed_time};
+use pastnet_evidence::{LeafRef, LeafWriter, UNCERTIFIED};
+use pastnet_protocol::SensorId;
 use pastnet_storage::SegmentStore;
 
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, SuspectReading};
 
 /// About 1,000 segments, which bounds the search across a gap in the sensor's readings.
 const SEARCH_BUDGET_BYTES: usize = 4 << 20;
@@ -77,4 +78,37 @@ fn find_nearest_timestamp(
         }
     }
     Ok(None)
+}
+
+/// Returns the latest timestamp of a certified or sealed reading next to `suspect` that contradicts it.
+pub fn find_certified_conflict(
+    ledger: &Ledger,
+    segments: &SegmentStore,
+    sensor: SensorId,
+    suspect: &SuspectReading,
+) -> io::Result<Option<u64>> {
+    let range = SensorRange {
+        sensor,
+        from_ms: suspect.timestamp_ms,
+        to_ms: suspect.timestamp_ms.saturating_add(1),
+    };
+    let mut listing = LeafWriter::new(sensor);
+    listing.push(suspect.as_reading(), UNCERTIFIED);
+    let mut conflict_ms = None;
+    for point in find_contradictions(ledger, segments, range, &listing.finish())?
+        .into_iter()
+        .chain([range])
+    {
+        let mut scan = segments.begin_scan(SEARCH_BUDGET_BYTES)?;
+        let sealed = scan.find_leaves(sensor, point.from_ms, point.to_ms)?.sealed;
+        let unsealed = ledger.list_unsealed(point);
+        let leaves = sealed.iter().map(|leaf| &leaf.bytes).chain([&unsealed]);
+        let conflicts = (leaves.filter_map(|leaf| LeafRef::parse(leaf).ok()))
+            .flat_map(|leaf| leaf.iter())
+            .filter(|(reading, listed_s)| {
+                is_listed_time(*listed_s) && suspect.contradicts(*reading)
+            });
+        conflict_ms = conflict_ms.max(conflicts.map(|(reading, _)| reading.timestamp_ms).max());
+    }
+    Ok(conflict_ms)
 }

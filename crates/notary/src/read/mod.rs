@@ -18,13 +18,14 @@ use pastnet_evidence::{LeafWriter, UNCERTIFIED, hash_leaf, list_leaf_entries};
 use pastnet_protocol::{ReadingRef, SensorId};
 use pastnet_storage::{Leaf, SegmentScan};
 
-pub use self::certificates::visit_certificates;
-pub use self::contradictions::find_contradictions;
+pub use self::certificates::{MAX_REQUESTED_RANGES, collect_certificates, visit_certificates};
+pub use self::contradictions::find_certified_conflict;
+use self::contradictions::find_contradictions;
 pub use self::kept_testimony::attach_testimony;
 use self::kept_testimony::read_kept_testimony;
 pub use self::lease::Leases;
 pub use self::session::Sessions;
-pub use self::write_back::store_certificates;
+pub use self::write_back::{store_certificate_page, store_certificates};
 use crate::context::{Actions, Context};
 use crate::ledger::Series;
 use crate::store::Store;

@@ -1,12 +1,13 @@
-//! Accepts certificates that a reader or a seal proposer hands over, whatever the quotas.
+//! Accepts certificates that a reader, a seal proposer or a source of a catch-up hands over, whatever the quotas.
 
 use std::collections::BTreeMap;
 
 use pastnet_evidence::{Excerpt, LeafRef};
 use pastnet_protocol::{ReadingRef, SensorId};
 
+use super::certificates::MAX_PAGE_EXCERPTS;
 use crate::Result;
-use crate::context::Context;
+use crate::context::{Actions, Context};
 use crate::ledger::{Row, Source};
 use crate::message::Evidence;
 use crate::store::LogRecord;
@@ -14,6 +15,21 @@ use crate::store::Store;
 
 /// The decoding budget of a lookup of sealed readings.
 const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
+
+/// Stores a page of certificates from the peer in `slot`. Returns true if one was new.
+pub fn store_certificate_page(
+    context: &Context<'_>,
+    store: &mut Store,
+    actions: &mut Actions,
+    slot: u8,
+    excerpts: Vec<Excerpt>,
+) -> Result<bool> {
+    let sequence = store.log.sequence();
+    if excerpts.len() > MAX_PAGE_EXCERPTS || !store_certificates(context, store, excerpts)? {
+        actions.report_invalid(slot);
+    }
+    Ok(store.log.sequence() > sequence)
+}
 
 /// Stores those of `excerpts` that form certificates, and commits. Returns false if there are
 /// excerpts and none is valid testimony of this cell. A captured signer can make an excerpt that
@@ -57,6 +73,7 @@ pub fn store_certificates(
 /// Returns a leaf of the readings that `evidence_list` certifies with an earlier time than any
 /// certificate or seal that this notary holds. After `witness_retention` no seal can take a
 /// certificate out of the log, so the earlier time must also change the timeliness.
+/// A stale disk restores whatever a seal would not have pruned, since it may have listed that.
 fn find_new_certificates(
     context: &Context<'_>,
     store: &mut Store,
@@ -84,9 +101,18 @@ fn find_new_certificates(
             );
         }
     }
+    let is_stale = store.is_stale();
+    let get_time = |row: &Row| {
+        let time = row.get_receive_time(quorum)?;
+        Some(if is_stale {
+            time.signed_s
+        } else {
+            time.get_received_s()
+        })
+    };
     let is_better = |reading: &ReadingRef<'_>, received_s: u32, held_s: u32| {
         let classify = |time_s| series.classify_time(reading.timestamp_ms, time_s);
-        match reading.timestamp_ms < context.get_expiry_ms() {
+        match reading.timestamp_ms < context.get_expiry_ms() && !is_stale {
             true => classify(received_s) < classify(held_s) && received_s < held_s,
             false => received_s < held_s,
         }
@@ -94,8 +120,8 @@ fn find_new_certificates(
     let mut times = BTreeMap::new();
     for (reading, row) in &rows {
         let held = series.find_unsealed_row(*reading);
-        let held_s = held.and_then(|row| row.get_certified_time(quorum));
-        if let Some(received_s) = row.get_certified_time(quorum)
+        let held_s = held.and_then(get_time);
+        if let Some(received_s) = get_time(row)
             && held_s.is_none_or(|held_s| is_better(reading, received_s, held_s))
         {
             times.insert(*reading, received_s);

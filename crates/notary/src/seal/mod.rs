@@ -1,7 +1,6 @@
 //! Sealing: the cell replaces readings and their testimony with segments under `q` signatures.
 //! See `docs/sealing.md`.
 
-mod certificates;
 mod message;
 mod outline;
 mod proposal;
@@ -26,6 +25,7 @@ use self::schedule::Schedule;
 use self::selection::is_enough_covered;
 use crate::Result;
 use crate::context::{Actions, Context};
+use crate::read::collect_certificates;
 use crate::store::{Store, seals};
 
 /// The turns for which a proposal is kept.
@@ -172,7 +172,7 @@ impl Sealer {
             }
             SealMessage::GetCertificates { ranges } if is_allowed && own_proposal.is_some() => {
                 SealMessage::Certificates {
-                    excerpts: certificates::collect_certificates(context, store, actions, &ranges),
+                    excerpts: collect_certificates(context, store, actions, &ranges).0,
                 }
             }
             _ => SealMessage::Certificates {

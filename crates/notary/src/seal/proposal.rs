@@ -6,9 +6,10 @@ use pastnet_storage::Segment;
 use super::outline::PartialLeaves;
 use super::schedule::{BACKLOG_READINGS, Schedule};
 use super::selection::{Leaves, compare_leaves, is_enough_covered, is_near_limit};
-use super::{SealMessage, certificates, uncertified};
+use super::{SealMessage, uncertified};
 use crate::Result;
 use crate::context::{Actions, Context};
+use crate::read::store_certificate_page;
 use crate::store::{Store, seals};
 
 /// A compressed size that only a proposal cut to the file size limit is likely to reach.
@@ -213,7 +214,7 @@ impl Proposal {
                 true
             }
             (SealMessage::Certificates { excerpts }, Contents::Decoded { .. }) => {
-                certificates::store_answer(context, store, actions, slot, excerpts)?
+                store_certificate_page(context, store, actions, slot, excerpts)?
             }
             _ => return Ok(()),
         };

@@ -7,14 +7,13 @@ use pastnet_storage::{MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES};
 
 use crate::context::Context;
 use crate::ledger::{Ledger, Row, Series};
+use crate::read::MAX_REQUESTED_RANGES;
 use crate::slots::SlotSet;
 
 /// The canonical size to which a segment is cut: about 850,000 single-channel readings.
 pub(super) const TARGET_SEGMENT_BYTES: usize = 6 << 20;
 /// The largest canonical size of one reading: four varints and the payload.
 const MAX_READING_BYTES: usize = 25 + MAX_PAYLOAD_BYTES;
-/// The most ranges in one request for certificates.
-pub(super) const MAX_REQUESTED_RANGES: usize = 256;
 
 /// A witness that is later than this gives a later receive time, so its testimony changes nothing.
 const WITNESS_DELAY_MS: u64 = 60_000;

@@ -118,7 +118,7 @@ fn replay_log(
                 .ledger
                 .restore_closed(sensor, &ranges, sealed_readings),
             LogRecord::Seal(bytes) => is_complete &= seals::replay_record(context, store, bytes)?,
-            LogRecord::Forked(sensor) => store.ledger.restore_fork(sensor),
+            LogRecord::Forked(sensor) => store.ledger.mark_forked(sensor),
             LogRecord::LegacyFence(_)
             | LogRecord::LegacyQuotaUsage(..)
             | LogRecord::LegacyEvidenceStart(..) => {}

@@ -1,5 +1,8 @@
 //! Start-up: a notary copies what its peers hold before it vouches, signs or answers a reader.
 
+use pastnet_evidence::Excerpt;
+use pastnet_protocol::SensorId;
+
 use super::block_pages::create_query;
 use super::blocks::{Purpose, store_blocks};
 use super::exchange::Exchange;
@@ -9,6 +12,7 @@ use super::segments::SegmentSync;
 use super::statements::{BUCKET_COUNT, list_digests, store_statements};
 use crate::Result;
 use crate::context::{Actions, Context};
+use crate::read::{MAX_REQUESTED_RANGES, store_certificate_page};
 use crate::store::seals::Rebuild;
 use crate::store::{Store, checkpoint};
 
@@ -20,6 +24,9 @@ const STRAGGLER_WAIT_MS: u64 = 1500;
 #[derive(Clone, PartialEq)]
 enum Stage {
     RecordsAndTestimony,
+    /// A stale disk copies the certificates at its closed indices, whose testimony it has dropped,
+    /// from this sensor and timestamp on.
+    Certificates(SensorId, u64),
     Blocks(BlockCursor),
     /// A stale disk first applies the segments that it has.
     Rebuild,
@@ -38,6 +45,8 @@ struct Source {
 }
 
 pub enum Request {
+    /// The certificates up to the end of a sensor.
+    Certificates(SensorId),
     Blocks,
     /// The statements of a slot.
     Statements(u8),
@@ -145,6 +154,23 @@ impl CatchUp {
         store_blocks(context, store, actions, slot, blocks, Purpose::CatchUp)
     }
 
+    pub fn handle_certificates(
+        &mut self,
+        context: &Context<'_>,
+        store: &mut Store,
+        actions: &mut Actions,
+        (slot, token): (u8, u32),
+        excerpts: Vec<Excerpt>,
+        end: Option<(SensorId, u64)>,
+    ) -> Result<()> {
+        if let Some(Request::Certificates(last_sensor)) = self.requests.finish(slot, token) {
+            let (sensor, from_ms) = end.unwrap_or((last_sensor, u64::MAX));
+            self.sources[usize::from(slot)].stage = Stage::Certificates(sensor, from_ms);
+            store_certificate_page(context, store, actions, slot, excerpts)?;
+        }
+        Ok(())
+    }
+
     pub fn handle_statements(
         &mut self,
         context: &Context<'_>,
@@ -204,7 +230,21 @@ impl CatchUp {
             stage, started_ms, ..
         } = &mut self.sources[usize::from(slot)];
         if *stage == Stage::RecordsAndTestimony && exchange.is_synchronized(slot) {
-            *stage = Stage::Blocks(BlockCursor::default());
+            *stage = Stage::Certificates(SensorId(0), 0);
+        }
+        if let Stage::Certificates(sensor, from_ms) = *stage
+            && self.requests.count(slot) == 0
+        {
+            let spans =
+                (store.ledger.list_closed_spans(sensor, from_ms)).filter(|_| store.is_stale());
+            let ranges = Vec::from_iter(spans.take(MAX_REQUESTED_RANGES));
+            if let Some(last) = ranges.last() {
+                let token =
+                    (self.requests).begin(context, slot, Request::Certificates(last.sensor));
+                actions.send_sync(slot, SyncMessage::GetCertificates { token, ranges });
+            } else {
+                *stage = Stage::Blocks(BlockCursor::default());
+            }
         }
         if *stage == Stage::Rebuild && is_rebuilt {
             segments.start_catch_up(context, store, slot)?;

@@ -1,9 +1,9 @@
 //! The messages by which a notary copies what its peers hold. A notary only pulls. Every request
 //! gets exactly one answer, with the request's `token`, of about [`CHUNK_BYTES`] at most.
 
-use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Signature, Statement, hash_leaf};
-use pastnet_protocol::TrafficClass;
+use pastnet_evidence::read::{SegmentId, SensorRange};
+use pastnet_evidence::{Excerpt, Signature, Statement, hash_leaf};
+use pastnet_protocol::{SensorId, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::IndexRange;
@@ -92,6 +92,17 @@ pub enum SyncMessage<'a> {
         #[serde(with = "serde_bytes")]
         objects: &'a [u8],
     },
+    /// Asks, for a stale disk, for the certificates that the receiver holds in `ranges`.
+    GetCertificates {
+        token: u32,
+        ranges: Vec<SensorRange>,
+    },
+    /// Answers [`Self::GetCertificates`] up to the sensor and timestamp `end`, or else wholly.
+    Certificates {
+        token: u32,
+        excerpts: Vec<Excerpt>,
+        end: Option<(SensorId, u64)>,
+    },
     /// Asks for one page of segment ids. `digest` covers the sender's own such page.
     ListSegments {
         token: u32,
@@ -129,6 +140,7 @@ impl SyncMessage<'_> {
             | Self::Readings { .. }
             | Self::BlockPage { .. }
             | Self::Statements { .. }
+            | Self::Certificates { .. }
             | Self::Segments { .. }
             | Self::SegmentChunk { .. } => TrafficClass::Bulk,
             _ => TrafficClass::Repair,

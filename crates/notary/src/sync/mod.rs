@@ -28,6 +28,7 @@ use self::segments::SegmentSync;
 use crate::Result;
 use crate::context::{Actions, Context};
 use crate::message::Inventory;
+use crate::read::collect_certificates;
 use crate::store::Store;
 
 /// A peer that leaves a request unanswered for this long makes no progress, and is disconnected.
@@ -200,6 +201,30 @@ impl Synchronizer {
                     blocks,
                 )
             }
+            SyncMessage::GetCertificates { token, ranges } => {
+                store.commit_testimony()?;
+                let (excerpts, end) = collect_certificates(context, store, actions, &ranges);
+                actions.send_sync(
+                    slot,
+                    SyncMessage::Certificates {
+                        token,
+                        excerpts,
+                        end,
+                    },
+                );
+            }
+            SyncMessage::Certificates {
+                token,
+                excerpts,
+                end,
+            } => (self.catch_up).handle_certificates(
+                context,
+                store,
+                actions,
+                (slot, token),
+                excerpts,
+                end,
+            )?,
             SyncMessage::GetStatements {
                 token,
                 signer_slot,

@@ -1,18 +1,22 @@
 //! What notaries list and seal so that all readers find one verdict.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use pastnet_evidence::read::{
     FORKED, Listing, Refusal, Request, Response, Selection, SensorRange, Summary,
 };
 use pastnet_evidence::{
-    Declaration, KEY_PERIOD_MS, LeafRef, Parameters, RecordBody, RecordKey, SlotListing,
-    StatementKind, Subject, UNCERTIFIED, Verdict, evaluate_sensor, verify_excerpts,
+    Declaration, KEY_PERIOD_MS, LeafRef, LeafWriter, Parameters, RecordBody, RecordKey,
+    SlotListing, StatementKind, Subject, UNCERTIFIED, Verdict, evaluate_sensor, verify_excerpts,
 };
-use pastnet_notary::message::{CellMessage, SealMessage};
-use pastnet_protocol::StationId;
-use pastnet_storage::MemoryFileSystem;
+use pastnet_notary::message::{CellMessage, SealMessage, SyncMessage};
+use pastnet_protocol::{Decimal, ReadingRef, StationId};
+use pastnet_storage::{FileSystem, MemoryFileSystem};
 
-use crate::captured::SENSOR;
+use crate::captured::{MISSING_VALUE, SENSOR, offer_excerpt};
 use crate::cell::{CELL, STATION_COUNT, TestCell};
+use crate::conflicts::save_forged_blocks;
 use crate::redundancy::{create_sealed_cell, create_twin_write_back};
 use crate::{INTERVAL_MS, assert_all_sealed, start_cell};
 
@@ -281,6 +285,122 @@ fn timely_certificate_is_sealed_after_a_seal_that_is_not_timely() {
     assert_eq!(sealed_times, [sealed_s - 20, sealed_s]);
 }
 
+/// Erases each station's data in turn, and lets it catch up.
+fn wipe_each_disk(cell: &mut TestCell) {
+    for station_index in 0..STATION_COUNT {
+        cell.stations[station_index].data.erase();
+        cell.restart(station_index);
+        cell.run_for(INTERVAL_MS);
+    }
+}
+
+#[test]
+fn certificate_that_precedes_its_seal_survives_the_loss_of_every_disk_in_turn() {
+    let (mut cell, ids) = create_sealed_cell();
+    let sealed_s = cell.read_segments(0, true)[&(SENSOR, 0)][0];
+    // Testimony arrives only after the seals have closed its indices.
+    let has_seals = Rc::new(Cell::new(false));
+    let is_open = Rc::clone(&has_seals);
+    cell.filter = Box::new(move |sender, _, message| match message {
+        CellMessage::Seal(SealMessage::Propose { .. }) => false,
+        CellMessage::Sync(SyncMessage::Evidence { .. }) => is_open.get() || sender == 0,
+        _ => true,
+    });
+    let write_back = create_twin_write_back(&cell, &cell, &ids, &[-20; 5]);
+    for station_index in 1..STATION_COUNT {
+        assert_eq!(
+            cell.send_request(station_index, &write_back),
+            Response::Stored
+        );
+    }
+    for station_index in 1..STATION_COUNT {
+        cell.stations[station_index].data.erase();
+        cell.restart(station_index);
+        for is_testimony_delivered in [false, true] {
+            has_seals.set(is_testimony_delivered);
+            cell.run_for(INTERVAL_MS);
+            assert_eq!(cell.list_segments(station_index), ids);
+        }
+        let listing = request_summary(&mut cell, station_index, 0)
+            .body
+            .listings
+            .remove(0);
+        let entries = list_entries(&listing);
+        assert_eq!((entries.len(), entries[0]), (30, (0, sealed_s - 20)));
+    }
+}
+
+#[test]
+fn index_with_the_testimony_of_k_plus_1_slots_stays_closed_after_expiry_and_wipes() {
+    let mut cell = TestCell::start(Parameters {
+        witness_retention_ms: 6 * INTERVAL_MS,
+        ..*start_cell().provisioned.registry.parameters()
+    });
+    cell.is_sampling = false;
+    cell.run_for(3000);
+    let first_state = cell.sensors[0].clone();
+    // Only stations 0 to 2 testify. With two captured ones they would form a certificate.
+    let mut leaf = LeafWriter::new(SENSOR);
+    for index in 0..3 {
+        let reading = ReadingRef {
+            index,
+            timestamp_ms: cell.now_ms,
+            payload: MISSING_VALUE,
+        };
+        leaf.push(reading, (cell.now_ms / 1000) as u32);
+    }
+    let leaf = leaf.finish();
+    cell.stations[6].node = None;
+    for signer in 0..3 {
+        let excerpt = cell.sign_testimony(signer, leaf.clone());
+        offer_excerpt(&mut cell, 6, 3, excerpt);
+    }
+    assert_eq!(cell.get_status(3).uncertified_readings, 3);
+    cell.restart(6);
+    cell.run_for(20 * INTERVAL_MS);
+    wipe_each_disk(&mut cell);
+    (cell.sensors[0], cell.is_sampling) = (first_state, true);
+    cell.run_for(5000);
+    cell.is_sampling = false;
+    cell.run_for(4 * INTERVAL_MS);
+    let sealed = cell.read_segments(0, true);
+    let indices = sealed
+        .keys()
+        .filter_map(|(sensor, index)| (*sensor == SENSOR).then_some(*index));
+    assert_eq!(Vec::from_iter(indices), [3, 4]);
+}
+
+#[test]
+fn second_copy_of_a_reading_whose_seal_is_unreadable_is_no_fork() {
+    let mut cell = start_cell();
+    let first_state = cell.sensors[0].clone();
+    let start_ms = cell.now_ms;
+    cell.run_for(3 * INTERVAL_MS);
+    assert_all_sealed(&mut cell, 0..STATION_COUNT);
+    for station_index in 0..STATION_COUNT {
+        let data = &cell.stations[station_index].data;
+        let files = data.list_all_files().into_iter();
+        for (name, _) in files.filter(|(name, _)| name.ends_with(".seal")) {
+            data.remove(&name).unwrap();
+        }
+    }
+    // The sensor sends its first reading again.
+    cell.sensors[0] = first_state;
+    let value = Decimal::new(((start_ms / 1000 + 1) % 97) as i64, 1);
+    cell.sensors[0]
+        .take_reading(start_ms + 1000, &[Some(value)])
+        .unwrap();
+    cell.run_for(2000);
+    let after_seals_ms = cell.now_ms;
+    assert_eq!(cell.get_status(0).uncertified_readings, 1);
+    save_forged_blocks(&mut cell, 0, 9000..9001);
+    let listing = request_summary(&mut cell, 0, after_seals_ms)
+        .body
+        .listings
+        .remove(0);
+    assert_eq!(list_entries(&listing), [(9000, UNCERTIFIED)]);
+}
+
 #[test]
 fn listing_of_a_fork_names_the_refuting_reading_outside_its_range() {
     for is_sealed in [false, true] {
@@ -328,11 +448,7 @@ fn refilled_disks_do_not_certify_a_reading_that_arrived_before_its_timestamp() {
         get_first_listed_s(&mut cell, 0).map(|listed_s| listed_s <= 1),
         Some(true)
     );
-    for station_index in 0..STATION_COUNT {
-        cell.stations[station_index].data = MemoryFileSystem::new(0);
-        cell.restart(station_index);
-        cell.run_for(INTERVAL_MS);
-    }
+    wipe_each_disk(&mut cell);
     assert_eq!(get_first_listed_s(&mut cell, 0), Some(UNCERTIFIED));
     assert!(cell.read_segments(0, true).is_empty());
 }

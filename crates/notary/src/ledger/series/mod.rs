@@ -257,7 +257,7 @@ impl Series {
         ranges.iter().for_each(|range| self.closed.insert(*range));
     }
 
-    pub(super) fn restore_fork(&mut self) {
+    pub(super) fn mark_forked(&mut self) {
         self.has_forked = true;
     }
 

@@ -94,13 +94,48 @@ pub fn prune_sealed(series: &mut Series, state: &mut CellState) {
     });
 }
 
+/// Treats each uncertified reading from before `expiry_ms` for which `k + 1` slots testified as
+/// vouched for, because captured slots may hold its certificate. Returns the offset of the last.
+pub fn bind_expired_testimony(
+    series: &mut Series,
+    quorum: Quorum,
+    expiry_ms: u64,
+) -> Option<usize> {
+    let mut last_offset = None;
+    for row_offset in 0..series.rows.len() {
+        let row = &mut series.rows[row_offset];
+        if row.timestamp_ms < expiry_ms
+            && row.attested.len() > quorum.k.into()
+            && !row.is_settled(quorum)
+        {
+            row.flags |= flag::INHERITED;
+            let (index, timestamp_ms) = (row.index, row.timestamp_ms);
+            series.raise_binding_bounds(index, timestamp_ms);
+            last_offset = Some(row_offset);
+        }
+    }
+    last_offset
+}
+
 /// Drops the uncertified rows from before `expiry_ms`, except those that await an uncertified seal.
+///
+/// The last one with the testimony of `k + 1` slots stays, so that catch-up copies it. The order of
+/// timestamps then keeps every lower index closed on an empty disk too.
 pub fn remove_expired(series: &mut Series, state: &mut CellState, expiry_ms: u64) {
     let quorum = state.rules.quorum;
+    let kept_row = bind_expired_testimony(series, quorum, expiry_ms)
+        .map(|row_offset| series.rows[row_offset].clone());
+    let is_removed = |series: &Series, row: &Row| {
+        is_expired(series, row, expiry_ms, quorum)
+            && kept_row
+                .as_ref()
+                .is_none_or(|kept| kept.reading() != row.reading())
+    };
     // An expired vouch may be part of a certificate elsewhere, so its index stays closed.
-    let vouched = series.rows.iter().filter(|row| {
-        row.has(flag::VOUCHED | flag::INHERITED) && is_expired(series, row, expiry_ms, quorum)
-    });
+    let vouched = series
+        .rows
+        .iter()
+        .filter(|row| row.has(flag::VOUCHED | flag::INHERITED) && is_removed(series, row));
     for (index, timestamp_ms) in vouched
         .map(|row| (row.index, row.timestamp_ms))
         .collect::<Vec<_>>()
@@ -113,9 +148,7 @@ pub fn remove_expired(series: &mut Series, state: &mut CellState, expiry_ms: u64
         });
     }
     series.closed.close_expired_holes(expiry_ms);
-    remove_rows(series, state, |series, row| {
-        is_expired(series, row, expiry_ms, quorum)
-    });
+    remove_rows(series, state, is_removed);
 }
 
 /// Removes the rows for which `is_removed` holds, with their variants.

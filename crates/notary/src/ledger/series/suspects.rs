@@ -57,11 +57,6 @@ pub struct SuspectRun {
 
 /// Records that `window` is valid and cannot be vouched for.
 pub(super) fn add_suspect_window(series: &mut Series, state: &mut CellState, window: &ValidWindow) {
-    series.has_forked = true;
-    let witness_length = series.layout.witness_length;
-    if witness_length < MIN_WITNESS_LENGTH {
-        return;
-    }
     let is_unchallenged = series.guess_count <= MAX_SINGLE_WINDOW_GUESSES;
     let copy_reading = |row_index: &usize| {
         let reading = series.rows[*row_index].reading();
@@ -84,6 +79,20 @@ pub(super) fn add_suspect_window(series: &mut Series, state: &mut CellState, win
         suspect
     };
     let readings = Vec::from_iter(window.readings.iter().map(copy_reading));
+    let is_open = |reading: &SuspectReading| !series.is_closed(reading.index);
+    if readings.iter().all(is_open)
+        || readings
+            .iter()
+            .any(|reading| reading.vouched_conflict_ms.is_some())
+    {
+        series.has_forked = true;
+    } else if !series.has_forked {
+        (state.possible_forks).insert(series.sensor, readings.clone());
+    }
+    let witness_length = series.layout.witness_length;
+    if witness_length < MIN_WITNESS_LENGTH {
+        return;
+    }
     let last_index = |run: &SuspectRun| Some(run.windows.last()?.last()?.index);
     let previous = series.suspect_run.take();
     let mut run = match previous.map(|run| (last_index(&run), run)) {
