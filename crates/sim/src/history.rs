@@ -36,6 +36,12 @@ pub enum Event {
         requested_at_ms: Option<u64>,
         at_ms: u64,
     },
+    /// A frame with a block at `index` reached a station for the first time. Simulator only.
+    Heard {
+        sensor: String,
+        index: u32,
+        at_ms: u64,
+    },
     /// Testimony of a quorum of slots for `index` has reached other stations. Simulator only.
     Certified {
         sensor: String,
@@ -292,6 +298,7 @@ impl Event {
             | Self::RadioTraffic(RadioTraffic { at_ms, .. })
             | Self::Acked { at_ms, .. }
             | Self::Attested { at_ms, .. }
+            | Self::Heard { at_ms, .. }
             | Self::Certified { at_ms, .. }
             | Self::SweepTraffic { at_ms, .. }
             | Self::Skipped { at_ms, .. }

@@ -90,6 +90,16 @@ impl Checker {
             } => self
                 .get_log(sensor)?
                 .record_ack(*index, *requested_at_ms, *at_ms)?,
+            Event::Heard {
+                sensor,
+                index,
+                at_ms,
+            } => {
+                let log = self.get_log(sensor)?;
+                if let Some(offset) = log.find_taken(*index) {
+                    log.taken[offset].heard_ms = *at_ms;
+                }
+            }
             Event::Certified {
                 sensor,
                 index,

@@ -381,7 +381,7 @@ impl QueryCheck<'_> {
     /// less the grace time if the sensor was still alive shortly before.
     fn get_earliest_receipt_ms(&self, key: ReadingKey) -> Option<u64> {
         if let Some(taken) = self.log.get_genuine(key) {
-            return Some(taken.taken_ms);
+            return Some(taken.heard_ms);
         }
         let sent_ms = *self.log.forged.get(&key)?;
         let theft = self.log.theft.as_ref()?;

@@ -51,6 +51,8 @@ impl ReadingKey {
 pub(super) struct TakenReading {
     pub key: ReadingKey,
     pub taken_ms: u64,
+    /// No station can have received it earlier.
+    pub heard_ms: u64,
     /// When the sensor first asked for the ack.
     pub requested_ms: u64,
     pub acked_ms: Option<u64>,
@@ -171,6 +173,7 @@ impl SensorLog {
         self.taken.push(TakenReading {
             key,
             taken_ms: reading.at_ms,
+            heard_ms: reading.at_ms,
             requested_ms: reading.at_ms,
             acked_ms: None,
             certified_ms: u64::MAX,

@@ -363,6 +363,22 @@ fn planted_reading_must_be_received_after_the_theft() {
 }
 
 #[test]
+fn received_at_must_not_precede_the_first_frame_that_a_station_heard() {
+    for (at_ms, expected) in [(104_000, &[][..]), (105_000, &[Rule::TimeBounds])] {
+        let heard = Event::Heard {
+            sensor: SENSOR.to_owned(),
+            index: 5,
+            at_ms,
+        };
+        assert_rules(
+            vec![heard],
+            [create_answer(130, Verdict::Verified, &[])],
+            expected,
+        );
+    }
+}
+
+#[test]
 fn cut_off_reader_must_answer_pending() {
     for (verdict, expected) in [
         (Verdict::Pending, &[][..]),

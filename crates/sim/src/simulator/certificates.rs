@@ -1,6 +1,6 @@
-//! Observes the testimony on the backhaul, to tell when each reading is certified.
+//! Observes frames and testimony, to tell when each reading is first heard and when it is certified.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use pastnet_evidence::Hash;
 use pastnet_notary::message::{CellMessage, PeerMessage};
@@ -8,11 +8,14 @@ use pastnet_notary::packed::decompress;
 use pastnet_protocol::StationId;
 use pastnet_protocol::bytes::ByteReader;
 
+use crate::forgery::decode_frame;
 use crate::history::Event;
 use crate::workload::RunContext;
 
 #[derive(Default)]
 pub struct CertificateProbe {
+    /// The blocks that have reached a station, with the keys of `signers`.
+    heard: HashSet<(usize, u32)>,
     /// A bitmap of the slots that have testified, by index into `Topology::sensors` and reading index.
     signers: HashMap<(usize, u32), u32>,
     /// The root of each station's latest testimony, which goes to every peer.
@@ -20,6 +23,28 @@ pub struct CertificateProbe {
 }
 
 impl CertificateProbe {
+    /// Records an [`Event::Heard`] for each new block of `datagram`. Returns `None` if it is no frame.
+    pub fn observe_frame(
+        &mut self,
+        context: &RunContext,
+        datagram: &[u8],
+        at_ms: u64,
+    ) -> Option<()> {
+        let (frame, _, blocks) = decode_frame(&context.topology.registry, datagram)?;
+        let sensor_index = context.topology.find_sensor(frame.sensor())?;
+        for index in blocks.iter().map(|block| block.reading.index) {
+            if self.heard.insert((sensor_index, index)) {
+                let sensor = context.topology.sensors[sensor_index].name.clone();
+                (context.recorder).record_event(Event::Heard {
+                    sensor,
+                    index,
+                    at_ms,
+                });
+            }
+        }
+        Some(())
+    }
+
     /// Records an [`Event::Certified`] for each reading whose quorum `message` completes. Returns
     /// `None` if `message` is not new, well-formed testimony.
     pub fn observe_message(
