@@ -104,6 +104,8 @@ pub enum Event {
     },
     /// A reader finished a query.
     Query(Query),
+    /// The follower of `cell` reported that it has no quorum.
+    SweepFailed { cell: usize, at_ms: u64 },
     /// A station sent a response of `bytes` to a sweep.
     SweepTraffic { bytes: u64, at_ms: u64 },
     /// The driver sampled the stations' resource use.
@@ -300,6 +302,7 @@ impl Event {
             | Self::Attested { at_ms, .. }
             | Self::Heard { at_ms, .. }
             | Self::Certified { at_ms, .. }
+            | Self::SweepFailed { at_ms, .. }
             | Self::SweepTraffic { at_ms, .. }
             | Self::Skipped { at_ms, .. }
             | Self::Evicted { at_ms, .. }

@@ -8,7 +8,6 @@ use super::stability::RecordSet;
 use crate::history::{Query, Subject};
 
 pub(super) struct Declaration {
-    pub subject: Subject,
     compromise_ms: u64,
     /// Present for an end of service, which is at `compromise_ms`.
     stored_ms: Option<u64>,
@@ -85,7 +84,6 @@ impl Declarations {
     ) {
         let position = self.entries.len();
         self.entries.push(Declaration {
-            subject: subject.clone(),
             compromise_ms,
             stored_ms,
             attested_ms: BTreeSet::new(),

@@ -14,6 +14,7 @@ mod stability;
 mod tests;
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 
@@ -23,6 +24,9 @@ pub use latency::{Delay, Percentiles};
 use report::{QueryCounts, Violations};
 pub use report::{Report, Violation, Yield};
 use sensor_log::SensorLog;
+
+/// A request fails at most this long after the fault that hit it has ended.
+const MAX_REQUEST_MS: u64 = 20_000;
 
 /// Checks the history file at `path`.
 pub fn check_history(path: &std::path::Path) -> Result<Report> {
@@ -43,6 +47,8 @@ pub struct Checker {
     declarations: Declarations,
     violations: Violations,
     query_counts: QueryCounts,
+    /// By cell, the spans in which readers reach a quorum of honest, caught-up stations.
+    quorum_spans_ms: Vec<(usize, RangeInclusive<u64>)>,
     usage: Vec<Usage>,
     radio: RadioTraffic,
     last_event_ms: u64,
@@ -143,17 +149,7 @@ impl Checker {
                     .attested_ms
                     .insert(*stored_ms);
             }
-            Event::Declared { id, at_ms } => {
-                let declaration = self.declarations.get_mut(id)?;
-                declaration.acked_ms = Some(*at_ms);
-                // A verified reading can now be pending until it is sealed.
-                if let Subject::Sensor(sensor) = &declaration.subject {
-                    let log = find_log(&mut self.sensors, sensor)?;
-                    log.taken
-                        .iter_mut()
-                        .for_each(|taken| taken.has_verdict = false);
-                }
-            }
+            Event::Declared { id, at_ms } => self.declarations.get_mut(id)?.acked_ms = Some(*at_ms),
             Event::Withdrawing { id, at_ms } => {
                 self.declarations.get_mut(id)?.withdrawal_started_ms = Some(*at_ms)
             }
@@ -174,6 +170,13 @@ impl Checker {
                     &mut self.violations,
                     &mut self.query_counts,
                 );
+                // A follower also reports rows before it can claim that their range is complete.
+                let has_failed =
+                    query.is_point || query.rows.iter().any(|row| row.reason == "no_quorum");
+                if !query.is_complete && has_failed {
+                    let cell = log.facts.cell;
+                    self.check_failure(cell, query.started_ms, query.at_ms);
+                }
             }
             Event::RadioTraffic(traffic) => {
                 self.radio.uplink_count += traffic.uplink_count;
@@ -195,9 +198,10 @@ impl Checker {
                 from_ms,
                 to_ms,
                 ..
-            } => (self.sensors.values_mut())
-                .filter(|log| log.facts.cell == *cell)
-                .for_each(|log| log.quorum_spans_ms.push(*from_ms..=*to_ms)),
+            } => self.quorum_spans_ms.push((*cell, *from_ms..=*to_ms)),
+            Event::SweepFailed { cell, at_ms } => {
+                self.check_failure(*cell, at_ms.saturating_sub(MAX_REQUEST_MS), *at_ms)
+            }
             Event::Fault { .. } => {}
             Event::Violation {
                 rule,
@@ -238,6 +242,17 @@ impl Checker {
             &self.usage,
             self.radio,
         ))
+    }
+
+    /// Checks that a reader of `cell` may have lacked a quorum between `started_ms` and `at_ms`.
+    fn check_failure(&mut self, cell: usize, started_ms: u64, at_ms: u64) {
+        if self.quorum_spans_ms.iter().any(|(other, span_ms)| {
+            *other == cell && span_ms.contains(&started_ms) && span_ms.contains(&at_ms)
+        }) {
+            self.violations.add(Rule::Liveness, at_ms, || {
+                format!("a reader of cell {cell} reached a quorum of intact stations, but failed")
+            });
+        }
     }
 
     fn get_log(&mut self, sensor: &str) -> Result<&mut SensorLog> {

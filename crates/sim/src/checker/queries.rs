@@ -23,6 +23,7 @@ pub(super) fn check_query(
     violations: &mut Violations,
     counts: &mut QueryCounts,
 ) {
+    log.is_swept |= !query.is_point && !query.is_final;
     counts.total += 1;
     counts.incomplete += u64::from(!query.is_complete);
     counts.cut_off += u64::from(query.is_cut_off);
@@ -131,13 +132,6 @@ impl QueryCheck<'_> {
             self.report_query(
                 Rule::Soundness,
                 "a reader without a quorum claimed a complete answer",
-            );
-        }
-        let span_ms = self.query.started_ms..=self.query.at_ms;
-        if !self.query.is_complete && self.log.has_assured_quorum(&span_ms) {
-            self.report_query(
-                Rule::Liveness,
-                "the reader reached a quorum of intact stations, but failed",
             );
         }
         let verified_rows = self
@@ -558,9 +552,14 @@ impl QueryCheck<'_> {
         }
         for offset in 0..self.log.taken.len() {
             let key = self.log.taken[offset].key;
-            if !self.log.taken[offset].is_stored && !self.log.may_lack_verdict(offset) {
-                self.report_reading(Rule::Liveness, key, "was never saved");
-            }
+            let problem = match find_row(rows, key).map(|row| row.verdict) {
+                _ if self.log.may_lack_verdict(offset) => continue,
+                None => "was never saved",
+                Some(Verdict::Pending) => continue,
+                Some(_) if self.log.taken[offset].has_verdict || !self.log.is_swept => continue,
+                Some(_) => "has a verdict that no sweep has shown",
+            };
+            self.report_reading(Rule::Liveness, key, problem);
         }
     }
 

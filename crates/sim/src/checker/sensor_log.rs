@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 
@@ -64,7 +63,7 @@ pub(super) struct TakenReading {
     is_evicted: bool,
     /// Whether the final query returned the reading.
     pub is_stored: bool,
-    /// Whether a query returned the reading with a verdict other than `pending`.
+    /// Whether a sweep returned the reading with a verdict other than `pending`.
     pub has_verdict: bool,
 }
 
@@ -125,9 +124,8 @@ pub(super) struct SensorLog {
     first_tainted_ms: u64,
     /// The least timestamp that only the cell's own declaration has tainted, and the end of that query.
     pub cell_declaration: Option<(u64, u64)>,
-    /// The spans in which readers reach a quorum of honest, caught-up stations.
-    pub quorum_spans_ms: Vec<RangeInclusive<u64>>,
     pub is_destroyed: bool,
+    pub is_swept: bool,
     pub has_final_query: bool,
     pub is_final_query_complete: bool,
     /// Whether a declaration may have applied to one of the sensor's queries.
@@ -151,8 +149,8 @@ impl SensorLog {
             first_declaration: None,
             first_tainted_ms: u64::MAX,
             cell_declaration: None,
-            quorum_spans_ms: Vec::new(),
             is_destroyed: false,
+            is_swept: false,
             has_final_query: false,
             is_final_query_complete: false,
             is_declared: false,
@@ -240,7 +238,7 @@ impl SensorLog {
         if let Some(taken) = offset.map(|offset| &mut self.taken[offset])
             && taken.key == key
         {
-            taken.has_verdict = true;
+            taken.has_verdict |= !query.is_point && !query.is_final;
             if verdict == Verdict::Verified && !query.is_point {
                 taken.seen_ms = taken.seen_ms.min(query.at_ms);
             }
@@ -297,11 +295,6 @@ impl SensorLog {
         let outlasts_retention =
             last_taken.taken_ms.saturating_sub(first_needed.taken_ms) >= self.witness_retention_ms;
         is_truncated || has_hole || lacks_predecessors || has_lost_notaries || outlasts_retention
-    }
-
-    pub fn has_assured_quorum(&self, span_ms: &RangeInclusive<u64>) -> bool {
-        (self.quorum_spans_ms.iter())
-            .any(|outer| outer.contains(span_ms.start()) && outer.contains(span_ms.end()))
     }
 
     /// Iterates over the intervals between the timestamps of consecutive readings.

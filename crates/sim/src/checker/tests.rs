@@ -419,6 +419,38 @@ fn unverifiable_needs_a_cause() {
 }
 
 #[test]
+fn sweeps_must_not_fail_with_a_quorum_or_miss_a_verdict() {
+    let assurance = Event::QuorumAssured {
+        cell: 0,
+        from_ms: 100_000,
+        to_ms: 200_000,
+        at_ms: 0,
+    };
+    for (at_ms, expected) in [(110_000, &[][..]), (130_000, &[Rule::Liveness])] {
+        assert_rules(
+            vec![assurance.clone()],
+            [Event::SweepFailed { cell: 0, at_ms }],
+            expected,
+        );
+    }
+    for (verdict, expected) in [
+        (Verdict::Verified, &[][..]),
+        (Verdict::Pending, &[Rule::Liveness]),
+    ] {
+        let rows = vec![create_row(&create_genuine(), Verdict::Verified)];
+        let query = Query {
+            is_final: true,
+            ..create_query(500, rows)
+        };
+        assert_rules(
+            vec![create_answer(110, verdict, &[])],
+            [Event::Query(query)],
+            expected,
+        );
+    }
+}
+
+#[test]
 fn final_answer_must_not_be_pending() {
     let query = Query {
         is_final: true,

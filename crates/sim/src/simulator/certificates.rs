@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use pastnet_evidence::Hash;
 use pastnet_notary::message::{CellMessage, PeerMessage};
 use pastnet_notary::packed::decompress;
-use pastnet_protocol::StationId;
 use pastnet_protocol::bytes::ByteReader;
+use pastnet_protocol::{Fragment, SensorId, StationId};
 
 use crate::forgery::decode_frame;
 use crate::history::Event;
@@ -16,6 +16,8 @@ use crate::workload::RunContext;
 pub struct CertificateProbe {
     /// The blocks that have reached a station, with the keys of `signers`.
     heard: HashSet<(usize, u32)>,
+    /// The sensors that have sent a fragment, whose blocks this probe does not reassemble.
+    fragmenting_sensors: HashSet<SensorId>,
     /// A bitmap of the slots that have testified, by index into `Topology::sensors` and reading index.
     signers: HashMap<(usize, u32), u32>,
     /// The root of each station's latest testimony, which goes to every peer.
@@ -30,7 +32,11 @@ impl CertificateProbe {
         datagram: &[u8],
         at_ms: u64,
     ) -> Option<()> {
-        let (frame, _, blocks) = decode_frame(&context.topology.registry, datagram)?;
+        if let Ok(fragment) = Fragment::parse(datagram) {
+            self.fragmenting_sensors.insert(fragment.sensor);
+        }
+        let (frame, _, blocks) = decode_frame(&context.topology.registry, datagram)
+            .filter(|(frame, ..)| !self.fragmenting_sensors.contains(&frame.sensor()))?;
         let sensor_index = context.topology.find_sensor(frame.sensor())?;
         for index in blocks.iter().map(|block| block.reading.index) {
             if self.heard.insert((sensor_index, index)) {

@@ -12,7 +12,7 @@ use super::host::Host;
 use crate::forgery::decode_frame;
 use crate::history::{Event, Rule};
 use crate::scenario::FaultKind;
-use crate::timeline::NEVER;
+use crate::timeline::{NEVER, ScheduledFault};
 use crate::workload::RunContext;
 
 /// A station erases the key of a period at most this long after the period's end, or after its start-up.
@@ -65,35 +65,39 @@ pub fn record_assured_quorums(context: &RunContext) {
         topology, timeline, ..
     } = context;
     let quorum = topology.registry.parameters().quorum;
+    let is_declaration = |fault: &ScheduledFault| matches!(fault.kind, FaultKind::Declare { .. });
     let spare_count = usize::from(quorum.f - 1);
     if !context.scenario.backhaul.profiles.is_empty() {
         return;
     }
     for (cell, cell_id) in topology.registry.list_cells().into_iter().enumerate() {
         let list_faults = |station| {
-            (timeline.faults.iter()).filter(move |fault| {
-                fault.stations.contains(&station)
-                    && !matches!(fault.kind, FaultKind::Declare { .. })
-            })
+            (timeline.faults.iter()).filter(move |fault| fault.stations.contains(&station))
         };
         let members = || topology.list_members(cell_id);
         let faults = || members().flat_map(list_faults);
         let get_first_fault_ms = |station| list_faults(station).map(|fault| fault.start_ms).min();
         let mut first_faults_ms = Vec::from_iter(members().filter_map(get_first_fault_ms));
         first_faults_ms.sort_unstable();
-        let successions = faults().filter(|fault| fault.kind.is_succession());
-        let succession_ms = successions.map(|fault| fault.start_ms).min();
+        // A change of membership or a station's declaration makes the other members catch up too.
+        let has_succession = faults().any(|fault| fault.kind.is_succession());
+        let record_ms = faults()
+            .filter(|fault| fault.kind.is_succession() || is_declaration(fault))
+            .map(|fault| fault.start_ms)
+            .min();
         let until_ms = (first_faults_ms.get(spare_count).copied().into_iter())
-            .chain(succession_ms)
+            .chain(record_ms)
             .min();
         let mut spans_ms = vec![(
             timeline.start_ms + MAX_START_UP_MS,
             until_ms.unwrap_or(NEVER).saturating_sub(1),
         )];
-        let is_lost = |station: &_| list_faults(*station).any(|fault| fault.end_ms == NEVER);
+        let is_lost = |station: &_| {
+            list_faults(*station).any(|fault| fault.end_ms == NEVER && !is_declaration(fault))
+        };
         let changes_ms = faults().flat_map(|fault| [fault.start_ms, fault.end_ms]);
         if let Some(last_ms) = changes_ms.filter(|time_ms| *time_ms != NEVER).max()
-            && succession_ms.is_none()
+            && !has_succession
             && members().filter(is_lost).count() <= spare_count
         {
             spans_ms.push((last_ms + MAX_CATCH_UP_MS, NEVER));

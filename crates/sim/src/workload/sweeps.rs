@@ -8,6 +8,7 @@ use pastnet_protocol::CellId;
 
 use super::RunContext;
 use super::queries::{Purpose, QueryLog};
+use crate::history::Event;
 
 /// The poll interval after the workload has ended, if the scenario's is longer.
 pub const SETTLE_INTERVAL_MS: u64 = 12_000;
@@ -15,6 +16,7 @@ pub const SETTLE_INTERVAL_MS: u64 = 12_000;
 /// The production follower, with the scenario's interval.
 pub struct Sweeps {
     pub follower: CellFollower,
+    cell_index: usize,
 }
 
 impl Sweeps {
@@ -27,6 +29,7 @@ impl Sweeps {
         let options = get_options(context, context.timeline.start_ms);
         Self {
             follower: CellFollower::new(registry, cell, Vec::new(), options, seed),
+            cell_index: context.topology.find_cell(cell),
         }
     }
 
@@ -36,7 +39,11 @@ impl Sweeps {
         while let Some(result) = self.follower.poll_update() {
             match result {
                 Ok(update) => self.record_update(context, update, now_ms),
-                Err(error) => tracing::debug!("a sweep failed: {error}"),
+                Err(error) => {
+                    tracing::debug!("a sweep failed: {error}");
+                    let (cell, at_ms) = (self.cell_index, now_ms);
+                    (context.recorder).record_event(Event::SweepFailed { cell, at_ms });
+                }
             }
         }
     }
