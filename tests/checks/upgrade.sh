@@ -17,8 +17,11 @@ wait_until() {
     echo "timed out waiting for $*" >&2
     exit 1
 }
-# The earlier columns. A row without a certificate now has its number in `claimed_value`.
-list_rows() { run_pastnet query --all --to "$boundary" | awk -F , -v OFS=, 'NR > 1 && $6 == "" { $6 = $12 } { NF = 11 } 1'; }
+# The columns of the fixture. In 0.1.0, a row without a certificate had its number in `value`.
+list_rows() {
+    run_pastnet query --all --to "$boundary" |
+        awk -F , -v OFS=, -v count="$(head -n 1 rows.csv | tr , '\n' | wc -l)" 'count == 11 && NR > 1 && $6 == "" { $6 = $12 } { NF = count } 1'
+}
 require_rows() { list_rows | diff "$1" - || { echo "rows changed $2" >&2; exit 1; }; }
 is_sealed() { { run_pastnet status --json || true; } | grep -Eq '"unsealed_readings": ?0\b'; }
 count_new_verified() { run_pastnet query --all --from "$boundary" | grep -c ,verified, || true; }
@@ -32,11 +35,17 @@ for fixture in "$REPOSITORY"/tests/upgrade/*.tar.xz; do
     boundary=$(date -u -d "@$(($(< created_at.txt) + 1))" +%FT%TZ) root=$(< root.txt)
     for exhibit in exhibit-*; do run_pastnet verify "$exhibit" --root "$root" > /dev/null; done
 
+    # The one verdict that the changelog corrects.
+    sed -i s/,tainted,received_after_compromise,/,unverifiable,received_after_compromise,/ rows.csv
+    if [ -d radio ]; then run_pastnet sensor --deployment radio --id sensor-0 --export radio.state > /dev/null; fi
+
     run_pastnet up --timeout 120s
     require_rows rows.csv 'at the first start'
     run_pastnet migrate
-    run_pastnet configure --max-delivery-delay 7d
-    run_pastnet retire --sensor sensor-4 --reason replaced --yes
+    if [[ $fixture == *-0.1.0.tar.xz ]]; then
+        run_pastnet configure --max-delivery-delay 7d
+        run_pastnet retire --sensor sensor-4 --reason replaced --yes
+    fi
     require_rows rows.csv 'by the upgrade steps'
 
     run_pastnet fleet --duration 5s --history history.jsonl
@@ -52,7 +61,7 @@ for fixture in "$REPOSITORY"/tests/upgrade/*.tar.xz; do
     rm -r deployment/stations/station-0/data
     run_pastnet up --timeout 120s
     require_rows completed.csv 'by a restart with one empty disk'
-    run_pastnet exhibit --sensor sensor-0 --sensor sensor-4 --output new-exhibit > /dev/null
+    run_pastnet exhibit --sensor sensor-0 --sensor sensor-2 --sensor sensor-4 --output new-exhibit > /dev/null
     run_pastnet verify new-exhibit --root "$root" > /dev/null
     wait_until is_archived "$(run_pastnet query --sensor sensor-2 | grep -c ,verified,)"
     run_pastnet down

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Stores a deployment that a released binary has made, for tests/checks/upgrade.sh. It has sealed
 # and unsealed readings, a replaced station and sensor, declarations, an archive,
-# exhibits and both kinds of sensor state. Its keys are public.
+# exhibits and both kinds of sensor state. From 0.2.0 on it also has an amendment, a retirement, a
+# cell's declaration, a total, a replica and a radio plan. Its keys are public.
 #
 # Usage: tests/upgrade/create_fixture.sh RELEASED_BINARY
 set -euo pipefail
@@ -32,6 +33,27 @@ mistake=$("$binary" declare --sensor sensor-1 --at "$compromise_time" --reason '
 wait_for_seal
 "$binary" exhibit --sensor sensor-0 --sensor sensor-1 --output exhibit-sealed
 until [ "$(find deployment/gateway/archive -name '*.checkpoint' | wc -l)" -ge 1 ]; do sleep 1; done
+
+if [ "$("$binary" --version)" != 'pastnet 0.1.0' ]; then
+    printf 'id,variables,units\nsensor-2,flow,cfs\n' > amended.csv
+    "$binary" add --sensors-file amended.csv --update --yes
+    printf 'id,sample period\nspare,500ms\nstolen,500ms\n' > added.csv
+    "$binary" add --sensors-file added.csv
+    amendment_time=$(get_time)
+    "$binary" fleet --duration 5s
+    "$binary" retire --sensor spare --reason removed --yes
+    tar -c --exclude stations --exclude gateway --exclude run deployment | tar -x --transform 's/^deployment/clone/'
+    for directory in clone deployment; do
+        { echo value; seq 20 | sed "s/^/${#directory}./"; } > values.csv
+        "$binary" replay values.csv --column value --sensor stolen --deployment $directory --timeout 5s || true
+    done
+    until "$binary" log | grep -q stolen; do sleep 1; done
+    sleep 12
+    "$binary" retire --sensor stolen --reason cloned --yes
+    "$binary" exhibit --site site-2 --total flow --unit m3 --from "$amendment_time" --to now --output exhibit-total
+    "$binary" init --deployment radio --stations 7 --sensors 1 --sample-period 5m --radio lora-sf7
+    rm -r clone ./*.csv radio/stations/station-[1-6]
+fi
 
 "$binary" fleet --duration 3s
 "$binary" sensor --id sensor-3 --duration 2s
