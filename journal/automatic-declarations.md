@@ -18,13 +18,7 @@ needed no change. Its id covers the claim and not the signatures; otherwise a ca
 Endorsements need `k + 1` slots, not `q`. With `q`, two captured members and a dead one would block the declaration while they still
 help to certify readings.
 
-The record counts as soon as a reader has it, not once `q` summaries list it. T is 5 to 15 s ahead and every member assembles the record
-itself, so they hold it before it affects a reading. In a partition, two readers can differ until the record spreads, as with an
-operator's declaration that is not yet acknowledged.
-
-"`k + 1` undeclared signers" was the first rule for being in force. A captured member could then publish the proof with the fewest
-signers, and declaring that member would have turned `tainted` back into `verified`. Honest notaries leave out declared signers, and a
-finished record lapses only if all its endorsers are declared or retired.
+`cell-records.md` says how the record stays in force.
 
 ## What counts as a fork
 
@@ -47,6 +41,27 @@ One honest check decides. Two captured origins can give a window 2^34 combinatio
 
 A fork's own searches count as guesses too. A second fork after a withdrawal went undeclared in a test, most likely for that reason, so
 a withdrawal restarts the count.
+
+## Junk that delays the declaration
+
+"Junk only delays detection" missed the 60 s limit. The simulator's `clone` fault measures the time from both branches to the declared
+time, for a 10 s sensor, 15 seeds each for a clone 100 s ahead, beside and 100 s behind, with two stations that inject and equivocate.
+
+| Window | Before | After |
+|---|---|---|
+| 3 readings, with junk | 22 to 70 s | 9 to 25 s |
+| 5 readings, with junk | 54 to 125 s | 13 to 60 s (59.9) |
+| 5 readings, no junk | 20 to 55 s | The same |
+
+There were two causes. At an index with any refuted block the search left out the binding one, so junk in the common prefix hid every
+window in which the fork starts. Windows of 3 stayed below 2^14 guesses, so that row shows this fix alone. The other cause was the
+wait for an adjacent window. Slots now tell each other their suspect windows, and add up the bits of overlapping ones without the `k` strongest.
+Their keys are independent, so this is as sound as adjacent windows, and the windows of different slots end at different readings.
+
+Searching only the blocks of each five origins would count few guesses, but a thief can send through the captured ones. Not built.
+My first thief sent each block through three random origins, and two runs stayed slow: the cell had never stored some of its blocks.
+
+A clone that starts at indices which are already sealed still needs a window that lies wholly after the fork, because the common prefix has left memory.
 
 ## Calling a station misbehaving
 

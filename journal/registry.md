@@ -79,10 +79,8 @@ a device is the only one, and `init` writes none for the usual basin.
 
 ## When a record starts to apply
 
-A root-signed limit can be published days after it is signed, so its own time would change earlier verdicts. The publisher signs an
-activation after the quorum's ack, dated two clock tolerances ahead. A station refuses from a client a new activation of an amendment
-that is over a minute old, so an operator key alone cannot relabel past readings. With a captured station it can, visibly: exhibits
-print every amendment, and a revocation voids it.
+A root-signed limit can be published days after it is signed, so its own time would change earlier verdicts. In release 0.2 the publisher signed an
+activation after the quorum's ack, dated two clock tolerances ahead. `cell-records.md` has what replaced it.
 
 ## Ids that are taken offline
 

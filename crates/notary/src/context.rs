@@ -5,7 +5,7 @@
 
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{Parameters, Registry, Signer, get_period_start_ms};
-use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, StationId};
+use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, SensorId, StationId};
 
 use crate::clock::LinkDelays;
 use crate::ledger::Arrival;
@@ -95,6 +95,12 @@ impl<'a> Context<'a> {
 
     pub fn quorum(&self) -> Quorum {
         self.parameters().quorum
+    }
+
+    /// Returns true if `sensor` has an id that this cell has given out.
+    pub fn has_sensor(&self, sensor: SensorId) -> bool {
+        let cell = self.membership.cell;
+        sensor.cell() == cell && sensor.number() < self.registry.get_sensor_count(cell)
     }
 
     /// Returns true if the notary may vouch.

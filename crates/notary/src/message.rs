@@ -8,7 +8,7 @@ use pastnet_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use crate::alarm::AlarmMessage;
+pub use crate::alarm::{AlarmMessage, Suspicion};
 pub use crate::backlog::{compress_backlog, expand_backlog};
 use crate::frame_list::{Receiver, expand_frames};
 pub use crate::ledger::{IndexRange, encode_compact_leaves};
@@ -125,6 +125,7 @@ pub enum CellMessage<'a> {
     Alarm(AlarmMessage),
     /// The sender's endorsement of the attestation with this id.
     Endorsement(pastnet_evidence::Hash, Signature),
+    Suspicion(pastnet_protocol::SensorId, Suspicion),
 }
 
 /// The frames that an origin collected in one window.
@@ -293,7 +294,8 @@ impl<'a> PeerMessage<'a> {
             }
             CellMessage::Testimony { .. }
             | CellMessage::Alarm(_)
-            | CellMessage::Endorsement(..) => TrafficClass::Testimony,
+            | CellMessage::Endorsement(..)
+            | CellMessage::Suspicion(..) => TrafficClass::Testimony,
             CellMessage::Seal(message) => message.get_class(),
             CellMessage::Sync(message) => message.get_class(),
         }

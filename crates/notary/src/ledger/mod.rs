@@ -32,7 +32,7 @@ pub(crate) use self::series::repair::RepairBudget;
 pub(crate) use self::series::resolved::{
     MAX_TESTIMONY_BYTES, MAX_TESTIMONY_LEAF_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,
 };
-pub(crate) use self::series::suspects::{SuspectReading, SuspectRun};
+pub(crate) use self::series::suspects::{PROOF_BITS, SuspectReading, SuspectWindow};
 pub(crate) use self::series::testimony::Attester;
 pub(crate) use self::series::uncertified::{FORK_MARKER, encode_uncertified_leaves};
 pub(crate) use self::series::{Series, SeriesView};
@@ -108,7 +108,7 @@ pub(crate) struct CellState {
     changed_series: Vec<u32>,
     /// Numbers of the sensors with unsigned vouches.
     unsigned_series: Vec<u32>,
-    suspects: std::collections::BTreeMap<SensorId, SuspectRun>,
+    suspects: BTreeMap<SensorId, Vec<SuspectWindow>>,
     /// A valid window at closed indices, for each sensor that is not known to have forked.
     possible_forks: BTreeMap<SensorId, Vec<SuspectReading>>,
     /// The index and timestamp of each newly certified tamper reading.
@@ -528,7 +528,7 @@ impl Ledger {
     }
 
     /// Removes and returns windows of one sensor that may prove a fork.
-    pub fn pop_suspect(&mut self) -> Option<(SensorId, SuspectRun)> {
+    pub fn pop_suspect(&mut self) -> Option<(SensorId, Vec<SuspectWindow>)> {
         self.state.suspects.pop_first()
     }
 

@@ -8,22 +8,23 @@ const MAX_COMBINATIONS: usize = 1 << 17;
 /// The most combinations that one search covers.
 pub const MAX_GUESSES: u64 = (MAX_COMBINATIONS as u64).pow(2);
 
-/// Chooses one value from each group so that the chosen values XOR to zero.
+/// Chooses one value from each group so that the chosen values XOR to zero and `is_accepted` is true.
 ///
 /// Returns the index chosen in each group, or `None` if no choice works or a half of the search
 /// would exceed [`MAX_COMBINATIONS`].
-pub fn find_zero_sum(groups: &[Vec<u128>]) -> Option<Vec<usize>> {
+pub fn find_zero_sum(
+    groups: &[Vec<u128>],
+    is_accepted: impl Fn(&[usize]) -> bool,
+) -> Option<Vec<usize>> {
     let (left, right) = groups.split_at(groups.len() / 2);
     let left_sums: BTreeMap<u128, usize> = list_sums(left)?.into_iter().zip(0..).collect();
-    let (left_number, right_number) = list_sums(right)?
-        .iter()
-        .zip(0..)
-        .find_map(|(sum, number)| Some((*left_sums.get(sum)?, number)))?;
-    Some(
-        decode_choice(left, left_number)
-            .chain(decode_choice(right, right_number))
-            .collect(),
-    )
+    (list_sums(right)?.iter().zip(0..)).find_map(|(sum, right_number)| {
+        let left_choices = decode_choice(left, *left_sums.get(sum)?);
+        Some(Vec::from_iter(
+            left_choices.chain(decode_choice(right, right_number)),
+        ))
+        .filter(|choices| is_accepted(choices))
+    })
 }
 
 /// Lists the XOR of every combination. The first group is the least significant digit of the index.
@@ -48,7 +49,9 @@ fn decode_choice(groups: &[Vec<u128>], mut number: usize) -> impl Iterator<Item 
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    fn find_zero_sum(groups: &[Vec<u128>]) -> Option<Vec<usize>> {
+        super::find_zero_sum(groups, |_| true)
+    }
 
     #[test]
     fn finds_the_only_combination() {

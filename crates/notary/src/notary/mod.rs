@@ -7,7 +7,7 @@ use pastnet_evidence::{Parameters, Registry, Tenure};
 use pastnet_protocol::{CellId, Frame, LinkTag, StationId};
 use pastnet_storage::{Log, SegmentStore, get_segment_directory};
 
-use crate::alarm::Alarms;
+use crate::alarm::{Alarms, Detector};
 use crate::backlog::is_backlog;
 use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
 use crate::context::{Actions, Context, Membership};
@@ -65,6 +65,7 @@ pub(crate) struct Notary {
     origins: [Origin; 2],
     saver: Saver,
     testifier: Testifier,
+    detector: Detector,
     alarms: Alarms,
     attester: Attester,
     follow_server: FollowServer,
@@ -139,7 +140,8 @@ impl Notary {
             origins: [0, 1].map(|parity| Origin::new((incarnation as u16) << 1 | parity)),
             saver: Saver::default(),
             testifier: Testifier::default(),
-            alarms: Alarms::new(shared.now.wall_ms),
+            detector: Detector::new(shared.now.wall_ms),
+            alarms: Alarms::default(),
             attester: Attester::default(),
             follow_server: FollowServer::default(),
             sessions: Default::default(),
@@ -306,9 +308,13 @@ impl Notary {
                 shares,
             } => self.origins[usize::from(batch % 2)]
                 .handle_shares(context, actions, slot, batch, &refused, shares),
-            CellMessage::Alarm(message) => self
-                .alarms
-                .handle_message(context, store, actions, slot, message),
+            CellMessage::Alarm(message) => {
+                self.alarms
+                    .handle_message(context, &mut store.verifier, actions, slot, message)
+            }
+            CellMessage::Suspicion(sensor, suspicion) => self
+                .detector
+                .handle_suspicion(context, slot, sensor, suspicion),
             CellMessage::Endorsement(id, signature) => (self.attester).handle_endorsement(
                 context,
                 &mut store.verifier,
@@ -419,10 +425,17 @@ impl Notary {
         self.testifier.schedule_vouching(shared.now.monotonic_ms);
         self.sealer
             .run_maintenance(context, &mut self.store, &mut self.actions)?;
-        let mut records = self
-            .alarms
-            .run_maintenance(context, &mut self.store, &mut self.actions);
-        records.extend(self.attester.run_maintenance(context, &mut self.actions));
+        let mut records = Vec::from_iter(self.attester.run_maintenance(context, &mut self.actions));
+        if context.get_signer().is_some() {
+            let stored = (&mut self.store.ledger, &self.store.segments);
+            let observations =
+                self.detector
+                    .collect_observations(context, stored, &mut self.actions);
+            records.extend(
+                self.alarms
+                    .run_maintenance(context, &mut self.actions, observations),
+            );
+        }
         shared.replica.store_records(records)?;
         self.perform_actions(shared)
     }

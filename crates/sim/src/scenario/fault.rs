@@ -140,6 +140,8 @@ pub enum FaultKind {
     Burst { count: u32 },
     /// A thief copies the sensor's state and attacks with it for the duration.
     Steal { attack: Attack },
+    /// A thief copies the sensor's state and runs the copy on the sensor's schedule, `offset` ahead.
+    Clone { offset: Offset },
     /// The sensor's battery dies. The cell's captured stations plant readings in its name for the
     /// duration; then a thief opens the sensor and supplies their witnesses.
     Plant {},
@@ -154,7 +156,7 @@ pub enum FaultKind {
         #[serde(default)]
         offset: Offset,
     },
-    /// The operator ends the service of the sensors, and activates that from 5 s later.
+    /// The operator ends the service of the sensors, and waits until the cell attests it.
     Retire {},
 }
 
@@ -248,6 +250,7 @@ impl FaultKind {
             | Self::Retire {}
             | Self::Burst { .. }
             | Self::Steal { .. }
+            | Self::Clone { .. }
             | Self::Plant {} => (false, true),
             _ => (true, false),
         }

@@ -186,7 +186,12 @@ impl Field {
     pub fn has_undrained_stolen_device(&self) -> bool {
         let faults = self.context.timeline.faults.iter();
         faults
-            .filter(|fault| matches!(fault.kind, FaultKind::Steal { .. }))
+            .filter(|fault| {
+                matches!(
+                    fault.kind,
+                    FaultKind::Steal { .. } | FaultKind::Clone { .. }
+                )
+            })
             .flat_map(|fault| &fault.sensors)
             .filter_map(|sensor| self.find_device(*sensor))
             .any(|position| !self.devices[position].is_drained())
@@ -273,11 +278,11 @@ impl Field {
                 });
             }
             FaultKind::Steal { attack } => {
-                self.drive_device(now_ms, position, |device, environment| {
-                    device.handle_timeout(now_ms, environment)
-                });
-                self.record_theft(now_ms, position);
-                self.start_thief(now_ms, position, Strategy::Attack(attack), fault)?;
+                self.steal_device(now_ms, position, Strategy::Attack(attack), fault)?
+            }
+            FaultKind::Clone { offset } => {
+                let start_ms = now_ms.saturating_add_signed(-offset.ms);
+                self.steal_device(now_ms, position, Strategy::Clone { start_ms }, fault)?
             }
             FaultKind::Plant {} => {
                 self.destroy_device(now_ms, position);
@@ -349,6 +354,20 @@ impl Field {
             at_ms: now_ms,
         };
         self.context.recorder.record_event(event);
+    }
+
+    fn steal_device(
+        &mut self,
+        now_ms: u64,
+        index: usize,
+        strategy: Strategy,
+        fault: &ScheduledFault,
+    ) -> Result<()> {
+        self.drive_device(now_ms, index, |device, environment| {
+            device.handle_timeout(now_ms, environment)
+        });
+        self.record_theft(now_ms, index);
+        self.start_thief(now_ms, index, strategy, fault)
     }
 
     fn start_thief(

@@ -90,6 +90,10 @@ impl Branch {
 /// What a thief does.
 pub enum Strategy {
     Attack(Attack),
+    /// Sends one reading for each sample period from `start_ms` on.
+    Clone {
+        start_ms: u64,
+    },
     /// Sends readings without their witnesses through `origin`, and the witnesses at the end.
     Plant {
         origin: u8,
@@ -146,6 +150,21 @@ impl Thief {
                 } else {
                     ATTACK_INTERVAL_MS
                 }
+            }
+            Strategy::Clone { start_ms } if now_ms < start_ms => start_ms - now_ms,
+            Strategy::Clone { start_ms } => {
+                let period_ms = self.stolen.config().sample_period_ms;
+                let sent_count = self.branches[0].next_index - self.stolen.next_index();
+                let due_count = ((now_ms - start_ms) / period_ms + 1) as u32;
+                let blocks = self.branches[0].forge_next_blocks(due_count - sent_count, now_ms);
+                self.record_forgeries(now_ms, &blocks, environment);
+                // The thief reads no acks. Two origins may be captured, and one hold the other block.
+                let slot_count = self.members.len() as u8;
+                let first_origin = environment.random.random_range(0..slot_count);
+                for origin in first_origin..first_origin + 4 {
+                    self.transmit_blocks(Some(origin % slot_count), &blocks, environment);
+                }
+                period_ms
             }
             Strategy::Plant { origin } if now_ms < self.end_ms => {
                 let mut blocks = self.branches[0].forge_next_blocks(1, now_ms);

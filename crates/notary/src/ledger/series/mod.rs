@@ -79,13 +79,10 @@ pub struct Series {
     deadlines: Deadlines,
     /// True once this slot's witness was valid for a reading that contradicts a binding one.
     has_forked: bool,
-    /// The combinations of blocks that did not match this slot's witness, since the ledger was created.
-    guess_count: u64,
-    /// A withdrawal at this time restarted `guess_count`: only later readings can prove a fork.
+    guesses: suspects::Guesses,
+    /// A withdrawal at this time restarted `guesses`: only later readings can prove a fork.
     cleared_ms: u64,
     schedule: anomalies::ScheduleWatch,
-    /// The latest suspect windows, while they are too few to rule out a guess.
-    suspect_run: Option<Box<suspects::SuspectRun>>,
 }
 
 /// A window of this slot that awaits blocks, a matching witness or the clock.
@@ -150,10 +147,9 @@ impl Series {
             is_queued: false,
             deadlines: Deadlines::default(),
             has_forked: false,
-            guess_count: 0,
+            guesses: Default::default(),
             cleared_ms: 0,
             schedule: Default::default(),
-            suspect_run: None,
         }
     }
 
@@ -164,7 +160,7 @@ impl Series {
         self.deadlines = Deadlines::new(registry, self.sensor);
         let cleared_ms = registry.get_cleared_time_ms(self.sensor);
         if std::mem::replace(&mut self.cleared_ms, cleared_ms) < cleared_ms {
-            self.guess_count = 0;
+            self.guesses = Default::default();
         }
         if let Some(definition) = definition {
             self.layout.window_length = definition.window_length;

@@ -13,10 +13,30 @@ use crate::ledger::row::flag;
 /// Up to this many guesses since the start of the process, one window suffices. 40,000 sensors with
 /// 7 notaries each and a start every day for ten years allow 2^44 guesses, of 2^64.
 const MAX_SINGLE_WINDOW_GUESSES: u64 = 1 << 14;
-/// Beyond that, adjacent windows must together match by chance with a probability below 2^-80.
-const MIN_RUN_BITS: u32 = 80;
+/// Beyond that, several windows must together match by chance with a probability below 2^-80.
+pub const PROOF_BITS: u32 = 80;
+/// The most windows of one sensor that await their confirmation.
+const MAX_QUEUED_WINDOWS: usize = 4;
 /// With a shorter witness, a fork is only marked in listings.
 const MIN_WITNESS_LENGTH: u8 = 8;
+
+/// The combinations of one sensor's blocks that were compared with this slot's witnesses.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Guesses {
+    failed_count: u64,
+    /// The most combinations of one search that found a match, be it vouched for or suspect.
+    max_matched_count: u64,
+}
+
+impl Guesses {
+    pub fn record_search(&mut self, combination_count: u64, has_match: bool) {
+        let failed_count = combination_count.saturating_sub(has_match.into());
+        self.failed_count = self.failed_count.saturating_add(failed_count);
+        if has_match {
+            self.max_matched_count = self.max_matched_count.max(combination_count);
+        }
+    }
+}
 
 /// A reading whose window had a valid witness.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,17 +67,18 @@ impl SuspectReading {
     }
 }
 
-/// Adjacent windows. They prove a fork if each has a reading that a binding one contradicts.
-#[derive(Clone, Debug, Default)]
-pub struct SuspectRun {
-    pub windows: Vec<Vec<SuspectReading>>,
-    /// The negative binary logarithm of the probability that all matched by chance.
-    bits: u32,
+/// A window with a valid witness. It is evidence of a fork if a binding reading contradicts one of its.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SuspectWindow {
+    pub readings: Vec<SuspectReading>,
+    /// The negative binary logarithm of the probability that it or that vouch matched by chance, or
+    /// [`PROOF_BITS`] while the sensor has had too few guesses for that.
+    pub bits: u32,
 }
 
 /// Records that `window` is valid and cannot be vouched for.
 pub(super) fn add_suspect_window(series: &mut Series, state: &mut CellState, window: &ValidWindow) {
-    let is_unchallenged = series.guess_count <= MAX_SINGLE_WINDOW_GUESSES;
+    let is_unchallenged = series.guesses.failed_count <= MAX_SINGLE_WINDOW_GUESSES;
     let copy_reading = |row_index: &usize| {
         let reading = series.rows[*row_index].reading();
         let mut suspect = SuspectReading {
@@ -66,16 +87,14 @@ pub(super) fn add_suspect_window(series: &mut Series, state: &mut CellState, win
             payload: reading.payload.to_vec(),
             vouched_conflict_ms: None,
         };
-        // After many guesses, the vouch may be the one that matched by chance.
-        if is_unchallenged {
-            let vouched = series
-                .rows
-                .iter()
-                .rev()
-                .filter(|row| row.has(flag::VOUCHED));
-            let mut conflicts = vouched.filter(|row| suspect.contradicts(row.reading()));
-            suspect.vouched_conflict_ms = conflicts.next().map(|row| row.timestamp_ms);
-        }
+        // After many guesses the vouch may be the chance match. At another index it would contradict
+        // any number of windows, which would not be independent evidence.
+        let mut conflicts = series.rows.iter().rev().filter(|row| {
+            row.has(flag::VOUCHED)
+                && (is_unchallenged || row.index == suspect.index)
+                && suspect.contradicts(row.reading())
+        });
+        suspect.vouched_conflict_ms = conflicts.next().map(|row| row.timestamp_ms);
         suspect
     };
     let readings = Vec::from_iter(window.readings.iter().map(copy_reading));
@@ -93,22 +112,16 @@ pub(super) fn add_suspect_window(series: &mut Series, state: &mut CellState, win
     if witness_length < MIN_WITNESS_LENGTH {
         return;
     }
-    let last_index = |run: &SuspectRun| Some(run.windows.last()?.last()?.index);
-    let previous = series.suspect_run.take();
-    let mut run = match previous.map(|run| (last_index(&run), run)) {
-        Some((index, run)) if index == readings.last().map(|last| last.index) => {
-            series.suspect_run = Some(run);
-            return;
-        }
-        Some((index, run)) if index == readings[0].index.checked_sub(1) => run,
-        _ => Box::default(),
+    let guess_bits = series.guesses.max_matched_count.next_power_of_two().ilog2() + 1;
+    let window = SuspectWindow {
+        readings,
+        bits: match is_unchallenged {
+            true => PROOF_BITS,
+            false => (8 * u32::from(witness_length)).saturating_sub(guess_bits),
+        },
     };
-    run.windows.push(readings);
-    let guess_bits = window.combination_count.next_power_of_two().ilog2();
-    run.bits += (8 * u32::from(witness_length)).saturating_sub(guess_bits);
-    if is_unchallenged || run.bits >= MIN_RUN_BITS {
-        state.suspects.entry(series.sensor).or_insert(*run);
-    } else {
-        series.suspect_run = Some(run);
+    let queued = state.suspects.entry(series.sensor).or_default();
+    if queued.len() < MAX_QUEUED_WINDOWS && !queued.contains(&window) {
+        queued.push(window);
     }
 }

@@ -17,8 +17,6 @@ use crate::ledger::{CellState, Rules};
 pub struct ValidWindow {
     pub readings: SmallVec<[usize; MAX_WINDOW_LENGTH]>,
     pub witness: usize,
-    /// How many combinations of candidates were tried.
-    pub combination_count: u64,
 }
 
 /// Consecutive windows of one sensor that have one candidate per index, which is the usual case.
@@ -145,7 +143,7 @@ impl UnambiguousRun {
             .truncate_tag(tags.iter().fold(0, |sum, tag| sum ^ tag));
         if get_witness(series, range.end - 1, rules) != Some(sum) {
             self.first_valid_index = series.rows[range.end - 1].index.saturating_add(1);
-            series.guess_count = series.guess_count.saturating_add(1);
+            series.guesses.record_search(1, false);
             return None;
         }
         if range.end == self.row_offsets.end {
@@ -156,7 +154,6 @@ impl UnambiguousRun {
         Some(ValidWindow {
             witness: range.end - 1,
             readings: range.collect(),
-            combination_count: 1,
         })
     }
 }
@@ -165,7 +162,7 @@ impl UnambiguousRun {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Branch {
     Binding,
-    /// The other blocks, if there are any.
+    /// Also the other blocks, of which the result has at least one: a fork can start inside a window.
     Refuted,
 }
 
@@ -211,6 +208,7 @@ pub fn search_window(
     let mut cursor = series.cursors.find_nearest(&first_reading, secret, sensor);
     let mut groups: Vec<Vec<(usize, u128)>> = Vec::new();
     let mut row_offsets = range.start..range.start;
+    let (mut tried_count, mut refuted_offsets) = (1_u64, Vec::new());
     for index_rows in series.rows[range].chunk_by(|left, right| left.index == right.index) {
         row_offsets = row_offsets.end..row_offsets.end + index_rows.len();
         let has_binding = index_rows.iter().any(|row| rules.is_binding(row));
@@ -220,23 +218,33 @@ pub fn search_window(
             .iter()
             .filter_map(get_sole_signer)
             .for_each(|slot| testimony_counts[slot] += 1);
-        let takes_refuted = branch == Branch::Refuted && has_refuted_block(index_rows, rules);
+        let equivocator_count = testimony_counts.iter().filter(|count| **count > 1).count();
         let is_candidate = |row: &Row| match has_binding {
-            true if takes_refuted => is_nonbinding_block(row, rules),
-            true => rules.is_binding(row),
+            true => {
+                rules.is_binding(row)
+                    || branch == Branch::Refuted && is_nonbinding_block(row, rules)
+            }
             false => get_sole_signer(row).is_none_or(|slot| testimony_counts[slot] == 1),
         };
         let candidates = index_rows
             .iter()
             .zip(row_offsets.clone())
             .filter(|(row, _)| !row.has(flag::VARIANT) && is_candidate(row));
-        groups.push(
-            candidates
-                .filter_map(|(row, row_offset)| {
-                    Some((row_offset, compute_tag(&mut cursor, row.reading())?))
-                })
-                .collect(),
+        let group = Vec::from_iter(candidates.filter_map(|(row, row_offset)| {
+            Some((row_offset, compute_tag(&mut cursor, row.reading())?))
+        }));
+        // An earlier search may have tried one row of each signer that has equivocated since.
+        tried_count = tried_count.saturating_mul((group.len() + equivocator_count) as u64);
+        let is_refuted = |(row_offset, _): &&(usize, u128)| {
+            has_binding && !rules.is_binding(&series.rows[*row_offset])
+        };
+        refuted_offsets.extend(
+            group
+                .iter()
+                .filter(is_refuted)
+                .map(|(row_offset, _)| *row_offset),
         );
+        groups.push(group);
     }
     groups.push(
         row_offsets
@@ -247,14 +255,13 @@ pub fn search_window(
         .iter()
         .map(|group| group.iter().map(|(_, value)| *value).collect())
         .collect();
-    let combination_count = (values.iter())
-        .fold(1_u64, |count, group| {
-            count.saturating_mul(group.len() as u64)
-        })
-        .min(MAX_GUESSES);
-    let choices = find_zero_sum(&values);
-    let failure_count = combination_count.saturating_sub(choices.is_some().into());
-    series.guess_count = series.guess_count.saturating_add(failure_count);
+    let tried_count = tried_count.saturating_mul(values.last()?.len() as u64);
+    let choices = find_zero_sum(&values, |choices| {
+        let mut chosen = choices.iter().zip(&groups).take(groups.len() - 1);
+        branch == Branch::Binding
+            || chosen.any(|(choice, group)| refuted_offsets.contains(&group[*choice].0))
+    });
+    (series.guesses).record_search(tried_count.min(MAX_GUESSES), choices.is_some());
     let mut readings: SmallVec<[usize; MAX_WINDOW_LENGTH]> = choices?
         .iter()
         .zip(&groups)
@@ -263,11 +270,7 @@ pub fn search_window(
     let witness = readings.pop()?;
     compute_tag(&mut cursor, series.rows[*readings.last()?].reading());
     series.cursors.insert(first_index, cursor);
-    Some(ValidWindow {
-        readings,
-        witness,
-        combination_count,
-    })
+    Some(ValidWindow { readings, witness })
 }
 
 /// Returns the slot whose testimony created `row`, unless a block with its reading has arrived.

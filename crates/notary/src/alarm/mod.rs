@@ -5,23 +5,21 @@
 //! few seconds ahead, in every round until `k + 1` slots have endorsed the same one. Each slot then
 //! stores the record.
 
+mod detector;
+
 use std::collections::BTreeMap;
-use std::io;
 
 use pastnet_evidence::{
     Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Hash, Record, Signature,
-    Signer,
+    SignatureVerifier,
 };
 use pastnet_protocol::SensorId;
-use pastnet_storage::SegmentStore;
 use serde::{Deserialize, Serialize};
 
+pub use self::detector::{Detector, Suspicion};
 use crate::context::{Actions, Context};
 use crate::endorsement::{Endorsements, ROUND_MS, compute_claim_time_ms};
-use crate::ledger::{Ledger, SuspectRun};
 use crate::message::CellMessage;
-use crate::read::find_certified_conflict;
-use crate::store::Store;
 
 /// The claims that this slot remembers of one case.
 const MAX_KEPT_CLAIMS: usize = 8;
@@ -33,6 +31,8 @@ const MAX_RESEND_DELAY_MS: u64 = 3_600_000;
 const EAGER_ROUND_COUNT: u32 = 12;
 
 type Subject = (SensorId, CompromiseCause);
+/// What this slot's own witnesses show, with the `index` and `dated_ms` of its [`Finding`].
+type Observation = (Subject, (u32, u64));
 
 /// What one slot knows of one case.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,33 +58,23 @@ struct Case {
 }
 
 /// The open cases of one slot: at most one for each sensor and cause.
+#[derive(Default)]
 pub struct Alarms {
     cases: BTreeMap<Subject, Case>,
-    /// Guesses are counted from this wall time on, so an earlier vouch proves nothing.
-    opened_ms: u64,
 }
 
 impl Alarms {
-    pub fn new(wall_ms: u64) -> Self {
-        Self {
-            cases: BTreeMap::new(),
-            opened_ms: wall_ms,
-        }
-    }
-
     /// Keeps the valid statements of a message from `slot`.
     pub fn handle_message(
         &mut self,
         context: &Context<'_>,
-        store: &mut Store,
+        verifier: &mut SignatureVerifier,
         actions: &mut Actions,
         slot: u8,
         message: AlarmMessage,
     ) {
         let (registry, sensor, cause) = (context.registry, message.sensor, message.cause);
-        if store.ledger.get_series(sensor).is_none()
-            || registry.find_cell_declaration(sensor).is_some()
-        {
+        if !context.has_sensor(sensor) || registry.find_cell_declaration(sensor).is_some() {
             return;
         }
         if message.findings.len() > context.membership.slot_count() {
@@ -109,8 +99,7 @@ impl Alarms {
                 finding.index,
                 finding.dated_ms,
             );
-            if store
-                .verifier
+            if verifier
                 .verify(registry, &digest, &finding.signature)
                 .is_err()
             {
@@ -119,28 +108,49 @@ impl Alarms {
             case.add_finding(signer_slot, finding);
         }
         if let Some(endorsement) = message.endorsement
-            && !(case.endorsements).add_peer_endorsement(
-                context,
-                &mut store.verifier,
-                slot,
-                endorsement,
-            )
+            && !(case.endorsements).add_peer_endorsement(context, verifier, slot, endorsement)
         {
             actions.report_invalid(slot);
         }
     }
 
-    /// Confirms suspects and advances the cases. Returns the declarations to store.
+    /// Signs a finding for each new one of `observations`, and advances the cases. Returns the declarations to store.
     pub fn run_maintenance(
         &mut self,
         context: &Context<'_>,
-        store: &mut Store,
         actions: &mut Actions,
+        observations: Vec<Observation>,
     ) -> Vec<Record> {
         let Some(signer) = context.get_signer() else {
             return Vec::new();
         };
         let registry = context.registry;
+        for (subject @ (sensor, cause), (index, dated_ms)) in observations {
+            let (case, slot) = (
+                self.cases.entry(subject).or_default(),
+                context.membership.slot,
+            );
+            if !case.findings.contains_key(&slot) && dated_ms > registry.get_cleared_time_ms(sensor)
+            {
+                tracing::warn!(
+                    sensor = sensor.0,
+                    index,
+                    ?cause,
+                    "a sensor's keys are compromised"
+                );
+                let digest =
+                    Finding::compute_digest(&registry.fingerprint(), subject, index, dated_ms);
+                let signature = signer.sign(&digest);
+                case.add_finding(
+                    slot,
+                    Finding {
+                        index,
+                        dated_ms,
+                        signature,
+                    },
+                );
+            }
+        }
         self.cases.retain(|(sensor, _), case| {
             let since_ms = registry.get_cleared_time_ms(*sensor);
             case.findings.retain(|_, finding| {
@@ -148,8 +158,6 @@ impl Alarms {
             });
             !case.findings.is_empty() && registry.find_cell_declaration(*sensor).is_none()
         });
-        self.confirm_suspects(context, signer, &mut store.ledger, &store.segments);
-        self.confirm_tamper_readings(context, signer, &mut store.ledger);
         let mut records = Vec::new();
         let mut sent_count = 0;
         for (subject, case) in &mut self.cases {
@@ -162,117 +170,6 @@ impl Alarms {
             records.extend(case.assemble_record(context));
         }
         records
-    }
-
-    fn confirm_suspects(
-        &mut self,
-        context: &Context<'_>,
-        signer: &Signer,
-        ledger: &mut Ledger,
-        segments: &SegmentStore,
-    ) {
-        let (registry, slot) = (context.registry, context.membership.slot);
-        let mut checked_count = 0;
-        while checked_count < MAX_CASES_PER_RUN
-            && let Some((sensor, run)) = ledger.pop_suspect()
-        {
-            let subject = (sensor, CompromiseCause::Fork);
-            if registry.find_cell_declaration(sensor).is_some()
-                || self
-                    .cases
-                    .get(&subject)
-                    .is_some_and(|case| case.findings.contains_key(&slot))
-            {
-                continue;
-            }
-            checked_count += 1;
-            let since_ms = registry.get_cleared_time_ms(sensor);
-            // A damaged segment must not stop the station. The other slots hold the same windows.
-            let fork = self.confirm_fork(ledger, segments, sensor, &run, since_ms);
-            if let Ok(Some((index, dated_ms))) = fork.inspect_err(|error| {
-                tracing::warn!(sensor = sensor.0, %error, "a suspected fork cannot be checked");
-            }) {
-                tracing::warn!(
-                    sensor = sensor.0,
-                    index,
-                    "two incompatible readings have valid witnesses"
-                );
-                self.add_own_finding(context, signer, subject, index, dated_ms);
-            }
-        }
-    }
-
-    fn confirm_tamper_readings(
-        &mut self,
-        context: &Context<'_>,
-        signer: &Signer,
-        ledger: &mut Ledger,
-    ) {
-        let registry = context.registry;
-        let readings = std::iter::from_fn(|| ledger.pop_tamper_reading());
-        for (sensor, (index, timestamp_ms)) in readings.take(MAX_CASES_PER_RUN) {
-            if registry.find_cell_declaration(sensor).is_none()
-                && timestamp_ms > registry.get_cleared_time_ms(sensor)
-            {
-                tracing::warn!(sensor = sensor.0, index, "a sensor's enclosure was opened");
-                self.add_own_finding(
-                    context,
-                    signer,
-                    (sensor, CompromiseCause::Tamper),
-                    index,
-                    timestamp_ms,
-                );
-            }
-        }
-    }
-
-    fn add_own_finding(
-        &mut self,
-        context: &Context<'_>,
-        signer: &Signer,
-        subject: Subject,
-        index: u32,
-        dated_ms: u64,
-    ) {
-        let digest =
-            Finding::compute_digest(&context.registry.fingerprint(), subject, index, dated_ms);
-        let finding = Finding {
-            index,
-            dated_ms,
-            signature: signer.sign(&digest),
-        };
-        (self.cases.entry(subject).or_default()).add_finding(context.membership.slot, finding);
-    }
-
-    /// Returns the index and date of the first conflict of `run`, if each of its windows has one
-    /// that is dated after `since_ms`. A closed index alone proves nothing: it may have expired.
-    fn confirm_fork(
-        &self,
-        ledger: &Ledger,
-        segments: &SegmentStore,
-        sensor: SensorId,
-        run: &SuspectRun,
-        since_ms: u64,
-    ) -> io::Result<Option<(u32, u64)>> {
-        let mut first = None;
-        'windows: for window in &run.windows {
-            for reading in window
-                .iter()
-                .filter(|reading| reading.timestamp_ms > since_ms)
-            {
-                let vouched_ms = reading
-                    .vouched_conflict_ms
-                    .filter(|time_ms| *time_ms >= self.opened_ms);
-                let conflict_ms =
-                    vouched_ms.max(find_certified_conflict(ledger, segments, sensor, reading)?);
-                if let Some(conflict_ms) = conflict_ms.filter(|time_ms| *time_ms > since_ms) {
-                    first.get_or_insert((reading.index, conflict_ms.min(reading.timestamp_ms)));
-                    continue 'windows;
-                }
-            }
-            return Ok(None);
-        }
-        Ok(first)
     }
 }
 
@@ -345,5 +242,77 @@ impl Case {
         self.send_ms = now.monotonic_ms + delay_ms - now.wall_ms % delay_ms;
         self.send_count += 1;
         Some(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestCell};
+    use pastnet_protocol::StationId;
+
+    use super::*;
+    use crate::context::Membership;
+    use crate::message::PeerMessage;
+    use crate::{Now, Tuning};
+
+    /// Runs seven slots for 20 s, of which `observer_count` observe a fork, and returns the first record.
+    fn run_alarms(cell: &TestCell, observer_count: usize) -> Option<Record> {
+        let (tuning, mut verifier) = (Tuning::default(), SignatureVerifier::default());
+        let mut slots: [Alarms; 7] = Default::default();
+        let create_context = |slot: usize, elapsed_ms| Context {
+            now: Now {
+                monotonic_ms: elapsed_ms,
+                wall_ms: START_MS + elapsed_ms,
+            },
+            tuning: &tuning,
+            registry: &cell.registry,
+            membership: Membership::new(&cell.registry, CELL, StationId(slot as u16)).unwrap(),
+            signer: &cell.signers[slot],
+            trusted_time_ms: START_MS,
+            is_clock_plausible: true,
+            is_clock_confirmed: true,
+            is_caught_up: true,
+            live_slots: (0..7).collect(),
+            delays: Default::default(),
+        };
+        for (elapsed_ms, slot) in (0..140).map(|step| (step as u64 / 7 * 1000, step % 7)) {
+            let context = create_context(slot, elapsed_ms);
+            let mut actions = Actions::new(context.membership);
+            let observation = ((SENSOR, CompromiseCause::Fork), (7, START_MS));
+            let observations = Vec::from_iter((slot < observer_count).then_some(observation));
+            let mut records = slots[slot].run_maintenance(&context, &mut actions, observations);
+            if !records.is_empty() {
+                return records.pop();
+            }
+            for (station, bytes) in std::mem::take(&mut actions.messages) {
+                let Some(PeerMessage::Cell {
+                    message: CellMessage::Alarm(message),
+                    ..
+                }) = PeerMessage::decode(&bytes)
+                else {
+                    panic!("an alarm sent another message");
+                };
+                let context = create_context(station.0.into(), elapsed_ms);
+                slots[usize::from(station.0)].handle_message(
+                    &context,
+                    &mut verifier,
+                    &mut actions,
+                    slot as u8,
+                    message,
+                );
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn declaration_needs_the_findings_of_more_than_k_undeclared_slots() {
+        let mut cell = TestCell::new(0);
+        assert_eq!(run_alarms(&cell, 2), None);
+        let record = run_alarms(&cell, 3).unwrap();
+        assert!(record.get_issued_at_ms() > START_MS);
+        cell.registry.clone().insert_all(vec![record]).unwrap();
+        cell.declare_stations(0..1, START_MS, None);
+        assert_eq!(run_alarms(&cell, 3), None);
     }
 }

@@ -1,0 +1,216 @@
+//! Decides when this slot's own witnesses show that a sensor is compromised.
+//!
+//! Junk from captured stations gives one window too many chances to match a witness by accident.
+//! The slot then adds up the evidence of its adjacent windows and of its peers' overlapping ones.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use pastnet_evidence::CompromiseCause;
+use pastnet_protocol::SensorId;
+use pastnet_storage::SegmentStore;
+use serde::{Deserialize, Serialize};
+
+use super::{MAX_CASES_PER_RUN, Observation};
+use crate::context::{Actions, Context};
+use crate::ledger::{Ledger, PROOF_BITS, SuspectWindow};
+use crate::message::CellMessage;
+use crate::read::find_certified_conflict;
+
+/// One slot's latest adjacent windows that each have a valid witness and a refuted reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspicion {
+    first_index: u32,
+    last_index: u32,
+    /// The index of the first refuted reading, and the date of [`pastnet_evidence::Finding`].
+    conflict: (u32, u64),
+    /// The sum of [`SuspectWindow::bits`].
+    bits: u32,
+}
+
+/// The suspicions of one sensor, by slot.
+#[derive(Default)]
+struct Suspicions(BTreeMap<u8, Suspicion>);
+
+impl Suspicions {
+    /// Extends or replaces the suspicion of `slot`, and returns the result unless it is unchanged.
+    fn add_window(&mut self, slot: u8, window: Suspicion) -> Option<Suspicion> {
+        let run = match self.0.get(&slot) {
+            Some(run)
+                if (run.first_index..=run.last_index).contains(&window.last_index)
+                    && window.bits < PROOF_BITS =>
+            {
+                return None;
+            }
+            Some(run) if run.last_index.checked_add(1) == Some(window.first_index) => Suspicion {
+                last_index: window.last_index,
+                bits: run.bits + window.bits,
+                ..*run
+            },
+            _ => window,
+        };
+        self.0.insert(slot, run);
+        Some(run)
+    }
+
+    /// Returns the conflict that `slot` found, if it reaches [`PROOF_BITS`] with the overlapping
+    /// suspicions of its peers, without the `k` strongest, which may be invented.
+    fn find_proven_conflict(&self, slot: u8, k: u8) -> Option<(u32, u64)> {
+        let own = self.0.get(&slot)?;
+        let overlapping = self.0.iter().filter(|(other_slot, other)| {
+            **other_slot != slot
+                && other.first_index <= own.last_index
+                && own.first_index <= other.last_index
+        });
+        let mut peer_bits =
+            Vec::from_iter(overlapping.map(|(_, other)| other.bits.min(PROOF_BITS)));
+        peer_bits.sort_unstable();
+        let bits = own.bits + peer_bits.iter().rev().skip(k.into()).sum::<u32>();
+        (bits >= PROOF_BITS).then_some(own.conflict)
+    }
+}
+
+/// Holds at most one suspicion for each sensor and slot.
+pub struct Detector {
+    sensors: BTreeMap<SensorId, Suspicions>,
+    /// Guesses are counted from this wall time on, so an earlier vouch proves nothing.
+    opened_ms: u64,
+}
+
+impl Detector {
+    pub fn new(wall_ms: u64) -> Self {
+        Self {
+            sensors: BTreeMap::new(),
+            opened_ms: wall_ms,
+        }
+    }
+
+    pub fn handle_suspicion(
+        &mut self,
+        context: &Context<'_>,
+        slot: u8,
+        sensor: SensorId,
+        suspicion: Suspicion,
+    ) {
+        if context.has_sensor(sensor) {
+            self.sensors
+                .entry(sensor)
+                .or_default()
+                .0
+                .insert(slot, suspicion);
+        }
+    }
+
+    /// Checks the ledger's new suspect windows and tamper readings, and returns what is proven.
+    pub fn collect_observations(
+        &mut self,
+        context: &Context<'_>,
+        (ledger, segments): (&mut Ledger, &SegmentStore),
+        actions: &mut Actions,
+    ) -> Vec<Observation> {
+        let (registry, slot) = (context.registry, context.membership.slot);
+        let is_undeclared = |sensor: &SensorId| registry.find_cell_declaration(*sensor).is_none();
+        let suspects =
+            std::iter::from_fn(|| ledger.pop_suspect()).filter(|(sensor, _)| is_undeclared(sensor));
+        for (sensor, windows) in Vec::from_iter(suspects.take(MAX_CASES_PER_RUN)) {
+            let since_ms = registry.get_cleared_time_ms(sensor);
+            let mut changed = None;
+            for window in windows {
+                // A damaged segment must not stop the station. The other slots hold the same windows.
+                match self.confirm_window((ledger, segments), sensor, &window, since_ms) {
+                    Ok(Some(window)) => {
+                        let suspicions = self.sensors.entry(sensor).or_default();
+                        changed = suspicions.add_window(slot, window).or(changed);
+                        if suspicions.0[&slot].bits >= PROOF_BITS {
+                            break;
+                        }
+                    }
+                    Ok(None) => {}
+                    Err(error) => {
+                        tracing::warn!(sensor = sensor.0, %error, "a suspected fork cannot be checked")
+                    }
+                }
+            }
+            if let Some(suspicion) = changed {
+                actions.broadcast(CellMessage::Suspicion(sensor, suspicion));
+            }
+        }
+        let mut observations = Vec::new();
+        self.sensors.retain(|sensor, suspicions| {
+            let conflict = suspicions.find_proven_conflict(slot, context.quorum().k);
+            observations
+                .extend(conflict.map(|conflict| ((*sensor, CompromiseCause::Fork), conflict)));
+            conflict.is_none() && is_undeclared(sensor)
+        });
+        let tamper_readings =
+            std::iter::from_fn(|| ledger.pop_tamper_reading()).take(MAX_CASES_PER_RUN);
+        observations.extend(
+            tamper_readings.map(|(sensor, reading)| ((sensor, CompromiseCause::Tamper), reading)),
+        );
+        observations
+    }
+
+    /// Returns the suspicion of `window` if it has a conflict that is dated after `since_ms`. A closed
+    /// index alone proves nothing: it may have expired.
+    fn confirm_window(
+        &self,
+        (ledger, segments): (&Ledger, &SegmentStore),
+        sensor: SensorId,
+        SuspectWindow { readings, bits }: &SuspectWindow,
+        since_ms: u64,
+    ) -> io::Result<Option<Suspicion>> {
+        for reading in readings
+            .iter()
+            .filter(|reading| reading.timestamp_ms > since_ms)
+        {
+            let vouched_ms =
+                (reading.vouched_conflict_ms).filter(|time_ms| *time_ms >= self.opened_ms);
+            let conflict_ms =
+                vouched_ms.max(find_certified_conflict(ledger, segments, sensor, reading)?);
+            if let Some(conflict_ms) = conflict_ms.filter(|time_ms| *time_ms > since_ms) {
+                return Ok(Some(Suspicion {
+                    first_index: readings[0].index,
+                    last_index: readings[readings.len() - 1].index,
+                    conflict: (reading.index, conflict_ms.min(reading.timestamp_ms)),
+                    bits: *bits,
+                }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether slot 0 has a proof, given each slot's windows of 5 readings with 40 bits.
+    fn has_proof(windows: &[(u8, u32)]) -> bool {
+        let mut suspicions = Suspicions::default();
+        for &(slot, first_index) in windows {
+            let window = Suspicion {
+                first_index,
+                last_index: first_index + 4,
+                conflict: (first_index, 1),
+                bits: 40,
+            };
+            suspicions.add_window(slot, window);
+        }
+        suspicions.find_proven_conflict(0, 2).is_some()
+    }
+
+    #[test]
+    fn own_windows_add_up_only_if_they_are_adjacent() {
+        assert!(has_proof(&[(0, 10), (0, 15)]));
+        assert!(!has_proof(&[(0, 10), (0, 10)]));
+        assert!(!has_proof(&[(0, 10), (0, 16)]));
+    }
+
+    #[test]
+    fn peers_count_only_beyond_k_and_with_overlapping_windows() {
+        assert!(has_proof(&[(0, 10), (1, 6), (2, 11), (3, 14)]));
+        assert!(!has_proof(&[(0, 10), (1, 6), (1, 11), (2, 6), (2, 11)]));
+        assert!(!has_proof(&[(0, 10), (1, 6), (2, 11), (3, 15)]));
+        assert!(!has_proof(&[(1, 10), (2, 10), (3, 10), (4, 10), (5, 10)]));
+    }
+}
