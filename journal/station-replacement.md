@@ -116,6 +116,13 @@ The tenure therefore ends after the record has probably spread, which also repla
 The notary's part went from 632 to 383 lines, and the whole from about 1,700 to 1,640, including the root lists and a list format of 104 instead of
 808 bytes per entry.
 
+## The two open limits cost only time
+
+Both follow from the two-phase commit, so the model now bounds them instead. It reaches a refused write-back of a verified reading, and a
+record that voids a proof which an exhibit can hold. From each of its 6,175,747 states for `f = 3` it then runs only the operator, catch-up and
+write-back, and every member ends with a valid proof: the read succeeds, and a new exhibit verifies. The exception is a cell that a lost and a voided disk have
+stopped until `recover-cell`. Without the fence the check fails.
+
 ## The simulator runs the commands' procedure
 
 The procedure is `async` code over a trait for time, requests and publication, which the simulator polls by hand. The first 366 seeds found

@@ -45,6 +45,8 @@ pub struct ReplacementModel {
     pub is_list_complete: bool,
     /// Whether a signature counts without being listed if the reading is within the signer's tenure.
     pub counts_by_tenure: bool,
+    /// Whether to check from every state that honest steps alone restore a verified reading, which is slow.
+    pub checks_completion: bool,
 }
 
 impl ReplacementModel {
@@ -61,6 +63,7 @@ impl ReplacementModel {
             requires_current_sources: true,
             is_list_complete: true,
             counts_by_tenure: false,
+            checks_completion: false,
         }
     }
 
@@ -309,6 +312,39 @@ impl ReplacementModel {
         Self::count_members(state, |member| !member.is_stale && member.proofs == 0) >= self.f
     }
 
+    /// Returns true if a lost and a voided disk, with the retired one, stop the cell until a recovery.
+    fn is_stopped(&self, state: &State) -> bool {
+        let valid_proofs = self.get_valid_proofs(state, state.stage);
+        let is_intact = |member: &Member| !member.is_stale && member.proofs & !valid_proofs == 0;
+        state.has_lost_disk && Self::count_members(state, is_intact) < self.f
+    }
+
+    /// Returns true if the operator, catch-up and write-back lead from `state` to one in which every
+    /// member serves a valid proof. Every read then succeeds, and every new exhibit verifies.
+    fn can_complete(&self, state: &State) -> bool {
+        let (mut state, mut actions) = (state.clone(), Vec::new());
+        loop {
+            let intact = state.members.iter().filter(|member| !member.is_stale);
+            let held_proofs = intact.fold(0, |proofs, member| proofs | member.proofs);
+            self.actions(&state, &mut actions);
+            let mut honest_actions = actions.drain(..).filter(|action| match *action {
+                Action::Receive(_, proof) => proof & held_proofs != 0,
+                Action::Replace(added_proofs) => added_proofs == 0,
+                Action::Sign(_) | Action::Attest(_) | Action::LoseDisk(_) => false,
+                _ => true,
+            });
+            match honest_actions.find_map(|action| self.next_state(&state, action)) {
+                Some(next) => state = next,
+                None => break,
+            }
+        }
+        let valid_proofs = self.get_valid_proofs(&state, Stage::Replaced);
+        let serves_proof = |member: &Member| {
+            member.stage == Stage::Replaced && !member.is_stale && member.proofs & valid_proofs != 0
+        };
+        state.members.iter().all(serves_proof) || self.is_stopped(&state)
+    }
+
     /// Returns true if a member keeps a voided seal that too few members can sign again.
     fn has_invalid_seal(&self, state: &State) -> bool {
         let is_voided = self.get_valid_proofs(state, Stage::Replaced) & SEAL == 0;
@@ -386,7 +422,29 @@ impl Model for ReplacementModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let completion_properties = [
+            Property::sometimes("a write-back is refused", |model: &Self, state: &State| {
+                let held_proofs =
+                    (state.members.iter()).fold(0, |proofs, member| proofs | member.proofs);
+                let refuses = |member: &Member| {
+                    member.proofs == 0
+                        && model.get_accepted_proofs(state, member) & held_proofs == 0
+                };
+                state.is_verified && state.members.iter().any(refuses)
+            }),
+            Property::sometimes(
+                "the record voids an exhibit's proof",
+                |model: &Self, state: &State| {
+                    state.is_verified
+                        && state.signed_proofs & !model.get_valid_proofs(state, state.stage) != 0
+                },
+            ),
+            Property::always(
+                "honest steps restore a verified reading",
+                |model: &Self, state: &State| !state.is_verified || model.can_complete(state),
+            ),
+        ];
+        let mut properties = vec![
             Property::always(
                 "every quorum holds a verified reading",
                 |model: &Self, state: &State| {
@@ -397,14 +455,9 @@ impl Model for ReplacementModel {
                 "a verified reading keeps a valid proof",
                 |model: &Self, state: &State| {
                     let valid_proofs = model.get_valid_proofs(state, state.stage);
-                    let is_intact =
-                        |member: &Member| !member.is_stale && member.proofs & !valid_proofs == 0;
-                    // A lost and a voided disk, with the retired one, can stop the cell until a recovery.
-                    let is_stopped =
-                        state.has_lost_disk && Self::count_members(state, is_intact) < model.f;
                     let has_proof =
                         (state.members.iter()).any(|member| member.proofs & valid_proofs != 0);
-                    !state.is_verified || has_proof || is_stopped
+                    !state.is_verified || has_proof || model.is_stopped(state)
                 },
             ),
             Property::always("no seal stays invalid", |model: &Self, state: &State| {
@@ -427,6 +480,12 @@ impl Model for ReplacementModel {
                     state.is_verified && Self::count_members(state, is_complete) == 2 * model.f - 1
                 },
             ),
-        ]
+        ];
+        properties.extend(
+            completion_properties
+                .into_iter()
+                .filter(|_| self.checks_completion),
+        );
+        properties
     }
 }

@@ -5,9 +5,14 @@ use pastnet_model::{Fence, ReplacementModel, assert_keeps_properties, assert_vio
 const VISIBILITY: &str = "every quorum holds a verified reading";
 const VALIDITY: &str = "a verified reading keeps a valid proof";
 
+/// A refused write-back and an exhibit whose proof the record voids are reachable, and cost only time.
 #[test]
 fn replacement_keeps_every_property() {
-    (2..=3).for_each(|f| assert_keeps_properties(ReplacementModel::new(f)));
+    assert_keeps_properties(ReplacementModel::new(2));
+    assert_keeps_properties(ReplacementModel {
+        checks_completion: true,
+        ..ReplacementModel::new(3)
+    });
 }
 
 #[test]
@@ -17,6 +22,16 @@ fn replacement_keeps_every_property_with_f_above_3() {
         starts_revoked: true,
         ..ReplacementModel::new(4)
     });
+}
+
+#[test]
+fn completion_check_fails_without_the_fence() {
+    let model = ReplacementModel {
+        fence: Fence::Never,
+        checks_completion: true,
+        ..ReplacementModel::new(3)
+    };
+    assert_violates(model, "honest steps restore a verified reading");
 }
 
 /// Each of the next five tests adds one condition to this one.
