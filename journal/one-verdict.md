@@ -1,5 +1,7 @@
 # One reading, one verdict
 
+The vetoes of the first two sections have been removed; see [verdicts-without-vetoes.md](verdicts-without-vetoes.md).
+
 **Problem.** `received_at` is the `(k + 1)`-th smallest signed time, so more testimony lowers it. After a partition, readings near the
 compromise time were `tainted` in one query and `verified` in a later one. The checker passed that history, because it only looked for
 verified readings that stopped being verified.

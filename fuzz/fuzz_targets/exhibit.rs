@@ -44,12 +44,7 @@ fn evaluate_page(page: EvidencePage) {
         .collect();
     let results = verify_excerpts(&REGISTRY, &mut SignatureVerifier::default(), excerpts);
     let excerpts: Vec<_> = results.iter().flatten().collect();
-    evaluate_sensor(
-        &REGISTRY,
-        page.range,
-        &listings,
-        &excerpts,
-    );
+    evaluate_sensor(&REGISTRY, page.range, &listings, &excerpts);
 }
 
 fuzz_target!(|data: &[u8]| {

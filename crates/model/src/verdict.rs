@@ -414,6 +414,10 @@ impl Model for VerdictModel {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         self.apply_action(&mut next, action)?;
+        for disk in &mut next.disks {
+            // Only the replacement reads this, and only a timely certificate can be missed.
+            disk.needs_slot_0 &= !next.is_replaced && disk.certificate == Time::Timely;
+        }
         (next != *state).then_some(next)
     }
 
