@@ -3,8 +3,10 @@
 use std::cmp::Reverse;
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Evaluation, Reading, Registry, SlotListing, Verdict, evaluate_sensor};
-use pastnet_protocol::MAX_SLOTS;
+use pastnet_evidence::{
+    Evaluation, Reading, Registry, SlotListing, VerdictContext, evaluate_sensor_with_facts,
+};
+use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
 
 use super::pool::Pool;
@@ -15,13 +17,19 @@ use super::{Proof, RangeUpdate};
 /// The weight of a sealed leaf, and the bytes of a listing that count as one reading.
 const SEAL_WEIGHT: usize = 8;
 const BYTES_PER_READING: usize = 16;
+/// For this long after its receipt, a reading stays open while more testimony can lower `received_at`.
+const SETTLING_MS: u64 = 60_000;
 
 pub(super) struct Evaluator<'a> {
     pub registry: &'a Registry,
     pub slots: &'a [Slot],
     pub pool: &'a Pool,
+    /// That of the cell's latest proof.
+    pub as_of_ms: u64,
     pub updates: Vec<RangeUpdate>,
-    /// Whether a range was evaluated in part, so that another round would make progress.
+    /// The sensors of which a span has closed.
+    pub narrowed_sensors: Vec<SensorId>,
+    /// Whether a range was read for the first time or in part, so that the stations may have deferred others.
     pub has_remainder: bool,
 }
 
@@ -58,7 +66,7 @@ pub(super) fn combine_proofs(
 impl Evaluator<'_> {
     /// Evaluates `ranges[index]`, which are one sensor's, and replaces it by its open parts. Returns
     /// the index after them.
-    pub fn evaluate_range(&mut self, ranges: &mut Vec<OpenRange>, index: usize) -> usize {
+    fn evaluate_range(&mut self, ranges: &mut Vec<OpenRange>, index: usize) -> usize {
         let open = &mut ranges[index];
         (open.is_changed, open.counted_slots, open.undelivered_slots) = (false, 0, 0);
         let Some(prefix) = self.evaluate_best_prefix(open) else {
@@ -77,8 +85,12 @@ impl Evaluator<'_> {
         ];
         let open = &mut ranges[index];
         let has_changed = self.apply_evaluation(open, prefix);
-        let parts = open.list_open_parts(has_neighbors, is_final);
+        let parts = open.list_open_parts(has_neighbors, |reading| self.is_anchor(reading));
         let is_reported = std::mem::replace(&mut open.is_reported, true);
+        self.has_remainder |= !is_reported;
+        if parts != [range] {
+            self.narrowed_sensors.push(range.sensor);
+        }
         if is_reported && !has_changed && parts == [range] {
             return index + 1;
         }
@@ -94,12 +106,12 @@ impl Evaluator<'_> {
         index + part_count
     }
 
-    /// Evaluates the changed ranges of one sensor that `is_due` accepts. Returns whether there were any.
+    /// Evaluates the changed ranges of one sensor that `is_due` accepts.
     pub fn evaluate_sensor(
         &mut self,
         ranges: &mut Vec<OpenRange>,
         is_due: impl Fn(&OpenRange) -> bool,
-    ) -> bool {
+    ) {
         let (mut index, mut has_evaluated) = (0, false);
         while let Some(open) = ranges.get(index) {
             index = match open.is_changed && is_due(open) {
@@ -113,34 +125,51 @@ impl Evaluator<'_> {
         if has_evaluated {
             merge_ranges(ranges);
         }
-        has_evaluated
     }
 
     /// Returns the evaluation with a quorum that has the most final readings. A listing that covers
     /// less than `q` others do matters only if one of those does not count or omits a certificate.
     fn evaluate_best_prefix(&self, open: &mut OpenRange) -> Option<Prefix> {
         let (range, quorum) = (open.range, self.registry.parameters().quorum);
-        let mut listings: Vec<(u64, SlotListing<'_>)> =
-            (self.slots.iter().filter_map(|slot| slot.get_listing(range))).collect();
-        listings.sort_by_key(|(to_ms, _)| Reverse(*to_ms));
-        let (ends_ms, listings): (Vec<_>, Vec<_>) = listings.into_iter().unzip();
+        let get_listing = |slot| Some((Slot::get_listing(slot, range)?, slot));
+        let mut covering: SmallVec<[_; MAX_SLOTS]> =
+            self.slots.iter().filter_map(get_listing).collect();
+        covering.sort_by_key(|((to_ms, _), _)| Reverse(*to_ms));
+        let listings: SmallVec<[_; MAX_SLOTS]> = (covering
+            .iter()
+            .map(|((_, listing), slot)| slot.attribute_listing(listing)))
+        .collect();
+        let get_end_ms = |index: usize| covering.get(index).map(|((to_ms, _), _)| *to_ms);
         let count_final = |evaluation: &Evaluation| {
             (evaluation
                 .readings
                 .iter()
-                .filter(|reading| is_final(reading)))
+                .filter(|reading| reading.is_final()))
             .count()
         };
+        let is_enclosed = listings
+            .iter()
+            .all(|listed| listed.listing.is_enclosed(range));
+        let (from_ms, to_ms) = if is_enclosed {
+            (range.from_ms, range.to_ms)
+        } else {
+            (0, u64::MAX)
+        };
+        let excerpts = self.pool.list_excerpts(SensorRange {
+            from_ms,
+            to_ms,
+            ..range
+        });
         let mut best: Option<Prefix> = None;
-        for (index, &to_ms) in ends_ms.iter().enumerate().skip(quorum.size() - 1) {
-            if ends_ms.get(index + 1) == Some(&to_ms) {
+        for index in quorum.size() - 1..covering.len() {
+            let Some(to_ms) =
+                get_end_ms(index).filter(|to_ms| Some(*to_ms) != get_end_ms(index + 1))
+            else {
                 continue;
-            }
+            };
             let listings = &listings[..=index];
-            // A listing can name a seal beyond `to_ms`, which must be delivered too.
-            let excerpts = self.pool.list_excerpts(range);
             let prefix = SensorRange { to_ms, ..range };
-            let evaluation = evaluate_sensor(self.registry, prefix, listings, &excerpts);
+            let evaluation = evaluate_sensor_with_facts(self.registry, prefix, listings, &excerpts);
             let listed_slots = to_bitmap(listings.iter().map(|listed| listed.slot));
             let undelivered_slots = to_bitmap(evaluation.undelivered_slots.iter().copied());
             open.undelivered_slots |= undelivered_slots;
@@ -153,7 +182,8 @@ impl Evaluator<'_> {
                 listed.listing.unsealed.len() / BYTES_PER_READING
                     + listed.listing.sealed.len() * SEAL_WEIGHT
             };
-            let mut weights: Vec<usize> = listings.iter().map(weigh_listing).collect();
+            let mut weights: SmallVec<[usize; MAX_SLOTS]> =
+                listings.iter().map(weigh_listing).collect();
             weights.sort_unstable();
             let is_stable = evaluation.unstable_readings.is_empty();
             best = Some(Prefix {
@@ -184,10 +214,15 @@ impl Evaluator<'_> {
         unstable_readings.retain(|unstable| {
             let reading = &mut readings[unstable.reading_index];
             let previous = Reading::find_index(&open.readings, reading.as_reading_ref())
-                .map(|index| &open.readings[index])
-                .filter(|previous| is_final(previous) && !has_new_records);
-            previous.inspect(|previous| reading.clone_from(previous));
-            previous.is_none() && unstable.listing_slots != 0
+                .and_then(|index| open.readings[index].facts.as_ref())
+                .filter(|previous| previous.is_anchored());
+            if let Some((mut facts, previous)) = reading.facts.clone().zip(previous) {
+                facts.merge(previous);
+                *reading = VerdictContext::new(self.registry, open.range.sensor, self.as_of_ms)
+                    .evaluate(&facts);
+                reading.facts = Some(facts);
+            }
+            reading.verdict.is_pending() && unstable.listing_slots != 0
         });
         (open.counted_slots, open.weight) = (prefix.counted_slots, prefix.weight);
         if lacks_evidence && (has_new_records || !open.is_reported) {
@@ -232,14 +267,25 @@ impl Evaluator<'_> {
         open.expiry_ms = expiries_ms.min().unwrap_or(u64::MAX);
         std::mem::replace(&mut open.readings, readings) != open.readings
     }
-}
 
-fn is_final(reading: &Reading) -> bool {
-    reading.is_certified()
-        && matches!(
-            reading.verdict,
-            Verdict::Verified | Verdict::AfterCompromise | Verdict::ClockUnknown
-        )
+    /// Returns whether `reading` is final, and missing testimony is unlikely to lower its `received_at`.
+    fn is_anchor(&self, reading: &Reading) -> bool {
+        let (Some(received_s), Some(facts)) = (reading.received_at_s, &reading.facts) else {
+            return false;
+        };
+        let quorum = self.registry.parameters().quorum;
+        let is_settled = |proof: &pastnet_evidence::Proof| {
+            let later = proof
+                .0
+                .iter()
+                .filter(|signed| signed.received_s >= received_s);
+            to_bitmap(later.map(|signed| signed.slot)).count_ones() as usize
+                >= quorum.slot_count() - usize::from(quorum.k)
+        };
+        reading.is_final()
+            && (u64::from(received_s) * 1000 + SETTLING_MS < self.as_of_ms
+                || facts.proven_s == Some(received_s) && facts.proofs.iter().any(is_settled))
+    }
 }
 
 fn to_bitmap(slots: impl Iterator<Item = u8>) -> u16 {

@@ -38,6 +38,8 @@ use crate::{ClientError, Operation, OutgoingRequest, ReaderOptions};
 const MIN_ROUND_INTERVAL_MS: u64 = 20;
 /// The longest interval between rounds that have no quorum.
 const RETRY_INTERVAL_MS: u64 = 1000;
+/// The longest interval between rounds while a range lags.
+const MAX_LAGGING_INTERVAL_MS: u64 = 12_000;
 /// A slot that was first to deliver another slot's testimony is asked to push it for this long.
 const FORWARDING_MS: u64 = 30_000;
 
@@ -121,6 +123,7 @@ pub struct CellFollower {
     round_started_ms: u64,
     is_round_requested: bool,
     has_round_failed: bool,
+    has_lagging_ranges: bool,
     /// The latest proof, also if it arrived expired, and the time that it took.
     proof: Option<Proof>,
     latency_ms: u64,
@@ -158,6 +161,7 @@ impl CellFollower {
             round_started_ms: 0,
             is_round_requested: false,
             has_round_failed: false,
+            has_lagging_ranges: false,
             proof: None,
             latency_ms: 0,
             repair_at_ms: None,
@@ -204,6 +208,7 @@ impl CellFollower {
                 self.reader_options.retry_delay_ms
             }
             _ if self.has_round_failed => RETRY_INTERVAL_MS,
+            _ if self.has_lagging_ranges => MAX_LAGGING_INTERVAL_MS,
             _ => u64::MAX,
         };
         self.round_started_ms + interval_ms.min(self.options.poll_interval_ms)
@@ -460,20 +465,23 @@ impl CellFollower {
             std::mem::replace(&mut self.evaluated_record_count, registry.len()) != registry.len();
         let is_new = previous.is_none() || has_new_records || has_acknowledged;
         let (mut lagging, mut has_progress) = (Vec::new(), is_new);
-        let (mut evaluated_sensors, mut range_proofs) = (Vec::new(), BTreeMap::new());
+        let mut range_proofs = BTreeMap::new();
         let mut evaluator = Evaluator {
             registry,
             slots: &self.slots,
             pool: &self.pool,
+            as_of_ms: proof.as_of_ms,
             updates: Vec::new(),
+            narrowed_sensors: Vec::new(),
             has_remainder: false,
         };
         for (sensor, ranges) in &mut self.ranges.0 {
-            (ranges.iter_mut()).for_each(|open| open.is_changed |= open.expiry_ms < proof.as_of_ms);
-            if self.unacknowledged_sensors.binary_search(sensor).is_err()
-                && evaluator.evaluate_sensor(ranges, |open| is_new || open.is_lagging(&proof))
-            {
-                evaluated_sensors.push(*sensor);
+            for open in ranges.iter_mut() {
+                open.is_changed |=
+                    open.expiry_ms < proof.as_of_ms || is_new && open.counted_slots == 0;
+            }
+            if self.unacknowledged_sensors.binary_search(sensor).is_err() {
+                evaluator.evaluate_sensor(ranges, |open| is_new || open.is_lagging(&proof));
             }
             for open in ranges {
                 if !open.is_changed && open.awaited.is_none() {
@@ -488,8 +496,9 @@ impl CellFollower {
             }
         }
         let updates = evaluator.updates;
-        self.is_round_requested |= evaluator.has_remainder;
-        for sensor in evaluated_sensors {
+        self.has_lagging_ranges = !lagging.is_empty();
+        self.is_round_requested |= evaluator.has_remainder && self.has_lagging_ranges;
+        for sensor in evaluator.narrowed_sensors {
             self.pool.prune_sensor(&self.ranges, sensor);
         }
         if has_progress || !updates.is_empty() {

@@ -148,9 +148,10 @@ impl Pool {
             reading_count,
             statement,
         };
+        // A fetched excerpt outside the ranges refutes a reading in one.
         let mut is_needed = false;
         for open in ranges.get_sensor_ranges_mut(sensor) {
-            if added.is_overlapping(&open.range) {
+            if added.is_overlapping(&open.range) || added.statement.is_none() {
                 is_needed = true;
                 open.is_changed |= open.undelivered_slots != 0;
             }

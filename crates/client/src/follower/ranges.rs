@@ -38,7 +38,7 @@ pub(super) struct OpenRange {
     pub range: SensorRange,
     /// The readings of the latest evaluation.
     pub readings: Vec<Reading>,
-    /// The length of the registry under which their verdicts hold.
+    /// The length of the registry at that evaluation.
     pub record_count: usize,
     /// The proof as of which `readings` are complete.
     pub proof: Option<Proof>,

@@ -13,11 +13,14 @@ use super::{CellFollower, Pending, Proof};
 use crate::reader::{MAX_EVIDENCE_RESPONSES, estimate_transfer_ms, get_remainder, get_size_bytes};
 
 /// For this long, a slot that failed or was overtaken as a source of evidence is asked last.
-pub(super) const AVOIDANCE_MS: u64 = 60_000;
+const AVOIDANCE_MS: u64 = 60_000;
 /// A range that starts longer ago and has an end is history, whose evidence yields to other traffic.
 const RECENT_MS: u64 = 300_000;
 /// The most ranges in one request, so that several slots share a large fetch.
 const MAX_REQUESTED_RANGES: usize = 256;
+
+/// By this many, the requested ranges that a slot leaves undelivered may exceed those that it delivers.
+const MAX_UNDELIVERED_EXCESS: i64 = 4;
 
 /// A pending request for evidence.
 pub(super) struct EvidenceRequest {
@@ -52,12 +55,27 @@ impl CellFollower {
         if undelivered_slots == 0 {
             return None;
         }
+        self.avoid_undelivering_slots();
         let awaited_slots = self.request_announced_testimony(undelivered_slots);
         for is_recent in [true, false] {
             let excluded_slots = if is_recent { awaited_slots } else { 0 };
             self.request_excerpts(proof, is_recent, excluded_slots);
         }
         Some(self.now_ms + self.get_hedge_delay_ms() / 2)
+    }
+
+    /// Avoids each slot that has answered, and has delivered the evidence of few of the requested ranges.
+    fn avoid_undelivering_slots(&mut self) {
+        for slot in (self.slots.iter_mut()).filter(|slot| slot.evidence_due_ms == [None; 2]) {
+            let asked = (self.ranges.iter()).filter(|open| open.asked_slots & slot.get_bit() != 0);
+            let is_undelivered = |open: &OpenRange| open.undelivered_slots & slot.get_bit() != 0;
+            let balance: i64 = asked
+                .map(|open| if is_undelivered(open) { 1 } else { -1 })
+                .sum();
+            if balance > MAX_UNDELIVERED_EXCESS {
+                slot.avoided_until_ms = self.now_ms + AVOIDANCE_MS;
+            }
+        }
     }
 
     /// Polls slots again for the announced testimony that the pool lacks. Returns the bitmap of the
@@ -118,33 +136,42 @@ impl CellFollower {
                 continue;
             }
             let bit = slot.get_bit() & !excluded_slots;
+            // The summary must be later than the view, and much later if the slot is avoided.
+            let margin_ms = match now_ms < slot.avoided_until_ms {
+                true => 2 * self.options.poll_interval_ms + hedge_delay_ms,
+                false => 0,
+            };
+            let Some(mut own) = slot.get_proof() else {
+                continue;
+            };
+            own.requested_at_ms = own.requested_at_ms.saturating_sub(margin_ms);
             let is_due = |open: &&mut OpenRange| {
                 let SensorRange { from_ms, to_ms, .. } = open.range;
                 open.undelivered_slots & !open.asked_slots & bit != 0
                     && open.needs_evidence(&proof)
+                    && open.needs_evidence(&own)
                     && open.hedge_at_ms <= now_ms
                     && is_recent == (to_ms == u64::MAX || from_ms + RECENT_MS > proof.as_of_ms)
             };
             let selected = (self.ranges.0.values_mut())
                 .filter_map(|ranges| ranges.iter_mut().rfind(is_due))
                 .filter_map(|open| Some((slot.get_listing(open.range)?, open)));
-            let mut selected: Vec<_> = selected.take(MAX_REQUESTED_RANGES).collect();
+            let selected: Vec<_> = selected.take(MAX_REQUESTED_RANGES).collect();
             if selected.is_empty() {
                 continue;
             }
-            let listings = selected.iter().map(|((_, listed), _)| listed.listing);
+            let listings = selected.iter().map(|((_, listing), _)| &**listing);
             let transfer_ms = estimate_transfer_ms(listings, self.latency_ms);
             // A hostile listing must not delay the hedge for long.
             let due_ms = now_ms
                 + hedge_delay_ms
                 + transfer_ms.min(AVOIDANCE_MS >> (3 * u8::from(is_recent)));
             let mut sensors = Vec::new();
-            for ((to_ms, _), open) in &mut selected {
+            for ((to_ms, _), open) in selected {
                 open.asked_slots |= bit;
                 if slot.avoided_until_ms <= now_ms {
                     open.hedge_at_ms = due_ms;
                 }
-                let to_ms = *to_ms;
                 sensors.push(SensorRange {
                     to_ms,
                     ..open.range

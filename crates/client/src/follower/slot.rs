@@ -1,9 +1,10 @@
 //! A follower's session with one station.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use pastnet_evidence::read::{
-    Announcement, DecodedUpdate, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate,
+    Announcement, DecodedUpdate, Listing, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate,
 };
 use pastnet_evidence::{Registry, SignatureVerifier, SlotListing};
 use pastnet_protocol::StationId;
@@ -85,19 +86,25 @@ impl Slot {
     }
 
     /// Returns the end of the prefix of `range` that the summary covers, and its listing.
-    pub fn get_listing(&self, range: SensorRange) -> Option<(u64, SlotListing<'_>)> {
-        let mirrored = self
-            .session
-            .mirror
-            .find_range(range.sensor, range.from_ms)?;
-        let to_ms = mirrored.get_covered_range().to_ms.min(range.to_ms);
-        let listing = SlotListing {
+    pub fn get_listing(&self, range: SensorRange) -> Option<(u64, Cow<'_, Listing>)> {
+        let mirrored = (self.session.mirror).find_range(range.sensor, range.from_ms)?;
+        let (covered, listing) = (mirrored.get_covered_range(), mirrored.get_listing());
+        self.get_proof().filter(|_| covered.to_ms > range.from_ms)?;
+        let listing = match range.covers(&covered) {
+            true => Cow::Borrowed(listing),
+            false => Cow::Owned(listing.narrow_range(range)),
+        };
+        Some((covered.to_ms.min(range.to_ms), listing))
+    }
+
+    /// Returns `listing`, from [`Self::get_listing`], as an input of the verdict function.
+    pub fn attribute_listing<'a>(&self, listing: &'a Listing) -> SlotListing<'a> {
+        SlotListing {
             slot: self.index,
             station: self.station,
-            as_of_ms: self.get_proof()?.as_of_ms,
-            listing: mirrored.get_listing(),
-        };
-        (to_ms > range.from_ms).then_some((to_ms, listing))
+            as_of_ms: self.session.proof.map_or(0, |proof| proof.as_of_ms),
+            listing,
+        }
     }
 
     /// Discards the session, so that the next poll starts another.

@@ -2,8 +2,8 @@
 //!
 //! Reader and station each hold a [`SummaryMirror`]. A [`SummaryPoll`] changes its ranges, and a
 //! [`SummaryUpdate`] its listings. The station signs the digest of the whole resulting summary, so
-//! a mirror that has diverged fails the signature check. Unlike those of a [`super::Summary`], the
-//! listings name no reading outside their ranges, and each can cover only a prefix of its range.
+//! a mirror that has diverged fails the signature check. Unlike in a [`super::Summary`], any listing
+//! can cover only a prefix of its range.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +15,7 @@ use super::leaf_edits::{COLUMN_COUNT, EditReader, EditWriter, HEADERS};
 use super::summary::hash_summary;
 use super::{Listing, SensorRange, wire};
 use crate::{
-    Error, Hash, KEY_PROOF_BYTES, LeafWriter, MerkleTree, Result, RootFingerprint, Signature,
-    get_leaf_sensor, list_leaf_entries,
+    Error, Hash, KEY_PROOF_BYTES, MerkleTree, Result, RootFingerprint, Signature, get_leaf_sensor,
 };
 
 /// The most ranges in one session.
@@ -135,12 +134,8 @@ impl<T> MirroredRange<T> {
 
     /// Raises `from_ms`, and removes the earlier readings from the listing.
     fn advance_start(&mut self, from_ms: u64) {
-        let mut leaf = LeafWriter::new(self.requested.sensor);
-        list_leaf_entries(&self.listing.unsealed)
-            .filter(|(reading, _)| reading.timestamp_ms >= from_ms)
-            .for_each(|(reading, received_s)| leaf.push(reading, received_s));
-        (self.listing.unsealed, self.hash) = (leaf.finish(), None);
         (self.requested.from_ms, self.until_ms) = (from_ms, self.until_ms.max(from_ms));
+        (self.listing, self.hash) = (self.listing.narrow_range(self.requested), None);
     }
 }
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{Cursor, Selection, SensorRange};
 use crate::hash::hash_parts;
 use crate::{
-    Error, Hash, LeafRef, MerkleTree, Registry, Result, RootFingerprint, Signature,
-    SignatureVerifier, compute_proof_root,
+    Error, Hash, LeafRef, LeafWriter, MerkleTree, Registry, Result, RootFingerprint, Signature,
+    SignatureVerifier, compute_proof_root, list_leaf_entries,
 };
 
 /// The `received_s` with which a station lists an uncertified reading once its own witness has been
@@ -40,6 +40,30 @@ impl Listing {
             unsealed: sensor.0.to_be_bytes().to_vec(),
             sealed: Vec::new(),
         }
+    }
+
+    /// Returns the listing without the unsealed readings outside `range`.
+    pub fn narrow_range(&self, range: SensorRange) -> Self {
+        let mut leaf = LeafWriter::new(range.sensor);
+        list_leaf_entries(&self.unsealed)
+            .filter(|(reading, _)| range.contains(reading.timestamp_ms))
+            .for_each(|(reading, received_s)| leaf.push(reading, received_s));
+        Self {
+            unsealed: leaf.finish(),
+            sealed: self.sealed.clone(),
+        }
+    }
+
+    /// Returns whether each end of `range` is unbounded or has a reading that is listed with a time.
+    /// Those refute whatever a certified reading outside the range does.
+    pub fn is_enclosed(&self, range: SensorRange) -> bool {
+        let has_certificate = |timestamp_ms| {
+            (list_leaf_entries(&self.unsealed)).any(|(reading, listed_s)| {
+                reading.timestamp_ms == timestamp_ms && is_listed_time(listed_s)
+            })
+        };
+        (range.from_ms == 0 || has_certificate(range.from_ms))
+            && (range.to_ms == u64::MAX || has_certificate(range.to_ms - 1))
     }
 
     pub fn get_size_bytes(&self) -> usize {

@@ -121,7 +121,11 @@ impl RangeLister<'_> {
         }
         let sealed = (stored.sealed.iter()).filter(|(first_ms, ..)| *first_ms < range.to_ms);
         let sealed = sealed.map(|(.., hash)| *hash).collect();
-        Ok(Some((range.to_ms, Listing { unsealed, sealed })))
+        let mut listing = Listing { unsealed, sealed };
+        if !listing.is_enclosed(range) {
+            listing = self.holdings.add_contradictions(range, listing)?;
+        }
+        Ok(Some((range.to_ms, listing)))
     }
 
     /// Extends `stored` towards the end of `range`, as far as the budget allows.

@@ -1,10 +1,15 @@
 //! The reader that follows everything in one cell, and records what it sees.
+//!
+//! Like the gateway it keeps the facts of closed readings, and derives their verdicts again when the
+//! records change.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pastnet_client::{CellFollower, CellUpdate, FollowerOptions};
-use pastnet_evidence::Registry;
-use pastnet_protocol::CellId;
+use pastnet_client::{CellFollower, CellUpdate, FollowerOptions, RangeUpdate, Reading};
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Registry, VerdictContext};
+use pastnet_protocol::{CellId, SensorId};
 
 use super::RunContext;
 use super::queries::{Purpose, QueryLog};
@@ -17,6 +22,10 @@ pub const SETTLE_INTERVAL_MS: u64 = 12_000;
 pub struct Sweeps {
     pub follower: CellFollower,
     cell_index: usize,
+    /// By sensor and index.
+    closed_readings: BTreeMap<SensorId, BTreeMap<u32, Reading>>,
+    /// The length of the registry under which their verdicts hold.
+    record_count: usize,
 }
 
 impl Sweeps {
@@ -30,6 +39,8 @@ impl Sweeps {
         Self {
             follower: CellFollower::new(registry, cell, Vec::new(), options, seed),
             cell_index: context.topology.find_cell(cell),
+            closed_readings: BTreeMap::new(),
+            record_count: 0,
         }
     }
 
@@ -37,33 +48,84 @@ impl Sweeps {
     pub fn collect_updates(&mut self, context: &RunContext, now_ms: u64) {
         self.follower.set_options(get_options(context, now_ms));
         while let Some(result) = self.follower.poll_update() {
-            match result {
-                Ok(update) => self.record_update(context, update, now_ms),
+            let mut update = match result {
+                Ok(update) => update,
                 Err(error) => {
                     tracing::debug!("a sweep failed: {error}");
                     let (cell, at_ms) = (self.cell_index, now_ms);
                     (context.recorder).record_event(Event::SweepFailed { cell, at_ms });
+                    continue;
+                }
+            };
+            for range in std::mem::take(&mut update.ranges) {
+                record_range(context, &update, &range, now_ms);
+                self.store_closed_readings(range);
+            }
+            if self.record_count != update.registry.len()
+                && update.unacknowledged_sensors.is_empty()
+            {
+                self.record_count = update.registry.len();
+                for range in self.reevaluate_closed_readings(&update) {
+                    record_range(context, &update, &range, now_ms);
                 }
             }
         }
     }
 
-    fn record_update(&mut self, context: &RunContext, update: CellUpdate, now_ms: u64) {
-        for range in update.ranges {
-            let started_ms = range.proof.unwrap_or(update.proof).requested_at_ms;
-            let mut log = QueryLog::new(context, Purpose::Sweep, [range.range], started_ms);
-            log.add_readings(
-                context,
-                &update.registry,
-                (range.range.sensor, &range.readings),
-                now_ms,
-            );
-            if range.proof.is_none() {
-                log.add_error();
-            }
-            log.finish(context, now_ms);
+    fn store_closed_readings(&mut self, update: RangeUpdate) {
+        let closed = self.closed_readings.entry(update.range.sensor).or_default();
+        for reading in update.readings.into_iter().filter(Reading::is_certified) {
+            match (update.open_ranges.iter()).any(|range| range.contains(reading.timestamp_ms)) {
+                true => closed.remove(&reading.index),
+                false => closed.insert(reading.index, reading),
+            };
         }
     }
+
+    /// Returns the closed readings that have another final verdict, and opens those that have none.
+    fn reevaluate_closed_readings(&mut self, update: &CellUpdate) -> Vec<RangeUpdate> {
+        let mut changes = Vec::new();
+        for (&sensor, closed) in &mut self.closed_readings {
+            let verdicts = VerdictContext::new(&update.registry, sensor, update.proof.as_of_ms);
+            let create_range = |from_ms, to_ms| SensorRange {
+                sensor,
+                from_ms,
+                to_ms,
+            };
+            let mut readings = Vec::new();
+            closed.retain(|_, stored| {
+                let facts = stored.facts.as_ref().expect("a follower keeps the facts");
+                let reading = verdicts.evaluate(facts);
+                let is_final = reading.is_final();
+                if !is_final {
+                    (self.follower)
+                        .open_range(create_range(reading.timestamp_ms, reading.timestamp_ms + 1));
+                } else if std::mem::replace(&mut stored.verdict, reading.verdict) != reading.verdict
+                {
+                    readings.push(reading);
+                }
+                is_final
+            });
+            changes.extend((!readings.is_empty()).then(|| RangeUpdate {
+                range: create_range(0, u64::MAX),
+                readings,
+                open_ranges: Vec::new(),
+                proof: None,
+            }));
+        }
+        changes
+    }
+}
+
+fn record_range(context: &RunContext, update: &CellUpdate, range: &RangeUpdate, now_ms: u64) {
+    let started_ms = range.proof.unwrap_or(update.proof).requested_at_ms;
+    let mut log = QueryLog::new(context, Purpose::Sweep, [range.range], started_ms);
+    let series = (range.range.sensor, &range.readings[..]);
+    log.add_readings(context, &update.registry, series, now_ms);
+    if range.proof.is_none() {
+        log.add_error();
+    }
+    log.finish(context, now_ms);
 }
 
 fn get_options(context: &RunContext, now_ms: u64) -> FollowerOptions {
