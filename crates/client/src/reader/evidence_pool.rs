@@ -9,7 +9,7 @@ use pastnet_protocol::{SensorId, StationId};
 use super::Session;
 
 /// What a connection is expected to deliver in one round trip.
-const BYTES_PER_ROUND_TRIP: u64 = 32 << 10;
+pub(super) const BYTES_PER_ROUND_TRIP: u64 = 32 << 10;
 /// The rate below which a station counts as slow whatever its round trip: half of a 256 kbit/s uplink.
 const MIN_BYTES_PER_MS: u64 = 16;
 /// The evidence that a sealed leaf takes on the wire, with its share of the signatures.
@@ -99,14 +99,19 @@ pub(super) fn needs_evidence(listing: &Listing) -> bool {
     !listing.sealed.is_empty() || entries.any(|(_, listed_s)| is_listed_time(listed_s))
 }
 
+/// Returns about the size on the wire of the evidence that `listings` name.
+pub(super) fn estimate_evidence_bytes<'a>(listings: impl IntoIterator<Item = &'a Listing>) -> u64 {
+    let estimate_bytes =
+        |listing: &Listing| listing.sealed.len() * SEALED_LEAF_BYTES + 2 * listing.unsealed.len();
+    listings.into_iter().map(estimate_bytes).sum::<usize>() as u64
+}
+
 /// Returns a generous estimate of the time in which an honest station sends the evidence of
 /// `listings`, if its summaries take `latency_ms`.
 pub(crate) fn estimate_transfer_ms<'a>(
     listings: impl IntoIterator<Item = &'a Listing>,
     latency_ms: u64,
 ) -> u64 {
-    let estimate_bytes =
-        |listing: &Listing| listing.sealed.len() * SEALED_LEAF_BYTES + 2 * listing.unsealed.len();
-    let size_bytes = listings.into_iter().map(estimate_bytes).sum::<usize>() as u64;
+    let size_bytes = estimate_evidence_bytes(listings);
     (latency_ms * size_bytes / BYTES_PER_ROUND_TRIP).min(size_bytes / MIN_BYTES_PER_MS)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pastnet_evidence::read::{Selection, SensorRange, Summary};
 use pastnet_evidence::{
-    Evaluation, Excerpt, Registry, SlotListing, UnstableReading, evaluate_sensor,
+    Evaluation, Excerpt, Record, Registry, SlotListing, UnstableReading, evaluate_sensor,
 };
 use pastnet_protocol::SensorId;
 
@@ -25,6 +25,10 @@ pub(super) struct PageEvaluation {
     pub(super) lacks_evidence: bool,
     /// The certified readings that fewer than `q` slots list.
     pub(super) unstable_readings: BTreeMap<ReadingKey, UnstableReading>,
+    /// The cell's own declarations that fewer than `q` counted summaries name.
+    pub(super) unacknowledged_records: Vec<Record>,
+    /// The bitmap of the counted slots that do not name one of those.
+    pub(super) unaware_slots: u16,
 }
 
 impl PageEvaluation {
@@ -65,6 +69,20 @@ impl PageEvaluation {
                 unstable_readings.insert(key, *unstable);
             }
         }
+        let named_ids: Vec<_> = (counted
+            .iter()
+            .map(|(_, summary)| &summary.body.record_ids[..]))
+        .collect();
+        let unacknowledged_records: Vec<Record> = (selection.sensors.iter())
+            .flat_map(|range| registry.list_unacknowledged_declarations(range.sensor, &named_ids))
+            .cloned()
+            .collect();
+        let is_unaware = |(_, summary): &&(u8, &Summary)| {
+            (unacknowledged_records.iter())
+                .any(|record| !summary.body.record_ids.contains(&record.id()))
+        };
+        let unaware_slots =
+            (counted.iter().filter(is_unaware)).fold(0, |slots, (slot, _)| slots | 1 << slot);
         let counted_slots = counted.iter().map(|(slot, _)| *slot).collect();
         Self {
             sensors,
@@ -73,6 +91,8 @@ impl PageEvaluation {
             has_quorum,
             lacks_evidence,
             unstable_readings,
+            unacknowledged_records,
+            unaware_slots,
         }
     }
 

@@ -1,7 +1,7 @@
 //! The exchange with one station about one page. At most one request is pending at a time.
 
-use pastnet_evidence::Excerpt;
 use pastnet_evidence::read::{Request, Response, Selection, Summary, TARGET_RESPONSE_BYTES};
+use pastnet_evidence::{Excerpt, Record};
 use pastnet_protocol::{CellId, StationId};
 
 use super::evidence_pool::{EvidencePool, get_size_bytes};
@@ -73,6 +73,7 @@ pub(super) struct Slot {
     pub(super) summary_due_at_ms: Option<u64>,
     /// The number of the page's write-back excerpts that the station has stored.
     written_back_count: usize,
+    has_written_records: bool,
     write_back_round_count: u32,
     evidence_bytes: usize,
     request: Option<(u64, PendingRequest)>,
@@ -90,6 +91,7 @@ impl Slot {
             write_back_round_count: 0,
             summary_due_at_ms: Some(0),
             written_back_count: 0,
+            has_written_records: false,
             evidence_bytes: 0,
             request: None,
         }
@@ -137,7 +139,9 @@ impl Slot {
         self.failure = Some(failure);
         self.discarded_count += u32::from(self.held.take().is_some());
         self.evidence = EvidenceState::NotRequested;
-        let delay_ms = session.options.retry_delay_ms << (self.failure_count / 8).min(3);
+        // A station that has withheld what it listed would only take another source's turn.
+        let exponent = (self.failure_count / 8 + self.discarded_count).min(3);
+        let delay_ms = session.options.retry_delay_ms << exponent;
         self.summary_due_at_ms = Some(session.now_ms + delay_ms);
     }
 
@@ -242,11 +246,25 @@ impl Slot {
 
     fn finish_write_back(&mut self) {
         self.write_back_round_count += 1;
+        self.has_written_records = false;
         (self.written_back_count, self.summary_due_at_ms) = (0, Some(0));
     }
 
-    /// Sends the next part of `excerpts`, if any. A new summary is requested after the last part.
-    pub(super) fn write_back(&mut self, session: &mut Session, cell: CellId, excerpts: &[Excerpt]) {
+    /// Sends `records`, and then each part of `excerpts`. A new summary is requested after the last part.
+    pub(super) fn write_back(
+        &mut self,
+        session: &mut Session,
+        cell: CellId,
+        records: &[Record],
+        excerpts: &[Excerpt],
+    ) {
+        if !records.is_empty() && !std::mem::replace(&mut self.has_written_records, true) {
+            let (records, pending) = (
+                records.to_vec(),
+                PendingRequest::WriteBack { excerpt_count: 0 },
+            );
+            return self.send_request(session, &Request::PutRecords { records }, pending);
+        }
         let mut size_bytes = 0;
         let has_capacity = |excerpt: &&Excerpt| {
             let has_capacity = size_bytes < TARGET_RESPONSE_BYTES;

@@ -393,11 +393,17 @@ impl PageFetch {
         self.evaluation = Some(evaluation);
     }
 
-    /// Returns the bitmap of the slots that do not list some reading which fewer than `q` slots
-    /// list, and which an earlier reader may have counted.
+    /// Returns the bitmap of the slots that do not list some reading or declaration which fewer than
+    /// `q` slots list, and which an earlier reader may have counted.
     fn get_lagging_slots(&self) -> u16 {
+        let unaware_slots = self
+            .evaluation
+            .as_ref()
+            .map_or(0, |evaluation| evaluation.unaware_slots);
         self.list_awaited_readings()
-            .fold(0, |slots, (_, unstable)| slots | !unstable.listing_slots)
+            .fold(unaware_slots, |slots, (_, unstable)| {
+                slots | !unstable.listing_slots
+            })
     }
 
     fn list_awaited_readings(&self) -> impl Iterator<Item = (&ReadingKey, &UnstableReading)> {

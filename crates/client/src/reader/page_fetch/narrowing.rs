@@ -7,6 +7,10 @@ use crate::reader::Session;
 use crate::reader::extent::get_remainder;
 use crate::reader::slot::{EvidenceState, Slot};
 
+/// A narrowed page also gives up this fraction of its sensors, so that it still fits the later
+/// summaries, which list more readings and therefore end sooner.
+const SLACK_DIVISOR: u32 = 8;
+
 impl PageFetch {
     /// Ends the page at the `q`-th greatest cursor. Unless `k + 1` slots end there or earlier, the
     /// cursor may be a hostile station's, so the other slots first get time to answer.
@@ -54,20 +58,25 @@ impl PageFetch {
         else {
             return self.fail_without_quorum(session);
         };
+        if let Some(write_back) = &mut self.write_back {
+            write_back.started_at_ms = session.now_ms;
+        }
         let shorter_count = cursors.iter().filter(|&&other| other <= cursor).count();
         self.has_uncorroborated_end =
             shorter_count <= usize::from(session.get_registry().parameters().quorum.k);
         Some(self.narrow_page(cursor))
     }
 
-    /// Ends the page at `cursor` and returns the rest of its selection.
-    pub(super) fn narrow_page(&mut self, cursor: Cursor) -> Selection {
+    /// Ends the page at or shortly before `cursor`, and returns the rest of its selection. A pending
+    /// write-back continues, since it covers the shorter page too.
+    pub(super) fn narrow_page(&mut self, mut cursor: Cursor) -> Selection {
+        cursor.sensor_index -= cursor.sensor_index / SLACK_DIVISOR;
         let remainder = get_remainder(&self.selection, cursor);
         self.selection.sensors = self.selection.list_covered_ranges(cursor).collect();
         self.slots
             .iter_mut()
             .for_each(|slot| slot.handle_narrowed_page(&self.selection));
-        (self.evaluation, self.write_back) = (None, None);
+        self.evaluation = None;
         remainder
     }
 

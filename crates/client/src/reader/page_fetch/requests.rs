@@ -4,6 +4,7 @@ use pastnet_evidence::read::{Selection, SensorRange};
 use rand::Rng;
 
 use super::PageFetch;
+use crate::reader::evidence_pool::{BYTES_PER_ROUND_TRIP, estimate_evidence_bytes};
 use crate::reader::slot::{EvidenceState, HeldSummary, Slot};
 use crate::reader::{Session, estimate_transfer_ms};
 
@@ -41,6 +42,7 @@ impl PageFetch {
                 }
             }
         }
+        self.request_small_remainders(session);
         let hedge_delay_ms = self.get_hedge_delay_ms(session);
         let sources = self.slots.iter().filter_map(|slot| match slot.evidence {
             EvidenceState::Requested { started_at_ms } => Some((started_at_ms, slot.station)),
@@ -63,6 +65,34 @@ impl PageFetch {
                     .penalty += 1;
             }
             self.check_deadline(session, session.now_ms + hedge_delay_ms);
+        }
+    }
+
+    /// Asks all slots at once whose listings lack the evidence of few readings. Asking them in turn
+    /// would cost a round trip for each.
+    fn request_small_remainders(&mut self, session: &mut Session) {
+        let Some(evaluation) = self
+            .evaluation
+            .as_ref()
+            .filter(|evaluation| !evaluation.has_quorum)
+        else {
+            return;
+        };
+        for (&slot_index, ranges) in &evaluation.undelivered_ranges {
+            let slot = &mut self.slots[usize::from(slot_index)];
+            let Some(held) = slot.get_usable_summary().filter(|_| slot.is_idle()) else {
+                continue;
+            };
+            let entries = (held.summary.body.list_entries()).filter(|(listed, _)| {
+                ranges
+                    .binary_search_by_key(&listed.sensor, |range| range.sensor)
+                    .is_ok()
+            });
+            if estimate_evidence_bytes(entries.map(|(_, listing)| listing)) <= BYTES_PER_ROUND_TRIP
+            {
+                let (cell, sensors) = (self.selection.cell, ranges.clone());
+                slot.request_evidence(session, Selection { cell, sensors });
+            }
         }
     }
 
@@ -109,9 +139,9 @@ impl PageFetch {
         ))
     }
 
-    /// Hands the awaited certificates to the counted slots that do not list them.
+    /// Hands the awaited certificates and declarations to the counted slots that do not list them.
     fn send_write_backs(&mut self, session: &mut Session) {
-        let Some(write_back) = &self.write_back else {
+        let (Some(evaluation), Some(write_back)) = (&self.evaluation, &self.write_back) else {
             return;
         };
         let mut due_times_ms = Vec::new();
@@ -120,7 +150,12 @@ impl PageFetch {
             let due_ms = slot.get_write_back_due_ms(WRITE_BACK_INTERVAL_MS);
             match due_ms.filter(|_| slot.is_idle()) {
                 Some(due_ms) if due_ms > session.now_ms => due_times_ms.push(due_ms),
-                Some(_) => slot.write_back(session, self.selection.cell, &write_back.excerpts),
+                Some(_) => slot.write_back(
+                    session,
+                    self.selection.cell,
+                    &evaluation.unacknowledged_records,
+                    &write_back.excerpts,
+                ),
                 None => {}
             }
         }
