@@ -209,6 +209,11 @@ impl Ledger {
             .list_block_candidates(index, self.rules().quorum)
     }
 
+    /// Returns the slots whose candidates have been refuted most often lately.
+    pub fn get_suspected_slots(&self) -> crate::slots::SlotSet {
+        self.state.reputation.suspected_slots
+    }
+
     /// Returns every series, by sensor number.
     pub fn list_series(&self) -> &[Series] {
         &self.series

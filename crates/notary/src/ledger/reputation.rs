@@ -14,7 +14,7 @@ pub struct Reputation {
     refuted_counts: [u32; MAX_SLOTS],
     next_decay_ms: u64,
     /// The `k` slots with the highest counts above 0. A stolen sensor raises those of honest origins.
-    suspected_slots: SlotSet,
+    pub suspected_slots: SlotSet,
 }
 
 impl Reputation {

@@ -238,6 +238,7 @@ impl Notary {
             context,
             ledger,
             rekeys,
+            streamed_blocks: &self.saver.streamed_blocks,
         };
         self.origins[usize::from(is_backlog)].handle_forward(
             &input,
@@ -261,6 +262,7 @@ impl Notary {
             context,
             ledger,
             rekeys,
+            streamed_blocks: &self.saver.streamed_blocks,
         };
         self.origins[0].handle_heard(&input, &mut self.actions, relay, frames, link_tags);
         self.perform_actions(shared)

@@ -1,6 +1,7 @@
 //! The save path: an origin batches frames, every slot stores them, and the origin acks at `q` shares.
 
 mod congestion;
+mod gaps;
 mod intake;
 mod origin;
 mod pacing;

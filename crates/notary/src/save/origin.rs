@@ -10,9 +10,10 @@ use smallvec::SmallVec;
 
 use super::MIN_CHALLENGE;
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
+use super::gaps::{GapReporter, find_hole};
 use super::intake::{Intake, Sighting, send_gap_report, send_hint};
 use super::rekey::Rekeys;
-use super::streamed::{find_gap, find_hole};
+use super::streamed::StreamedBlocks;
 use crate::backlog::{BACKLOG_FRAME_BYTES, BacklogWindow, compress_backlog};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
@@ -65,6 +66,7 @@ pub struct FrameInput<'a> {
     pub context: &'a Context<'a>,
     pub ledger: &'a Ledger,
     pub rekeys: &'a Rekeys,
+    pub streamed_blocks: &'a StreamedBlocks,
 }
 
 /// A frame that awaits its ack.
@@ -93,6 +95,7 @@ pub struct Origin {
     frame_count: usize,
     requests: Vec<Option<Request>>,
     intake: Intake,
+    gap_reporter: GapReporter,
     flush_ms: u64,
     last_flush_ms: u64,
     /// True if the last window had a small batch, so that this one probably has too.
@@ -122,6 +125,7 @@ impl Origin {
             frame_count: 0,
             requests: Vec::new(),
             intake: Intake::default(),
+            gap_reporter: GapReporter::default(),
             flush_ms: u64::MAX,
             last_flush_ms: 0,
             expects_small_batch: false,
@@ -292,7 +296,14 @@ impl Origin {
             let is_authentic = self.authenticate_frame(input, &frame) == Some(true);
             let may_check = is_authentic && input.context.is_caught_up;
             let gap_index = (may_check
-                .then(|| find_gap(input.ledger, &frame, check))
+                .then(|| {
+                    self.gap_reporter.choose_index(
+                        input.ledger,
+                        input.streamed_blocks,
+                        &frame,
+                        check,
+                    )
+                })
                 .flatten())
             // The retransmission asks for an ack, and so gets the rekey message.
             .or_else(|| input.rekeys.get_message(&frame).and(frame.first_index()));

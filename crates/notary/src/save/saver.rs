@@ -50,7 +50,7 @@ pub struct Saver {
     pub refused_frames: u64,
     uncommitted_shares: Vec<HeldShares>,
     committed_shares: Vec<HeldShares>,
-    streamed_blocks: StreamedBlocks,
+    pub streamed_blocks: StreamedBlocks,
     lookup_bytes: [usize; MAX_SLOTS],
     /// The decoded blocks of the current frame.
     blocks: Vec<Row>,
@@ -136,10 +136,7 @@ impl Saver {
                 window_lengths.push(series.layout().window_length);
             }
             self.rekeys.record_frame(&frame, context.now);
-            // If the ack of a range is lost, the next range can include this frame's blocks.
-            if !frame.requests_ack() || frame.ack_request().range.is_some() {
-                self.streamed_blocks.record_frame(&frame, &series.layout());
-            }
+            self.streamed_blocks.record_frame(&frame, &series.layout());
             if !frame.requests_ack() {
                 continue;
             }

@@ -1,21 +1,23 @@
-//! The blocks that sensors sent without asking for an ack: which ones a later request covers, and
-//! which are missing. See `journal/cumulative-acks.md`.
+//! The blocks that sensors sent without asking for an ack: which ones a later request covers.
+//! See `journal/cumulative-acks.md`.
 
 use std::collections::HashMap;
 
 use pastnet_protocol::{
-    BlockDigest, BlockRange, Frame, GapCheck, MAX_RANGE_BLOCKS, MAX_SLOTS, RangeDigest, SensorId,
+    BlockDigest, BlockRange, Frame, MAX_RANGE_BLOCKS, MAX_SLOTS, RangeDigest, SensorId,
     WindowLayout,
 };
 use smallvec::SmallVec;
 
-use crate::ledger::Ledger;
+use super::MIN_CHALLENGE;
 
 /// The sources whose candidates a search tries to do without, in every combination.
 const MAX_SUSPECTED_SOURCES: usize = 4;
+/// After a gap a sensor retransmits a few blocks, and then repeats at least 64 frames.
+const REPEATED_BLOCKS: u32 = 66;
 
 /// The digests that slots supplied for one index.
-type Candidates = SmallVec<[(u8, BlockDigest); 2]>;
+pub type Candidates = SmallVec<[(u8, BlockDigest); 2]>;
 
 struct Entry {
     index: u32,
@@ -26,13 +28,29 @@ struct Entry {
 /// The digests of each sensor's latest streamed blocks, at most [`MAX_RANGE_BLOCKS`] per origin. The
 /// ledger cannot serve for this, because packing and sealing drop the witnesses.
 #[derive(Default)]
-pub struct StreamedBlocks(HashMap<SensorId, Vec<Entry>>);
+pub struct StreamedBlocks {
+    entries: HashMap<SensorId, Vec<Entry>>,
+    /// The index from which each sensor last retransmitted streamed blocks.
+    repaired_indices: HashMap<SensorId, u32>,
+}
 
 impl StreamedBlocks {
     /// Records the blocks of a frame that the ledger has admitted. They displace only blocks of
     /// the same origin.
     pub fn record_frame(&mut self, frame: &Frame<'_>, layout: &WindowLayout) {
-        let (entries, origin) = (self.0.entry(frame.sensor()).or_default(), frame.origin());
+        let request = frame.ack_request();
+        if (1..MIN_CHALLENGE).contains(&frame.header().attempt) && !request.is_retry {
+            (self.repaired_indices)
+                .extend(frame.first_index().map(|index| (frame.sensor(), index)));
+        }
+        // If the ack of a range is lost, the next range can include this frame's blocks.
+        if frame.requests_ack() && request.range.is_none() {
+            return;
+        }
+        let (entries, origin) = (
+            self.entries.entry(frame.sensor()).or_default(),
+            frame.origin(),
+        );
         // The ledger has decoded the frame already.
         let _ = frame.decode_blocks(layout, |block| {
             let index = block.reading.index;
@@ -60,11 +78,17 @@ impl StreamedBlocks {
         });
     }
 
+    /// Returns true if a recent gap has made `sensor` send the frame of `index` twice.
+    pub fn is_repeated(&self, sensor: SensorId, index: u32) -> bool {
+        (self.repaired_indices.get(&sensor))
+            .is_some_and(|repaired_index| index.abs_diff(*repaired_index) <= REPEATED_BLOCKS)
+    }
+
     /// Returns the digest of the stored blocks that `frame` names by `range`.
     pub fn find_range(&self, frame: &Frame<'_>, range: BlockRange) -> Option<RangeDigest> {
         let first_index = frame.first_index()?.checked_sub(range.block_count.into())?;
         let mut candidates = vec![Candidates::new(); range.block_count.into()];
-        for entry in self.0.get(&frame.sensor())? {
+        for entry in self.entries.get(&frame.sensor())? {
             let offset = entry.index.wrapping_sub(first_index) as usize;
             if let Some(candidates) = candidates.get_mut(offset) {
                 candidates.push((entry.origin, entry.digest));
@@ -76,42 +100,9 @@ impl StreamedBlocks {
     }
 }
 
-/// Returns the first of the `block_count` indices before `frame` at which the ledger has nothing.
-pub fn find_hole(ledger: &Ledger, frame: &Frame<'_>, block_count: u8) -> Option<u32> {
-    let end_index = frame.first_index()?;
-    (end_index.saturating_sub(block_count.into())..end_index).find(|index| {
-        (ledger.list_block_candidates(frame.sensor(), *index))
-            .is_some_and(|mut blocks| blocks.next().is_none())
-    })
-}
-
-/// Returns the index from which the sensor of an authentic streamed `frame` should retransmit: the
-/// first hole, or the first checked index if the candidates are not the sensor's blocks.
-pub fn find_gap(ledger: &Ledger, frame: &Frame<'_>, check: GapCheck) -> Option<u32> {
-    find_hole(ledger, frame, check.block_count()).or_else(|| {
-        let end_index = frame.first_index()?;
-        let first_index = end_index.checked_sub(check.block_count().into())?;
-        let list_candidates = |index| {
-            let blocks = ledger.list_block_candidates(frame.sensor(), index)?;
-            Some(
-                blocks
-                    .map(|(slot, block)| (slot, BlockDigest::compute(block)))
-                    .collect(),
-            )
-        };
-        let candidates: Vec<Candidates> = (first_index..end_index)
-            .map(list_candidates)
-            .collect::<Option<_>>()?;
-        let link_key = ledger.get_series(frame.sensor())?.link_key();
-        let is_intact = list_selections(&candidates)
-            .any(|digests| GapCheck::compute(link_key, digests) == check);
-        (!is_intact).then_some(first_index)
-    })
-}
-
 /// Iterates over plausible choices of one candidate per index. Junk comes from few sources, and those
 /// disagree with others most often, so each choice avoids a subset of the sources that do.
-fn list_selections(
+pub fn list_selections(
     candidates: &[Candidates],
 ) -> impl Iterator<Item = impl Iterator<Item = BlockDigest>> {
     let mut conflict_counts = [0u8; MAX_SLOTS];
@@ -147,7 +138,8 @@ fn list_selections(
 #[cfg(test)]
 mod tests {
     use pastnet_protocol::{
-        BlockRef, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, ReadingRef,
+        BlockRef, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkKey, MAX_FRAME_BYTES,
+        ReadingRef,
     };
 
     use super::*;
@@ -174,6 +166,7 @@ mod tests {
             &mut output,
             FrameHeader {
                 origin,
+                mode: FrameMode::Streamed(GapCheck(0)),
                 ..FrameHeader::default()
             },
         );
@@ -208,7 +201,7 @@ mod tests {
             .rev()
             .for_each(|index| record_block(&mut cache, 6, index, &[6; 8]));
         assert!(has_genuine_range(&cache));
-        assert_eq!(cache.0[&SensorId(0)].len(), 26 + 26 + 32);
+        assert_eq!(cache.entries[&SensorId(0)].len(), 26 + 26 + 32);
     }
 
     #[test]

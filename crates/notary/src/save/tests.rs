@@ -179,6 +179,7 @@ impl TestSlot {
             context: &self.environment.create_context(elapsed_ms),
             ledger: &self.store.ledger,
             rekeys: &self.saver.rekeys,
+            streamed_blocks: &self.saver.streamed_blocks,
         };
         let frame = Frame::parse(&self.frame).unwrap();
         for _ in 0..count {
