@@ -10,6 +10,10 @@ use crate::round_trip::RoundTrip;
 use crate::route::Router;
 
 const MAX_IN_FLIGHT: usize = 4;
+/// The other attempts are kept for fresh blocks.
+const MAX_BACKLOG_IN_FLIGHT: usize = 2;
+/// The timeout of a backlog frame doubles within this range. A custody receipt sets it to the end.
+const BACKLOG_TIMEOUTS_MS: Range<u32> = 6_000..48_000;
 /// An origin waits this much longer for individual shares.
 const INDIVIDUAL_SHARES_DELAY_MS: u32 = 600;
 /// This many consecutive timeouts are treated as random loss and do not lengthen the timeout.
@@ -44,6 +48,16 @@ pub(crate) enum AttemptState {
     InFlight,
 }
 
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum AttemptKind {
+    Fresh,
+    /// A fresh frame whose ack proves the present time.
+    Challenge,
+    /// Stations save old blocks with the rate that fresh ones leave, so the time of this frame's ack
+    /// says nothing about the link.
+    Backlog,
+}
+
 /// One transmitted frame that asks for an ack.
 #[derive(Clone, Copy)]
 #[repr(Rust, packed)]
@@ -59,7 +73,7 @@ pub(crate) struct Attempt {
     /// In units of [`TIMEOUT_UNIT_MS`].
     pub timeout: u16,
     pub origin: u8,
-    pub has_challenge: bool,
+    pub kind: AttemptKind,
     pub state: AttemptState,
 }
 
@@ -73,7 +87,7 @@ impl Attempt {
         timeout: 0,
         range_count: 0,
         origin: 0,
-        has_challenge: false,
+        kind: AttemptKind::Fresh,
         state: AttemptState::Unused,
     };
 
@@ -106,6 +120,8 @@ pub(crate) struct Link {
     excluded_slots: u16,
     exclusion_s: u16,
     failure_count: u8,
+    /// The timeouts of backlog frames since the last ack of one.
+    backlog_failure_count: u8,
     pub requests_individual_shares: bool,
 }
 
@@ -119,6 +135,7 @@ impl Link {
             excluded_slots: 0,
             exclusion_s: 0,
             failure_count: 0,
+            backlog_failure_count: 0,
             requests_individual_shares: false,
         }
     }
@@ -191,6 +208,16 @@ impl Link {
         }
     }
 
+    pub fn has_backlog_capacity(&self) -> bool {
+        let attempts = self.attempts.iter();
+        let is_backlog = |attempt: &&Attempt| attempt.kind == AttemptKind::Backlog;
+        (attempts
+            .filter(|attempt| attempt.is_active())
+            .filter(is_backlog))
+        .count()
+            < MAX_BACKLOG_IN_FLIGHT
+    }
+
     pub fn get_next_deadline(&self) -> Option<u64> {
         let active_attempts = self.attempts.iter().filter(|attempt| attempt.is_active());
         active_attempts.map(Attempt::deadline).min()
@@ -243,6 +270,14 @@ impl Link {
                 (timeout_ms * 3 / 2).min(backoff_limit_ms)
             })
             .max(base_ms.max(min_timeout_ms));
+        let timeout_ms = match attempt.kind {
+            AttemptKind::Backlog => {
+                let backoff_ms =
+                    BACKLOG_TIMEOUTS_MS.start << (self.backlog_failure_count.min(8) / 2);
+                timeout_ms.max(backoff_ms.min(BACKLOG_TIMEOUTS_MS.end))
+            }
+            _ => timeout_ms,
+        };
         // The link tag is pseudorandom, which spreads the retransmissions after an outage.
         let jitter_ms = timeout_ms * u32::from(attempt.link_tag[0]) / 1024;
         let replaced = (self.attempts.iter_mut())
@@ -262,6 +297,11 @@ impl Link {
             return;
         }
         attempt.state = AttemptState::TimedOut;
+        if attempt.kind == AttemptKind::Backlog {
+            self.backlog_failure_count = self.backlog_failure_count.saturating_add(1);
+            self.requests_individual_shares |= self.excluded_slots != 0;
+            return;
+        }
         self.router.record_failure(attempt.origin);
         self.failure_count = self.failure_count.saturating_add(1);
         // The exclusions themselves may be what denies the quorum.
@@ -271,8 +311,33 @@ impl Link {
     /// Times an attempt out early. A negative ack is unauthenticated, so it is ignored once the
     /// backoff may have started.
     pub fn handle_negative_ack(&mut self, attempt_index: usize) {
-        if !self.is_failing() {
+        let failure_count = match self.attempts[attempt_index].kind {
+            AttemptKind::Backlog => self.backlog_failure_count,
+            _ => self.failure_count,
+        };
+        if failure_count < RANDOM_LOSS_FAILURES {
             self.fail_attempt(attempt_index);
+        }
+    }
+
+    /// Records the custody receipt of an attempt.
+    pub fn record_custody(&mut self, attempt_index: usize) {
+        let attempt = &mut self.attempts[attempt_index];
+        if attempt.state == AttemptState::InFlight {
+            attempt.state = AttemptState::InCustody;
+            if attempt.kind == AttemptKind::Backlog {
+                attempt.timeout = (BACKLOG_TIMEOUTS_MS.end / TIMEOUT_UNIT_MS) as u16
+                    + 2 * u16::from(attempt.link_tag[0]);
+            }
+        }
+    }
+
+    /// Stops waiting for the acks of frames whose blocks are all before `index`, and of empty frames.
+    pub fn cancel_attempts_before(&mut self, index: u32) {
+        for attempt in &mut self.attempts {
+            if attempt.is_active() && attempt.indices().end <= index {
+                attempt.state = AttemptState::TimedOut;
+            }
         }
     }
 
@@ -287,7 +352,10 @@ impl Link {
         let attempt = &mut self.attempts[attempt_index];
         attempt.state = AttemptState::Unused;
         self.router.record_ack(attempt.origin, valid_slots, config);
-        self.round_trip.record_sample(round_trip_ms);
+        match attempt.kind {
+            AttemptKind::Backlog => self.backlog_failure_count = 0,
+            _ => self.round_trip.record_sample(round_trip_ms),
+        }
         self.requests_individual_shares = false;
         self.resume();
     }
@@ -295,6 +363,7 @@ impl Link {
     /// Ends the backoff. After an outage the long timeouts of the frames in flight no longer apply.
     pub fn resume(&mut self) {
         if self.is_down() {
+            self.backlog_failure_count = 0;
             for attempt in self
                 .attempts
                 .iter_mut()

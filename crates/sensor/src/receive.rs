@@ -8,7 +8,7 @@ use pastnet_protocol::{
 use crate::Sensor;
 use crate::buffer::{FLAG_ACKED, FLAG_IN_CUSTODY};
 use crate::clock::Clock;
-use crate::link::AttemptState;
+use crate::link::{AttemptKind, AttemptState};
 
 /// The effect of a received datagram.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -155,7 +155,7 @@ impl Sensor {
             (self.link).update_exclusions(valid_slots, ack.slots & !valid_slots, quorum.f - 1);
         }
         let previous_estimate_ms = self.get_wall_ms(now).unwrap_or(0);
-        let apply_ack = if attempt.has_challenge {
+        let apply_ack = if attempt.kind == AttemptKind::Challenge {
             Clock::apply_recent_ack
         } else {
             Clock::apply_ack
@@ -172,6 +172,11 @@ impl Sensor {
         {
             self.schedule_sample(estimate_ms);
         }
+        if !self.clock.needs_synchronization() && !self.config.emulates_release_0_2 {
+            // Their timeouts would count as failures.
+            self.link
+                .cancel_attempts_before(self.buffer.front.next_index);
+        }
         self.emit_closing_blocks(now);
         Some(ReplyOutcome::Acked)
     }
@@ -179,13 +184,11 @@ impl Sensor {
     /// A receipt is unauthenticated, so the frame still times out and is retransmitted.
     fn handle_custody_receipt(&mut self, link_tag: LinkTag) -> Option<ReplyOutcome> {
         let attempt_index = self.find_attempt(link_tag)?;
-        let attempt = &mut self.link.attempts[attempt_index];
+        let attempt = self.link.attempts[attempt_index];
         if attempt.range_count > 0 {
             return None;
         }
-        if attempt.state == AttemptState::InFlight {
-            attempt.state = AttemptState::InCustody;
-        }
+        self.link.record_custody(attempt_index);
         let layout = self.config.layout();
         let buffer = self.memory.split_mut(&layout).buffer;
         self.buffer.set_flag(

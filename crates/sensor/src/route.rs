@@ -16,7 +16,8 @@ const FIRST_BACKOFF_S: u32 = 10;
 /// An origin's consecutive failures are counted up to this, so all are equal after a long outage.
 const MAX_PENALTY: u8 = 7;
 
-#[derive(Clone)]
+#[derive(Clone, Copy)]
+#[repr(Rust, packed)]
 pub(crate) struct Router {
     failure_counts: [u8; MAX_SLOTS],
     backoff_s: [u8; MAX_SLOTS],
@@ -93,10 +94,10 @@ impl Router {
     pub fn record_ack(&mut self, origin: u8, valid_slots: u16, config: &SensorConfig) {
         self.record_success(origin);
         // The first ack stands for all three, because a sensor that streams gets few.
-        if self.recent_slots[0] == u16::MAX && !config.emulates_release_0_2 {
-            self.recent_slots = [0; 3];
-        }
-        self.recent_slots.rotate_right(1);
-        self.recent_slots[0] = valid_slots & !(1 << origin);
+        let slots = valid_slots & !(1 << origin);
+        self.recent_slots = match self.recent_slots {
+            [u16::MAX, ..] if !config.emulates_release_0_2 => [slots; 3],
+            [first, second, _] => [slots, first, second],
+        };
     }
 }

@@ -11,13 +11,15 @@ use pastnet_protocol::{
 
 use crate::Sensor;
 use crate::buffer::{Entry, FLAG_ACKED, FLAG_IN_CUSTODY};
-use crate::link::Attempt;
+use crate::link::{Attempt, AttemptKind};
 use crate::route::ORIGIN_TURN_MS;
 use crate::stream::MIN_FRAME_INTERVAL_MS;
 
 /// A frame is repeated at least this long after its first transmission, and up to 1 s more.
 const REPEAT_DELAY_MS: u32 = 2_500;
-/// A retransmission with more blocks behind it is part of a backlog.
+/// An older block is part of the backlog, which yields to fresh blocks at the sensor and at the stations.
+const MAX_FRESH_AGE_MS: u64 = 40_000;
+/// A retransmission with more blocks behind it is part of a burst.
 const MAX_REGULAR_BLOCKS: u32 = 4;
 
 /// A frame to broadcast. If it exceeds the radio's limit, the driver sends the packets of
@@ -58,6 +60,7 @@ impl RequestTimer {
 struct Selection {
     first_index: u32,
     max_block_count: u8,
+    is_backlog: bool,
 }
 
 impl Sensor {
@@ -282,7 +285,7 @@ impl Sensor {
         let origin = self.choose_origin(now, is_burst);
         // A frame that starts with an unsent block is unique without a counter.
         let is_retransmission = selection.max_block_count == 0 || first_index < self.unsent_index;
-        let has_challenge = self.clock.needs_challenge(now);
+        let has_challenge = self.clock.needs_challenge(now) && !selection.is_backlog;
         if is_retransmission || has_challenge {
             self.attempt += 1;
             self.reserved_attempt_count -= 1;
@@ -327,7 +330,11 @@ impl Sensor {
             block_count,
             range_count: range.map_or(0, |range| range.block_count),
             origin,
-            has_challenge,
+            kind: match (has_challenge, selection.is_backlog) {
+                (true, _) => AttemptKind::Challenge,
+                (false, true) => AttemptKind::Backlog,
+                (false, false) => AttemptKind::Fresh,
+            },
             ..Attempt::UNUSED
         };
         let window_ms = self.charge_airtime(now, &output[..frame.length]);
@@ -383,34 +390,55 @@ impl Sensor {
         if !self.link.has_capacity() {
             return None;
         }
-        let select = |first_index, max_block_count| Selection {
+        let select = |first_index, max_block_count, is_backlog| Selection {
             first_index,
             max_block_count,
+            is_backlog,
         };
+        // LoRa lacks the airtime for separate frames.
+        let has_priorities = self.config.spreading_factor == 0 && !self.config.emulates_release_0_2;
+        // An empty frame synchronizes the clock.
+        let synchronization = (self.clock.needs_synchronization()
+            && !self.link.has_active_attempt())
+        .then(|| select(0, 0, false));
+        if has_priorities && self.is_synchronizing() {
+            return synchronization;
+        }
         let withheld_index = self.get_withheld_index();
         let mut pending_entries = (self.iter_buffer())
             .filter(|entry| entry.index < withheld_index && self.is_pending(entry));
         // During an outage, blocks without a custody receipt go first, so that they get one.
-        let first_entry = (pending_entries.clone())
-            .find(|entry| !self.link.is_down() || !entry.has_flag(FLAG_IN_CUSTODY));
-        if let Some(entry) = first_entry.filter(|entry| !self.is_batching(now, entry.index)) {
-            // One block is enough to probe for a station.
-            let is_probe = self.link.is_silent();
-            let max_block_count = if is_probe {
-                1
-            } else {
-                self.config.max_blocks_per_frame
-            };
-            return Some(select(entry.index, max_block_count));
+        let due_entries = (pending_entries.clone())
+            .filter(|entry| !self.link.is_down() || !entry.has_flag(FLAG_IN_CUSTODY));
+        // One block is enough to probe for a station.
+        let max_block_count = match self.link.is_silent() {
+            true => 1,
+            false => self.config.max_blocks_per_frame,
+        };
+        let fresh_ms = (self.clock.get_estimate_ms(now)).saturating_sub(MAX_FRESH_AGE_MS);
+        let is_old = |entry: &Entry<'_>| {
+            has_priorities
+                && entry.timestamp_ms < fresh_ms
+                && (entry.index < self.unsent_index || self.config.min_blocks_per_frame == 1)
+        };
+        let mut due_entries = due_entries.peekable();
+        let old_entry = due_entries.peek().copied().filter(is_old);
+        let fresh_entry = due_entries.find(|entry| !is_old(entry));
+        if let Some(entry) = fresh_entry.filter(|entry| !self.is_batching(now, entry.index)) {
+            return Some(select(entry.index, max_block_count, false));
         }
-        if self.link.has_active_attempt() {
-            return None;
+        if let Some(entry) = old_entry {
+            // While requests fail, any frame that goes unanswered extends their backoff.
+            let is_backlog = !self.link.is_failing() && !self.clock.needs_synchronization();
+            return (self.link.has_backlog_capacity())
+                .then(|| select(entry.index, max_block_count, is_backlog));
         }
         match pending_entries.next() {
             // One block is enough to probe for the end of the outage.
-            Some(entry) if entry.has_flag(FLAG_IN_CUSTODY) => Some(select(entry.index, 1)),
-            // An empty frame synchronizes the clock.
-            _ => self.clock.needs_synchronization().then(|| select(0, 0)),
+            Some(entry) if entry.has_flag(FLAG_IN_CUSTODY) => {
+                (!self.link.has_active_attempt()).then(|| select(entry.index, 1, false))
+            }
+            _ => synchronization,
         }
     }
 

@@ -39,6 +39,8 @@ pub struct MockCell {
     pub corrupt_slots: u16,
     /// Frames are spooled and answered with custody receipts.
     pub is_spooling: bool,
+    /// The same for the frames whose first block is over a minute old.
+    pub spools_backlog: bool,
     digests: HashSet<FrameDigest>,
 }
 
@@ -55,6 +57,7 @@ impl MockCell {
             slow_slots: 0,
             corrupt_slots: 0,
             is_spooling: false,
+            spools_backlog: false,
             digests: HashSet::new(),
         }
     }
@@ -121,7 +124,9 @@ impl MockCell {
             None => frame.digest(),
         };
         let mut reply = [0; MAX_REPLY_BYTES];
-        if self.is_spooling {
+        let is_backlog =
+            !frame.is_empty() && self.blocks[&first_index].timestamp_ms + 60_000 < wall_ms;
+        if self.is_spooling || (self.spools_backlog && is_backlog) {
             let length = encode_custody_receipt(&frame, &mut reply);
             return Some(reply[..length].to_vec());
         }

@@ -3,7 +3,7 @@
 use pastnet_protocol::{Frame, KEY_PERIOD_MS, Quorum, STATED_TIME_UNIT_MS, get_clock_error_ms};
 use pastnet_sensor::{Error, ReplyOutcome, SensorConfig};
 
-use crate::harness::{Harness, START_MS, create_config, create_harnesses, get_value};
+use super::harness::{Harness, START_MS, create_config, create_harnesses, get_value};
 
 fn get_clock_offset_ms(harness: &Harness) -> i64 {
     harness.sensor.get_wall_ms(harness.get_now()).unwrap() as i64 - harness.wall_ms as i64

@@ -4,7 +4,7 @@ use pastnet_protocol::{Decimal, Frame, MAX_REPLY_BYTES, Quorum, compute_share, e
 use pastnet_sensor::{ReplyOutcome, SensorConfig};
 use proptest::prelude::*;
 
-use crate::harness::{Harness, create_config, get_value};
+use super::harness::{Harness, STREAM_MS, STREAMED_BLOCKS, create_config, get_value};
 
 #[test]
 fn successive_frames_change_origin() {
@@ -43,8 +43,10 @@ fn witnesses_arrive_promptly_with_loss_and_two_faulty_slots() {
         println!(
             "dead {dead_slots:b}, corrupt {corrupt_slots:b}: p99 {p99}, p99.99 {p9999}, {frames_per_reading:.2} frames"
         );
+        // The loss of a streamed frame shows only with the next one.
+        let detection_ms = STREAM_MS.min(10_000);
         assert!(
-            p99 <= 22_000 && p9999 <= 35_000,
+            p99 <= 22_000 + detection_ms && p9999 <= 35_000 + 2 * detection_ms,
             "p99 is {p99} ms and p99.99 is {p9999} ms"
         );
     }
@@ -65,14 +67,16 @@ fn slots_with_invalid_shares_are_excluded_until_the_exclusion_expires() {
     let mut harness = Harness::new();
     harness.cell.corrupt_slots = 0b100100;
     let get_last_exclusions = |harness: &Harness| {
-        Frame::parse(harness.frames.last().unwrap())
-            .unwrap()
-            .excluded_slots()
+        let mut frames = harness
+            .frames
+            .iter()
+            .map(|bytes| Frame::parse(bytes).unwrap());
+        frames.rfind(Frame::requests_ack).unwrap().excluded_slots()
     };
     harness.run_for(60_000);
     assert_eq!(get_last_exclusions(&harness), 0b100100);
     harness.cell.corrupt_slots = 0;
-    harness.run_for(700_000);
+    harness.run_for(700_000 + STREAM_MS);
     assert_eq!(get_last_exclusions(&harness), 0);
     harness.assert_all_verified();
 }
@@ -83,8 +87,10 @@ fn excluding_honest_slots_does_not_deny_the_quorum() {
     harness.cell.corrupt_slots = 0b11;
     harness.run_for(60_000);
     (harness.cell.corrupt_slots, harness.cell.dead_slots) = (0, 0b1100);
-    harness.run_for(30_000);
-    assert!(harness.sensor.buffered_block_count() <= 1);
+    let next_index = harness.sensor.next_index();
+    harness.run_for(30_000 + STREAM_MS);
+    assert!(harness.acked.contains(&next_index));
+    assert!(harness.sensor.buffered_block_count() <= 1 + STREAMED_BLOCKS);
 }
 
 #[test]

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use pastnet_protocol::{
     CellId, Decimal, Frame, MAX_FRAME_BYTES, Quorum, RekeySecret, SensorId, split_datagram,
 };
-use pastnet_sensor::{CellSecrets, Error, MAX_STATE_BYTES, Sensor, SensorConfig, TakenReading};
+use pastnet_sensor::{
+    CellSecrets, Error, MAX_STATE_BYTES, RequestTimer, Sensor, SensorConfig, TakenReading,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -16,12 +18,15 @@ pub const START_MS: u64 = 1_800_000_000_000;
 pub const REKEY_SECRET: RekeySecret = RekeySecret([0xaa; 32]);
 /// What a slow origin adds to a round trip.
 pub const SLOW_STATION_DELAY_MS: u64 = 3_000;
+/// The blocks that a sensor of [`create_config`] streams before each request, and the time they span.
+pub const STREAMED_BLOCKS: u32 = super::BLOCKS_PER_ACK as u32 - 1;
+pub const STREAM_MS: u64 = STREAMED_BLOCKS as u64 * 10_000;
 
-/// A sensor that asks for an ack with every frame.
+/// A sensor in the ack mode under test.
 pub fn create_config() -> SensorConfig {
     SensorConfig {
         relay_count: 3,
-        blocks_per_ack: 1,
+        blocks_per_ack: super::BLOCKS_PER_ACK,
         ..SensorConfig::new(SensorId::new(CellId(42), 917), Quorum::default(), 10_000)
     }
 }
@@ -67,7 +72,7 @@ pub struct Harness {
     /// The readings that were persisted.
     pub taken: BTreeMap<u32, TakenReading>,
     pub acked: BTreeSet<u32>,
-    /// The true time from taking each acked reading to its ack.
+    /// The true time to each ack from taking its reading, or from its request if it was streamed.
     pub ack_delays_ms: Vec<u64>,
     pub skipped_count: u32,
     pub frames: Vec<Vec<u8>>,
@@ -77,6 +82,7 @@ pub struct Harness {
     pub flash: Vec<u8>,
     first_index: u32,
     boot_ms: u64,
+    request_timer: RequestTimer,
     unpersisted: Vec<TakenReading>,
     taken_at_ms: BTreeMap<u32, u64>,
     replies: BTreeSet<(u64, Vec<u8>)>,
@@ -115,6 +121,7 @@ impl Harness {
             flash: Vec::new(),
             first_index,
             boot_ms: START_MS,
+            request_timer: RequestTimer::default(),
             unpersisted: Vec::new(),
             replies: BTreeSet::new(),
         };
@@ -188,8 +195,9 @@ impl Harness {
                     "index {index} is acked but not stored"
                 );
                 self.acked.insert(index);
-                let taken_at_ms = self.taken_at_ms.get(&index);
-                (self.ack_delays_ms).extend(taken_at_ms.map(|ms| self.wall_ms - ms));
+                let start_ms = (self.request_timer.get_request_time(index))
+                    .or(self.taken_at_ms.get(&index).copied());
+                (self.ack_delays_ms).extend(start_ms.map(|ms| self.wall_ms - ms));
             })
     }
 
@@ -206,6 +214,8 @@ impl Harness {
             let Some(transmission) = self.sensor.poll_transmit(self.get_now(), &mut frame) else {
                 return;
             };
+            self.request_timer
+                .record_transmission(&transmission, self.wall_ms);
             let frame = &frame[..transmission.length];
             self.frames.push(frame.to_vec());
             let mut is_lost = false;

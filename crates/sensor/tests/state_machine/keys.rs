@@ -3,7 +3,7 @@
 use pastnet_protocol::{KEY_PERIOD_MS, SlotSecret, get_time_period, seal_rekey};
 use pastnet_sensor::{Error, ReplyOutcome, SensorConfig};
 
-use crate::harness::{Harness, REKEY_SECRET, START_MS, create_config, get_value};
+use super::harness::{Harness, REKEY_SECRET, START_MS, create_config, get_value};
 
 /// All keys of all levels of slot 0's chains in the sensor's current state.
 fn list_chain_keys(harness: &Harness) -> [Vec<[u8; 16]>; 2] {

@@ -3,7 +3,7 @@
 use pastnet_protocol::{Quorum, lora};
 use pastnet_sensor::SensorConfig;
 
-use crate::harness::{Harness, create_config, create_streaming_config};
+use super::harness::{Harness, create_config, create_streaming_config};
 
 fn create_synchronized_harness() -> Harness {
     let mut harness = Harness::new();
@@ -149,6 +149,24 @@ fn custody_receipts_allow_eviction_but_are_not_acks() {
     harness.cell.is_spooling = false;
     harness.shut_down();
     assert_eq!(harness.list_verification_delays().len(), 6 + 6 * 360);
+}
+
+#[test]
+fn fresh_samples_overtake_a_backlog_that_the_stations_only_spool() {
+    let mut harness = create_synchronized_harness();
+    harness.loss = 1.0;
+    harness.run_for(900_000);
+    (harness.loss, harness.cell.spools_backlog) = (0.0, true);
+    harness.run_for(30_000);
+    let (next_index, frame_count) = (harness.sensor.next_index(), harness.frames.len());
+    harness.run_for(300_000);
+    for (index, reading) in harness.taken.range(next_index..) {
+        assert!(harness.cell.stored_at_ms[index].abs_diff(reading.timestamp_ms) < 250);
+        assert!(harness.acked.contains(index) && !harness.cell.blocks[index].is_deferred());
+    }
+    assert!(harness.frames.len() - frame_count <= 30 + 2 * 7);
+    harness.cell.spools_backlog = false;
+    harness.assert_all_verified();
 }
 
 #[test]

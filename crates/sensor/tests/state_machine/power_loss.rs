@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::harness::{Harness, create_config, create_streaming_config};
+use super::harness::{Harness, create_config};
 
 #[test]
 fn power_loss_at_any_step_loses_no_persisted_reading() {
@@ -41,21 +41,6 @@ fn corrupt_and_truncated_states_are_rejected() {
             Some(Error::CorruptState)
         );
     }
-}
-
-#[test]
-fn the_version_1_state_still_loads() {
-    let config = SensorConfig {
-        window_length: 5,
-        ..create_streaming_config()
-    };
-    let mut harness = Harness::with_config(config, 0);
-    harness.flash = include_bytes!("state-v1.bin").to_vec();
-    harness.restart(300_000);
-    assert_eq!(*harness.sensor.config(), config);
-    harness.shut_down();
-    assert!(harness.acked.iter().copied().eq(0..20));
-    assert!((0..7).all(|slot| harness.cell.list_vouch_times(slot, 0).len() >= 20));
 }
 
 proptest! {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use pastnet_protocol::{Frame, MAX_REPLY_BYTES, Quorum, encode_negative_ack};
 use pastnet_sensor::{ReplyOutcome, SensorConfig};
 
-use crate::harness::{Harness, create_config, create_harnesses, get_value};
+use super::harness::{Harness, STREAMED_BLOCKS, create_config, create_harnesses, get_value};
 
 #[test]
 fn a_live_origin_is_found_despite_loss_and_two_that_just_died() {
@@ -32,7 +32,10 @@ fn a_slow_origin_is_avoided() {
         harness.ack_delays_ms.clear();
         harness.run_for(3_000_000);
         let delays_ms = harness.ack_delays_ms;
-        assert!(delays_ms.len() >= 299 && delays_ms.iter().all(|ms| *ms < 1_000));
+        assert!(
+            delays_ms.len() as u32 >= 299 - STREAMED_BLOCKS
+                && delays_ms.iter().all(|ms| *ms < 1_000)
+        );
     }
 }
 
@@ -109,9 +112,10 @@ fn three_consecutive_negative_acks_cause_immediate_retransmissions_through_other
     let frames: Vec<_> = (harness.frames.iter())
         .map(|bytes| Frame::parse(bytes).unwrap())
         .collect();
-    assert_eq!(frames.len(), 4);
+    // After the third failure a range is retransmitted too, as backlog.
+    assert_eq!(frames.len(), 4 + usize::from(STREAMED_BLOCKS > 0));
     assert!(!frames.iter().any(Frame::requests_individual_shares));
-    let origins: BTreeSet<_> = frames.iter().map(Frame::origin).collect();
+    let origins: BTreeSet<_> = frames[..4].iter().map(Frame::origin).collect();
     assert_eq!(origins.len(), 4);
     harness.loss = 0.0;
     harness.assert_all_verified();

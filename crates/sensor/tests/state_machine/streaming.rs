@@ -5,7 +5,7 @@ use pastnet_protocol::{
 };
 use pastnet_sensor::{ReplyOutcome, SensorConfig};
 
-use crate::harness::{Harness, REKEY_SECRET, create_streaming_config, get_value};
+use super::harness::{Harness, REKEY_SECRET, create_streaming_config, get_value};
 
 /// The first range of sensor 918 has the full length.
 fn create_harness() -> Harness {
@@ -165,7 +165,8 @@ fn forged_gap_reports_cost_at_most_one_retransmission_per_block() {
         harness.deliver_datagram(&report);
         harness.run_for(1);
     }
-    assert_eq!(harness.frames.len() - frame_count, 20);
+    // One further frame separates the fresh blocks from the backlog.
+    assert_eq!(harness.frames.len() - frame_count, 20 + 1);
     harness.loss = 0.0;
     harness.assert_all_verified();
 }

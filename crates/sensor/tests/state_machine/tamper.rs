@@ -3,7 +3,7 @@
 use pastnet_protocol::{Frame, Quorum};
 use pastnet_sensor::{Error, SensorConfig};
 
-use crate::harness::{Harness, create_config, get_value};
+use super::harness::{Harness, create_config, get_value};
 
 fn create_harness(sample_period_ms: u64, max_frame_bytes: u16) -> Harness {
     let config = SensorConfig {

@@ -1,0 +1,67 @@
+//! The states and the behaviour of released firmware, which stays in the field.
+
+use pastnet_protocol::{Quorum, get_long_window_length};
+use pastnet_sensor::SensorConfig;
+
+use super::harness::{Harness, create_config, get_value};
+
+#[test]
+fn states_of_earlier_versions_still_load() {
+    let config = SensorConfig {
+        window_length: 5,
+        ..create_config()
+    };
+    for state in [
+        &include_bytes!("state-v1.bin")[..],
+        include_bytes!("state-v2.bin"),
+    ] {
+        let mut harness = Harness::with_config(config, 0);
+        harness.flash = state.to_vec();
+        harness.restart(300_000);
+        assert_eq!(*harness.sensor.config(), config);
+        harness.shut_down();
+        assert!(harness.acked.iter().copied().eq(0..20));
+        assert!((0..7).all(|slot| harness.cell.list_vouch_times(slot, 0).len() >= 20));
+    }
+}
+
+/// Returns a checksum of the times and the bytes of all frames of a run with losses, dead slots, a
+/// burst, a jam and a restart without stations.
+fn trace_frames(config: SensorConfig) -> (usize, u32) {
+    let mut harness = Harness::with_config(config, 0);
+    (harness.loss, harness.cell.dead_slots) = (0.1, 0b1010);
+    harness.run_for(3_600_000);
+    for _ in 0..20 {
+        harness.take_reading(&[get_value(0)]).unwrap();
+        harness.run_for(2_500);
+    }
+    harness.loss = 1.0;
+    harness.run_for(900_000);
+    harness.loss = 0.1;
+    harness.run_for(600_000);
+    harness.restart(60_000);
+    harness.sensor.reconfigure(config).unwrap();
+    harness.loss = 1.0;
+    harness.run_for(120_000);
+    harness.loss = 0.1;
+    harness.run_for(600_000);
+    let times = harness.packets.iter().flat_map(|(ms, _)| ms.to_le_bytes());
+    let bytes: Vec<u8> = times.chain(harness.frames.concat()).collect();
+    let checksum = crc::Crc::<u32>::new(&crc::CRC_32_ISCSI).checksum(&bytes);
+    (harness.frames.len(), checksum)
+}
+
+/// The expected values are those of `trace_frames` on the sensor crate of release 0.2.0.
+#[test]
+fn the_emulation_of_release_0_2_sends_the_same_frames_at_the_same_times() {
+    for (sample_period_ms, expected_trace) in
+        [(10_000, (1086, 4196295225)), (30_000, (302, 2533324102))]
+    {
+        let config = SensorConfig {
+            window_length: get_long_window_length(sample_period_ms),
+            emulates_release_0_2: true,
+            ..SensorConfig::new(create_config().sensor, Quorum::default(), sample_period_ms)
+        };
+        assert_eq!(trace_frames(config), expected_trace);
+    }
+}
