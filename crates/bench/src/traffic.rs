@@ -129,6 +129,7 @@ impl SensorRecord {
 pub(crate) struct Recorder {
     traffic: Traffic,
     pub start_ms: u64,
+    /// Without the time for which a sensor streams a reading before it asks for the ack.
     pub last_ack_ms: u64,
     kill_at_ms: u64,
     pub sensors: FxHashMap<SensorId, SensorRecord>,
@@ -227,11 +228,12 @@ impl Workload for Recorder {
             return;
         };
         reading.is_acked = true;
-        self.last_ack_ms = at_ms;
         let latency_ms = match requested_at_ms {
             Some(requested_at_ms) => at_ms.saturating_sub(requested_at_ms),
             None => (acked_offset_ms - reading.taken_offset_ms).max(0) as u64,
         };
+        let taken_ms = (self.start_ms).saturating_add_signed(reading.taken_offset_ms.into());
+        self.last_ack_ms = self.last_ack_ms.max(taken_ms + latency_ms);
         self.ack_latency.record_latency(latency_ms);
         if !record.is_saturating {
             self.quiet_ack_latency.record_latency(latency_ms);

@@ -285,7 +285,12 @@ impl Sensor {
         let origin = self.choose_origin(now, is_burst);
         // A frame that starts with an unsent block is unique without a counter.
         let is_retransmission = selection.max_block_count == 0 || first_index < self.unsent_index;
-        let has_challenge = self.clock.needs_challenge(now) && !selection.is_backlog;
+        // A challenge that queues for longer than the clock tolerance gets no shares, and a sensor that
+        // closes takes no further reading.
+        let may_skip_challenge = self.is_closing
+            && !(self.clock.needs_synchronization() || self.config.emulates_release_0_2);
+        let has_challenge =
+            self.clock.needs_challenge(now) && !selection.is_backlog && !may_skip_challenge;
         if is_retransmission || has_challenge {
             self.attempt += 1;
             self.reserved_attempt_count -= 1;

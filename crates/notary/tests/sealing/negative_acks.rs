@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pastnet_notary::{Input, Now, Output, StationLogic, Tuning};
 use pastnet_protocol::{FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, SensorId, StationId};
 
-use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT};
+use crate::cell::{CELL, STATION_COUNT};
 use crate::start_cell;
 
 /// The sensors of a test cell use the first live station.
@@ -39,13 +39,16 @@ fn assert_acked_despite_dead_origin(batch_window_ms: u64, timeout_ms: u64) {
         cell.deliver_outputs();
         cell.run_for(3_000 * turn_index + 2_400);
         cell.stations[usize::from(DEAD_STATION.0)].node = None;
-        let expected_count = cell.acked_count + SENSOR_COUNT;
+        let next_index = cell.sensors[0].next_index();
         for _ in 0..timeout_ms / 100 {
             cell.run_for(100);
             cell.handle_input(RELAY, UNREACHABLE);
             cell.deliver_outputs();
         }
-        assert_eq!(cell.acked_count, expected_count, "turn_index {turn_index}");
+        for sensor in &cell.sensors {
+            let first_unacked_index = sensor.next_index() - sensor.buffered_block_count();
+            assert!(first_unacked_index > next_index, "turn_index {turn_index}");
+        }
     }
 }
 
