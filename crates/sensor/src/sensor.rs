@@ -269,7 +269,7 @@ impl Sensor {
             .for_each(|entry| use_block(entry.to_block(&mut scratch)));
     }
 
-    fn has_small_radio(&self) -> bool {
+    pub(crate) fn has_small_radio(&self) -> bool {
         usize::from(self.config.max_frame_bytes) < MAX_REPLY_BYTES
     }
 

@@ -18,7 +18,7 @@ pub(crate) enum SampleRate {
 }
 
 impl Sensor {
-    fn can_defer(&self) -> bool {
+    pub(crate) fn can_defer(&self) -> bool {
         self.config.layout().has_double_windows() && !self.config.emulates_release_0_2
     }
 

@@ -179,7 +179,16 @@ impl Sensor {
     fn get_blocks_per_ack(&self) -> u32 {
         let block_count = u32::from(self.config.blocks_per_ack);
         let is_first = !(self.stream.has_acked_block || self.config.emulates_release_0_2);
-        block_count - u32::from(is_first) * (self.config.sensor.number() % block_count)
+        let block_count =
+            block_count - u32::from(is_first) * (self.config.sensor.number() % block_count);
+        // On a small radio, a request with the largest block of a short window would take two packets.
+        let get_bytes = |index| self.config.layout().get_witness_bytes(index);
+        let is_next_larger =
+            get_bytes(self.next_index()) > get_bytes(self.next_index().saturating_sub(1));
+        block_count
+            - u32::from(
+                is_next_larger && self.has_small_radio() && self.can_defer() && block_count > 3,
+            )
     }
 
     /// Whether `selection` is the new blocks that follow the streamed ones, and needs no ack yet.

@@ -113,7 +113,7 @@ fn three_consecutive_negative_acks_cause_immediate_retransmissions_through_other
         .map(|bytes| Frame::parse(bytes).unwrap())
         .collect();
     // After the third failure a range is retransmitted too, as backlog.
-    assert_eq!(frames.len(), 4 + usize::from(STREAMED_BLOCKS > 0));
+    assert_eq!(frames.len(), 4 + usize::from(STREAMED_BLOCKS != 0));
     assert!(!frames.iter().any(Frame::requests_individual_shares));
     let origins: BTreeSet<_> = frames[..4].iter().map(Frame::origin).collect();
     assert_eq!(origins.len(), 4);
