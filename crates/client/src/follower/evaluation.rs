@@ -10,7 +10,7 @@ use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
 
 use super::pool::Pool;
-use super::ranges::{AwaitedCertificates, OpenRange, merge_ranges};
+use super::ranges::{AwaitedCertificates, MAX_MERGED_WEIGHT, OpenRange, merge_ranges};
 use super::slot::Slot;
 use super::{Proof, RangeUpdate};
 
@@ -29,8 +29,8 @@ pub(super) struct Evaluator<'a> {
     pub updates: Vec<RangeUpdate>,
     /// The sensors of which a span has closed.
     pub narrowed_sensors: Vec<SensorId>,
-    /// Whether a range was read for the first time or in part, so that the stations may have deferred others.
-    pub has_remainder: bool,
+    /// Whether a range was read for the first time, or a part of it for good, so that the stations may have deferred others.
+    pub has_progress: bool,
 }
 
 /// The evaluation of the prefix of a range that ends at `to_ms`.
@@ -72,10 +72,10 @@ impl Evaluator<'_> {
         let Some(prefix) = self.evaluate_best_prefix(open) else {
             return index + 1;
         };
-        if prefix.to_ms < open.range.to_ms {
+        let is_whole = prefix.to_ms == open.range.to_ms;
+        if !is_whole {
             let mut rest = open.split_off(prefix.to_ms);
             rest.undelivered_slots = open.undelivered_slots;
-            self.has_remainder |= prefix.weight >= 2 * SEAL_WEIGHT;
             ranges.insert(index + 1, rest);
         }
         let range = ranges[index].range;
@@ -87,7 +87,10 @@ impl Evaluator<'_> {
         let has_changed = self.apply_evaluation(open, prefix);
         let parts = open.list_open_parts(has_neighbors, |reading| self.is_anchor(reading));
         let is_reported = std::mem::replace(&mut open.is_reported, true);
-        self.has_remainder |= !is_reported;
+        self.has_progress |= match is_whole {
+            true => !is_reported,
+            false => parts != [range] || open.weight >= MAX_MERGED_WEIGHT,
+        };
         if parts != [range] {
             self.narrowed_sensors.push(range.sensor);
         }

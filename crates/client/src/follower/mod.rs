@@ -473,7 +473,7 @@ impl CellFollower {
             as_of_ms: proof.as_of_ms,
             updates: Vec::new(),
             narrowed_sensors: Vec::new(),
-            has_remainder: false,
+            has_progress: false,
         };
         for (sensor, ranges) in &mut self.ranges.0 {
             for open in ranges.iter_mut() {
@@ -497,7 +497,7 @@ impl CellFollower {
         }
         let updates = evaluator.updates;
         self.has_lagging_ranges = !lagging.is_empty();
-        self.is_round_requested |= evaluator.has_remainder && self.has_lagging_ranges;
+        self.is_round_requested |= evaluator.has_progress && self.has_lagging_ranges;
         for sensor in evaluator.narrowed_sensors {
             self.pool.prune_sensor(&self.ranges, sensor);
         }

@@ -15,7 +15,7 @@ use super::Proof;
 
 /// Adjacent ranges merge while their total [`OpenRange::weight`] is below this. A station truncates
 /// only a listing of at least twice the weight, so merging does not undo a needed split.
-const MAX_MERGED_WEIGHT: usize = 32;
+pub(super) const MAX_MERGED_WEIGHT: usize = 32;
 
 /// The recent part of a stale range, which is read first.
 const TAIL_MS: u64 = 60_000;
@@ -159,7 +159,9 @@ impl OpenRange {
         };
         Self {
             range: part,
-            weight: self.weight.min(readings.len()),
+            weight: (self.weight * readings.len())
+                .checked_div(self.readings.len())
+                .unwrap_or(self.weight),
             readings,
             awaited: (self.awaited.as_deref().filter(is_awaited))
                 .map(|awaited| awaited.clone().into()),

@@ -61,6 +61,17 @@ struct StoredLeaves {
     unsigned: Vec<Leaf>,
 }
 
+impl StoredLeaves {
+    /// Returns the timestamp before which `MAX_LISTED_SEALS` sealed leaves start after `from_ms`.
+    fn get_limit_ms(&self, from_ms: u64) -> u64 {
+        let starts_ms = self.sealed.iter().map(|(first_ms, ..)| *first_ms);
+        (starts_ms
+            .filter(|first_ms| *first_ms > from_ms)
+            .nth(MAX_LISTED_SEALS))
+        .unwrap_or(u64::MAX)
+    }
+}
+
 /// Lists the ranges of one update.
 struct RangeLister<'a> {
     holdings: &'a Holdings<'a>,
@@ -102,9 +113,7 @@ impl RangeLister<'_> {
     ) -> io::Result<Option<(u64, Listing)>> {
         self.scan_segments(range, stored)?;
         range.to_ms = range.to_ms.min(stored.until_ms);
-        if let Some((first_ms, ..)) = stored.sealed.iter().nth(MAX_LISTED_SEALS) {
-            range.to_ms = range.to_ms.min((range.from_ms + 1).max(*first_ms));
-        }
+        range.to_ms = range.to_ms.min(stored.get_limit_ms(range.from_ms));
         if range.from_ms >= range.to_ms {
             return Ok(None);
         }
@@ -136,9 +145,9 @@ impl RangeLister<'_> {
         if stored.until_ms >= range.to_ms {
             return Ok(());
         }
-        let sealed_count = stored.sealed.range(..(stored.until_ms, 0, [0; 32])).count();
         let unsigned_bytes: usize = stored.unsigned.iter().map(|leaf| leaf.bytes.len()).sum();
-        let is_full = sealed_count > MAX_LISTED_SEALS || unsigned_bytes > MAX_UNSIGNED_BYTES;
+        let is_full = stored.get_limit_ms(range.from_ms) < stored.until_ms
+            || unsigned_bytes > MAX_UNSIGNED_BYTES;
         let segments = &self.holdings.store.segments;
         let scan = match &mut self.scan {
             Some(scan) => scan,
