@@ -155,6 +155,7 @@ fn collect_deployment_metrics(gateway: &Gateway, health: &Health) -> Registry {
         let samples = [
             ("replica_as_of_timestamp_seconds", "The as-of time of the latest quorum proof, or 0.", convert_ms(Some(cell.get_proof().map_or(0, |proof| proof.as_of_ms)))),
             ("replica_incomplete_sensors", "Sensors of which the replica lacks readings.", Some(cell.count_incomplete_sensors() as f64)),
+            ("replica_received_readings", "Readings that came from the stations since the start, with each repeat.", convert_count(Some(cell.count_received_readings()))),
             ("unreviewed_sensors", "Sensors that the cell has declared and no operator has reviewed.", convert_count(Some(registry.count_unreviewed_sensors(cell.id)))),
             ("silent_sensors", "Sensors whose readings are overdue.", Some(silent_sensors.count() as f64)),
             ("sample_rate_hertz", "The readings per second that the sensors in service take.", Some(sample_rate.sum())),

@@ -1,22 +1,22 @@
 //! A resumable feed of new and changed rows, and of declarations.
 //!
-//! The cursor has a position in the change log of each cell, so a cell without a quorum holds up no
-//! other. Where the log cannot continue a position, the cell's rows are sent again from the start.
+//! The cursor has a state of its own for each cell, and a response has only what the replica holds. No
+//! cell therefore holds up another, and no request reads from the stations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
+use axum::http::header;
 use axum::response::IntoResponse;
-use pastnet_client::rows::Format;
-use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Record, RecordBody, Registry};
+use futures::future::{join_all, select_ok};
+use pastnet_client::rows::{Format, RowWriter, format_timestamp};
+use pastnet_evidence::{Reading, Verdict};
 use pastnet_protocol::{CellId, SensorId};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
-use tokio::task::{JoinSet, block_in_place};
+use tokio::task::block_in_place;
 use tokio::time::sleep;
 use utoipa::{IntoParams, ToSchema};
 
@@ -29,14 +29,16 @@ use crate::error::{ApiError, ApiResult};
 use crate::parameters::{
     Parameters, Parsed, Time, VerdictParameters, VerdictSet, decode_cursor, encode_cursor,
 };
-use crate::replica::Detail;
+use crate::replica::{Cell, ChangedRange, Mark, Snapshot, create_range};
 use crate::state::Gateway;
 
-/// A response has about this many readings, shared among the cells.
+/// A response has about this many readings and ranges, shared among the cells.
 const TARGET_READING_COUNT: usize = 100_000;
 const MIN_CELL_READING_COUNT: usize = 2000;
-/// While the replica reads selected rows from the stations, `has_more` is true. This paces the client.
-const INCOMPLETE_LOG_DELAY: Duration = Duration::from_millis(500);
+/// Paces a client whose response has `has_more` and no row, because the replica is still reading.
+const EMPTY_RESPONSE_DELAY: Duration = Duration::from_millis(250);
+/// Cursors of earlier releases start with `.` or with a letter. Only their `from` is used.
+const CURSOR_PREFIX: char = '~';
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -44,224 +46,325 @@ struct FeedParameters {
     /// Only readings from this time on. The cursor keeps it. `now` starts a feed of live data.
     #[param(value_type = Option<String>, example = "now")]
     from: Option<Parsed<Time>>,
-    /// From the previous response, which had the same other parameters.
+    /// From the previous response of any gateway, which had the same other parameters.
     cursor: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Default, Serialize, ToSchema)]
 struct Changes {
     cursor: String,
     /// Whether to ask again at once.
     has_more: bool,
-    /// The earliest as-of time of the cells that have a quorum.
+    /// The earliest time in `cells`.
     #[schema(format = DateTime)]
     as_of: Option<String>,
+    /// By cell that has a quorum, the time as of which the copy is complete once `has_more` is false.
+    cells: BTreeMap<String, String>,
     /// The cells whose changes follow once they have a quorum again.
     cells_without_quorum: Vec<String>,
     /// All declarations that concern the selection, in the first response and whenever they change.
     declarations: Vec<Declaration>,
     /// The rows that `all_rows` would add.
     omitted_row_count: u64,
-    /// Rows may repeat. Apply them in order, as upserts on (sensor, index, timestamp, variable).
+    /// Delete the rows in these ranges before you apply `rows`.
+    removed: Vec<RemovedRange>,
+    /// Rows may repeat. Apply them in order, as upserts on (sensor, index, timestamp, variable, value
+    /// or else claimed_value).
     #[schema(value_type = Vec<Row>)]
-    rows: Box<RawValue>,
+    rows: [(); 0],
+}
+
+#[derive(Serialize, ToSchema)]
+struct RemovedRange {
+    sensor: String,
+    /// The first timestamp.
+    #[schema(format = DateTime)]
+    from: String,
+    /// The timestamp after the last, or `null` for no end.
+    #[schema(format = DateTime)]
+    to: Option<String>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Cursor {
     from_ms: u64,
-    /// Of the selected sensors' declarations and withdrawals.
-    records_digest: Option<[u8; 8]>,
-    cells: BTreeMap<CellId, CellPosition>,
+    /// Of the declarations that the client has.
+    declarations_digest: Option<[u8; 8]>,
+    cells: BTreeMap<CellId, CellCursor>,
 }
 
-/// The client has the rows of all changes up to `sequence`, unless a batch is in progress.
+/// The client has the rows of `copied`, and of `batch` those before its sensor and time.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct CellCursor {
+    copied: Option<Version>,
+    batch: Option<(Version, (SensorId, u64))>,
+}
+
+/// A state of the selected rows of one cell.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct CellPosition {
-    sequence: u64,
-    batch: Option<Batch>,
+struct Version {
+    mark: Mark,
+    /// The sensors from this number on did not exist.
+    next_sensor_number: u32,
+    /// Of the selected sensors, or `None` if they changed during the batch.
+    selection_digest: Option<[u8; 6]>,
 }
-
-/// Rows that take several responses.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Batch {
-    /// The changes after this sequence number, or all rows if `None`.
-    after: Option<u64>,
-    /// The sensor and the time from which the batch continues.
-    resume: (SensorId, u64),
-}
-
-/// The start of a cursor of release 0.1, which was for one sensor.
-#[derive(Deserialize)]
-struct SensorCursor {
-    _sensor: SensorId,
-    from_ms: u64,
-    _records_digest: Option<[u8; 8]>,
-    _open_ranges: Vec<(u64, u64, Option<[u8; 8]>)>,
-}
-
-/// Separates a [`Cursor`] from a [`SensorCursor`], whose text never contains it.
-const CURSOR_PREFIX: char = '.';
 
 impl Cursor {
     fn parse(text: &str) -> Result<Self, &'static str> {
-        match text.strip_prefix(CURSOR_PREFIX) {
-            Some(text) => decode_cursor(text),
-            None => decode_cursor(text).map(|SensorCursor { from_ms, .. }| Self {
-                from_ms,
-                ..Self::default()
-            }),
+        if let Some(text) = text.strip_prefix(CURSOR_PREFIX) {
+            return decode_cursor(text);
         }
+        type Batch = (Option<u64>, SensorId, u64);
+        type Release2 = (u64, Option<[u8; 8]>, BTreeMap<CellId, (u64, Option<Batch>)>);
+        type Release1 = (
+            SensorId,
+            u64,
+            Option<[u8; 8]>,
+            Vec<(u64, u64, Option<[u8; 8]>)>,
+        );
+        let from_ms = match text.strip_prefix('.') {
+            Some(text) => decode_cursor::<Release2>(text)?.0,
+            None => decode_cursor::<Release1>(text)?.1,
+        };
+        Ok(Self {
+            from_ms,
+            ..Self::default()
+        })
     }
 }
 
-/// One cell's part of a response.
-struct CellChanges {
-    position: CellPosition,
-    has_more: bool,
-    attestation: Attestation,
-    json_lines: Vec<u8>,
-    omitted_row_count: u64,
+/// Returns the digest of those of `sensors` whose number is below `next_number`.
+fn digest_selection(sensors: &[SensorId], next_number: u32) -> Option<[u8; 6]> {
+    let sensors = &sensors[..sensors.partition_point(|sensor| sensor.number() < next_number)];
+    let bytes = Vec::from_iter(sensors.iter().flat_map(|sensor| sensor.0.to_be_bytes()));
+    blake3::hash(&bytes).as_bytes().first_chunk().copied()
 }
 
-struct Feed {
-    gateway: Arc<Gateway>,
-    selection: Selection,
-    options: RowOptions,
+/// A response in the making.
+struct Feed<'a> {
+    selection: &'a Selection,
+    verdicts: VerdictSet,
+    writer: RowWriter<Vec<u8>>,
+    changes: Changes,
 }
 
-impl Feed {
-    /// Returns the next rows of `sensors`, which are the selected ones of a cell, or `None` without a quorum.
-    async fn read_cell(
-        &self,
+impl Feed<'_> {
+    /// Adds about `max_count` of the rows that `cursor` lacks of `sensors`, which are the selected ones
+    /// of a cell. Returns the time as of which the copy is then complete, or `None` if more follow.
+    fn add_cell_rows(
+        &mut self,
+        (snapshot, cell): (&Snapshot<'_>, CellId),
         sensors: &[SensorId],
-        position: Option<CellPosition>,
-        reading_count: usize,
-    ) -> ApiResult<Option<CellChanges>> {
-        let cell = self.gateway.replica.get_cell(sensors[0].cell())?;
-        let mut attestation = Attestation::default();
-        cell.take_snapshot(&mut attestation).await;
-        if !attestation.has_quorum() {
-            return Ok(None);
-        }
-        let from_ms = self.selection.range_ms.start;
-        let flush_changes = || block_in_place(|| cell.flush_changes(sensors, from_ms));
-        let is_resumed = position.is_some_and(|position| position.batch.is_some());
-        let mut logged_as_of_ms = flush_changes();
-        if logged_as_of_ms.is_none() && position.is_some() && !is_resumed {
-            sleep(INCOMPLETE_LOG_DELAY).await;
-            logged_as_of_ms = flush_changes();
-        }
-        let (mut position, changes) = block_in_place(|| {
-            let resume = (SensorId(0), 0);
-            let continued = position.and_then(|CellPosition { sequence, batch }| match batch {
-                Some(Batch { after: None, .. }) => Some((CellPosition { sequence, batch }, None)),
-                Some(Batch {
-                    after: Some(after), ..
-                }) => Some((
-                    CellPosition { sequence, batch },
-                    Some(cell.read_changes(after, Some(sequence))?),
-                )),
-                None => cell.read_changes(sequence, None).map(|changes| {
-                    let batch = Some(Batch {
-                        after: Some(sequence),
-                        resume,
-                    });
-                    (
-                        CellPosition {
-                            sequence: changes.last_sequence,
-                            batch,
-                        },
-                        Some(changes),
-                    )
-                }),
-            });
-            let batch = Some(Batch {
-                after: None,
-                resume,
-            });
-            continued.unwrap_or_else(|| {
-                (
-                    CellPosition {
-                        sequence: cell.get_last_sequence(),
-                        batch,
-                    },
-                    None,
-                )
-            })
-        });
-        let Some(mut batch) = position.batch.take() else {
-            unreachable!("every continued position has a batch");
+        cursor: &mut CellCursor,
+        max_count: usize,
+    ) -> ApiResult<Option<u64>> {
+        let (registry, from_ms) = (
+            &self.selection.catalog.registry,
+            self.selection.range_ms.start,
+        );
+        let next_sensor_number = registry.get_next_sensor_number(cell);
+        let has_same_sensors = |version: &Version| {
+            version.selection_digest == digest_selection(sensors, version.next_sensor_number)
         };
-        let mut ranges = Vec::new();
-        for &sensor in sensors.iter().filter(|sensor| **sensor >= batch.resume.0) {
-            let from_ms = if sensor == batch.resume.0 {
-                from_ms.max(batch.resume.1)
+        let is_resumed = cursor.batch.is_some();
+        let (mut version, resume) = cursor.batch.take().unwrap_or_else(|| {
+            let (mark, selection_digest) = (
+                snapshot.create_mark(sensors, from_ms),
+                digest_selection(sensors, next_sensor_number),
+            );
+            (
+                Version {
+                    mark,
+                    next_sensor_number,
+                    selection_digest,
+                },
+                (SensorId(0), 0),
+            )
+        });
+        if is_resumed && !has_same_sensors(&version) {
+            version.selection_digest = None;
+        }
+        // Only an amendment moves a sensor into a selection or out of it.
+        let mut moved_sensors = BTreeSet::new();
+        if cursor
+            .copied
+            .is_some_and(|copied| !has_same_sensors(&copied))
+        {
+            let all_sensors = registry.list_cell_sensors(cell).map(|(sensor, _)| sensor);
+            moved_sensors
+                .extend(all_sensors.filter(|sensor| !registry.list_amendments(*sensor).is_empty()));
+        }
+        let mut candidates = Vec::from_iter(
+            sensors
+                .iter()
+                .chain(&moved_sensors)
+                .copied()
+                .filter(|sensor| *sensor >= resume.0),
+        );
+        candidates.sort_unstable();
+        candidates.dedup();
+        let mut count = 0;
+        'sensors: for sensor in candidates {
+            let from_ms = if sensor == resume.0 {
+                from_ms.max(resume.1)
             } else {
                 from_ms
             };
-            match &changes {
-                None => ranges.push(SensorRange {
-                    sensor,
-                    from_ms,
-                    to_ms: u64::MAX,
-                }),
-                Some(changes) => ranges.extend(
-                    (changes
-                        .ranges_ms
-                        .get(&sensor)
-                        .into_iter()
-                        .flat_map(|ranges_ms| ranges_ms.iter()))
-                    .map(|range_ms| SensorRange {
-                        sensor,
-                        from_ms: range_ms.start.max(from_ms),
-                        to_ms: range_ms.end,
-                    }),
-                ),
+            let is_moved = moved_sensors.contains(&sensor);
+            let changes = match cursor
+                .copied
+                .filter(|copied| !is_moved && sensor.number() < copied.next_sensor_number)
+            {
+                Some(copied) => snapshot.list_changes(sensor, from_ms, &copied.mark),
+                None => vec![ChangedRange {
+                    range_ms: from_ms..u64::MAX,
+                    has_removal: is_moved,
+                }],
+            };
+            for ChangedRange {
+                mut range_ms,
+                has_removal,
+            } in changes
+            {
+                if is_moved && sensors.binary_search(&sensor).is_err() {
+                    self.add_removal(sensor, &range_ms);
+                    continue;
+                }
+                // A client that selects `pending` alone must drop the rows that get a verdict.
+                let has_removal = has_removal
+                    || cursor.copied.is_some()
+                        && self.verdicts != VerdictSet::ALL
+                        && self.verdicts.contains(Verdict::AwaitingWitnesses);
+                while !range_ms.is_empty() {
+                    if count >= max_count {
+                        cursor.batch = Some((version, (sensor, range_ms.start)));
+                        break 'sensors;
+                    }
+                    let mut loaded =
+                        snapshot.load_range(create_range(sensor, &range_ms), max_count - count);
+                    count += loaded.readings.len().max(1);
+                    // The client keeps its rows of an unknown part until the replica has read and logged it.
+                    let loaded_ms = range_ms.start..loaded.until_ms;
+                    for known_ms in loaded.unknown_ms.gaps(&loaded_ms).filter(|_| has_removal) {
+                        self.add_removal(sensor, &known_ms);
+                    }
+                    // A client that ignores `removed` must still learn that a row has lost its verdict.
+                    let is_reported = |reading: &Reading| {
+                        has_removal && reading.is_certified() && !reading.verdict.is_pending()
+                    };
+                    (loaded.readings).retain(|reading| {
+                        self.verdicts.contains(reading.verdict) || is_reported(reading)
+                    });
+                    (self.writer).write_readings(&snapshot.registry, sensor, &loaded.readings)?;
+                    if loaded.has_reopened_part || loaded.unknown_ms.overlaps(&loaded_ms) {
+                        version.mark.as_of_ms = 0;
+                    }
+                    range_ms.start = loaded.until_ms;
+                }
             }
         }
-        // The replica has every row that it logged, so those need no read from the stations.
-        let is_logged = changes.is_some() && !self.options.has_all_rows;
-        let detail = if is_logged {
-            Detail::Values
-        } else {
-            self.options.get_detail()
-        };
-        let pages = self.gateway.replica.read_ranges(ranges, detail);
-        let (mut pages, mut writer, mut sent_count) = (
-            pages.with_page_size(reading_count),
-            self.options.create_writer(&self.selection, Vec::new())?,
-            0,
-        );
-        while position.batch.is_none()
-            && let Some(mut page) = pages.read_page(&mut attestation).await?
-        {
-            for series in &mut page.series {
-                (sent_count, batch.resume) = (
-                    sent_count + series.readings.len(),
-                    (series.sensor, series.to_ms),
-                );
-                series
-                    .readings
-                    .retain(|reading| self.options.verdicts.contains(reading.verdict));
-            }
-            page.write_rows(&mut writer)?;
-            position.batch = (sent_count >= reading_count).then_some(batch);
-        }
-        if changes.is_some() && logged_as_of_ms.is_some() {
-            attestation.add_time(cell.id, logged_as_of_ms);
+        if let Some((batch, _)) = &mut cursor.batch {
+            *batch = version;
+            return Ok(None);
         }
         // The earlier responses of a resumed batch lack what has changed since.
-        let is_behind = is_resumed
-            || changes.is_some_and(|changes| changes.has_more || logged_as_of_ms.is_none());
-        Ok(attestation.has_quorum().then_some(CellChanges {
-            has_more: position.batch.is_some() || is_behind,
-            position,
-            attestation,
-            omitted_row_count: writer.omitted_row_count(),
-            json_lines: writer.finish()?,
-        }))
+        let as_of_ms = Some(version.mark.as_of_ms).filter(|as_of_ms| *as_of_ms > 0 && !is_resumed);
+        if version.mark.as_of_ms == 0 {
+            version.mark.as_of_ms = cursor.copied.map_or(0, |copied| copied.mark.as_of_ms);
+        }
+        cursor.copied = Some(version);
+        Ok(as_of_ms)
     }
+
+    fn add_removal(&mut self, sensor: SensorId, range_ms: &Range<u64>) {
+        self.changes.removed.push(RemovedRange {
+            sensor: self.selection.catalog.get_sensor(sensor).name.clone(),
+            from: format_timestamp(range_ms.start),
+            to: (range_ms.end < u64::MAX).then(|| format_timestamp(range_ms.end)),
+        });
+    }
+
+    /// Adds the declarations of the selected sensors and of the members of `cells`, unless `cursor` has them.
+    fn add_declarations(
+        &mut self,
+        gateway: &Gateway,
+        cells: &[Arc<Cell>],
+        cursor: &mut Cursor,
+    ) -> ApiResult<()> {
+        let registry = gateway.client.get_registry();
+        let stations = cells.iter().flat_map(|cell| registry.list_tenures(cell.id));
+        let records = (self
+            .selection
+            .sensors
+            .iter()
+            .flat_map(|sensor| registry.list_sensor_declarations(*sensor)))
+        .chain(stations.flat_map(|tenure| registry.list_station_declarations(tenure.station)));
+        let records = BTreeMap::from_iter(records.map(|record| (record.id(), record)));
+        let declarations = describe_declarations(&registry, records.into_values());
+        let json = serde_json::to_vec(&declarations).map_err(ApiError::internal)?;
+        let digest = blake3::hash(&json).as_bytes().first_chunk().copied();
+        if std::mem::replace(&mut cursor.declarations_digest, digest) != digest {
+            self.changes.declarations = declarations;
+        }
+        Ok(())
+    }
+
+    /// Returns the JSON of the response.
+    fn finish(mut self, cursor: &Cursor) -> ApiResult<Vec<u8>> {
+        self.changes.cursor = format!("{CURSOR_PREFIX}{}", encode_cursor(cursor));
+        self.changes.omitted_row_count = self.writer.omitted_row_count();
+        let (mut body, rows) = (
+            serde_json::to_vec(&self.changes).map_err(ApiError::internal)?,
+            self.writer.finish()?,
+        );
+        // `rows` is the last member. JSON Lines has no line break inside a row, so the rows become its
+        // elements by replacement.
+        let end = body.split_off(body.len() - "]}".len());
+        body.reserve_exact(rows.len() + end.len());
+        body.extend(
+            rows.trim_ascii_end()
+                .iter()
+                .map(|byte| if *byte == b'\n' { b',' } else { *byte }),
+        );
+        body.extend(end);
+        Ok(body)
+    }
+}
+
+/// Applies `filter` to the records known so far, without waiting for a cell unless a name is unknown.
+/// Returns the served cells that have selected sensors, or have had them for `cursor`.
+async fn select_sensors(
+    gateway: &Gateway,
+    filter: &SensorFilter,
+    cursor: &Cursor,
+) -> ApiResult<(Selection, Vec<Arc<Cell>>)> {
+    let (catalog, mut sensors) =
+        (gateway.find_in_catalog(|catalog| filter.find_sensors(catalog))).await?;
+    if !filter.has_names() && filter.cell.is_none() {
+        sensors.retain(|sensor| gateway.replica.is_served(sensor.cell()));
+    }
+    let cells = (sensors.chunk_by(|first, second| first.cell() == second.cell()))
+        .map(|sensors| sensors[0].cell());
+    let site_devices =
+        (filter.site.iter()).flat_map(|site| catalog.registry.list_site_devices(site));
+    let known_cells = gateway.replica.list_cell_ids().into_iter();
+    let ids = BTreeSet::from_iter(
+        (cells.chain(site_devices.map(|sensor| sensor.cell())))
+            .chain(known_cells.filter(|id| cursor.cells.contains_key(id))),
+    );
+    let cells = ids
+        .into_iter()
+        .map(|id| gateway.replica.get_cell(id))
+        .collect::<ApiResult<_>>()?;
+    let selection = Selection {
+        series: filter.create_series_filter(&catalog)?,
+        catalog,
+        sensors,
+        range_ms: cursor.from_ms..u64::MAX,
+        attestation: Attestation::default(),
+    };
+    Ok((selection, cells))
 }
 
 /// New and changed rows and declarations since a cursor
@@ -296,110 +399,71 @@ pub async fn get_changes(
             ..Cursor::default()
         },
     };
-    let selection = Selection::from_filter(&gateway, filter, cursor.from_ms..u64::MAX).await?;
-    let _permit = gateway.acquire_permit(false).await?;
-    let feed = Arc::new(Feed {
-        gateway,
-        selection,
-        options,
-    });
-    let cells: Vec<_> = (feed
-        .selection
-        .sensors
-        .chunk_by(|first, second| first.cell() == second.cell()))
-    .collect();
-    let reading_count = (TARGET_READING_COUNT / cells.len().max(1)).max(MIN_CELL_READING_COUNT);
-    let read_cell = |sensors: &&[SensorId]| {
-        let (feed, sensors, cell) = (feed.clone(), sensors.to_vec(), sensors[0].cell());
-        let position = cursor.cells.get(&cell).copied();
-        async move {
-            (
-                cell,
-                feed.read_cell(&sensors, position, reading_count).await,
-            )
-        }
-    };
-    let results = BTreeMap::from_iter(
-        cells
-            .iter()
-            .map(read_cell)
-            .collect::<JoinSet<_>>()
-            .join_all()
-            .await,
-    );
-    let (mut attestation, mut has_more, mut omitted_row_count) = (Attestation::default(), false, 0);
-    let (mut rows, mut cells_without_quorum) = (b"[".to_vec(), Vec::new());
-    for (cell, result) in results {
-        let Some(changes) = result? else {
-            cells_without_quorum.push(cell.0.to_string());
-            continue;
-        };
-        cursor.cells.insert(cell, changes.position);
-        attestation.merge(&changes.attestation);
-        (has_more, omitted_row_count) = (
-            has_more || changes.has_more,
-            omitted_row_count + changes.omitted_row_count,
-        );
-        // JSON Lines has no line break inside a row, so the rows become array elements by replacement.
-        rows.extend(
-            changes
-                .json_lines
-                .into_iter()
-                .map(|byte| if byte == b'\n' { b',' } else { byte }),
-        );
-    }
-    if !cells.is_empty() && cells_without_quorum.len() == cells.len() {
+    let (mut selection, mut cells) = select_sensors(&gateway, &filter, &cursor).await?;
+    join_all(cells.iter().map(|cell| cell.request_extra_poll())).await;
+    let proofs =
+        (cells.iter()).map(|cell| Box::pin(async { cell.wait_for_proof().await.ok_or(()) }));
+    if !cells.is_empty() && select_ok(proofs).await.is_err() {
         return Err(ApiError::no_quorum(
             "no selected cell has a quorum; retry with the same cursor",
         ));
     }
-    rows.pop_if(|byte| *byte == b',');
-    rows.push(b']');
-    let registry = feed.gateway.client.get_registry();
-    let records = list_declaration_records(&registry, &cells);
-    let hasher = records
-        .iter()
-        .fold(blake3::Hasher::new(), |mut hasher, record| {
-            hasher.update(&record.id());
-            hasher
-        });
-    let digest = hasher.finalize().as_bytes().first_chunk().copied();
-    let has_new_records = std::mem::replace(&mut cursor.records_digest, digest) != digest;
-    let changes = block_in_place(|| {
-        ApiResult::Ok(
-            Json(Changes {
-                cursor: format!("{CURSOR_PREFIX}{}", encode_cursor(&cursor)),
-                has_more,
-                as_of: attestation.format_as_of(),
-                cells_without_quorum,
-                declarations: describe_declarations(
-                    &registry,
-                    records.into_iter().filter(|_| has_new_records),
-                ),
-                omitted_row_count,
-                rows: serde_json::from_slice(&rows).map_err(ApiError::internal)?,
-            })
-            .into_response(),
-        )
-    });
-    Ok(attestation.create_response(changes?))
-}
-
-/// Returns the declarations that concern the sensors of `cells` and what can void them, in a stable order.
-fn list_declaration_records<'a>(registry: &'a Registry, cells: &[&[SensorId]]) -> Vec<&'a Record> {
-    let mut ids: Vec<_> = (cells
-        .iter()
-        .flat_map(|sensors| registry.list_relevant_record_ids(sensors[0].cell(), sensors)))
-    .collect();
-    ids.sort_unstable();
-    ids.dedup();
-    let is_selected = |record: &&Record| {
-        matches!(
-            record.get_body(),
-            RecordBody::Declaration(_) | RecordBody::Withdrawal(_) | RecordBody::Revocation(_)
-        )
+    let permit = gateway.acquire_permit(false).await?;
+    if selection.catalog.registry.len() < gateway.client.get_registry().len() {
+        (selection, cells) = select_sensors(&gateway, &filter, &cursor).await?;
+    }
+    let mut feed = Feed {
+        selection: &selection,
+        verdicts: options.verdicts,
+        writer: options.create_writer(&selection, Vec::new())?,
+        changes: Changes::default(),
     };
-    (ids.iter().filter_map(|id| registry.get_record(id)))
-        .filter(is_selected)
-        .collect()
+    let (mut attestation, max_count) = (
+        Attestation::default(),
+        (TARGET_READING_COUNT / cells.len().max(1)).max(MIN_CELL_READING_COUNT),
+    );
+    let (body, needs_delay) = block_in_place(|| {
+        let (mut has_batch, mut remaining) = (false, &selection.sensors[..]);
+        for cell in &cells {
+            let count = remaining.partition_point(|sensor| sensor.cell() == cell.id);
+            let (sensors, name) = (
+                remaining.split_off(..count).unwrap_or_default(),
+                cell.id.0.to_string(),
+            );
+            let Some(proof) = cell.get_fresh_proof() else {
+                feed.changes.cells_without_quorum.push(name);
+                feed.changes.has_more |= cell.get_proof_deadline().is_some();
+                attestation.add_time(cell.id, None);
+                continue;
+            };
+            let (snapshot, cell_cursor) = (
+                cell.create_snapshot(Some(proof)),
+                cursor.cells.entry(cell.id).or_default(),
+            );
+            has_batch |= cell_cursor.batch.is_some();
+            let as_of_ms =
+                feed.add_cell_rows((&snapshot, cell.id), sensors, cell_cursor, max_count)?;
+            has_batch |= cell_cursor.batch.is_some();
+            // A record that arrived meanwhile may have changed the selection.
+            feed.changes.has_more |=
+                as_of_ms.is_none() || selection.catalog.registry.len() < snapshot.registry.len();
+            let as_of_ms = as_of_ms.unwrap_or(proof.as_of_ms);
+            feed.changes.cells.insert(name, format_timestamp(as_of_ms));
+            attestation.add_time(cell.id, Some(as_of_ms));
+        }
+        feed.changes.as_of = attestation.format_as_of();
+        feed.add_declarations(&gateway, &cells, &mut cursor)?;
+        let needs_delay = feed.changes.has_more && !has_batch && feed.writer.row_count() == 0;
+        ApiResult::Ok((feed.finish(&cursor)?, needs_delay))
+    })?;
+    drop(permit);
+    if needs_delay {
+        sleep(EMPTY_RESPONSE_DELAY).await;
+    }
+    Ok((
+        &attestation,
+        [(header::CONTENT_TYPE, "application/json")],
+        body,
+    )
+        .into_response())
 }

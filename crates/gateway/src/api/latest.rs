@@ -100,7 +100,7 @@ async fn find_latest_readings(
                 .any(|range| range.contains(reading.timestamp_ms))
         };
         match snapshot
-            .get_latest(sensor)
+            .get_latest(sensor, &mut attestation)
             .filter(|reading| reading.iter().all(is_selected))
         {
             Some(reading) => readings.push((sensor, reading)),

@@ -30,7 +30,7 @@ pub struct SensorFilter {
     sensor: Vec<String>,
     /// Site ids. Selects the rows that any device took while it was at the site.
     #[param(required = false)]
-    site: Vec<String>,
+    pub site: Vec<String>,
     /// Only this variable, and the sensors that measure it.
     pub variable: Option<String>,
     /// Only sensors with this attribute, as `NAME:VALUE`. One value of each name must match.
@@ -98,7 +98,7 @@ impl BoundingBox {
 }
 
 impl SensorFilter {
-    fn has_names(&self) -> bool {
+    pub fn has_names(&self) -> bool {
         !self.sensor.is_empty() || !self.site.is_empty()
     }
 

@@ -1,85 +1,161 @@
-//! The registry state that a stored verdict rests on.
+//! The records that the rows of one sensor depend on, for the change feed and the rollups.
 
-use pastnet_evidence::Registry;
+use pastnet_evidence::{Device, FieldValue, Record, RecordBody, Registry};
 use pastnet_protocol::{CellId, SensorId};
 use serde::{Deserialize, Serialize};
 
-/// A stored verdict is valid while the basis of its sensor, [restricted](Self::restrict) to the
-/// reading's times, is the same. A delivery limit is no part of it, because a new limit applies only
-/// to readings that are received later.
+/// The time of a term that affects only readings without a certificate.
+pub const UNCERTIFIED_MS: u64 = u64::MAX;
+
+/// Ascending terms, each a time and a digest. A term affects only the readings that were dated,
+/// received or signed at or after its time, and those without a certificate.
+///
+/// Besides what is in force, the terms name records that no longer are. Two records that cancel each
+/// other therefore do not restore the earlier basis, whose successor a client may have seen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Basis {
-    cell: CellBasis,
-    compromise_ms: Option<u64>,
-    /// The time of each end of service in force, and when the cell stored it.
-    service_ends: Vec<(u64, Option<u64>)>,
-}
-
-/// A digest of the cell's recoveries and of its station declarations, if they can change a verdict.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CellBasis([u8; 16]);
-
-impl CellBasis {
-    pub fn new(registry: &Registry, cell: CellId) -> Self {
-        let mut captures: Vec<(u16, u32)> = (registry.list_tenures(cell).iter())
-            .filter_map(|tenure| {
-                Some((
-                    tenure.station.0,
-                    registry.get_capture_period(tenure.station)?,
-                ))
-            })
-            .collect();
-        // Every certificate has `k + 1` undeclared signers while at most `k` stations are declared.
-        if captures.len() <= usize::from(registry.parameters().quorum.k) {
-            captures.clear();
-        }
-        let recovery_count = registry.list_recoveries(cell).count();
-        let bytes =
-            postcard::to_stdvec(&(captures, recovery_count)).expect("integers can be encoded");
-        let digest = blake3::hash(&bytes);
-        Self(std::array::from_fn(|index| digest.as_bytes()[index]))
-    }
-}
+pub struct Basis(Vec<(u64, [u8; 8])>);
 
 impl Basis {
-    pub fn new(registry: &Registry, cell: CellBasis, sensor: SensorId) -> Self {
-        let service_ends = registry.list_service_ends(sensor);
-        let mut service_ends: Vec<_> = service_ends
-            .map(|(record, end)| {
-                (
-                    end.at_ms,
-                    registry.get_stored_time_ms(record, sensor.cell()),
-                )
-            })
-            .collect();
-        service_ends.sort_unstable();
-        Self {
-            cell,
-            compromise_ms: registry.get_compromise_time_ms(sensor),
-            service_ends,
-        }
+    fn add_term(&mut self, time_ms: u64, value: impl Serialize) {
+        let bytes = postcard::to_stdvec(&value).expect("terms have no type that postcard rejects");
+        let digest = blake3::hash(&bytes);
+        (self.0).push((
+            time_ms,
+            std::array::from_fn(|index| digest.as_bytes()[index]),
+        ));
     }
 
-    /// Returns the part that matters to readings that were dated and received by `latest_ms`.
-    pub fn restrict(&self, latest_ms: u64) -> Self {
-        let service_ends = self
-            .service_ends
+    fn add_record(&mut self, registry: &Registry, time_ms: u64, record: &Record) {
+        for record in registry
+            .list_withdrawals(&record.id())
             .iter()
-            .filter(|(at_ms, _)| *at_ms <= latest_ms);
-        Self {
-            cell: self.cell,
-            compromise_ms: self.compromise_ms.filter(|at_ms| *at_ms <= latest_ms),
-            service_ends: service_ends.copied().collect(),
+            .chain([record])
+        {
+            self.add_term(time_ms, record.id());
         }
     }
 
-    /// Returns the least `latest_ms` for which the restricted bases differ, if they differ at all.
+    /// Returns the terms that all sensors of `cell` share.
+    pub fn from_cell(registry: &Registry, cell: CellId) -> Self {
+        let mut basis = Self::default();
+        let stations = registry
+            .list_tenures(cell)
+            .iter()
+            .map(|tenure| tenure.station);
+        let declared =
+            stations.filter(|station| !registry.list_station_declarations(*station).is_empty());
+        // Every certificate has `k + 1` undeclared signers while at most `k` stations are declared.
+        let affects_certificates = declared.clone().count() > registry.parameters().quorum.k.into();
+        let get_time_ms = |period: u32| match affects_certificates {
+            true => convert_period_to_ms(period),
+            false => UNCERTIFIED_MS,
+        };
+        for station in declared {
+            for record in registry.list_station_declarations(station) {
+                if let RecordBody::Declaration(declaration) = record.get_body() {
+                    basis.add_record(
+                        registry,
+                        get_time_ms(declaration.get_capture_period()),
+                        record,
+                    );
+                }
+            }
+            if let Some(period) = registry.get_capture_period(station) {
+                basis.add_term(get_time_ms(period), ("captured", station.0));
+            }
+        }
+        for (record, _) in registry.list_delivery_limits() {
+            if let Some(stored_ms) = registry.get_stored_time_ms(record, cell) {
+                basis.add_term(stored_ms, record.id());
+            }
+        }
+        for recovery in registry.list_recoveries(cell) {
+            basis.add_term(0, ("recovery", recovery.at_ms));
+        }
+        basis
+    }
+
+    /// Returns the basis of `sensor`, if `self` is that of its cell.
+    pub fn extend_to_sensor(
+        &self,
+        registry: &Registry,
+        sensor: SensorId,
+        is_acknowledged: bool,
+    ) -> Self {
+        let mut basis = self.clone();
+        for record in registry.list_sensor_declarations(sensor) {
+            if let RecordBody::Declaration(declaration) = record.get_body() {
+                basis.add_record(registry, declaration.at_ms, record);
+            }
+        }
+        if let Some(time_ms) = registry.get_compromise_time_ms(sensor) {
+            basis.add_term(time_ms, ("compromised", is_acknowledged));
+        }
+        for record in registry.list_service_end_records(Device::Sensor(sensor)) {
+            if let RecordBody::EndOfService(end) = record.get_body() {
+                basis.add_record(registry, end.at_ms, record);
+            }
+        }
+        for (record, end) in registry.list_service_ends(sensor) {
+            basis.add_term(
+                end.at_ms,
+                registry.get_stored_time_ms(record, sensor.cell()),
+            );
+        }
+        for change in registry.list_sensor_changes(sensor) {
+            if !matches!(
+                change.new_value,
+                FieldValue::Coordinates(_) | FieldValue::Attribute(..)
+            ) {
+                basis.add_term(change.from_ms, change.record.id());
+            }
+        }
+        for record in registry.list_amendments(sensor) {
+            if !registry.is_record_effective(record) {
+                basis.add_term(0, record.id());
+            }
+        }
+        basis.0.sort_unstable();
+        basis
+    }
+
+    /// Returns the terms that affect readings which were dated, received and signed by `latest_ms`.
+    pub fn restrict(&self, latest_ms: u64) -> Self {
+        Self(
+            self.0
+                .iter()
+                .copied()
+                .take_while(|(time_ms, _)| *time_ms <= latest_ms)
+                .collect(),
+        )
+    }
+
+    /// Returns the earliest time of a term that only one of the bases has.
     pub fn find_first_difference_ms(&self, other: &Self) -> Option<u64> {
-        let times_ms = [self, other].into_iter().flat_map(|basis| {
-            (basis.service_ends.iter().map(|(at_ms, _)| *at_ms)).chain(basis.compromise_ms)
-        });
-        (times_ms.chain([0]))
-            .filter(|time_ms| self.restrict(*time_ms) != other.restrict(*time_ms))
+        let shared = self
+            .0
+            .iter()
+            .zip(&other.0)
+            .take_while(|(own, other)| own == other);
+        let index = shared.count();
+        [self, other]
+            .iter()
+            .filter_map(|basis| Some(basis.0.get(index)?.0))
             .min()
     }
+}
+
+fn convert_period_to_ms(period: u32) -> u64 {
+    u64::from(period) * super::HOUR_MS
+}
+
+/// Returns the latest time of a term that can affect `facts`.
+pub fn get_latest_time_ms(facts: &pastnet_evidence::ReadingFacts) -> u64 {
+    let signed_times = facts.proofs.iter().flat_map(|proof| &proof.0);
+    let convert_to_ms = |time_s: u32| u64::from(time_s) * 1000 + 999;
+    (signed_times
+        .map(|signed| convert_to_ms(signed.received_s).max(convert_period_to_ms(signed.period))))
+    .chain(facts.listed_s.map(convert_to_ms))
+    .max()
+    .map_or(UNCERTIFIED_MS, |time_ms| time_ms.max(facts.timestamp_ms))
 }

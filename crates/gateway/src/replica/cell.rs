@@ -1,42 +1,35 @@
 //! The replica of one cell, which its tasks change and requests read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use pastnet_client::Client;
-use pastnet_evidence::read::{MAX_LEASE_MS, SensorRange};
-use pastnet_evidence::{Reading, Registry};
-use pastnet_follow::Span;
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_evidence::Registry;
+use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::{CellId, SensorId};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::basis::{Basis, CellBasis};
-use super::change_log::ChangeLog;
+use super::basis::Basis;
 use super::database::Database;
 use super::history::History;
-use super::series::Series;
+use super::series::{Content, Series};
 use super::{Proof, lock_mutex};
 
-/// The interval between polls while there are requests. Two in a row must fit in a proof's life.
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Once there has been no request for [`DEMAND_TIMEOUT`], polls are this many times rarer.
-const IDLE_INTERVAL_FACTOR: u32 = 5;
-const DEMAND_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a request waits for a proof, unless the polls fail earlier.
-const PROOF_TIMEOUT: Duration = Duration::from_secs(8);
+/// Requests wait for a cell's first proof until this long after the start, and for a later one until
+/// [`RENEWAL_TIMEOUT`] after the expiry. After that, or once the polls have failed, none waits.
+const FIRST_PROOF_TIMEOUT: Duration = Duration::from_secs(8);
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// If a quorum answers within this time, a request may wait for a poll of its own, and so sees what
 /// its client has just written. One such poll is allowed per [`EXTRA_POLL_INTERVAL`], after a burst.
 const MAX_EXTRA_POLL_LATENCY: Duration = Duration::from_millis(100);
 const EXTRA_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const EXTRA_POLL_BURST: u32 = 16;
-/// A series is stored this long after a change, or sooner if seals are more frequent.
-const MAX_UNSTORED_AGE: Duration = Duration::from_secs(300);
-const MAX_UNSTORED_READINGS: usize = 512;
 /// Bounds the time for which one transaction keeps requests from the database.
-const MAX_SERIES_PER_COMMIT: usize = 128;
+const MAX_SERIES_PER_TRANSACTION: usize = 128;
 
 /// The outcome of the polls so far.
 #[derive(Clone, Copy, Default)]
@@ -44,68 +37,100 @@ pub(super) struct PollStatus {
     pub proof: Option<Proof>,
     /// The time that the quorum of `proof` took.
     pub latency: Duration,
-    /// The start of the latest round of polls that cannot reach a quorum.
-    pub failed_at: Option<Instant>,
+    /// Whether the follower has reported since then that it cannot reach a quorum.
+    pub has_failed: bool,
 }
+
+type LaggingRange = (Range<u64>, Option<Proof>);
 
 #[derive(Default)]
 pub(super) struct CellState {
     pub series: BTreeMap<SensorId, Series>,
-    /// The length of the registry that `series` is up to date with.
-    registry_length: usize,
-    /// The changes that the log lacks.
-    pub unlogged: Vec<SensorRange>,
-}
-
-struct Demand {
-    requested_at: Option<Instant>,
-    /// When the burst of extra polls will be wholly available again.
-    replenished_at: Instant,
-}
-
-pub(super) struct Storage {
-    pub database: Database,
-    pub log: ChangeLog,
+    /// The length of the registry that the bases in `series` are of.
+    pub registry_length: usize,
+    /// The time of the latest change in `series`.
+    pub logged_until_ms: u64,
+    /// The open ranges that are complete only as of an earlier proof than the cell's, or as of none.
+    pub lagging: BTreeMap<SensorId, Vec<LaggingRange>>,
+    /// The sensors with a declaration by the cell that fewer than `q` slots have named.
+    pub unacknowledged_sensors: BTreeSet<SensorId>,
+    /// The readings that stations have sent since the start, as often as they have.
+    pub received_count: u64,
+    /// The ranges that the follower must be told to read.
+    pub reopened_ranges: Vec<SensorRange>,
+    /// The ranges just before a new compromise time, which may have readings to reopen.
+    pub unchecked_ranges: Vec<SensorRange>,
+    /// The series that differ from their stored entry, each with the time since when.
+    pub store_queue: VecDeque<(Instant, SensorId)>,
 }
 
 pub struct Cell {
     pub id: CellId,
     pub(super) client: Client,
-    /// Lock this before `state`. A series that was taken from `state` is stored under the same lock.
-    storage: Mutex<Storage>,
+    /// Lock this before `state`. Runs that were taken from `state` are stored under the same lock.
+    database: Mutex<Database>,
     state: Mutex<CellState>,
     pub(super) status: watch::Sender<PollStatus>,
-    /// Asks for a round of polls at once.
+    /// Asks the follower to take `reopened_ranges`, and to poll at once.
     pub(super) poll_request: Notify,
     /// Whether the archiver has tried to copy every seal that the stations had at its start.
     pub has_archived_seals: watch::Sender<bool>,
-    demand: Mutex<Demand>,
+    started_at: Instant,
+    /// When the burst of extra polls will be wholly available again.
+    polls_replenished_at: Mutex<Instant>,
 }
 
-/// An evaluation of the readings of `sensor` in `window`.
-pub(super) struct Evaluated<'a> {
-    pub sensor: SensorId,
-    pub window: Span,
-    pub readings: &'a [Reading],
-    /// `None` if no quorum attests that these are all.
-    pub proof: Option<Proof>,
+impl CellState {
+    /// Returns the time under which to log the next changes. It ascends strictly, and is not before
+    /// the stations' clocks, so that a cursor of another gateway can be compared with it.
+    pub fn advance_log_time(&mut self, as_of_ms: u64) -> u64 {
+        self.logged_until_ms = (self.logged_until_ms + 1)
+            .max(as_of_ms)
+            .max(get_wall_time_ms());
+        self.logged_until_ms
+    }
+
+    /// Returns the series of `sensor`, and schedules it for storing.
+    pub fn edit_series(&mut self, sensor: SensorId) -> Option<&mut Series> {
+        let series = self.series.get_mut(&sensor)?;
+        if !std::mem::replace(&mut series.is_scheduled, true) {
+            self.store_queue.push_back((Instant::now(), sensor));
+        }
+        Some(series)
+    }
+
+    /// Calls [`Series::reopen_range`], and queues the result for the follower.
+    pub fn reopen_range(&mut self, sensor: SensorId, range_ms: Range<u64>, content: &Content) {
+        let ranges_ms =
+            (self.edit_series(sensor)).map(|series| series.reopen_range(range_ms, content));
+        for range_ms in ranges_ms.into_iter().flatten() {
+            self.request_range(sensor, range_ms, content);
+        }
+    }
+
+    /// Queues an open range for the follower.
+    pub fn request_range(&mut self, sensor: SensorId, mut range_ms: Range<u64>, content: &Content) {
+        // The follower closes an end only at a final reading, and the next one is often exactly there.
+        if matches!(content, Content::Unknown) {
+            range_ms.end = range_ms.end.saturating_add(1);
+        }
+        self.reopened_ranges
+            .push(super::create_range(sensor, &range_ms));
+    }
 }
 
 impl Cell {
-    pub(super) fn new(id: CellId, client: Client, mut database: Database) -> Self {
-        let log = ChangeLog::open(&mut database);
+    pub(super) fn new(id: CellId, client: Client, database: Database) -> Self {
         Self {
             id,
             client,
-            storage: Mutex::new(Storage { database, log }),
+            database: Mutex::new(database),
             state: Mutex::default(),
             status: watch::Sender::default(),
             poll_request: Notify::new(),
             has_archived_seals: watch::Sender::default(),
-            demand: Mutex::new(Demand {
-                requested_at: None,
-                replenished_at: Instant::now(),
-            }),
+            started_at: Instant::now(),
+            polls_replenished_at: Mutex::new(Instant::now()),
         }
     }
 
@@ -113,41 +138,8 @@ impl Cell {
         lock_mutex(&self.state)
     }
 
-    pub(super) fn lock_storage(&self) -> MutexGuard<'_, Storage> {
-        lock_mutex(&self.storage)
-    }
-
-    pub(super) fn get_active_poll_interval(&self) -> Duration {
-        let testimony_interval = Duration::from_millis(
-            self.client
-                .get_registry()
-                .parameters()
-                .testimony_interval_ms,
-        );
-        (testimony_interval * 2 / 5).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
-    }
-
-    fn is_idle(&self) -> bool {
-        (lock_mutex(&self.demand).requested_at).is_none_or(|time| time.elapsed() > DEMAND_TIMEOUT)
-    }
-
-    pub(super) fn get_poll_interval(&self) -> Duration {
-        self.get_active_poll_interval()
-            * if self.is_idle() {
-                IDLE_INTERVAL_FACTOR
-            } else {
-                1
-            }
-    }
-
-    /// Returns the lease that lets a proof last until the next one arrives. It delays declarations, so
-    /// there is none unless the quorum is slow and there are requests.
-    pub(super) fn get_lease(&self) -> Duration {
-        let latency = self.status.borrow().latency;
-        match latency > MAX_POLL_INTERVAL && !self.is_idle() {
-            true => (2 * latency).min(Duration::from_millis(MAX_LEASE_MS)),
-            false => Duration::ZERO,
-        }
+    pub(super) fn lock_database(&self) -> MutexGuard<'_, Database> {
+        lock_mutex(&self.database)
     }
 
     /// Returns the latest proof, fresh or not.
@@ -155,175 +147,167 @@ impl Cell {
         self.status.borrow().proof
     }
 
-    /// Returns the number of sensors that have a span which only the stations can supply.
-    pub fn count_incomplete_sensors(&self) -> usize {
-        let is_incomplete = |series: &&Series| {
-            !series.stale_ranges_ms.is_empty()
-                || series.open_spans.iter().any(|open| open.view.is_none())
-        };
-        self.lock_state()
-            .series
-            .values()
-            .filter(is_incomplete)
-            .count()
+    pub fn get_fresh_proof(&self) -> Option<Proof> {
+        self.get_proof().filter(Proof::is_fresh)
     }
 
-    /// Like [`Self::wait_for_proof`], for the start of a request, which may get a poll of its own.
-    pub async fn request_proof(&self) -> Option<Proof> {
+    /// Returns the number of sensors that have a range which the follower has yet to deliver.
+    pub fn count_incomplete_sensors(&self) -> usize {
+        let state = self.lock_state();
+        (state
+            .series
+            .values()
+            .filter(|series| series.list_awaited_ranges().next().is_some()))
+        .count()
+    }
+
+    pub fn count_received_readings(&self) -> u64 {
+        self.lock_state().received_count
+    }
+
+    /// Returns the time until which a proof is worth waiting for, unless that has passed.
+    pub fn get_proof_deadline(&self) -> Option<Instant> {
+        let status = *self.status.borrow();
+        let deadline = (status.proof).map_or(self.started_at + FIRST_PROOF_TIMEOUT, |proof| {
+            proof.expires_at + RENEWAL_TIMEOUT
+        });
+        (!status.has_failed && Instant::now() < deadline).then_some(deadline)
+    }
+
+    /// Waits for a poll that starts now, if the cell answers quickly and such polls are rare.
+    pub async fn request_extra_poll(&self) {
         let (now, mut status) = (Instant::now(), self.status.subscribe());
-        let is_allowed = status.borrow().latency <= MAX_EXTRA_POLL_LATENCY && {
-            let mut demand = lock_mutex(&self.demand);
-            let replenished_at = demand.replenished_at.max(now) + EXTRA_POLL_INTERVAL;
-            let is_allowed = replenished_at <= now + EXTRA_POLL_INTERVAL * EXTRA_POLL_BURST;
-            if is_allowed {
-                demand.replenished_at = replenished_at;
-            }
-            is_allowed
-        };
-        if is_allowed {
-            self.poll_request.notify_one();
-            let is_done = |status: &PollStatus| {
-                status
-                    .proof
-                    .map(|proof| proof.requested_at)
-                    .max(status.failed_at)
-                    >= Some(now)
-            };
-            drop(timeout(5 * MAX_EXTRA_POLL_LATENCY, status.wait_for(is_done)).await);
+        if status.borrow().latency > MAX_EXTRA_POLL_LATENCY || self.get_fresh_proof().is_none() {
+            return;
         }
-        self.wait_for_proof().await
+        {
+            let mut replenished_at = lock_mutex(&self.polls_replenished_at);
+            if *replenished_at > now + EXTRA_POLL_INTERVAL * (EXTRA_POLL_BURST - 1) {
+                return;
+            }
+            *replenished_at = now.max(*replenished_at) + EXTRA_POLL_INTERVAL;
+        }
+        self.poll_request.notify_one();
+        let is_done = |status: &PollStatus| {
+            status.has_failed || status.proof.is_some_and(|proof| proof.requested_at >= now)
+        };
+        drop(timeout(5 * MAX_EXTRA_POLL_LATENCY, status.wait_for(is_done)).await);
     }
 
     /// Returns a fresh proof, or `None` if the cell has no quorum.
     pub async fn wait_for_proof(&self) -> Option<Proof> {
-        let (now, mut status) = (Instant::now(), self.status.subscribe());
-        let previous = lock_mutex(&self.demand).requested_at.replace(now);
-        let get_fresh_proof = |status: &PollStatus| status.proof.filter(Proof::is_fresh);
-        // The regular polls retry a cell without a quorum.
-        let (current, retried_at) = (
-            *status.borrow(),
-            now.checked_sub(self.get_active_poll_interval()),
-        );
-        let has_failed =
-            current.failed_at > retried_at.max(current.proof.map(|proof| proof.requested_at));
-        if previous.is_none_or(|time| now - time > DEMAND_TIMEOUT)
-            || get_fresh_proof(&current).is_none() && !has_failed
-        {
-            self.poll_request.notify_one();
+        if let Some(deadline) = self.get_proof_deadline() {
+            let is_done = |status: &PollStatus| {
+                status.has_failed || status.proof.is_some_and(|proof| proof.is_fresh())
+            };
+            drop(timeout_at(deadline, self.status.subscribe().wait_for(is_done)).await);
         }
-        let is_done = |status: &PollStatus| {
-            get_fresh_proof(status).is_some() || has_failed || status.failed_at >= Some(now)
-        };
-        get_fresh_proof(
-            &*timeout(PROOF_TIMEOUT, status.wait_for(is_done))
-                .await
-                .ok()?
-                .ok()?,
-        )
+        self.get_fresh_proof()
     }
 
-    /// Brings the series up to date with the registry, and loads those of new sensors.
-    pub(super) fn update_series(&self) {
-        if self.lock_state().registry_length == self.client.get_registry().len() {
-            return;
-        }
-        let (mut storage, mut state) = (self.lock_storage(), self.lock_state());
+    /// Loads the series of new sensors, and logs the effects of new records. Returns the registry.
+    pub(super) fn apply_records(&self) -> std::sync::Arc<Registry> {
         let registry = self.client.get_registry();
-        let cell_basis = CellBasis::new(&registry, self.id);
-        for (sensor, _) in registry.list_cell_sensors(self.id) {
-            let basis = Basis::new(&registry, cell_basis, sensor);
-            let load_series = || {
-                (storage.database.get_entry(sensor.0, 0))
-                    .unwrap_or_else(|| Series::new(basis.clone()))
-            };
-            state
-                .series
-                .entry(sensor)
-                .or_insert_with(load_series)
-                .set_basis(basis);
+        if self.lock_state().registry_length >= registry.len() {
+            return registry;
+        }
+        // Requests can hold the database for long, and most records add no sensor.
+        let sensors = Vec::from_iter(
+            registry
+                .list_cell_sensors(self.id)
+                .map(|(sensor, _)| sensor),
+        );
+        let mut new_sensors = sensors.clone();
+        let state = self.lock_state();
+        new_sensors.retain(|sensor| !state.series.contains_key(sensor));
+        drop(state);
+        let load_series = |sensor: SensorId| {
+            Some((
+                sensor,
+                self.lock_database().get_entry::<Series>(sensor.0, 0)?,
+            ))
+        };
+        let mut loaded = BTreeMap::from_iter(new_sensors.into_iter().filter_map(load_series));
+
+        let state = &mut *self.lock_state();
+        if state.registry_length >= registry.len() {
+            return registry;
+        }
+        let logged_ms = loaded
+            .values()
+            .map(|series| series.changes.get_last_logged_ms())
+            .max();
+        let now_ms = state.advance_log_time(logged_ms.unwrap_or(0));
+        let (cell_basis, recovery_count) = (
+            Basis::from_cell(&registry, self.id),
+            registry.list_recoveries(self.id).count(),
+        );
+        for sensor in sensors {
+            let is_acknowledged = !state.unacknowledged_sensors.contains(&sensor);
+            let basis = cell_basis.extend_to_sensor(&registry, sensor, is_acknowledged);
+            let series = state.series.entry(sensor).or_insert_with(|| {
+                (loaded.remove(&sensor))
+                    .unwrap_or_else(|| Series::new(basis.clone(), recovery_count))
+            });
+            if let Some(from_ms) = series.set_basis(now_ms, basis) {
+                // A recovery can lose readings that the replica has.
+                if std::mem::replace(&mut series.recovery_count, recovery_count) != recovery_count {
+                    state.reopen_range(sensor, 0..u64::MAX, &Content::Unknown);
+                    self.poll_request.notify_one();
+                }
+                state.edit_series(sensor);
+                if let Some(to_ms) = registry
+                    .get_compromise_time_ms(sensor)
+                    .filter(|to_ms| from_ms < *to_ms)
+                {
+                    state
+                        .unchecked_ranges
+                        .push(super::create_range(sensor, &(from_ms..to_ms)));
+                }
+            }
         }
         state.registry_length = registry.len();
+        registry
     }
 
-    /// Applies `evaluations`, which were made under `registry`, unless a newer record affects them.
-    pub(super) fn apply_evaluations<'a>(
-        &self,
-        registry: &Registry,
-        evaluations: impl IntoIterator<Item = Evaluated<'a>>,
-    ) {
-        self.update_series();
-        let (cell_basis, retention_ms) = (
-            CellBasis::new(registry, self.id),
-            registry.parameters().witness_retention_ms,
-        );
-        let state = &mut *self.lock_state();
-        for Evaluated {
-            sensor,
-            window,
-            readings,
-            proof,
-        } in evaluations
-        {
-            if let Some(series) = state.series.get_mut(&sensor)
-                && series.basis == Basis::new(registry, cell_basis, sensor)
-            {
-                let expiry_ms =
-                    proof.map_or(0, |proof| proof.as_of_ms.saturating_sub(retention_ms));
-                let changes = series.apply_evaluation(&window, readings, proof, expiry_ms);
-                state
-                    .unlogged
-                    .extend(changes.into_iter().map(|range_ms| SensorRange {
-                        sensor,
-                        from_ms: range_ms.start,
-                        to_ms: range_ms.end,
-                    }));
-            }
-        }
-    }
-
-    /// Logs the changes, and stores the series that are due, or all that have changed.
-    pub(super) fn commit_changes(&self, stores_all: bool) {
-        let registry = self.client.get_registry();
-        let max_age = MAX_UNSTORED_AGE.min(Duration::from_millis(
-            registry.parameters().seal_interval_ms,
-        ));
-        let is_due = |series: &Series| {
-            series.changed_at.is_some_and(|time| {
-                stores_all
-                    || time.elapsed() >= max_age
-                    || series.unstored.readings.len() >= MAX_UNSTORED_READINGS
-            })
-        };
-        let Storage { database, log } = &mut *self.lock_storage();
+    /// Stores the series that have differed from their entries for `min_age`.
+    pub(super) fn store_due_series(&self, min_age: Duration) {
         let mut state = self.lock_state();
-        let changes = std::mem::take(&mut state.unlogged);
-        let due: Vec<_> = (state.series.iter_mut().filter(|(_, series)| is_due(series)))
-            .take(if stores_all {
-                usize::MAX
-            } else {
-                MAX_SERIES_PER_COMMIT
-            })
-            .map(|(sensor, series)| (*sensor, series.take_snapshot()))
-            .collect();
-        drop(state);
-        if changes.is_empty() && due.is_empty() {
-            return;
+        let count =
+            (state.store_queue).partition_point(|(changed_at, _)| changed_at.elapsed() >= min_age);
+        let mut sensors =
+            Vec::from_iter(state.store_queue.drain(..count).map(|(_, sensor)| sensor));
+        for sensor in &sensors {
+            state
+                .series
+                .entry(*sensor)
+                .and_modify(|series| series.is_scheduled = false);
         }
-        database.run_transaction(|database| {
-            log.append_changes(database, &changes);
-            for (sensor, series) in due {
-                let sample_period_ms = registry
-                    .get_sensor(sensor)
-                    .map_or(0, |definition| definition.sample_period_ms);
-                let basis = &series.basis;
-                History {
-                    database,
-                    sensor,
-                    basis,
+        drop(state);
+        sensors.sort_unstable();
+        self.store_series(&sensors);
+    }
+
+    pub(super) fn store_series(&self, sensors: &[SensorId]) {
+        for sensors in sensors.chunks(MAX_SERIES_PER_TRANSACTION) {
+            let registry = self.client.get_registry();
+            let cell_basis = Basis::from_cell(&registry, self.id);
+            let (mut database, mut state) = (self.lock_database(), self.lock_state());
+            let snapshots = Vec::from_iter(sensors.iter().filter_map(|sensor| {
+                let series = state.series.get_mut(sensor)?;
+                Some((
+                    *sensor,
+                    std::mem::take(&mut series.unstored),
+                    series.clone(),
+                ))
+            }));
+            drop(state);
+            database.run_transaction(|database| {
+                for (sensor, runs, series) in snapshots {
+                    History::open(database, &registry, &cell_basis, sensor).store_runs(runs);
+                    database.put_entry(sensor.0, 0, &series);
                 }
-                .store_readings(&series.unstored, sample_period_ms);
-                database.put_entry(sensor.0, 0, &series);
-            }
-        });
+            });
+        }
     }
 }

@@ -19,9 +19,9 @@ const SCHEMA: &str = "
         kind INTEGER NOT NULL, sensor INTEGER NOT NULL, time INTEGER NOT NULL, value BLOB NOT NULL, mac BLOB NOT NULL,
         PRIMARY KEY (kind, sensor, time)
     );";
-/// The context of the key derivation. A change of any stored type needs a new version here, which
-/// makes the old entries absent.
-const KEY_CONTEXT: &str = "pastnet replica entries, version 1";
+/// A change of any stored type needs a new version, under which an older file is rebuilt.
+const VERSION: u32 = 2;
+const KEY_CONTEXT: &str = "pastnet replica entries";
 
 /// A type of value, which is stored under a sensor and a time.
 pub trait Entry: Serialize + DeserializeOwned {
@@ -41,7 +41,7 @@ impl Database {
         let connection = (open_connection(&path).or_else(|error| replace_file(&path, &error)))
             .with_context(|| format!("cannot open {}", path.display()))?;
         Ok(Self {
-            key: blake3::derive_key(KEY_CONTEXT, secret),
+            key: blake3::derive_key(&format!("{KEY_CONTEXT}, version {VERSION}"), secret),
             path,
             connection,
         })
@@ -109,15 +109,7 @@ impl Database {
         let mac = self.compute_mac(T::KIND, sensor, time, &value);
         let parameters = params![T::KIND, sensor, clamp_time(time), value, mac.as_bytes()];
         self.execute_statement(
-            "INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?, ?)",
-            parameters,
-        );
-    }
-
-    pub fn delete_entries<T: Entry>(&mut self, sensor: u32, before_time: u64) {
-        let parameters = params![T::KIND, sensor, clamp_time(before_time)];
-        self.execute_statement(
-            "DELETE FROM entries WHERE kind = ? AND sensor = ? AND time < ?",
+            "INSERT INTO entries VALUES (?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET value = excluded.value, mac = excluded.mac",
             parameters,
         );
     }
@@ -163,6 +155,18 @@ fn clamp_time(time: u64) -> i64 {
 
 fn open_connection(path: &Path) -> rusqlite::Result<Connection> {
     let connection = Connection::open(path)?;
+    let get_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
+    match (get_pragma("schema_version")?, get_pragma("user_version")?) {
+        (0, _) => connection.pragma_update(None, "user_version", VERSION)?,
+        (_, version) if version == i64::from(VERSION) => {}
+        (_, version) => {
+            let message = format!("its version is {version}; expected {VERSION}");
+            return Err(rusqlite::Error::SqliteFailure(
+                rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_NOTADB),
+                Some(message),
+            ));
+        }
+    }
     connection.execute_batch(SCHEMA)?;
     Ok(connection)
 }
@@ -185,7 +189,7 @@ fn is_damage(error: &rusqlite::Error) -> bool {
 fn replace_file(path: &Path, error: &rusqlite::Error) -> Result<Connection> {
     anyhow::ensure!(is_damage(error), "{error}");
     tracing::warn!(
-        "{} is damaged and will be rebuilt from the stations: {error}",
+        "{} cannot be used and will be rebuilt: {error}",
         path.display()
     );
     for extension in ["sqlite-wal", "sqlite-shm", "sqlite"] {

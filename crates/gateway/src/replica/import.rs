@@ -1,205 +1,284 @@
 //! Fills the history from the archive's seals, so that the stations need not send it a second time.
 //!
-//! The archive is not trusted, and proves no completeness. Its readings close only the spans between
-//! consecutive verified ones, and quorum reads supply the rest.
+//! The archive is not trusted, and proves no completeness. Its readings close only the ranges between
+//! final ones with consecutive indices, and the follower reads the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use pastnet_archive::Archive;
-use pastnet_evidence::read::{Listing, SegmentId, SensorRange};
+use pastnet_client::rows::intersect_ranges;
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{
-    LeafWriter, Registry, SignatureVerifier, SlotListing, StatementKind, Verdict, VerifiedExcerpt,
-    evaluate_sensor, get_leaf_sensor, verify_whole_statement,
+    ReadingFacts, Registry, SignatureVerifier, StatementKind, VerdictContext, VerifiedExcerpt,
+    evaluate_sensor_with_facts, verify_whole_statement,
 };
-use pastnet_follow::Position;
 use pastnet_protocol::SensorId;
 use pastnet_storage::Segment;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
+use tokio::time::{sleep, timeout};
 
-use super::cell::{Cell, Evaluated};
+use super::cell::Cell;
+use super::create_range;
 use super::database::Entry;
+use super::series::Content;
 
 /// The seals of one batch, whose leaves are held in memory together, up to one of these limits.
 const MAX_BATCH_SEALS: usize = 168;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 /// The memory of an excerpt besides its leaf, roughly.
 const EXCERPT_BYTES: usize = 800;
-/// The history is stored after about this many readings or sensors.
+/// The history is stored after about this many readings.
 const MAX_UNSTORED_READINGS: usize = 100_000;
-const MAX_UNSTORED_SENSORS: usize = 128;
+/// The follower starts with this much of the past, so that the latest values are soon known.
+const FOLLOWED_PAST_MS: u64 = 120_000;
+/// How long the history waits for the archiver, which copies it from the stations in fewer bytes.
+const ARCHIVER_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+const MARK_INTERVAL: Duration = Duration::from_secs(600);
 
 /// The seals that end before this time add nothing to the replica.
 #[derive(Serialize, Deserialize)]
 struct ImportedUntil(u64);
 
 impl Entry for ImportedUntil {
-    const KIND: u8 = 5;
+    const KIND: u8 = 4;
 }
 
+/// The last imported readings of a sensor, which the next ones may continue.
 #[derive(Default)]
-struct Batch {
-    excerpts: BTreeMap<SensorId, Vec<VerifiedExcerpt>>,
-    seal_count: usize,
-    size_bytes: usize,
+struct ChainEnd {
+    /// Where the range starts that they are in. It is `None` if they continue no other reading.
     from_ms: Option<u64>,
-    last_ms: u64,
+    readings: Vec<ReadingFacts>,
 }
 
-impl Cell {
-    /// Records that the replica needs no seal that ends before `time_ms`.
-    pub(super) fn set_imported_until(&self, time_ms: u64) {
-        (self.lock_storage().database).put_entry(0, 0, &ImportedUntil(time_ms));
+/// The readings before `to_ms` of some sensors, which the follower does not read until the import ends.
+pub struct Import {
+    archive: Archive,
+    from_ms: u64,
+    to_ms: u64,
+    sensors: BTreeMap<SensorId, ChainEnd>,
+}
+
+impl Import {
+    /// Returns the time from which the follower reads `sensor`.
+    pub fn get_end_ms(&self, sensor: SensorId) -> u64 {
+        self.sensors.get(&sensor).map_or(0, |_| self.to_ms)
     }
 
     /// Imports the seals that earlier calls have not.
-    pub(super) async fn import_seals(&self, archive: &Archive) -> Result<()> {
-        let from_ms = (self.lock_storage().database.get_entry(0, 0))
-            .map_or(0, |ImportedUntil(time_ms)| time_ms);
-        let mut ids = archive.list_segments(self.id, from_ms..u64::MAX).await?;
+    async fn import_seals(&mut self, cell: &Cell, permits: &Semaphore) -> Result<()> {
+        let _permit = permits.acquire().await;
+        let mut ids = self
+            .archive
+            .list_segments(cell.id, self.from_ms..u64::MAX)
+            .await?;
+        ids.retain(|id| id.is_signed);
         ids.sort_by_key(|id| id.last_ms);
-        let (seals, uncertified): (Vec<_>, Vec<_>) = ids.into_iter().partition(|id| id.is_signed);
-        let (mut batch, mut verifier) = (Batch::default(), SignatureVerifier::default());
-        for (index, id) in seals.iter().enumerate() {
+        let (mut batch, mut verifier) =
+            (BTreeMap::<_, Vec<_>>::new(), SignatureVerifier::default());
+        let (mut seal_count, mut size_bytes) = (0, 0);
+        for (index, id) in ids.iter().enumerate() {
             let (bytes, registry) = (
-                archive.read_segment(self.id, id).await?,
-                self.client.get_registry(),
+                self.archive.read_segment(cell.id, id).await?,
+                cell.client.get_registry(),
             );
-            if let Err(error) =
-                block_in_place(|| batch.add_seal(&registry, &mut verifier, self, &bytes))
-            {
+            let excerpts = block_in_place(|| {
+                let (segment, leaves) = Segment::parse(&bytes)?;
+                let (subject, signatures) = (
+                    (StatementKind::Seal, cell.id),
+                    segment.signatures().to_vec(),
+                );
+                anyhow::Ok(verify_whole_statement(
+                    &registry,
+                    &mut verifier,
+                    subject,
+                    signatures,
+                    leaves,
+                )?)
+            });
+            let excerpts = excerpts.inspect_err(|error| {
                 tracing::warn!(
-                    cell = self.id.0,
+                    cell = cell.id.0,
                     "the archived seal {} is invalid: {error:#}",
                     hex::encode(id.root)
                 );
-            }
-            if batch.seal_count == MAX_BATCH_SEALS
-                || batch.size_bytes >= MAX_BATCH_BYTES
-                || index + 1 == seals.len()
-            {
-                let mut batch = std::mem::take(&mut batch);
-                // Only a quorum can tell which of these readings default output shows.
-                for sensor in self
-                    .list_uncertified_sensors(archive, &uncertified, &batch)
-                    .await?
-                {
-                    batch.excerpts.remove(&sensor);
+            });
+            for excerpt in excerpts.unwrap_or_default() {
+                size_bytes += EXCERPT_BYTES + excerpt.leaf.len();
+                if let Some(sensor) = excerpt.get_sensor() {
+                    batch.entry(sensor).or_default().push(excerpt);
                 }
-                block_in_place(|| self.apply_batch(&registry, batch));
-                self.set_imported_until(id.last_ms);
+            }
+            seal_count += 1;
+            if seal_count == MAX_BATCH_SEALS
+                || size_bytes >= MAX_BATCH_BYTES
+                || index + 1 == ids.len()
+            {
+                block_in_place(|| self.apply_batch(cell, &registry, std::mem::take(&mut batch)));
+                (seal_count, size_bytes, self.from_ms) = (0, 0, id.last_ms);
+                (cell.lock_database()).put_entry(0, 0, &ImportedUntil(id.last_ms));
             }
         }
         Ok(())
     }
 
-    async fn list_uncertified_sensors(
-        &self,
-        archive: &Archive,
-        ids: &[SegmentId],
-        batch: &Batch,
-    ) -> Result<BTreeSet<SensorId>> {
-        let mut sensors = BTreeSet::new();
-        for id in ids
-            .iter()
-            .filter(|id| id.first_ms <= batch.last_ms && Some(id.last_ms) >= batch.from_ms)
-        {
-            let bytes = archive.read_segment(self.id, id).await?;
-            let leaves = block_in_place(|| Segment::parse(&bytes)).map(|(_, leaves)| leaves);
-            sensors.extend(
-                leaves
-                    .iter()
-                    .flatten()
-                    .filter_map(|leaf| get_leaf_sensor(leaf)),
-            );
-        }
-        Ok(sensors)
-    }
-
-    fn apply_batch(&self, registry: &Registry, batch: Batch) {
-        let members = registry.get_members(self.id).unwrap_or_default();
-        let (mut reading_count, mut sensor_count) = (0, 0);
-        for (sensor, excerpts) in batch.excerpts {
-            // A timely reading in a trusted seal is verified whatever the slots list.
-            let listing = &Listing {
-                unsealed: LeafWriter::new(sensor).finish(),
-                sealed: Vec::new(),
+    fn apply_batch(
+        &mut self,
+        cell: &Cell,
+        registry: &Registry,
+        batch: BTreeMap<SensorId, Vec<VerifiedExcerpt>>,
+    ) {
+        let (mut unstored_sensors, mut unstored_count) = (Vec::new(), 0);
+        for (sensor, excerpts) in batch {
+            let Some(end) = self.sensors.get_mut(&sensor) else {
+                continue;
             };
-            let listings: Vec<_> = ((0..).zip(members))
-                .map(|(slot, member)| SlotListing {
-                    slot,
-                    station: member.station,
-                    as_of_ms: 0,
-                    listing,
-                })
-                .collect();
-            let range = SensorRange {
-                sensor,
-                from_ms: 0,
-                to_ms: u64::MAX,
-            };
-            let mut readings = evaluate_sensor(
-                registry,
-                range,
-                &listings,
-                &excerpts.iter().collect::<Vec<_>>(),
-            )
-            .readings;
-            readings.retain(|reading| {
-                reading.is_certified()
-                    && matches!(
-                        reading.verdict,
-                        Verdict::Verified | Verdict::AfterCompromise
-                    )
-            });
-            let (window, readings, proof) = (Position::MIN..Position::MAX, &readings, None);
-            self.apply_evaluations(
-                registry,
-                [Evaluated {
-                    sensor,
-                    window,
-                    readings,
-                    proof,
-                }],
+            let (range, context) = (
+                create_range(sensor, &(0..u64::MAX)),
+                VerdictContext::new(registry, sensor, 0),
             );
-            (reading_count, sensor_count) = (reading_count + readings.len(), sensor_count + 1);
-            if reading_count >= MAX_UNSTORED_READINGS || sensor_count == MAX_UNSTORED_SENSORS {
-                self.commit_changes(true);
-                (reading_count, sensor_count) = (0, 0);
+            let evaluation =
+                evaluate_sensor_with_facts(registry, range, &[], &Vec::from_iter(&excerpts));
+            let previous = std::mem::take(end);
+            let facts = evaluation
+                .readings
+                .iter()
+                .filter_map(|reading| reading.facts.as_deref());
+            let mut readings = Vec::from_iter(
+                (previous.readings.iter())
+                    .chain(facts.filter(|facts| context.evaluate(facts).is_final())),
+            );
+            readings.sort_by_key(|facts| facts.index);
+            readings.dedup_by_key(|facts| facts.index);
+            for chain in readings.chunk_by(|first, second| first.index + 1 == second.index) {
+                let (first, to_ms) = (chain[0], chain[chain.len() - 1].timestamp_ms);
+                let from_ms = match previous.from_ms {
+                    _ if first.index == 0 => 0,
+                    Some(from_ms) if previous.readings.first() == Some(first) => from_ms,
+                    _ => first.timestamp_ms + 1,
+                };
+                cell.close_awaited_ranges(sensor, &context, from_ms..to_ms.min(self.to_ms), chain);
+                let last = chain.iter().filter(|facts| facts.timestamp_ms == to_ms);
+                *end = ChainEnd {
+                    from_ms: (from_ms <= to_ms).then_some(to_ms),
+                    readings: last.copied().cloned().collect(),
+                };
+            }
+            unstored_sensors.push(sensor);
+            unstored_count += readings.len();
+            if unstored_count >= MAX_UNSTORED_READINGS {
+                cell.store_series(&std::mem::take(&mut unstored_sensors));
+                unstored_count = 0;
             }
         }
-        self.commit_changes(true);
+        cell.store_series(&unstored_sensors);
     }
 }
 
-impl Batch {
-    fn add_seal(
-        &mut self,
-        registry: &Registry,
-        verifier: &mut SignatureVerifier,
-        cell: &Cell,
-        bytes: &[u8],
-    ) -> Result<()> {
-        let (segment, leaves) = Segment::parse(bytes)?;
-        let (id, signatures) = (segment.id(), segment.signatures().to_vec());
-        (self.from_ms, self.last_ms) = (
-            Some(self.from_ms.unwrap_or(u64::MAX).min(id.first_ms)),
-            self.last_ms.max(id.last_ms),
+impl Cell {
+    /// Returns the import of the sensors of which the replica may lack more than two seals.
+    pub(super) fn plan_import(&self, registry: &Registry, archive: Archive) -> Option<Import> {
+        let (now_ms, interval_ms) = (get_wall_time_ms(), registry.parameters().seal_interval_ms);
+        let imported_ms =
+            (self.lock_database().get_entry(0, 0)).map_or(0, |ImportedUntil(time_ms)| time_ms);
+        let to_ms = now_ms.saturating_sub(FOLLOWED_PAST_MS.min(interval_ms));
+        let (mut import, state) = (
+            Import {
+                archive,
+                from_ms: imported_ms,
+                to_ms,
+                sensors: BTreeMap::new(),
+            },
+            self.lock_state(),
         );
-        self.seal_count += 1;
-        for excerpt in verify_whole_statement(
-            registry,
-            verifier,
-            (StatementKind::Seal, cell.id),
-            signatures,
-            leaves,
-        )? {
-            self.size_bytes += EXCERPT_BYTES + excerpt.leaf.len();
-            if let Some(sensor) = excerpt.get_sensor() {
-                self.excerpts.entry(sensor).or_default().push(excerpt);
+        for (sensor, series) in &state.series {
+            let installed_at_ms = registry
+                .get_sensor(*sensor)
+                .map_or(0, |definition| definition.installed_at_ms);
+            let tail_ms = series
+                .open_ranges
+                .last()
+                .map_or(0, |open| open.range_ms.start);
+            // A series without a closed range may have lost its entry.
+            let from_ms = if tail_ms == 0 { 0 } else { imported_ms };
+            if from_ms.max(installed_at_ms).saturating_add(2 * interval_ms) < now_ms {
+                import.sensors.insert(*sensor, ChainEnd::default());
+                import.from_ms = import.from_ms.min(from_ms);
             }
         }
-        Ok(())
+        Some(import).filter(|import| !import.sensors.is_empty())
+    }
+
+    /// Closes the awaited parts of `range_ms`, of which `readings` are all.
+    fn close_awaited_ranges(
+        &self,
+        sensor: SensorId,
+        context: &VerdictContext,
+        range_ms: std::ops::Range<u64>,
+        readings: &[&ReadingFacts],
+    ) {
+        let mut state = self.lock_state();
+        let now_ms = state.advance_log_time(0);
+        if let Some(series) = state.edit_series(sensor) {
+            let awaited_ms = (series.list_awaited_ranges())
+                .map(|awaited_ms| intersect_ranges(awaited_ms, &range_ms));
+            for range_ms in Vec::from_iter(awaited_ms) {
+                series.apply_update((now_ms, context), &range_ms, readings, &[]);
+            }
+        }
+    }
+}
+
+/// Runs `import`, leaves what it lacks to the follower, and then records how far the replica is complete.
+pub async fn import_history(cell: Arc<Cell>, import: Option<Import>, permits: Arc<Semaphore>) {
+    if let Some(mut import) = import {
+        // The first proof brings the records, which decide whose signatures count.
+        drop(
+            cell.status
+                .subscribe()
+                .wait_for(|status| status.proof.is_some())
+                .await,
+        );
+        for archiver_timeout in [Duration::ZERO, ARCHIVER_TIMEOUT] {
+            drop(
+                timeout(
+                    archiver_timeout,
+                    cell.has_archived_seals
+                        .subscribe()
+                        .wait_for(|is_done| *is_done),
+                )
+                .await,
+            );
+            if let Err(error) = import.import_seals(&cell, &permits).await {
+                tracing::warn!(cell = cell.id.0, "cannot import the archive: {error:#}");
+            }
+        }
+        let state = &mut *cell.lock_state();
+        for sensor in import.sensors.into_keys() {
+            for range_ms in Vec::from_iter(state.series[&sensor].list_awaited_ranges().cloned()) {
+                state.request_range(sensor, range_ms, &Content::Unknown);
+            }
+        }
+        cell.poll_request.notify_one();
+    }
+    loop {
+        sleep(MARK_INTERVAL).await;
+        if let Some(proof) = cell
+            .get_fresh_proof()
+            .filter(|_| cell.count_incomplete_sensors() == 0)
+        {
+            let time_ms = proof
+                .as_of_ms
+                .saturating_sub(MARK_INTERVAL.as_millis() as u64);
+            block_in_place(|| {
+                cell.lock_database()
+                    .put_entry(0, 0, &ImportedUntil(time_ms))
+            });
+        }
     }
 }

@@ -1,25 +1,25 @@
 //! The gateway's copy of every cell's readings, from which it answers queries.
 //!
-//! For each [`Cell`], [`follower`] polls the stations and renews the proof that nothing is missing or
-//! newly declared. [`import`] takes the history from the archive, and [`repair`] makes quorum reads of
-//! what neither proves. Whatever the replica still lacks, a [`read::PageReader`] takes from the stations.
-//! `docs/replica.md` describes the whole.
+//! It stores facts, and [`snapshot`] applies the verdict function to them for each request. For each
+//! [`Cell`], [`tasks`] applies the updates of the client's follower, which also renews the proof that
+//! nothing is missing or newly declared. [`import`] takes the history from the archive. Whatever the
+//! replica still lacks, a [`read::PageReader`] takes from the stations. `docs/replica.md` describes the whole.
 
 mod basis;
 mod cell;
-mod change_log;
+mod change_history;
 mod database;
-mod follower;
+mod feed;
 mod history;
 mod import;
-mod quorum;
 mod read;
-mod repair;
+mod run;
 mod series;
-mod session;
-mod testimony_pool;
+mod snapshot;
+mod tasks;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -30,24 +30,28 @@ use futures::future::join_all;
 use pastnet_archive::Archive;
 use pastnet_client::Client;
 use pastnet_deployment::{Seed, read_key_file, write_key_file};
-use pastnet_protocol::CellId;
+use pastnet_evidence::read::SensorRange;
+use pastnet_protocol::{CellId, SensorId};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub use self::cell::Cell;
+pub use self::change_history::ChangedRange;
+pub use self::feed::Mark;
 pub use self::history::{HOUR_MS, ROLLUP_LENGTHS_MS};
 pub use self::read::Detail;
 pub use self::series::has_verified_row;
+pub use self::snapshot::Snapshot;
 use crate::Config;
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
 
 /// The file with the key that authenticates the replica, beside its directory.
 const KEY_FILE_NAME: &str = "replica.key";
-/// Below 5 s by the time that an answer takes to leave.
-const MAX_PROOF_AGE: Duration = Duration::from_millis(4750);
-/// The cells whose history is filled at one time, and those whose stale ranges are read.
-const MAX_BACKFILLS: usize = 4;
+/// The cells that import the archive at one time.
+const MAX_IMPORTS: usize = 4;
+/// While a certificate spreads through a cell, its range lags by a round or two.
+const MAX_RANGE_LAG: Duration = Duration::from_secs(10);
 const CELL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A quorum's statement that it knew of no other reading or record.
@@ -55,18 +59,18 @@ const CELL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Proof {
     /// When the nonce was sent.
     requested_at: Instant,
-    /// For how long after that the stations promised to acknowledge no declaration.
-    lease: Duration,
+    expires_at: Instant,
     pub as_of_ms: u64,
 }
 
 impl Proof {
-    fn get_expiry(&self) -> Instant {
-        self.requested_at + self.lease + MAX_PROOF_AGE
+    fn is_fresh(&self) -> bool {
+        Instant::now() < self.expires_at
     }
 
-    fn is_fresh(&self) -> bool {
-        Instant::now() < self.get_expiry()
+    /// Returns whether an open range that is complete as of this proof may be served with its as-of time.
+    fn is_recent(&self) -> bool {
+        Instant::now() < self.expires_at + MAX_RANGE_LAG
     }
 }
 
@@ -78,8 +82,15 @@ pub struct Replica {
     served_cells: Vec<CellId>,
     cells: Mutex<BTreeMap<CellId, Arc<Cell>>>,
     archive: Option<Archive>,
-    backfills: Arc<Semaphore>,
-    stale_reads: Arc<Semaphore>,
+    imports: Arc<Semaphore>,
+}
+
+pub fn create_range(sensor: SensorId, range_ms: &Range<u64>) -> SensorRange {
+    SensorRange {
+        sensor,
+        from_ms: range_ms.start,
+        to_ms: range_ms.end,
+    }
 }
 
 /// Locks `mutex`. A panic aborts the process, so no lock is ever poisoned.
@@ -126,8 +137,7 @@ impl Replica {
             served_cells,
             cells: Mutex::default(),
             archive,
-            stale_reads: Arc::new(Semaphore::new(MAX_BACKFILLS)),
-            backfills: Arc::new(Semaphore::new(MAX_BACKFILLS)),
+            imports: Arc::new(Semaphore::new(MAX_IMPORTS)),
         };
         (replica.list_cells()).map_err(|error| anyhow::anyhow!(error.message))?;
         Ok(replica)
@@ -169,16 +179,10 @@ impl Replica {
         )
         .map_err(ApiError::internal)?;
         let cell = Arc::new(Cell::new(id, self.client.clone(), database));
-        tokio::spawn(follower::follow_cell(cell.clone()));
-        tokio::spawn(repair::repair_recent_spans(cell.clone()));
-        tokio::spawn(repair::replace_stale_ranges(
-            cell.clone(),
-            self.stale_reads.clone(),
-        ));
-        tokio::spawn(repair::backfill_history(
+        tokio::spawn(tasks::follow_cell(
             cell.clone(),
             self.archive.clone(),
-            self.backfills.clone(),
+            self.imports.clone(),
         ));
         Ok(cells.entry(id).or_insert(cell).clone())
     }
@@ -209,7 +213,11 @@ impl Replica {
             .map(|id| self.get_cell(id))
             .collect::<ApiResult<_>>()?;
         let mut attestation = Attestation::default();
-        let proofs = join_all(cells.iter().map(|cell| cell.request_proof())).await;
+        let proofs = join_all(cells.iter().map(|cell| async {
+            cell.request_extra_poll().await;
+            cell.wait_for_proof().await
+        }))
+        .await;
         for (cell, proof) in cells.iter().zip(proofs) {
             attestation.add_time(cell.id, proof.map(|proof| proof.as_of_ms));
         }
@@ -219,6 +227,8 @@ impl Replica {
     /// Stores what is only in memory, so that a restart need not read it again.
     pub fn store_all_series(&self) {
         let cells: Vec<_> = lock_mutex(&self.cells).values().cloned().collect();
-        cells.iter().for_each(|cell| cell.commit_changes(true));
+        cells
+            .iter()
+            .for_each(|cell| cell.store_due_series(Duration::ZERO));
     }
 }

@@ -1,499 +1,473 @@
-//! Which spans of one sensor are closed, and the latest evaluation of each open one.
+//! What the replica keeps in memory for one sensor: its open ranges, the closed ones that await
+//! storing, and the history of its changes.
 //!
-//! In an honest cell, certified readings have distinct indices and timestamps that ascend with them.
-//! Nothing between two with consecutive indices can therefore get a certificate, so the span between
-//! them is closed: its default rows depend only on the sensor's [`Basis`].
+//! The stored entry has the open ranges and the changes together. Whatever was learned after an entry
+//! was written is therefore learned and logged again if the gateway crashes or the entry is restored.
 
 use std::ops::Range;
 
-use pastnet_evidence::{Reading, Verdict};
-use pastnet_follow::{Position, Span};
+use pastnet_client::rows::intersect_ranges;
+use pastnet_evidence::{Reading, ReadingFacts, Verdict, VerdictContext};
 use pastnet_protocol::Payload;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
-use super::Proof;
-use super::basis::Basis;
+use super::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
+use super::change_history::{ChangeHistory, ChangedRange};
 use super::database::Entry;
-use super::history::{
-    Coverage, HOUR_MS, PackedReadings, get_latest_time_ms, get_position, is_final,
-};
+use super::history::HOUR_MS;
+use super::run::Run;
 
-/// An open span with more readings keeps no view, so queries read it from the stations.
-pub const MAX_VIEW_READINGS: usize = 4096;
-/// A longer closed span without readings is stored as one range, and not as empty hours.
+/// A longer closed range without readings is stored as one range, and not as empty hours.
 const MAX_EMPTY_HOURS: u64 = 48;
 
-/// The readings of an open span, as a quorum has attested them.
-#[derive(Clone, Debug)]
-pub struct View {
-    pub readings: Vec<Reading>,
-    pub proof: Proof,
+#[derive(Clone, Debug, Default)]
+pub enum Content {
+    /// The follower has not delivered the range yet.
+    #[default]
+    Unknown,
+    /// The range was closed, and new records let further evidence change a verdict in it. The closed
+    /// readings still apply.
+    Reopened,
+    Followed(Run),
 }
 
+/// A range in which readings or evidence can still arrive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OpenSpan {
-    /// It starts after a certified reading or at the origin, and ends at one or never.
-    pub span: Span,
+pub struct OpenRange {
+    pub range_ms: Range<u64>,
     #[serde(skip)]
-    pub view: Option<View>,
-    /// Whether the stations' updates fail to renew the view, so that it needs quorum reads.
-    #[serde(skip)]
-    pub is_unfollowed: bool,
-    /// The earliest time of the next quorum read.
-    #[serde(skip)]
-    pub next_read_at: Option<Instant>,
+    pub content: Content,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Series {
+    /// The records whose effects are in `changes`.
     pub basis: Basis,
-    /// Ascending. The last one never ends.
-    pub open_spans: Vec<OpenSpan>,
-    /// Closed spans without readings, which have no entry in the history.
-    pub empty_spans: RangeSet<Position>,
-    /// The times whose closed spans must be read again, because their entries are invalid or lost.
-    pub stale_ranges_ms: RangeSet<u64>,
-    /// The latest verified reading with values that has been stored under this basis.
-    latest: PackedReadings,
-    /// False if a later one may be among the entries of an earlier basis.
-    is_latest_known: bool,
-    /// The greatest time by which a stored reading was received after its timestamp.
+    /// The recoveries of the cell, before which nothing that is closed was read.
+    pub recovery_count: usize,
+    /// Ascending and disjoint.
+    pub open_ranges: Vec<OpenRange>,
+    /// Closed ranges without readings, which have no entry in the history.
+    pub empty_ranges_ms: Vec<Range<u64>>,
+    pub changes: ChangeHistory,
+    /// The greatest time by which a closed reading was received or signed after its timestamp.
     max_delay_ms: u64,
-    /// The closed spans that are not in the history yet. The readings ascend in time.
+    /// The earliest timestamp of a closed reading without a certificate.
+    first_uncertified_ms: u64,
+    /// The closed ranges that are not in the history yet. A later one replaces what it overlaps.
     #[serde(skip)]
-    pub unstored: Coverage,
-    /// Since when this differs from its stored entry.
+    pub unstored: Vec<Run>,
+    /// Whether the cell has scheduled the series for storing.
     #[serde(skip)]
-    pub changed_at: Option<Instant>,
+    pub is_scheduled: bool,
+    /// The result of a search for the latest verified reading, until the next change.
+    #[serde(skip)]
+    pub found_latest: Option<Box<Option<Reading>>>,
 }
 
 impl Entry for Series {
     const KIND: u8 = 0;
 }
 
-impl OpenSpan {
-    fn new(span: Span) -> Self {
-        Self {
-            span,
-            view: None,
-            is_unfollowed: false,
-            next_read_at: None,
-        }
-    }
-
-    /// Returns the view, unless its proof has expired.
-    pub fn get_fresh_view(&self) -> Option<&View> {
-        self.view.as_ref().filter(|view| view.proof.is_fresh())
-    }
-}
-
-/// Returns whether `reading` is the only one that can ever have a certificate at its index.
-fn is_anchor(reading: &Reading) -> bool {
-    reading.is_certified()
-        && is_final(reading)
-        && reading.verdict != Verdict::Conflict
-        && reading.index < u32::MAX
-}
-
-/// Returns whether `reading` is verified and has a row.
+/// Returns whether `reading` has a row, and is verified or would be with a quorum.
 pub fn has_verified_row(reading: &Reading) -> bool {
-    reading.verdict == Verdict::Verified
+    (reading.verdict == Verdict::Verified
+        || reading.verdict == Verdict::NoQuorum && reading.is_anchored)
         && Payload::decode(&reading.payload).is_ok_and(|payload| !payload.is_closing())
 }
 
-/// Returns the shortest range of whole hours that covers `range_ms`.
-fn cover_hours(range_ms: Range<u64>) -> Range<u64> {
-    range_ms.start / HOUR_MS * HOUR_MS..range_ms.end.div_ceil(HOUR_MS).saturating_mul(HOUR_MS)
+/// Returns whether further evidence can change the verdict of `reading`, which is in a closed range.
+pub fn needs_reopening(reading: &Reading) -> bool {
+    reading.is_certified() && !reading.is_final()
+}
+
+pub fn is_overlapping(first: &Range<u64>, second: &Range<u64>) -> bool {
+    !intersect_ranges(first, second).is_empty()
+}
+
+impl OpenRange {
+    pub fn get_run(&self) -> Option<&Run> {
+        match &self.content {
+            Content::Followed(run) => Some(run),
+            _ => None,
+        }
+    }
+
+    fn narrow(&self, range_ms: Range<u64>) -> Self {
+        let content = match &self.content {
+            Content::Followed(run) => Content::Followed(run.narrow(&range_ms)),
+            content => content.clone(),
+        };
+        Self { range_ms, content }
+    }
 }
 
 impl Series {
-    pub fn new(basis: Basis) -> Self {
+    pub fn new(basis: Basis, recovery_count: usize) -> Self {
         Self {
             basis,
-            open_spans: vec![OpenSpan::new(Position::MIN..Position::MAX)],
-            empty_spans: RangeSet::new(),
-            stale_ranges_ms: RangeSet::new(),
-            latest: PackedReadings::default(),
-            is_latest_known: true,
+            recovery_count,
+            open_ranges: vec![OpenRange {
+                range_ms: 0..u64::MAX,
+                content: Content::Unknown,
+            }],
+            empty_ranges_ms: Vec::new(),
+            changes: ChangeHistory::default(),
             max_delay_ms: 0,
-            unstored: Coverage::default(),
-            changed_at: None,
+            first_uncertified_ms: u64::MAX,
+            unstored: Vec::new(),
+            is_scheduled: false,
+            found_latest: None,
         }
     }
 
-    fn mark_changed(&mut self) {
-        self.changed_at.get_or_insert_with(Instant::now);
-    }
-
-    /// Changes the basis, and schedules the readings whose verdict may differ for another read.
-    pub fn set_basis(&mut self, basis: Basis) {
-        let Some(difference_ms) = self.basis.find_first_difference_ms(&basis) else {
-            return;
-        };
-        // An invalid rollup is dropped for its whole day.
-        let from_ms =
-            difference_ms.saturating_sub(self.max_delay_ms) / (24 * HOUR_MS) * (24 * HOUR_MS);
-        let unstored = std::mem::take(&mut self.unstored);
-        let first_unstored_ms = unstored
-            .spans
-            .first()
-            .map_or(u64::MAX, |span| span.start.timestamp_ms);
-        self.mark_stale(from_ms.min(first_unstored_ms)..u64::MAX);
-        self.open_spans = (self
-            .open_spans
+    /// Iterates over the open ranges that the follower has yet to deliver.
+    pub fn list_awaited_ranges(&self) -> impl Iterator<Item = &Range<u64>> {
+        (self
+            .open_ranges
             .iter()
-            .map(|open| OpenSpan::new(open.span.clone())))
-        .collect();
-        (self.basis, self.latest, self.is_latest_known) = (basis, PackedReadings::default(), false);
-        self.mark_changed();
+            .filter(|open| open.get_run().is_none()))
+        .map(|open| &open.range_ms)
     }
 
-    /// Returns the time as of which the readings from `from_ms` on are known, or `None` if some are not.
-    pub fn get_as_of_ms(&self, from_ms: u64) -> Option<u64> {
-        if self
-            .stale_ranges_ms
-            .last()
-            .is_some_and(|range_ms| range_ms.end > from_ms)
-        {
-            return None;
-        }
-        (self.open_spans.iter())
-            .filter(|open| open.span.end > Position::from_time(from_ms))
-            .try_fold(u64::MAX, |as_of_ms, open| {
-                Some(as_of_ms.min(open.view.as_ref()?.proof.as_of_ms))
-            })
-    }
-
-    /// Returns a copy to store, which takes over `unstored`.
-    pub fn take_snapshot(&mut self) -> Self {
-        self.changed_at = None;
-        Self {
-            unstored: std::mem::take(&mut self.unstored),
-            ..self.clone()
-        }
-    }
-
-    /// Schedules the closed parts of `span`, which the history lacks, for another read.
-    pub fn report_missing_span(&mut self, span: &Span) {
-        let mut spans = RangeSet::from([span.clone()]);
-        let known = self
-            .open_spans
-            .iter()
-            .map(|open| &open.span)
-            .chain(self.unstored.spans.iter());
-        known.for_each(|span| spans.remove(span.clone()));
-        for span in spans {
-            let range_ms = span.start.timestamp_ms
-                ..span
-                    .end
-                    .timestamp_ms
-                    .saturating_add((span.end.index > 0).into());
-            if self.stale_ranges_ms.gaps(&range_ms).next().is_some() {
-                self.mark_stale(range_ms);
-            }
-        }
-    }
-
-    /// Schedules the closed spans in `range_ms` for another read.
-    fn mark_stale(&mut self, range_ms: Range<u64>) {
-        let mut spans = RangeSet::new();
+    fn log_change(&mut self, now_ms: u64, range_ms: Range<u64>, has_removal: bool) {
+        self.found_latest = None;
         if !range_ms.is_empty() {
-            spans.insert(Position::convert_time_range(cover_hours(range_ms)));
+            (self.changes).add_change(
+                now_ms,
+                ChangedRange {
+                    range_ms,
+                    has_removal,
+                },
+            );
         }
-        let unstored = self
-            .open_spans
+    }
+
+    /// Changes the basis, and logs the rows that may differ under it. If it is new, returns the
+    /// timestamp from which closed readings may.
+    pub fn set_basis(&mut self, now_ms: u64, basis: Basis) -> Option<u64> {
+        let difference_ms = self.basis.find_first_difference_ms(&basis)?;
+        self.basis = basis;
+        let from_ms = match difference_ms {
+            UNCERTIFIED_MS => u64::MAX,
+            _ => (difference_ms.saturating_sub(self.max_delay_ms)).min(self.first_uncertified_ms),
+        };
+        let open_ranges = self
+            .open_ranges
             .iter()
-            .map(|open| &open.span)
-            .chain(self.empty_spans.iter());
-        unstored.for_each(|span| spans.remove(span.clone()));
-        for span in spans {
-            let end_ms = span
-                .end
-                .timestamp_ms
-                .saturating_add((span.end.index > 0).into());
-            self.stale_ranges_ms.insert(span.start.timestamp_ms..end_ms);
-            self.mark_changed();
+            .filter(|open| open.get_run().is_some_and(|run| run.get_size_bytes() > 0));
+        for range_ms in Vec::from_iter(
+            open_ranges.map(|open| open.range_ms.start..open.range_ms.end.min(from_ms)),
+        ) {
+            self.log_change(now_ms, range_ms, true);
         }
+        self.log_change(now_ms, from_ms..u64::MAX, true);
+        Some(from_ms)
     }
 
-    /// Returns the latest verified reading with values, or `None` if only the stations can tell.
-    pub fn get_latest(&self) -> Option<Option<Reading>> {
-        let latest = self.latest.unpack().next();
-        let position = latest.as_ref().map_or(Position::MIN, get_position);
-        let is_attested =
-            |open: &OpenSpan| open.span.end <= position || open.get_fresh_view().is_some();
-        (self.is_latest_known && self.open_spans.iter().all(is_attested)).then_some(latest)
-    }
-
-    /// Returns the latest verified reading with values that has been seen, whether or not it still is.
-    pub fn get_last_seen(&self) -> Option<Reading> {
-        self.latest.unpack().next()
-    }
-
-    /// Records `reading` as the latest verified one with values, unless a later one is known.
-    pub fn set_latest(&mut self, reading: Option<&Reading>) {
-        self.offer_latest(reading);
-        self.is_latest_known = true;
-        self.mark_changed();
-    }
-
-    fn offer_latest(&mut self, reading: Option<&Reading>) {
-        if let Some(reading) = reading
-            && self
-                .latest
-                .unpack()
-                .all(|latest| get_position(&latest) < get_position(reading))
-        {
-            self.latest = PackedReadings::pack(std::slice::from_ref(reading));
-        }
-    }
-
-    /// Applies an evaluation of the `readings` in `window`, which are all if there is a `proof`. Holes that
-    /// end before `expiry_ms` can no longer be filled. Returns the times of the rows that are new or have changed.
-    pub fn apply_evaluation(
+    /// Replaces the open ranges in `range_ms` by `inserted`, which ascend and lie in it.
+    fn replace_open_ranges(
         &mut self,
-        window: &Span,
-        readings: &[Reading],
-        proof: Option<Proof>,
-        expiry_ms: u64,
-    ) -> RangeSet<u64> {
-        let mut readings: Vec<&Reading> = (readings
-            .iter()
-            .filter(|reading| window.contains(&get_position(reading))))
-        .collect();
-        readings.sort_by_key(|reading| get_position(reading));
-        let mut changes = RangeSet::new();
-        if proof.is_some() {
-            self.replace_stale_spans(window, &readings, &mut changes);
-        }
-        for open in std::mem::take(&mut self.open_spans) {
-            if open.span.end <= window.start || window.end <= open.span.start {
-                self.open_spans.push(open);
-                continue;
-            }
-            let readings = select_span(&readings, &open.span);
-            let is_newer = |proof: &Proof| {
-                (open.view.as_ref())
-                    .is_none_or(|view| view.proof.requested_at <= proof.requested_at)
-            };
-            let proof = proof.filter(is_newer);
-            if proof.is_some() || readings.iter().any(|reading| is_anchor(reading)) {
-                add_changes(open.view.as_ref(), readings, &mut changes);
-            }
-            for span in self.close_anchored_spans(&open.span, readings) {
-                let readings = select_span(readings, &span);
-                let is_expired = span.end.timestamp_ms < expiry_ms && is_within(&span, window);
-                if is_expired && readings.iter().all(|reading| is_final(reading)) {
-                    self.close_span(&span, readings);
-                    continue;
-                }
-                let view = match proof.filter(|_| is_within(&span, window)) {
-                    Some(proof) => (readings.len() <= MAX_VIEW_READINGS).then(|| View {
-                        readings: readings.iter().copied().cloned().collect(),
-                        proof,
-                    }),
-                    None => open.view.clone().map(|mut view| {
-                        (view.readings).retain(|reading| span.contains(&get_position(reading)));
-                        view
-                    }),
-                };
-                self.open_spans.push(OpenSpan { span, view, ..open });
-            }
-        }
-        changes
-    }
-
-    /// Closes the parts of `span` that the anchors among `readings` prove, and returns the others.
-    fn close_anchored_spans(&mut self, span: &Span, readings: &[&Reading]) -> Vec<Span> {
-        let (mut remaining, mut closed, mut start) = (Vec::new(), RangeSet::new(), span.start);
-        let anchors = readings
-            .iter()
-            .filter(|reading| is_anchor(reading))
-            .map(|reading| get_position(reading));
-        for anchor in anchors {
-            if !(start.index..span.end.index).contains(&anchor.index) {
-                continue;
-            }
-            if anchor.index > start.index {
-                remaining.push(start..anchor);
-                start = anchor;
-            }
-            closed.insert(start..anchor.get_successor());
-            start = anchor.get_successor();
-        }
-        if start.index < span.end.index {
-            remaining.push(start..span.end);
-        } else if start < span.end {
-            closed.insert(start..span.end);
-        }
-        for closed in closed {
-            self.close_span(&closed, select_span(readings, &closed));
-        }
-        remaining
-    }
-
-    /// Stores the closed spans of the stale ranges in `window`, unless a verdict in them is still open.
-    fn replace_stale_spans(
-        &mut self,
-        window: &Span,
-        readings: &[&Reading],
-        changes: &mut RangeSet<u64>,
+        range_ms: &Range<u64>,
+        inserted: impl IntoIterator<Item = OpenRange>,
     ) {
-        let window_ms = window
-            .start
-            .timestamp_ms
-            .saturating_add((window.start.index > 0).into())
-            ..window.end.timestamp_ms;
-        let ranges_ms: Vec<Range<u64>> = (self.stale_ranges_ms.overlapping(&window_ms))
-            .map(|range_ms| range_ms.start.max(window_ms.start)..range_ms.end.min(window_ms.end))
-            .filter(|range_ms| !range_ms.is_empty())
-            .collect();
-        for range_ms in ranges_ms {
-            let mut spans = RangeSet::from([Position::convert_time_range(range_ms.clone())]);
-            self.open_spans
-                .iter()
-                .for_each(|open| spans.remove(open.span.clone()));
-            let is_open = |reading: &&Reading| reading.is_certified() && !is_final(reading);
-            if !spans
-                .iter()
-                .any(|span| select_span(readings, span).iter().any(is_open))
-            {
-                for span in spans {
-                    add_changes(None, select_span(readings, &span), changes);
-                    self.close_span(&span, select_span(readings, &span));
-                }
-                self.stale_ranges_ms.remove(range_ms);
-                self.mark_changed();
-            }
-        }
-    }
-
-    /// Adds `span` to the closed ones. Of `readings`, one without a final verdict is refuted by an
-    /// anchor that its evaluation lacked, so default output has no row for it.
-    fn close_span(&mut self, span: &Span, readings: &[&Reading]) {
-        let readings: Vec<&Reading> = readings
-            .iter()
-            .copied()
-            .filter(|reading| is_final(reading))
-            .collect();
-        let mut spans = RangeSet::from([span.clone()]);
-        let times_ms = readings.iter().map(|reading| reading.timestamp_ms);
-        let mut previous_ms = None;
-        for time_ms in times_ms.chain([span.end.timestamp_ms]) {
-            let first_hour = previous_ms
-                .replace(time_ms)
-                .map_or(span.start.timestamp_ms.div_ceil(HOUR_MS), |time_ms: u64| {
-                    time_ms / HOUR_MS + 1
-                });
-            if time_ms / HOUR_MS > first_hour + MAX_EMPTY_HOURS {
-                let empty =
-                    Position::convert_time_range(first_hour * HOUR_MS..time_ms / HOUR_MS * HOUR_MS);
-                let empty = empty.start.max(span.start)..empty.end;
-                spans.remove(empty.clone());
-                self.empty_spans.insert(empty);
-            }
-        }
-        let delays_ms = readings
-            .iter()
-            .map(|reading| get_latest_time_ms(reading) - reading.timestamp_ms);
-        self.max_delay_ms = delays_ms.fold(self.max_delay_ms, u64::max);
-        self.offer_latest(
-            readings
-                .iter()
-                .copied()
-                .rfind(|reading| has_verified_row(reading)),
-        );
-        self.unstored
-            .add_readings(span, spans.iter(), readings.into_iter().cloned());
-        if !self.unstored.readings.is_sorted_by_key(get_position) {
-            self.unstored.readings.sort_by_key(get_position);
-        }
-        self.mark_changed();
-    }
-}
-
-fn is_within(span: &Span, window: &Span) -> bool {
-    window.start <= span.start && span.end <= window.end
-}
-
-/// Returns those of `readings`, which ascend by position, that are in `span`.
-fn select_span<'a, 'b>(readings: &'a [&'b Reading], span: &Span) -> &'a [&'b Reading] {
-    let [start, end] = [span.start, span.end]
-        .map(|limit| readings.partition_point(|reading| get_position(reading) < limit));
-    &readings[start..end]
-}
-
-/// Adds the times of each run of `readings` that `previous` lacks or has with another verdict.
-fn add_changes(previous: Option<&View>, readings: &[&Reading], changes: &mut RangeSet<u64>) {
-    let previous = previous.map_or(&[][..], |view| &view.readings);
-    let is_changed = |reading: &Reading| {
-        let start = previous.partition_point(|other| get_position(other) < get_position(reading));
-        let mut others = previous[start..]
-            .iter()
-            .take_while(|other| get_position(other) == get_position(reading));
-        !others.any(|other| other == reading)
-    };
-    for run in readings.split(|reading| !is_changed(reading)) {
-        if let Some((first, last)) = run
+        let start = (self.open_ranges).partition_point(|open| open.range_ms.end <= range_ms.start);
+        let end = (self.open_ranges).partition_point(|open| open.range_ms.start < range_ms.end);
+        let replaced = &self.open_ranges[start..end];
+        let before = (replaced
             .first()
-            .zip(run.last())
-            .filter(|(first, _)| first.timestamp_ms < u64::MAX)
+            .filter(|open| open.range_ms.start < range_ms.start))
+        .map(|open| open.narrow(open.range_ms.start..range_ms.start));
+        let after = (replaced
+            .last()
+            .filter(|open| range_ms.end < open.range_ms.end))
+        .map(|open| open.narrow(range_ms.end..open.range_ms.end));
+        (self.open_ranges).splice(start..end, before.into_iter().chain(inserted).chain(after));
+        self.open_ranges.shrink_to_fit();
+    }
+
+    /// Opens the closed parts of `range_ms`, and returns them.
+    pub fn reopen_range(&mut self, range_ms: Range<u64>, content: &Content) -> Vec<Range<u64>> {
+        let open_ranges_ms =
+            RangeSet::from_iter(self.open_ranges.iter().map(|open| open.range_ms.clone()));
+        let closed_ranges_ms = Vec::from_iter(open_ranges_ms.gaps(&range_ms));
+        for range_ms in &closed_ranges_ms {
+            let content = content.clone();
+            self.replace_open_ranges(
+                range_ms,
+                [OpenRange {
+                    range_ms: range_ms.clone(),
+                    content,
+                }],
+            );
+            self.found_latest = None;
+        }
+        closed_ranges_ms
+    }
+
+    /// Replaces the readings of `range_ms` by those of `readings` that are in it, and closes it but for
+    /// `open_ranges_ms`, which ascend. Logs the rows that differ under `context`.
+    pub fn apply_update(
+        &mut self,
+        (now_ms, context): (u64, &VerdictContext),
+        range_ms: &Range<u64>,
+        readings: &[&ReadingFacts],
+        open_ranges_ms: &[Range<u64>],
+    ) {
+        if range_ms.is_empty() {
+            return;
+        }
+        let (mut previous, mut followed_until_ms) = (Vec::new(), range_ms.start);
+        for open in
+            (self.open_ranges.iter()).filter(|open| is_overlapping(&open.range_ms, range_ms))
         {
-            changes.insert(first.timestamp_ms..last.timestamp_ms.saturating_add(1));
+            if let Content::Followed(run) = &open.content
+                && open.range_ms.start <= followed_until_ms
+            {
+                previous.extend(
+                    run.list_facts(range_ms.clone())
+                        .map(|facts| context.evaluate(&facts)),
+                );
+                followed_until_ms = open.range_ms.end;
+            }
+        }
+        if followed_until_ms < range_ms.end {
+            self.log_change(now_ms, range_ms.clone(), true);
+        } else {
+            let current = readings
+                .iter()
+                .filter(|facts| range_ms.contains(&facts.timestamp_ms));
+            let current = current.map(|facts| context.evaluate(facts)).collect();
+            for changed in compare_readings(range_ms, previous, current) {
+                self.log_change(now_ms, changed.range_ms, changed.has_removal);
+            }
+        }
+        let mut closed_from_ms = range_ms.start;
+        for open_ms in open_ranges_ms.iter().chain([&(range_ms.end..range_ms.end)]) {
+            self.close_range(closed_from_ms..open_ms.start, readings);
+            closed_from_ms = open_ms.end;
+        }
+        let open_ranges = open_ranges_ms.iter().map(|range_ms| OpenRange {
+            range_ms: range_ms.clone(),
+            content: Content::Followed(Run::new(range_ms.clone(), readings.iter().copied())),
+        });
+        self.replace_open_ranges(range_ms, open_ranges);
+    }
+
+    fn close_range(&mut self, range_ms: Range<u64>, readings: &[&ReadingFacts]) {
+        if range_ms.is_empty() {
+            return;
+        }
+        let mut readings = Vec::from_iter(
+            (readings.iter().copied()).filter(|facts| range_ms.contains(&facts.timestamp_ms)),
+        );
+        readings.sort_by_key(|facts| facts.timestamp_ms);
+        for facts in &readings {
+            match get_latest_time_ms(facts) {
+                UNCERTIFIED_MS => {
+                    self.first_uncertified_ms = self.first_uncertified_ms.min(facts.timestamp_ms)
+                }
+                latest_ms => {
+                    self.max_delay_ms = self.max_delay_ms.max(latest_ms - facts.timestamp_ms)
+                }
+            }
+        }
+        if self
+            .empty_ranges_ms
+            .iter()
+            .any(|empty_ms| is_overlapping(empty_ms, &range_ms))
+        {
+            let mut empty_ranges_ms = RangeSet::from_iter(self.empty_ranges_ms.drain(..));
+            empty_ranges_ms.remove(range_ms.clone());
+            self.empty_ranges_ms.extend(empty_ranges_ms);
+        }
+        // Each run lies in one hour, which is the unit of the history.
+        let (mut from_ms, mut remaining) = (range_ms.start, &readings[..]);
+        while from_ms < range_ms.end {
+            let next_hour = remaining
+                .first()
+                .map_or(range_ms.end, |facts| facts.timestamp_ms)
+                / HOUR_MS;
+            if from_ms.is_multiple_of(HOUR_MS) && next_hour > from_ms / HOUR_MS + MAX_EMPTY_HOURS {
+                let to_ms = next_hour * HOUR_MS;
+                (self.unstored).retain(|run| !is_overlapping(&run.range_ms, &(from_ms..to_ms)));
+                self.empty_ranges_ms
+                    .push(std::mem::replace(&mut from_ms, to_ms)..to_ms);
+                continue;
+            }
+            let to_ms = (from_ms / HOUR_MS + 1)
+                .saturating_mul(HOUR_MS)
+                .min(range_ms.end);
+            let count = remaining.partition_point(|facts| facts.timestamp_ms < to_ms);
+            let readings = remaining
+                .split_off(..count)
+                .unwrap_or_default()
+                .iter()
+                .copied();
+            match self.unstored.last_mut() {
+                Some(run) if run.range_ms.end == from_ms && !from_ms.is_multiple_of(HOUR_MS) => {
+                    run.extend_to(to_ms, readings)
+                }
+                _ => {
+                    self.unstored.reserve_exact(self.unstored.len().max(1));
+                    self.unstored.push(Run::new(from_ms..to_ms, readings));
+                }
+            }
+            from_ms = to_ms;
         }
     }
+}
+
+/// Returns the parts of `range_ms` between the unchanged readings that have a changed one. They reach
+/// up to the unchanged ones, so they cover whatever another gateway may have shown there.
+fn compare_readings(
+    range_ms: &Range<u64>,
+    previous: Vec<Reading>,
+    current: Vec<Reading>,
+) -> Vec<ChangedRange> {
+    let previous = previous.into_iter().map(|reading| (reading, false));
+    let mut versions =
+        Vec::from_iter(previous.chain(current.into_iter().map(|reading| (reading, true))));
+    let get_row = |reading: &Reading| (reading.verdict, reading.received_at_s, reading.is_omitted);
+    versions.sort_by(|(first, _), (second, _)| {
+        (first.timestamp_ms, first.index, &first.payload).cmp(&(
+            second.timestamp_ms,
+            second.index,
+            &second.payload,
+        ))
+    });
+    let (mut changes, mut from_ms, mut removal) = (Vec::new(), range_ms.start, None);
+    for versions in
+        versions.chunk_by(|(first, _), (second, _)| first.timestamp_ms == second.timestamp_ms)
+    {
+        let pairs = versions
+            .chunk_by(|(first, _), (second, _)| first.as_reading_ref() == second.as_reading_ref());
+        // `None` for an unchanged reading, and otherwise whether its change is a removal.
+        let change = pairs.filter_map(|pair| match pair {
+            // Both versions are evaluated as of now, so an expiry is no difference between them.
+            [(old, _), (new, _)]
+                if get_row(old) == get_row(new) && new.verdict != Verdict::Expired =>
+            {
+                None
+            }
+            [(old, _), (new, _)] => Some(
+                new.is_omitted && !old.is_omitted
+                    || old.verdict != new.verdict && !old.verdict.is_pending(),
+            ),
+            _ => Some(!pair[0].1),
+        });
+        let timestamp_ms = versions[0].0.timestamp_ms;
+        match change.max() {
+            None => {
+                let range_ms = std::mem::replace(&mut from_ms, timestamp_ms + 1)..timestamp_ms;
+                changes.extend(removal.take().map(|has_removal| ChangedRange {
+                    range_ms,
+                    has_removal,
+                }));
+            }
+            change => removal = removal.max(change),
+        }
+    }
+    changes.extend(removal.map(|has_removal| ChangedRange {
+        range_ms: from_ms..range_ms.end,
+        has_removal,
+    }));
+    changes
 }
 
 #[cfg(test)]
-mod tests {
-    use std::time::Duration;
+pub mod tests {
+    use std::sync::LazyLock;
 
+    use pastnet_evidence::test_support::{SENSOR, START_MS, TestCell};
+    use pastnet_evidence::{Proof, SignedTime};
+    use pastnet_protocol::{ClockError, StationId};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
+    use super::super::history::Coverage;
     use super::*;
-    use crate::scan::create_test_reading;
+
+    /// Returns a reading that is pending in `state` 1, and verified with an ever earlier time in a later one.
+    pub fn create_facts(index: u32, timestamp_ms: u64, state: u8) -> ReadingFacts {
+        let proven_s = (state > 1).then(|| (timestamp_ms / 1000) as u32 + 9 - u32::from(state));
+        let create_proof = |received_s| {
+            Proof(
+                [SignedTime {
+                    slot: 0,
+                    station: StationId(0),
+                    period: 0,
+                    received_s,
+                }][..]
+                    .into(),
+            )
+        };
+        ReadingFacts {
+            index,
+            timestamp_ms,
+            payload: Payload::encode(ClockError::from_ms(0), 0, &["1".parse().ok()]).unwrap()[..]
+                .into(),
+            proofs: proven_s.map(create_proof).into_iter().collect(),
+            proven_s,
+            listed_s: proven_s,
+            listing_stations: [StationId(0)][..].into(),
+            ..ReadingFacts::default()
+        }
+    }
+
+    fn list_readings(series: &Series, context: &VerdictContext) -> Vec<Reading> {
+        let mut coverage = Coverage::new(0..u64::MAX);
+        let runs = series
+            .open_ranges
+            .iter()
+            .filter_map(OpenRange::get_run)
+            .chain(series.unstored.iter().rev());
+        let mut facts = Vec::from_iter(runs.flat_map(|run| coverage.add_run(run)));
+        let others = series
+            .empty_ranges_ms
+            .iter()
+            .chain(series.list_awaited_ranges());
+        others.for_each(|range_ms| drop(coverage.add_range(range_ms)));
+        assert_eq!(coverage.list_gaps(), []);
+        facts.sort_by_key(|facts| facts.index);
+        facts.iter().map(|facts| context.evaluate(facts)).collect()
+    }
 
     proptest! {
-        /// Readings get their verdicts in any order, and evaluations cover any windows.
+        /// Each update gives any readings of any range new states, of which 0 is absent, and closes a part.
         #[test]
-        fn a_span_closes_only_with_all_its_readings(
-            steps_ms in vec(prop_oneof![Just(0), Just(10_000), Just(100 * HOUR_MS)], 1..24),
-            rounds in vec((vec(0..3u8, 24), 0..24usize, 0..24usize), 0..8),
+        fn a_client_that_applies_the_changes_has_the_rows_of_the_series(
+            steps_ms in vec(prop_oneof![Just(0), Just(10_000), Just(100 * HOUR_MS)], 1..16),
+            updates in vec((vec(0..4u8, 16), [0..18usize, 0..18, 0..18], any::<bool>()), 0..24),
         ) {
-            let times_ms = steps_ms.iter().scan(HOUR_MS, |time_ms, step_ms| Some(std::mem::replace(time_ms, *time_ms + step_ms)));
-            let expected: Vec<Reading> = ((0..).zip(times_ms))
-                .map(|(index, time_ms)| create_test_reading(index, time_ms, Some("1"), Verdict::Verified))
-                .collect();
-            let (mut series, mut changes) = (Series::new(Basis::default()), RangeSet::new());
-            let mut apply_readings = |series: &mut Series, range_ms, readings: &[Reading]| {
-                let proof = Proof { requested_at: Instant::now(), lease: Duration::ZERO, as_of_ms: 0 };
-                changes.extend(series.apply_evaluation(&Position::convert_time_range(range_ms), readings, Some(proof), 0));
-            };
-            for (states, first, last) in rounds {
-                // A reading is missing, pending or verified.
-                let readings: Vec<Reading> = (expected.iter().zip(states).filter(|(_, state)| *state > 0))
-                    .map(|(reading, state)| match state {
-                        1 => create_test_reading(reading.index, reading.timestamp_ms, Some("1"), Verdict::AwaitingWitnesses),
-                        _ => reading.clone(),
-                    })
-                    .collect();
-                let get_time_ms = |index: usize| expected.get(index).map_or(u64::MAX, |reading| reading.timestamp_ms);
-                apply_readings(&mut series, get_time_ms(first.min(last)).min(u64::MAX - 1)..get_time_ms(first.max(last)), &readings);
-                for reading in &expected {
-                    let is_open = series.open_spans.iter().any(|open| open.span.contains(&get_position(reading)));
-                    prop_assert_ne!(is_open, series.unstored.readings.contains(reading));
+            let times_ms = Vec::from_iter(steps_ms.iter().scan(START_MS, |time_ms, step_ms| Some(std::mem::replace(time_ms, *time_ms + step_ms))));
+            static CONTEXT: LazyLock<VerdictContext> = LazyLock::new(|| VerdictContext::new(&TestCell::new(1).registry, SENSOR, START_MS));
+            let context = CONTEXT.clone();
+            let (mut series, mut expected) = (Series::new(Basis::default(), 0), Vec::<Reading>::new());
+            let (mut copy, mut copied_ms) = (Vec::<Reading>::new(), 0);
+            for (now_ms, (states, mut limits, is_polled)) in (START_MS..).zip(updates) {
+                limits.sort_unstable();
+                let [from_ms, closed_ms, to_ms] = limits.map(|limit| limit.checked_sub(1).map_or(0, |index| *times_ms.get(index).unwrap_or(&u64::MAX)));
+                let (range_ms, closed_ms) = (from_ms..to_ms, closed_ms.min(times_ms[times_ms.len() - 1]).max(from_ms));
+                let facts = ((0..).zip(&times_ms).zip(states)).filter(|((_, time_ms), state)| *state > 0 && range_ms.contains(time_ms));
+                let facts = Vec::from_iter(facts.map(|((index, time_ms), state)| create_facts(index, *time_ms, state)));
+                let open_ranges_ms = Vec::from_iter(Some(closed_ms..to_ms).filter(|open_ms| !open_ms.is_empty()));
+                series.apply_update((now_ms, &context), &range_ms, &Vec::from_iter(&facts), &open_ranges_ms);
+                expected.retain(|reading| !range_ms.contains(&reading.timestamp_ms));
+                expected.extend(facts.iter().map(|facts| context.evaluate(facts)));
+                expected.sort_by_key(|reading| reading.index);
+                prop_assert_eq!(&list_readings(&series, &context), &expected);
+                if is_polled {
+                    for ChangedRange { range_ms, has_removal } in series.changes.list_changes(std::mem::replace(&mut copied_ms, now_ms)) {
+                        let sent = Vec::from_iter(expected.iter().filter(|reading| range_ms.contains(&reading.timestamp_ms)).cloned());
+                        copy.retain(|row| !(has_removal && range_ms.contains(&row.timestamp_ms)) && sent.iter().all(|reading| reading.index != row.index));
+                        copy.extend(sent);
+                    }
+                    copy.sort_by_key(|reading| reading.index);
+                    prop_assert_eq!(&copy, &expected);
                 }
             }
-            apply_readings(&mut series, 0..u64::MAX, &expected);
-            prop_assert_eq!(&series.unstored.readings, &expected);
-            prop_assert_eq!(series.get_latest(), Some(expected.last().cloned()));
-            prop_assert!(expected.iter().all(|reading| changes.contains(&reading.timestamp_ms)));
-            let [OpenSpan { span: tail, .. }] = &series.open_spans[..] else { panic!("a hole is left") };
-            let closed = series.unstored.spans.union(&series.empty_spans).collect::<Vec<_>>();
-            prop_assert_eq!(closed, [Position::MIN..tail.start]);
         }
     }
 }

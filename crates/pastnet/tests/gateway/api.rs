@@ -204,25 +204,10 @@ fn every_interface_shows_a_declaration_and_is_pending_without_a_quorum() {
 #[test]
 fn pages_and_the_change_feed_stay_consistent_while_readings_and_declarations_arrive() {
     let cluster = start_cluster();
-    // The replica keeps a `received_at` that later testimony has lowered at the stations.
-    let split_received_times = |csv: &str| -> (Vec<String>, Vec<String>) {
-        let split_line = |line: &str| {
-            let mut fields: Vec<&str> = line.split(',').collect();
-            (fields.remove(9).to_owned(), fields.join(","))
-        };
-        csv.lines().map(split_line).unzip()
-    };
-    let (gateway_times, gateway_rows) =
-        split_received_times(&fetch_ok(&cluster, "/api/v1/readings?variable=stage&sensor=b").body);
-    let (times, rows) = split_received_times(&cluster.run_ok(&["query", "--sensor", "b"]));
-    assert_eq!(gateway_rows, rows);
-    assert_eq!(gateway_times[0], "received_at");
-    assert!(
-        gateway_times
-            .iter()
-            .zip(&times)
-            .all(|(gateway_time, time)| gateway_time.len() == time.len())
-    );
+    wait_until("the gateway has the rows of query", || {
+        fetch_ok(&cluster, "/api/v1/readings?variable=stage&sensor=b").body
+            == cluster.run_ok(&["query", "--sensor", "b"])
+    });
     let (mut copy, mut cursor, mut declaration_count) = (BTreeMap::new(), String::new(), 0);
     let mut poll_feed = || {
         let changes = fetch_ok(
@@ -244,16 +229,8 @@ fn pages_and_the_change_feed_stay_consistent_while_readings_and_declarations_arr
             declaration_count,
         )
     };
-    // A later testimony can lower `received_at`, which the feed does not report.
-    let list_verdicts = |rows: &[Value]| {
-        [
-            list_members(rows, "/timestamp"),
-            list_members(rows, "/value"),
-            list_members(rows, "/verdict"),
-        ]
-    };
     let first_rows = query_stage_rows(&cluster);
-    assert_eq!(list_verdicts(&poll_feed().1), list_verdicts(&first_rows));
+    assert_eq!(poll_feed().1, first_rows);
     let mut page = fetch_ok(
         &cluster,
         "/api/v1/readings?variable=stage&format=jsonl&limit=7",
@@ -265,16 +242,13 @@ fn pages_and_the_change_feed_stay_consistent_while_readings_and_declarations_arr
     }
     fleet.wait_for_success();
     wait_until_verified(&cluster);
-    assert_eq!(
-        list_verdicts(&poll_feed().1),
-        list_verdicts(&query_stage_rows(&cluster))
-    );
+    assert_eq!(poll_feed().1, query_stage_rows(&cluster));
     wait_until("a poll has no rows", || poll_feed().0 == 0);
     declare_sensor(&cluster, &first_rows[3]);
     let (_, copied_rows, declaration_count) = poll_feed();
     assert_eq!(
-        (list_verdicts(&copied_rows), declaration_count),
-        (list_verdicts(&query_stage_rows(&cluster)), 1)
+        (copied_rows, declaration_count),
+        (query_stage_rows(&cluster), 1)
     );
 
     let mut paged_rows = page.parse_rows();

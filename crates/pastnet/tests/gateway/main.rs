@@ -4,12 +4,13 @@ mod api;
 mod archive;
 #[path = "../common/mod.rs"]
 mod common;
+mod feed;
 mod replica;
 mod sensor_things;
 mod totals;
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 
 use common::{Cluster, parse_json_lines, wait_until};
 use serde_json::Value;
@@ -85,7 +86,10 @@ fn wait_until_verified(cluster: &Cluster) {
 
 /// Sends a GET request for `target`, which is a path or one of the gateway's own URLs.
 fn send_request(cluster: &Cluster, target: &str) -> Response {
-    let address = cluster.open_deployment().get_gateway_address();
+    send_request_to(cluster.open_deployment().get_gateway_address(), target)
+}
+
+fn send_request_to(address: SocketAddr, target: &str) -> Response {
     let path = target
         .trim_start_matches(&format!("http://{address}"))
         .replace(' ', "%20");

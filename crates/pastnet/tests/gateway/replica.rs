@@ -1,6 +1,5 @@
 //! The replica answers as `query` does, whatever happens to the stations, the registry or its files.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use rand::seq::IndexedRandom;
@@ -8,12 +7,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::common::{Signal, wait_for};
+use super::feed::FeedCopy;
 use super::*;
 
 const SENSOR_COUNT: usize = 6;
 const STEP_COUNT: usize = 12;
 
-fn start_basin() -> Cluster {
+pub fn start_basin() -> Cluster {
     let timing = [
         "--sample-period",
         "200ms",
@@ -27,28 +27,19 @@ fn start_basin() -> Cluster {
     cluster
 }
 
-/// Returns the rows without `received_at`, which later testimony may lower.
-fn normalize_rows(mut rows: Vec<Value>) -> Vec<Value> {
-    rows.iter_mut()
-        .for_each(|row| row["received_at"] = row["received_at"].is_string().into());
-    rows
-}
-
-fn fetch_rows(cluster: &Cluster, target: &str) -> Result<Vec<Value>, String> {
+pub fn fetch_rows(cluster: &Cluster, target: &str) -> Result<Vec<Value>, String> {
     let response = send_request(cluster, target);
     (response.status == 200)
-        .then(|| normalize_rows(response.parse_rows()))
+        .then(|| response.parse_rows())
         .ok_or(format!("{target}: {}", response.status))
 }
 
-fn query_all_rows(cluster: &Cluster, range: &[&str]) -> Result<Vec<Value>, String> {
+pub fn query_all_rows(cluster: &Cluster, range: &[&str]) -> Result<Vec<Value>, String> {
     let (rows, is_complete) = cluster.query_rows(&[&["--all"], range].concat());
-    is_complete
-        .then(|| normalize_rows(rows))
-        .ok_or("query failed".to_owned())
+    is_complete.then_some(rows).ok_or("query failed".to_owned())
 }
 
-fn compare_rows(name: &str, actual: &[Value], expected: &[Value]) -> Result<(), String> {
+pub fn compare_rows(name: &str, actual: &[Value], expected: &[Value]) -> Result<(), String> {
     let difference = actual
         .iter()
         .zip(expected)
@@ -60,38 +51,6 @@ fn compare_rows(name: &str, actual: &[Value], expected: &[Value]) -> Result<(), 
             expected.len()
         )
     })
-}
-
-/// A client's copy of the basin, kept by the change feed.
-#[derive(Default)]
-struct FeedCopy {
-    cursor: String,
-    rows: BTreeMap<(String, u64), Value>,
-}
-
-impl FeedCopy {
-    fn update(&mut self, cluster: &Cluster) -> Result<Vec<Value>, String> {
-        loop {
-            let response =
-                send_request(cluster, &format!("/api/v1/changes?cursor={}", self.cursor));
-            let mut changes = (response.status == 200)
-                .then(|| response.parse_json())
-                .ok_or(response.body.clone())?;
-            self.cursor = changes["cursor"].as_str().unwrap().into();
-            for row in normalize_rows(serde_json::from_value(changes["rows"].take()).unwrap()) {
-                self.rows.insert(
-                    (
-                        row["sensor"].as_str().unwrap().into(),
-                        row["index"].as_u64().unwrap(),
-                    ),
-                    row,
-                );
-            }
-            if changes["has_more"] == false {
-                return Ok(self.rows.values().cloned().collect());
-            }
-        }
-    }
 }
 
 /// Compares every basin-wide endpoint with `query`, while no sensor runs.
@@ -138,13 +97,19 @@ fn compare_random_range(cluster: &Cluster, random: &mut ChaCha8Rng) {
             cluster,
             &format!("/api/v1/readings?variable=value&format=jsonl&from={from}&to={to}"),
         )?;
-        let is_decided = |row: &Value| row["verdict"] != "pending" && row["received_at"] == true;
+        let is_decided =
+            |row: &Value| row["verdict"] != "pending" && row["received_at"].is_string();
         for row in actual.iter().filter(|row| is_decided(row)) {
             let other = expected
                 .iter()
                 .find(|other| other["sensor"] == row["sensor"] && other["index"] == row["index"]);
+            let get_decision = |row: &Value| {
+                ["timestamp", "value", "verdict", "reason"].map(|name| row[name].clone())
+            };
             assert!(
-                other.is_none_or(|other| !is_decided(other) || other == row),
+                other.is_none_or(
+                    |other| !is_decided(other) || get_decision(other) == get_decision(row)
+                ),
                 "the gateway has {row}, and query {other:?}"
             );
         }
@@ -158,7 +123,7 @@ fn list_replica_files(cluster: &Cluster) -> Vec<PathBuf> {
 }
 
 /// Declares `subject` as of a few seconds ago, and returns the declaration's id.
-fn declare_subject(cluster: &Cluster, subject: [&str; 2], age_ms: u64) -> String {
+pub fn declare_subject(cluster: &Cluster, subject: [&str; 2], age_ms: u64) -> String {
     let time = pastnet_client::rows::format_timestamp(
         pastnet_deployment::time::get_wall_time_ms() - age_ms,
     );

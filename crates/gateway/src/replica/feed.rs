@@ -1,0 +1,102 @@
+//! Which rows of a cell a client of the change feed lacks.
+//!
+//! A [`Mark`] of this process is an exact time in the series' change histories. One of an earlier process
+//! or of another gateway is compared by its as-of time: what this replica logged well before that time,
+//! a quorum had listed, so the client has it.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use pastnet_protocol::SensorId;
+use serde::{Deserialize, Serialize};
+
+use super::change_history::ChangedRange;
+use super::snapshot::Snapshot;
+
+/// Covers the differences of the stations' clocks, the life of a proof, and the time until every slot
+/// lists what one does.
+const FOREIGN_MARK_MARGIN_MS: u64 = 60_000;
+
+static PROCESS_ID: LazyLock<[u8; 6]> = LazyLock::new(rand::random);
+
+/// A state of the replica of one cell.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Mark {
+    process_id: [u8; 6],
+    logged_until_ms: u64,
+    /// The time as of which the selected rows were complete, or 0.
+    pub as_of_ms: u64,
+}
+
+impl Snapshot<'_> {
+    /// Returns the present state. Its `as_of_ms` is 0 while the follower has yet to deliver some rows of
+    /// `sensors` from `from_ms` on.
+    pub fn create_mark(&self, sensors: &[SensorId], from_ms: u64) -> Mark {
+        let state = self.cell.lock_state();
+        let mut as_of_ms = self.proof.map_or(0, |proof| proof.as_of_ms);
+        for sensor in sensors {
+            let series = state.series.get(sensor);
+            if series.is_none_or(|series| {
+                series
+                    .list_awaited_ranges()
+                    .any(|range_ms| range_ms.end > from_ms)
+            }) {
+                as_of_ms = 0;
+            }
+            for (_, proof) in (state.lagging.get(sensor).into_iter().flatten())
+                .filter(|(range_ms, _)| range_ms.end > from_ms)
+            {
+                as_of_ms = as_of_ms.min(proof.map_or(0, |proof| proof.as_of_ms));
+            }
+        }
+        Mark {
+            process_id: *PROCESS_ID,
+            logged_until_ms: state.logged_until_ms,
+            as_of_ms,
+        }
+    }
+
+    /// Returns the ranges of `sensor` from `from_ms` on that may differ from what they were at `mark`.
+    /// They ascend and are disjoint.
+    pub fn list_changes(&self, sensor: SensorId, from_ms: u64, mark: &Mark) -> Vec<ChangedRange> {
+        let state = self.cell.lock_state();
+        let Some(series) = state.series.get(&sensor) else {
+            return Vec::new();
+        };
+        let open_ranges_ms = series.open_ranges.iter().map(|open| open.range_ms.clone());
+        let create_removal = |range_ms| ChangedRange {
+            range_ms,
+            has_removal: true,
+        };
+        let mut changes: Vec<ChangedRange> = if mark.process_id != *PROCESS_ID {
+            // The other gateway may have shown a row without a certificate that this one never had.
+            let changes = series
+                .changes
+                .list_changes(mark.as_of_ms.saturating_sub(FOREIGN_MARK_MARGIN_MS));
+            let widen_range = |range_ms: Range<u64>| {
+                range_ms.start.saturating_sub(1)..range_ms.end.saturating_add(1)
+            };
+            (changes
+                .map(|changed| widen_range(changed.range_ms))
+                .chain(open_ranges_ms))
+            .map(create_removal)
+            .collect()
+        } else {
+            series.changes.list_changes(mark.logged_until_ms).collect()
+        };
+        for changed in &mut changes {
+            changed.range_ms.start = changed.range_ms.start.max(from_ms);
+        }
+        changes.retain(|changed| !changed.range_ms.is_empty());
+        changes.sort_by_key(|changed| changed.range_ms.start);
+        changes.dedup_by(|later, earlier| {
+            let is_merged = later.range_ms.start <= earlier.range_ms.end;
+            if is_merged {
+                earlier.range_ms.end = earlier.range_ms.end.max(later.range_ms.end);
+                earlier.has_removal |= later.has_removal;
+            }
+            is_merged
+        });
+        changes
+    }
+}

@@ -1,0 +1,242 @@
+//! Evaluates the stored facts of one cell under the records of a proof. It never waits for a station.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use pastnet_client::rows::intersect_ranges;
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Reading, Registry, Verdict, VerdictContext};
+use pastnet_protocol::SensorId;
+use rangemap::RangeSet;
+
+use super::basis::Basis;
+use super::history::{Coverage, History, load_hours};
+use super::series::{Content, has_verified_row, is_overlapping, needs_reopening};
+use super::{Cell, Proof};
+use crate::attestation::Attestation;
+use crate::statistics::Statistics;
+
+/// One cell under the registry as it was after `proof`.
+pub struct Snapshot<'a> {
+    pub(super) cell: &'a Cell,
+    pub registry: Arc<Registry>,
+    /// Without one, every verdict is `pending`.
+    pub(super) proof: Option<Proof>,
+    /// The time of the last change before the snapshot.
+    logged_until_ms: u64,
+}
+
+/// What the replica has of a range.
+#[derive(Default)]
+pub struct LoadedRange {
+    /// In the order of a page.
+    pub readings: Vec<Reading>,
+    /// The end of the loaded part.
+    pub until_ms: u64,
+    /// The earliest time as of which a part is complete, apart from the following.
+    pub(super) as_of_ms: u64,
+    /// The parts that have not been read.
+    pub unknown_ms: RangeSet<u64>,
+    /// The parts whose readings are not complete as of a recent proof.
+    pub(super) expired_ms: RangeSet<u64>,
+    /// Whether a reading is `pending` only until the follower has looked for further evidence.
+    pub has_reopened_part: bool,
+}
+
+impl Cell {
+    /// Waits for a proof, adds it to `attestation`, and returns the cell as it then is.
+    pub async fn take_snapshot(&self, attestation: &mut Attestation) -> Snapshot<'_> {
+        let proof = self.wait_for_proof().await;
+        attestation.add_time(self.id, proof.map(|proof| proof.as_of_ms));
+        self.create_snapshot(proof)
+    }
+
+    pub fn create_snapshot(&self, proof: Option<Proof>) -> Snapshot<'_> {
+        let registry = self.apply_records();
+        Snapshot {
+            cell: self,
+            registry,
+            proof,
+            logged_until_ms: self.lock_state().logged_until_ms,
+        }
+    }
+}
+
+impl Snapshot<'_> {
+    fn create_context(&self, sensor: SensorId) -> VerdictContext {
+        VerdictContext::new(
+            &self.registry,
+            sensor,
+            self.proof.map_or(0, |proof| proof.as_of_ms),
+        )
+    }
+
+    /// Returns what the replica has of `range`, up to an hour's end after about `max_count` readings.
+    /// Whatever the replica should have and lacks, or must check again, is left to the follower.
+    pub fn load_range(&self, range: SensorRange, max_count: usize) -> LoadedRange {
+        let (sensor, context) = (range.sensor, self.create_context(range.sensor));
+        let mut coverage = Coverage::new(range.from_ms..range.to_ms);
+        let mut loaded = LoadedRange {
+            as_of_ms: self.proof.map_or(0, |proof| proof.as_of_ms),
+            ..LoadedRange::default()
+        };
+        let state = self.cell.lock_state();
+        let Some(series) = state.series.get(&sensor) else {
+            return LoadedRange {
+                until_ms: range.to_ms,
+                ..loaded
+            };
+        };
+        let is_acknowledged = !state.unacknowledged_sensors.contains(&sensor);
+        for open in (series.open_ranges.iter())
+            .filter(|open| is_overlapping(&open.range_ms, &(range.from_ms..range.to_ms)))
+        {
+            match &open.content {
+                Content::Followed(run) => (loaded.readings)
+                    .extend(coverage.add_run(run).map(|facts| context.evaluate(&facts))),
+                Content::Unknown => loaded.unknown_ms.extend(coverage.add_range(&open.range_ms)),
+                Content::Reopened => {}
+            }
+        }
+        for (range_ms, proof) in state.lagging.get(&sensor).into_iter().flatten() {
+            let range_ms = intersect_ranges(range_ms, &coverage.range_ms);
+            match proof.filter(Proof::is_recent) {
+                _ if range_ms.is_empty() => {}
+                Some(proof) => loaded.as_of_ms = loaded.as_of_ms.min(proof.as_of_ms),
+                None => loaded.expired_ms.insert(range_ms),
+            }
+        }
+        let mut reopened_ms = BTreeSet::new();
+        let mut add_closed = |facts| {
+            let mut reading = context.evaluate(&facts);
+            if needs_reopening(&reading) {
+                reading.verdict = Verdict::AwaitingWitnesses;
+                reopened_ms.insert(reading.timestamp_ms);
+            }
+            loaded.readings.push(reading);
+        };
+        for run in series.unstored.iter().rev() {
+            coverage.add_run(run).for_each(&mut add_closed);
+        }
+        (series.empty_ranges_ms.iter()).for_each(|range_ms| drop(coverage.add_range(range_ms)));
+        drop(state);
+        // What was closed and not in memory has been stored, or is being stored under this lock.
+        let mut gaps_ms = coverage.list_gaps();
+        if !gaps_ms.is_empty() {
+            load_hours(
+                &mut self.cell.lock_database(),
+                sensor,
+                &mut coverage,
+                max_count,
+                add_closed,
+            );
+            gaps_ms = coverage.list_gaps();
+        }
+        loaded.until_ms = coverage.range_ms.end;
+        loaded
+            .readings
+            .retain(|reading| reading.timestamp_ms < loaded.until_ms);
+        (loaded.readings)
+            .sort_by(|first, second| first.as_reading_ref().cmp(&second.as_reading_ref()));
+        if !gaps_ms.is_empty() || !reopened_ms.is_empty() {
+            let mut state = self.cell.lock_state();
+            let is_reopened = |reading: &Reading| reopened_ms.contains(&reading.timestamp_ms);
+            for readings in loaded.readings.split(|reading| !is_reopened(reading)) {
+                let times_ms = readings.iter().map(|reading| reading.timestamp_ms);
+                if let Some((first_ms, last_ms)) = times_ms.clone().min().zip(times_ms.max()) {
+                    state.reopen_range(sensor, first_ms..last_ms + 1, &Content::Reopened);
+                    // The rows are `pending` on purpose, so they need no read from the stations.
+                    loaded.expired_ms.remove(first_ms..last_ms + 1);
+                    loaded.has_reopened_part = true;
+                }
+            }
+            for gap_ms in gaps_ms {
+                state.reopen_range(sensor, gap_ms.clone(), &Content::Unknown);
+                loaded.unknown_ms.insert(gap_ms);
+            }
+            if !state.reopened_ranges.is_empty() {
+                self.cell.poll_request.notify_one();
+            }
+        }
+        for reading in &mut loaded.readings {
+            if self.proof.is_none() {
+                reading.verdict = Verdict::NoQuorum;
+            } else if !is_acknowledged && reading.verdict.is_tainted() {
+                reading.verdict = Verdict::AwaitingWitnesses;
+            }
+        }
+        loaded
+    }
+
+    /// Returns the latest verified reading of `sensor` that has values, or `None` if the caller must
+    /// search. If that part of the sensor lags, `attestation` gets its earlier as-of time.
+    pub fn get_latest(
+        &self,
+        sensor: SensorId,
+        attestation: &mut Attestation,
+    ) -> Option<Option<Reading>> {
+        let (context, state) = (self.create_context(sensor), self.cell.lock_state());
+        let series = state.series.get(&sensor)?;
+        let tail = series.open_ranges.last()?.get_run()?;
+        let readings = tail
+            .list_facts(0..u64::MAX)
+            .map(|facts| context.evaluate(&facts));
+        let mut latest = match readings.filter(has_verified_row).last() {
+            None => *series.found_latest.clone()?,
+            latest => latest,
+        };
+        let from_ms = latest.as_ref().map_or(0, |reading| reading.timestamp_ms);
+        for (_, proof) in (state.lagging.get(&sensor).into_iter().flatten())
+            .filter(|(range_ms, _)| range_ms.end > from_ms)
+        {
+            attestation.add_time(self.cell.id, Some((*proof)?.as_of_ms));
+        }
+        if let Some(reading) = latest.as_mut().filter(|_| self.proof.is_none()) {
+            reading.verdict = Verdict::NoQuorum;
+        }
+        Some(latest)
+    }
+
+    /// Keeps the result of a search that began after this snapshot, unless the sensor has changed since.
+    pub fn set_latest(&self, sensor: SensorId, reading: Option<&Reading>) {
+        if let Some(series) = self.cell.lock_state().series.get_mut(&sensor)
+            && series.changes.get_last_logged_ms() <= self.logged_until_ms
+        {
+            series.found_latest = Some(Box::new(reading.cloned()));
+        }
+    }
+
+    /// Calls [`History::visit_rollups`] for the closed ranges, if the cell has a quorum.
+    pub fn visit_rollups(
+        &self,
+        sensor: SensorId,
+        range_ms: &Range<u64>,
+        length_ms: u64,
+        mut visit: impl FnMut(u64, Vec<Statistics>),
+    ) {
+        let state = self.cell.lock_state();
+        let Some(series) = (state.series.get(&sensor))
+            .filter(|_| self.proof.is_some() && !state.unacknowledged_sensors.contains(&sensor))
+        else {
+            return;
+        };
+        // After a recovery, these ranges can have entries of readings that the cell has lost.
+        let open_ms = series.open_ranges.iter().map(|open| &open.range_ms);
+        let excluded_ms = RangeSet::from_iter(open_ms.chain(&series.empty_ranges_ms).cloned());
+        drop(state);
+        let (cell_basis, mut database) = (
+            Basis::from_cell(&self.registry, self.cell.id),
+            self.cell.lock_database(),
+        );
+        History::open(&mut database, &self.registry, &cell_basis, sensor).visit_rollups(
+            range_ms,
+            length_ms,
+            |start_ms, statistics| {
+                if !excluded_ms.overlaps(&(start_ms..start_ms + length_ms)) {
+                    visit(start_ms, statistics);
+                }
+            },
+        );
+    }
+}

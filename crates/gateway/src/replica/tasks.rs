@@ -1,0 +1,173 @@
+//! The background tasks of one cell, which apply the follower's updates and store the series.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pastnet_archive::Archive;
+use pastnet_client::{CellUpdate, FollowerOptions};
+use pastnet_evidence::{Registry, VerdictContext};
+use tokio::sync::Semaphore;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep};
+
+use super::cell::{Cell, PollStatus};
+use super::{Proof, create_range};
+
+/// Below 5 s by the time that an answer takes to leave.
+const PROOF_LIFETIME_MS: u64 = 4750;
+const MIN_POLL_INTERVAL_MS: u64 = 200;
+/// Two polls in a row must fit in [`PROOF_LIFETIME_MS`].
+const MAX_POLL_INTERVAL_MS: u64 = 2000;
+/// A series is stored this long after a change, or sooner if seals are more frequent.
+const MAX_UNSTORED_AGE: Duration = Duration::from_secs(300);
+/// A series with more is stored at once, so reading the history cannot outrun the disk.
+const MAX_UNSTORED_BYTES: usize = 4096;
+/// Requests check the rest of a longer range.
+const MAX_CHECKED_READINGS: usize = 10_000;
+const STORE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Follows `cell` for ever. Its history comes from `archive` first, while it holds one of `imports`.
+pub async fn follow_cell(cell: Arc<Cell>, archive: Option<Archive>, imports: Arc<Semaphore>) {
+    let registry = block_in_place(|| cell.apply_records());
+    let import =
+        archive.and_then(|archive| block_in_place(|| cell.plan_import(&registry, archive)));
+    let mut open_ranges = Vec::new();
+    for (&sensor, series) in &cell.lock_state().series {
+        let from_ms = import
+            .as_ref()
+            .map_or(0, |import| import.get_end_ms(sensor));
+        let ranges_ms = (series.list_awaited_ranges())
+            .map(|range_ms| range_ms.start.max(from_ms)..range_ms.end);
+        open_ranges.extend(
+            ranges_ms
+                .filter(|range_ms| !range_ms.is_empty())
+                .map(|range_ms| create_range(sensor, &range_ms)),
+        );
+    }
+    let options = FollowerOptions {
+        poll_interval_ms: (registry.parameters().testimony_interval_ms * 2 / 5)
+            .clamp(MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS),
+        proof_lifetime_ms: PROOF_LIFETIME_MS,
+    };
+    drop(registry);
+    let mut driver = cell.client.follow(cell.id, open_ranges, options);
+    tokio::spawn(store_changes(cell.clone()));
+    tokio::spawn(super::import::import_history(cell.clone(), import, imports));
+    loop {
+        let result = tokio::select! {
+            result = driver.next_update() => result,
+            () = cell.poll_request.notified() => {
+                let (follower, ranges) = (driver.get_follower_mut(), std::mem::take(&mut cell.lock_state().reopened_ranges));
+                ranges.into_iter().for_each(|range| follower.open_range(range));
+                follower.request_poll();
+                continue;
+            }
+        };
+        match result {
+            Ok(update) => block_in_place(|| {
+                cell.apply_update(update, |proof| Proof {
+                    requested_at: driver.convert_time(proof.requested_at_ms),
+                    expires_at: driver.convert_time(proof.expires_at_ms),
+                    as_of_ms: proof.as_of_ms,
+                });
+            }),
+            Err(error) => {
+                tracing::debug!(cell = cell.id.0, "{error}");
+                cell.status.send_modify(|status| status.has_failed = true);
+            }
+        }
+    }
+}
+
+async fn store_changes(cell: Arc<Cell>) {
+    let seal_interval_ms = cell.client.get_registry().parameters().seal_interval_ms;
+    loop {
+        sleep(STORE_INTERVAL).await;
+        // Loading a range reopens its readings, before a request has to wait for that.
+        let ranges = std::mem::take(&mut cell.lock_state().unchecked_ranges);
+        for range in ranges {
+            block_in_place(|| {
+                cell.create_snapshot(None)
+                    .load_range(range, MAX_CHECKED_READINGS)
+            });
+        }
+        block_in_place(|| {
+            cell.store_due_series(MAX_UNSTORED_AGE.min(Duration::from_millis(seal_interval_ms)))
+        });
+    }
+}
+
+impl Cell {
+    fn apply_update(
+        &self,
+        update: CellUpdate,
+        convert_proof: impl Fn(pastnet_client::Proof) -> Proof,
+    ) {
+        let (proof, received_at) = (convert_proof(update.proof), Instant::now());
+        {
+            let (sensors, mut state) = (
+                BTreeSet::from_iter(update.unacknowledged_sensors),
+                self.lock_state(),
+            );
+            if state.unacknowledged_sensors != sensors {
+                (state.unacknowledged_sensors, state.registry_length) = (sensors, 0);
+            }
+        }
+        let registry: &Registry = &self.apply_records();
+        let (mut state, mut large_sensors) = (self.lock_state(), Vec::new());
+        let now_ms = state.advance_log_time(proof.as_of_ms);
+        for update in update.ranges {
+            let sensor = update.range.sensor;
+            state.received_count += update.readings.len() as u64;
+            let Some(series) = state.edit_series(sensor) else {
+                continue;
+            };
+            series.apply_update(
+                (
+                    now_ms,
+                    &VerdictContext::new(registry, sensor, proof.as_of_ms),
+                ),
+                &(update.range.from_ms..update.range.to_ms),
+                &Vec::from_iter(
+                    update
+                        .readings
+                        .iter()
+                        .map(|reading| reading.facts.as_deref().expect("an update has facts")),
+                ),
+                &Vec::from_iter(
+                    update
+                        .open_ranges
+                        .iter()
+                        .map(|range| range.from_ms..range.to_ms),
+                ),
+            );
+            let size_bytes = series
+                .unstored
+                .iter()
+                .map(|run| size_of_val(run) + run.get_size_bytes());
+            large_sensors
+                .extend((size_bytes.sum::<usize>() > MAX_UNSTORED_BYTES).then_some(sensor));
+        }
+        state.lagging = BTreeMap::new();
+        for (range, proof) in update.lagging {
+            (state.lagging.entry(range.sensor).or_default())
+                .push((range.from_ms..range.to_ms, proof.map(&convert_proof)));
+        }
+        drop(state);
+        self.status.send_modify(|status| {
+            if status
+                .proof
+                .is_none_or(|previous| previous.requested_at < proof.requested_at)
+            {
+                let latency = received_at - proof.requested_at;
+                *status = PollStatus {
+                    proof: Some(proof),
+                    latency,
+                    has_failed: false,
+                };
+            }
+        });
+        self.store_series(&large_sensors);
+    }
+}

@@ -1,0 +1,273 @@
+//! A client of the change feed that follows `docs/api.md` ends with exactly the rows of `query`.
+
+use std::collections::BTreeMap;
+
+use super::common::{Signal, wait_for};
+use super::replica::{compare_rows, declare_subject, query_all_rows, start_basin};
+use super::*;
+
+/// The sensor, the index, the timestamp, the variable and the value of a row.
+type RowKey = (String, u64, String, String, String);
+
+/// A client's copy of a selection.
+#[derive(Default)]
+pub struct FeedCopy {
+    parameters: &'static str,
+    cursor: String,
+    rows: BTreeMap<RowKey, Value>,
+    received_row_count: usize,
+}
+
+impl FeedCopy {
+    fn new(parameters: &'static str) -> Self {
+        Self {
+            parameters,
+            ..Self::default()
+        }
+    }
+
+    pub fn update(&mut self, cluster: &Cluster) -> Result<Vec<Value>, String> {
+        self.update_from(cluster.open_deployment().get_gateway_address())
+    }
+
+    /// Applies one response, and returns it without its rows.
+    fn apply_response(&mut self, address: SocketAddr) -> Result<Value, String> {
+        let response = send_request_to(
+            address,
+            &format!("/api/v1/changes?{}&cursor={}", self.parameters, self.cursor),
+        );
+        let mut changes = (response.status == 200)
+            .then(|| response.parse_json())
+            .ok_or(response.body.clone())?;
+        self.cursor = changes["cursor"].as_str().unwrap().into();
+        for range in changes["removed"].as_array().unwrap() {
+            let (from, to) = (range["from"].as_str().unwrap(), range["to"].as_str());
+            self.rows.retain(|(sensor, _, timestamp, ..), _| {
+                range["sensor"] != *sensor
+                    || timestamp.as_str() < from
+                    || to.is_some_and(|to| to <= timestamp.as_str())
+            });
+        }
+        for row in serde_json::from_value::<Vec<Value>>(changes["rows"].take()).unwrap() {
+            let get_text = |name: &str| row[name].as_str().unwrap().to_owned();
+            let value = &row[if row["value"].is_null() {
+                "claimed_value"
+            } else {
+                "value"
+            }];
+            let key = (
+                get_text("sensor"),
+                row["index"].as_u64().unwrap(),
+                get_text("timestamp"),
+                get_text("variable"),
+                value.to_string(),
+            );
+            self.received_row_count += 1;
+            match self.parameters.strip_prefix("verdict=") {
+                Some(verdict) if row["verdict"] != verdict => self.rows.remove(&key),
+                _ => self.rows.insert(key, row),
+            };
+        }
+        Ok(changes)
+    }
+
+    fn update_from(&mut self, address: SocketAddr) -> Result<Vec<Value>, String> {
+        while self.apply_response(address)?["has_more"] == true {}
+        Ok(self.rows.values().cloned().collect())
+    }
+
+    /// Asserts that the first complete copy after every earlier proof has expired is `expected`.
+    #[track_caller]
+    fn assert_rows(&mut self, cluster: &Cluster, expected: &[Value]) {
+        let actual = wait_for("a complete copy", || self.update(cluster));
+        compare_rows(&format!("changes?{}", self.parameters), &actual, expected).unwrap();
+    }
+}
+
+fn start_verified_basin() -> Cluster {
+    let cluster = start_basin();
+    cluster.run_fleet("6s");
+    wait_until_verified(&cluster);
+    cluster
+}
+
+fn query_selected_rows(cluster: &Cluster, member: &str, value: &str) -> Vec<Value> {
+    let mut rows = query_all_rows(cluster, &[]).unwrap();
+    rows.retain(|row| row[member] == value);
+    rows
+}
+
+fn count_received_readings(cluster: &Cluster) -> usize {
+    let metrics = fetch_ok(cluster, "/metrics").body;
+    let (_, sample) = metrics
+        .split_once("replica_received_readings{cell=\"0\"} ")
+        .unwrap();
+    sample.lines().next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn copies_follow_records_across_a_crash_and_a_restored_replica_without_another_read() {
+    let cluster = start_verified_basin();
+    let mut copies = ["", "verdict=verified", "verdict=tainted"].map(FeedCopy::new);
+    let mut assert_copies = || {
+        std::thread::sleep(PROOF_EXPIRY);
+        copies[0].assert_rows(&cluster, &query_all_rows(&cluster, &[]).unwrap());
+        copies[1].assert_rows(
+            &cluster,
+            &query_selected_rows(&cluster, "verdict", "verified"),
+        );
+        copies[2].assert_rows(
+            &cluster,
+            &query_selected_rows(&cluster, "verdict", "tainted"),
+        );
+        copies[2].rows.len()
+    };
+    let start_gateway = || cluster.run_ok(&["up", "--timeout", "120s"]);
+    assert_eq!(assert_copies(), 0);
+    stop_gateway(&cluster, Signal::TERM);
+    let directory = cluster.get_path("deployment/gateway/replica");
+    let read_file = |entry: std::io::Result<std::fs::DirEntry>| {
+        entry.map(|entry| (std::fs::read(entry.path()).unwrap(), entry.path()))
+    };
+    let original_files = Vec::from_iter(
+        std::fs::read_dir(&directory)
+            .unwrap()
+            .map(|entry| read_file(entry).unwrap()),
+    );
+    start_gateway();
+    assert_eq!(assert_copies(), 0);
+
+    let received_count = count_received_readings(&cluster);
+    let id = declare_subject(&cluster, ["--sensor", "sensor-0"], 3_600_000);
+    let tainted_count = assert_copies();
+    fetch_ok(&cluster, "/api/v1/readings?sensor=sensor-0");
+    // Only the open range at the end of the sensor is evaluated again.
+    assert!(
+        tainted_count >= 20
+            && count_received_readings(&cluster) - received_count < tainted_count / 2
+    );
+
+    // The restored replica has seen neither record, and they cancel each other.
+    stop_gateway(&cluster, Signal::KILL);
+    std::fs::remove_dir_all(&directory)
+        .and_then(|()| std::fs::create_dir(&directory))
+        .unwrap();
+    (original_files.iter()).for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    cluster.run_ok(&["withdraw", &id, "--reason", "test", "--yes"]);
+    start_gateway();
+    assert_eq!(assert_copies(), 0);
+}
+
+#[test]
+fn a_correction_relabels_rows_and_moves_them_into_and_out_of_a_selection() {
+    let cluster = start_verified_basin();
+    let mut copies = ["", "site=site-0", "site=site-1", "attribute=owner:north"].map(FeedCopy::new);
+    for table in [
+        "sensor-0,site-0,value,m,north\nsensor-1,site-1,value,m,south\nsensor-2,site-1,value,m,south",
+        "sensor-0,site-0,stage,ft,south\nsensor-1,site-0,value,m,north\nsensor-2,site-1,value,m,south",
+    ] {
+        std::fs::write(
+            cluster.get_path("corrected.csv"),
+            format!("id,site,variables,units,owner\n{table}\n"),
+        )
+        .unwrap();
+        let arguments =
+            "add --sensors-file corrected.csv --update --correct-past --reason test --yes";
+        cluster.run_ok(&Vec::from_iter(arguments.split(' ')));
+        std::thread::sleep(PROOF_EXPIRY);
+        let north_sensor = table
+            .lines()
+            .find(|line| line.ends_with("north"))
+            .unwrap()
+            .split(',')
+            .next()
+            .unwrap();
+        copies[0].assert_rows(&cluster, &query_all_rows(&cluster, &[]).unwrap());
+        copies[1].assert_rows(&cluster, &query_selected_rows(&cluster, "site", "site-0"));
+        copies[2].assert_rows(&cluster, &query_selected_rows(&cluster, "site", "site-1"));
+        copies[3].assert_rows(
+            &cluster,
+            &query_selected_rows(&cluster, "sensor", north_sensor),
+        );
+    }
+    assert!(copies[1].rows.values().any(|row| row["unit"] == "ft"));
+}
+
+#[test]
+fn a_client_that_alternates_between_two_gateways_loses_nothing() {
+    let (cluster, mut copy) = (start_basin(), FeedCopy::default());
+    let second_address = std::net::TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
+    let _second_gateway =
+        cluster.spawn_command(&["gateway", "--listen", &second_address.to_string()]);
+    wait_until("the second gateway listens", || {
+        TcpStream::connect(second_address).is_ok()
+    });
+    let mut addresses = [
+        cluster.open_deployment().get_gateway_address(),
+        second_address,
+    ]
+    .into_iter()
+    .cycle();
+    let mut fleet = cluster.spawn_fleet("8s");
+    wait_until("the copy has rows", || {
+        copy.update(&cluster).is_ok_and(|rows| rows.len() > 60)
+    });
+    declare_subject(&cluster, ["--sensor", "sensor-1"], 1000);
+    while fleet.is_running() {
+        drop(copy.apply_response(addresses.next().unwrap()));
+    }
+    fleet.wait_for_success();
+    wait_for("the copy to equal query", || {
+        let expected = query_all_rows(&cluster, &[])?;
+        compare_rows(
+            "changes",
+            &copy.update_from(addresses.next().unwrap())?,
+            &expected,
+        )
+    });
+}
+
+#[test]
+fn a_cell_without_a_quorum_is_named_and_catches_up() {
+    let cluster = Cluster::initialize(
+        14,
+        2,
+        &["--sample-period", "200ms", "--testimony-interval", "500ms"],
+    );
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    let (address, mut copy) = (
+        cluster.open_deployment().get_gateway_address(),
+        FeedCopy::default(),
+    );
+    cluster.run_fleet("3s");
+    wait_until_verified(&cluster);
+    let mut expected = query_all_rows(&cluster, &[]).unwrap();
+    expected.sort_by_key(|row| row["sensor"].to_string());
+    let cut_off = fetch_ok(&cluster, "/api/v1/sensors/sensor-0").parse_json();
+    let signal_stations = |signal| {
+        for station in &cut_off["notaries"].as_array().unwrap()[..3] {
+            cluster.signal_station(station.as_str().unwrap(), signal);
+        }
+    };
+    signal_stations(Signal::STOP);
+    std::thread::sleep(PROOF_EXPIRY);
+    let changes = wait_for("the other cell", || copy.apply_response(address));
+    let cell = cut_off["cell"].to_string().replace('"', "");
+    assert_eq!(changes["cells_without_quorum"], serde_json::json!([cell]));
+    assert_eq!(changes["cells"].as_object().unwrap().len(), 1);
+    let other_rows = Vec::from_iter(
+        expected
+            .iter()
+            .filter(|row| row["sensor"] == "sensor-1")
+            .cloned(),
+    );
+    copy.assert_rows(&cluster, &other_rows);
+    signal_stations(Signal::CONT);
+    wait_for("the copy to equal query", || {
+        compare_rows("changes", &copy.update(&cluster)?, &expected)
+    });
+    assert_eq!(copy.received_row_count, expected.len());
+}
