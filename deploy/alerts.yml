@@ -50,6 +50,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Station number {{ $labels.peer }} sends messages that its peers reject; compare the releases, then inspect it."
+      - alert: PastnetPeerMisbehaving
+        expr: count by (peer) (pastnet_peer_false_testimony > 0) > 2
+        labels: { severity: critical }
+        annotations:
+          summary: "Station number {{ $labels.peer }} has signed false testimony; `pastnet status` checks the proof."
       - alert: PastnetSensorCompromised
         expr: >-
           max by (cell) (pastnet_gateway_unreviewed_sensors) > 0

@@ -66,5 +66,10 @@ A clone that starts at indices which are already sealed still needs a window tha
 ## Calling a station misbehaving
 
 `status` used that word for `k + 1` reports of invalid messages, which another release also causes. Testimony for both sides of a fork
-looked like proof, but an honest station that lost its disk can sign it. So no station is called misbehaving; `status` names the
+looked like proof, but an honest station that lost its disk can sign it. `status` therefore names the
 origin of refuted blocks as "station X or the keys of sensor Y".
+
+Two vouches for one index in the same key period, or with the same receive time, are no proof either: a disk that is rolled back between
+them gives both. Neither are two vouches out of order in one leaf, since a certificate between them separates the checks. What remains is a
+receive time well before the reading's timestamp, which every release refuses to sign. Members keep one such excerpt of each peer, and
+`status` verifies it, so one honest reporter suffices and no accuser can fake it. A careful captor avoids it.

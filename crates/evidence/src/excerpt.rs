@@ -1,6 +1,6 @@
 //! Signed statements (testimony and seals) and one sensor's part of them.
 
-use pastnet_protocol::{CellId, SensorId};
+use pastnet_protocol::{CellId, SensorId, StationId, get_clock_error_ms};
 use serde::{Deserialize, Serialize};
 
 use crate::hash::hash_parts;
@@ -9,6 +9,8 @@ use crate::{
     SignatureVerifier, compute_proof_root, hash_leaf,
 };
 
+/// Covers the rounding of `received_s`, and a `clock_tolerance_ms` that has been lowered since.
+const IMPOSSIBLE_TIME_MARGIN_MS: u64 = 30_000;
 /// The most signatures that an excerpt may carry: two holders of each slot.
 const MAX_SIGNATURE_COUNT: usize = 2 * pastnet_protocol::MAX_SLOTS;
 
@@ -84,6 +86,15 @@ impl Excerpt {
             .try_for_each(|signature| verifier.verify(registry, &digest, signature))
     }
 
+    /// Returns the signer, if this is valid testimony that [`has_impossible_time`].
+    pub fn find_false_signer(&self, registry: &Registry) -> Option<StationId> {
+        self.verify(registry, &mut SignatureVerifier::default())
+            .ok()?;
+        (self.statement.kind == StatementKind::Testimony
+            && has_impossible_time(registry, &self.leaf))
+        .then(|| self.signatures[0].station)
+    }
+
     /// Checks everything that needs no registry, and returns the leaf hash.
     pub(crate) fn check_inclusion(&self) -> Result<Hash> {
         let reject = |cause| Err(Error::malformed("excerpt", cause));
@@ -133,4 +144,16 @@ impl Excerpt {
         }
         Ok(())
     }
+}
+
+/// Returns whether the testimony `leaf` states a receipt long before the reading's timestamp. No
+/// release signs that, whatever its clock and its disk, so it proves that the signer misbehaves.
+pub fn has_impossible_time(registry: &Registry, leaf: &[u8]) -> bool {
+    let margin_ms = registry.parameters().clock_tolerance_ms + IMPOSSIBLE_TIME_MARGIN_MS;
+    crate::list_leaf_entries(leaf).any(|(reading, received_s)| {
+        let lead_ms = (reading.timestamp_ms).saturating_sub(u64::from(received_s) * 1000);
+        lead_ms > margin_ms
+            && get_clock_error_ms(reading.payload)
+                .is_some_and(|error_ms| lead_ms - margin_ms > error_ms)
+    })
 }

@@ -29,7 +29,7 @@ pub use evaluate::{
     Evaluation, Reading, SlotListing, UnstableReading, evaluate_sensor, evaluate_sensor_with_facts,
     reevaluate_sensor,
 };
-pub use excerpt::{Excerpt, Statement, StatementKind};
+pub use excerpt::{Excerpt, Statement, StatementKind, has_impossible_time};
 pub use hash::{Hash, RootFingerprint};
 pub use leaf::{
     LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, get_leaf_sensor,

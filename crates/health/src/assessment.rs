@@ -265,6 +265,13 @@ impl<'a> Assessor<'a> {
                 self.registry.get_capture_period(station).is_some(),
             ),
             (
+                Cause::StationMisbehaving,
+                (reported.iter().flat_map(|slot| &slot.peers))
+                    .filter(|peer| peer.station == station.0)
+                    .filter_map(|peer| peer.false_testimony.as_ref())
+                    .any(|testimony| testimony.find_false_signer(self.registry) == Some(station)),
+            ),
+            (
                 Cause::MessagesRejected,
                 is_attested(|peer| peer.invalid_messages > 0),
             ),

@@ -152,6 +152,7 @@ pub enum Cause {
     CellAtRisk,
     StationUnknown,
     StationDeclared,
+    StationMisbehaving,
     BlocksWithoutWitnesses,
     MessagesRejected,
     StationIsolated,
@@ -185,6 +186,7 @@ impl Cause {
             Self::StationUnknown => "Stations that do not answer",
             Self::StationDeclared => "Declared stations that still hold a slot",
             Self::BlocksWithoutWitnesses => "Sources of blocks without valid witnesses",
+            Self::StationMisbehaving => "Stations whose own signatures prove that they misbehave",
             Self::MessagesRejected => {
                 "Stations whose messages their peers reject, as from another release"
             }

@@ -197,3 +197,52 @@ fn anomalies_need_more_than_k_reports_and_accuse_no_station_alone() {
         assert_eq!(health.off_schedule_sensors == ["sensor-1"], is_believed);
     }
 }
+
+#[test]
+fn one_report_with_a_valid_proof_calls_a_station_misbehaving() {
+    use pastnet_evidence::test_support::{CELL, TestCell, TestReading};
+    let cell = TestCell::new(0);
+    let is_misbehaving = |testimony| {
+        let peer = PeerStatus {
+            station: 6,
+            false_testimony: Some(testimony),
+            ..PeerStatus::default()
+        };
+        let slot = SlotStatus {
+            cell: CELL.0,
+            peers: vec![peer],
+            ..SlotStatus::default()
+        };
+        let observation = Observation {
+            status: Status {
+                slots: vec![slot],
+                ..Status::default()
+            },
+            sent_at_ms: NOW_MS,
+            received_at_ms: NOW_MS,
+        };
+        // The proof travels as JSON.
+        let status = serde_json::from_str(&serde_json::to_string(&observation.status).unwrap());
+        let observation = Observation {
+            status: status.unwrap(),
+            ..observation
+        };
+        let health = assess_health(
+            &cell.registry,
+            &[(StationId(0), Ok(observation))].into(),
+            NOW_MS,
+        );
+        health.problems.contains_key(&Cause::StationMisbehaving)
+    };
+    let sign_testimony = |station, reading| cell.sign_testimony([station], &[reading]).remove(0);
+    let (timely, backdated) = (TestReading::new(0), TestReading::new(0).with_received_s(2));
+    let mut forged = sign_testimony(0, backdated.clone());
+    forged.signatures[0].station = StationId(6);
+    let proofs = [
+        sign_testimony(6, backdated.clone()),
+        sign_testimony(6, timely),
+        sign_testimony(0, backdated),
+        forged,
+    ];
+    assert_eq!(proofs.map(is_misbehaving), [true, false, false, false]);
+}

@@ -83,6 +83,7 @@ const PEER_METRICS: &[Metric<PeerStatus>] = &[
     ("pastnet_peer_round_trip_seconds", "The latest round trip of a heartbeat.", |peer| convert_milliseconds(peer.round_trip_ms)),
     ("pastnet_peer_clock_offset_seconds", "The peer's clock minus this station's.", |peer| Some(peer.clock_offset_ms? as f64 / 1000.0)),
     ("pastnet_peer_invalid_messages_total", "Malformed or badly signed messages.", |peer| convert_count(peer.invalid_messages)),
+    ("pastnet_peer_false_testimony", "1 if the peer has signed an impossible receive time.", |peer| convert_count(peer.false_testimony.is_some())),
     ("pastnet_peer_unsupported_candidates", "Candidates without a witness.", |peer| convert_count(peer.unsupported_candidates)),
 ];
 

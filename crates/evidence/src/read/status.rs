@@ -1,4 +1,4 @@
-//! Health figures and counters that a station reports about itself. None is evidence.
+//! Health figures and counters that a station reports about itself. Only `false_testimony` is evidence.
 
 use serde::{Deserialize, Serialize};
 
@@ -126,4 +126,7 @@ pub struct PeerStatus {
     /// The numbers of the sensors of which the peer, as origin, forwarded unsealed blocks that are
     /// refuted or fail their witness.
     pub refuted_sensors: Vec<u32>,
+    /// Testimony of the peer, for [`crate::Excerpt::find_false_signer`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub false_testimony: Option<crate::Excerpt>,
 }

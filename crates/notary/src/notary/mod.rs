@@ -554,6 +554,7 @@ impl Notary {
             clock_offset_ms: self.clock.get_offset_ms(slot, now),
             invalid_messages: self.invalid_message_counts[usize::from(slot)],
             unsupported_candidates: self.store.ledger.count_unsupported(slot),
+            false_testimony: self.store.false_testimony[usize::from(slot)].clone(),
             refuted_sensors: (0..)
                 .zip(&refuted_origins)
                 .filter(|(_, origins)| origins.contains(slot))

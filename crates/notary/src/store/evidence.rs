@@ -1,7 +1,8 @@
 //! Verifies testimony, applies it to the ledger and logs it.
 
 use pastnet_evidence::{
-    Excerpt, LeafRef, MerkleTree, Signature, Statement, StatementKind, hash_leaf,
+    Excerpt, LeafRef, MerkleTree, Registry, Signature, Statement, StatementKind,
+    has_impossible_time, hash_leaf,
 };
 use pastnet_protocol::SensorId;
 use pastnet_storage::Location;
@@ -87,6 +88,16 @@ impl Evidence<'_> {
         let is_valid = leaves.is_sorted_by(|left, right| left.sensor() < right.sensor())
             && leaves.iter().map(LeafRef::len).sum::<usize>() <= MAX_TESTIMONY_READINGS;
         is_valid.then_some(leaves)
+    }
+
+    fn find_false_testimony(&self, registry: &Registry) -> Option<Excerpt> {
+        let is_false = |leaf: &&[u8]| has_impossible_time(registry, leaf);
+        let leaf = match self {
+            Self::Whole { leaves, .. } => iterate_items(leaves).find(is_false),
+            Self::Excerpt(excerpt) => Some(excerpt.leaf.as_slice()).filter(is_false),
+        };
+        self.extract_excerpts(&[pastnet_evidence::get_leaf_sensor(leaf?)?])
+            .pop()
     }
 
     /// Returns the excerpts of those of `sensors`, which are ascending, that have a leaf.
@@ -191,6 +202,9 @@ impl Store {
         let Some(attester) = self.get_attester(context, &evidence) else {
             return Ok(true);
         };
+        if let known @ None = &mut self.false_testimony[usize::from(attester.slot)] {
+            *known = evidence.find_false_testimony(context.registry);
+        }
         if matches!(evidence, Evidence::Whole { .. })
             && !self.ledger.has_testimony_capacity(&attester)
         {

@@ -32,6 +32,8 @@ pub struct Store {
     pub evidence: EvidenceTable,
     pub statements: RecentStatements,
     pub verifier: SignatureVerifier,
+    /// By slot, the first testimony since the start that proves its signer to misbehave.
+    pub false_testimony: [Option<pastnet_evidence::Excerpt>; pastnet_protocol::MAX_SLOTS],
     marks: MarkStore,
     compaction: Compaction,
     is_stale: bool,
@@ -59,6 +61,7 @@ impl Store {
             evidence: EvidenceTable::default(),
             statements,
             verifier: SignatureVerifier::default(),
+            false_testimony: Default::default(),
             marks,
             is_stale: false,
             commit_count: 0,

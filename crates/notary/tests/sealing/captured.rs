@@ -173,3 +173,36 @@ fn record_of_a_revoked_operator_is_not_stored() {
     let registry = cell.stations[HONEST].node.as_ref().unwrap().get_registry();
     assert_eq!(registry.get_record(&record.id()), None);
 }
+
+#[test]
+fn only_an_impossible_receive_time_proves_misbehaviour() {
+    let list_accused = |lead_s| {
+        let mut cell = start_cell();
+        cell.is_sampling = false;
+        cell.run_for(3000);
+        let sign_reading = |signer| {
+            let received_s = (cell.now_ms / 1000) as u32 - lead_s * u32::from(signer == CAPTURED);
+            sign_forged_readings(&cell, signer, 9..10, MISSING_VALUE, received_s)
+        };
+        let excerpts = (2..=CAPTURED).map(sign_reading).collect();
+        let response = cell.send_request(
+            HONEST,
+            &Request::WriteBack {
+                cell: CELL,
+                excerpts,
+            },
+        );
+        assert_eq!(response, Response::Stored);
+        let proofs = cell
+            .get_status(HONEST)
+            .peers
+            .into_iter()
+            .filter_map(|peer| peer.false_testimony);
+        Vec::from_iter(proofs.map(|proof| proof.find_false_signer(&cell.provisioned.registry)))
+    };
+    assert_eq!(list_accused(30), []);
+    assert_eq!(
+        list_accused(60),
+        [Some(pastnet_protocol::StationId(CAPTURED as u16))]
+    );
+}

@@ -411,6 +411,7 @@ impl World {
         }
         for host in &self.hosts {
             probes::check_signing_keys(&self.context, host, self.now_ms);
+            probes::check_accusations(&self.context, host, self.now_ms);
         }
         if self.may_finish.load(Ordering::Acquire) {
             return Ok(());

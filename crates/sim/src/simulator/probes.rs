@@ -22,6 +22,25 @@ const MAX_START_UP_MS: u64 = 10_000;
 /// Stations have caught up at most this long after the last fault of their cell.
 const MAX_CATCH_UP_MS: u64 = 60_000;
 
+/// Checks that `host` has a proof of misbehaviour only against stations that were captured.
+pub fn check_accusations(context: &RunContext, host: &Host, now_ms: u64) {
+    let slots = host
+        .get_status(now_ms)
+        .into_iter()
+        .flat_map(|status| status.slots);
+    for peer in slots.flat_map(|slot| slot.peers) {
+        let station = StationId(peer.station);
+        let was_captured = (context.timeline.faults.iter()).any(|fault| {
+            matches!(fault.kind, FaultKind::Capture { .. }) && fault.stations.contains(&station)
+        });
+        if peer.false_testimony.is_some() && !was_captured {
+            let name = context.topology.get_station_name(station);
+            let detail = format!("the honest {name} is called misbehaving");
+            (context.recorder).record_violation(Rule::FalseAlarm, detail, now_ms);
+        }
+    }
+}
+
 /// Checks that whoever steals the keys directory of a running notary can sign for no past key period,
 /// and that a wrong clock has not pushed the keys into the future.
 pub fn check_signing_keys(context: &RunContext, host: &Host, now_ms: u64) {
