@@ -21,7 +21,7 @@ use pastnet_protocol::{
 };
 
 pub use self::closed::ClosedRange;
-use self::quota::{Quotas, SensorUsage};
+use self::quota::Quotas;
 pub use self::row::Source;
 pub(crate) use self::row::{Row, flag};
 pub(crate) use self::series::admission::Admission;
@@ -36,10 +36,7 @@ pub(crate) use self::series::suspects::{PROOF_BITS, SuspectReading, SuspectWindo
 pub(crate) use self::series::testimony::Attester;
 pub(crate) use self::series::uncertified::{FORK_MARKER, encode_uncertified_leaves};
 pub(crate) use self::series::{Series, SeriesView};
-use self::series::{admission, compact, prefetch, pruning, repair, testimony, uncertified, vouch};
-
-/// Only stations that keep signing early times after their declaration can reach this.
-const MAX_RAISED_CERTIFICATES: usize = 100_000;
+use self::series::{admission, prefetch, repair, vouch};
 
 /// The time of a change to the ledger.
 #[derive(Clone, Copy, Debug)]
@@ -342,68 +339,6 @@ impl Ledger {
         self.state.oldest_vouch_ms
     }
 
-    pub fn is_testimony_full(&self) -> bool {
-        testimony::is_testimony_full(&self.state)
-    }
-
-    /// Those for timestamps before `expiry_ms` are dropped.
-    pub fn take_vouches(&mut self, leaves: &mut ResolvedLeaves, expiry_ms: u64) {
-        testimony::take_vouches(&mut self.series, &mut self.state, leaves, expiry_ms);
-    }
-
-    pub fn encode_resolved(&self, leaves: &ResolvedLeaves) -> Vec<u8> {
-        compact::encode_resolved(&self.series, leaves)
-    }
-
-    pub fn unpack_compact_leaves(&mut self, compact: &[u8]) {
-        compact::unpack_compact_leaves(&mut self.series, compact)
-    }
-
-    pub fn rebuild_leaves(&self, compact: &[u8], leaves: &mut ResolvedLeaves) -> Option<()> {
-        compact::rebuild_leaves(&self.series, &self.state, compact, leaves)
-    }
-
-    /// Returns true if the slot may add another testimony.
-    pub fn has_testimony_capacity(&self, attester: &Attester) -> bool {
-        let source = Source::Testimony(attester.slot);
-        attester.is_own || (self.state.quotas).has_capacity(source, &SensorUsage::default())
-    }
-
-    pub fn apply_leaves(
-        &mut self,
-        leaves: &[LeafRef<'_>],
-        attester: &Attester,
-        number: u32,
-        may_create_rows: bool,
-        arrival: Arrival,
-    ) -> bool {
-        let Self { series, state } = self;
-        testimony::apply_leaves(
-            series,
-            state,
-            leaves,
-            attester,
-            number,
-            may_create_rows,
-            arrival,
-        )
-    }
-
-    pub fn apply_resolved(
-        &mut self,
-        leaves: &ResolvedLeaves,
-        attester: &Attester,
-        number: u32,
-    ) -> bool {
-        testimony::apply_resolved(&mut self.series, &mut self.state, leaves, attester, number)
-    }
-
-    pub fn open_certified_readings(&mut self, leaf: &LeafRef<'_>, arrival: Arrival) {
-        self.update_series(leaf.sensor(), |series, state| {
-            testimony::open_certified_readings(series, state, leaf, arrival)
-        });
-    }
-
     // Reads.
 
     pub fn view_range(&self, range: SensorRange) -> Option<SeriesView<'_>> {
@@ -455,59 +390,7 @@ impl Ledger {
         })
     }
 
-    pub fn list_uncertified_timestamps(&self) -> impl Iterator<Item = u64> {
-        let quorum = self.rules().quorum;
-        (self.series.iter())
-            .flat_map(move |series| uncertified::list_uncertified_timestamps(series, quorum))
-    }
-
     // Seals and checkpoints.
-
-    pub fn list_uncertified(
-        &self,
-        cutoff_ms: u64,
-        wall_ms: u64,
-        rotation: u64,
-    ) -> Vec<(SensorId, &Row)> {
-        uncertified::list_uncertified(&self.series, self.rules(), cutoff_ms, wall_ms, rotation)
-    }
-
-    /// Sets the number of further raised certificates that [`Self::mark_sealed`] may keep.
-    pub fn renew_raised_quota(&mut self) {
-        let count = |series| pruning::count_raised_certificates(series, self.rules().quorum);
-        let kept_count = self.series.iter().map(count).sum();
-        self.state.raised_quota = MAX_RAISED_CERTIFICATES.saturating_sub(kept_count);
-    }
-
-    pub fn mark_sealed(&mut self, leaf: &LeafRef<'_>) {
-        self.update_series(leaf.sensor(), |series, state| {
-            pruning::mark_sealed(series, state, leaf)
-        });
-    }
-
-    pub fn mark_in_uncertified_seal(&mut self, leaf: &LeafRef<'_>) {
-        self.update_series(leaf.sensor(), |series, _| {
-            uncertified::mark_in_uncertified_seal(series, leaf)
-        });
-    }
-
-    pub fn prune_sealed(&mut self) {
-        (self.series.iter_mut()).for_each(|series| pruning::prune_sealed(series, &mut self.state));
-        self.assert_totals();
-    }
-
-    pub fn bind_expired_testimony(&mut self, expiry_ms: u64) {
-        let quorum = self.rules().quorum;
-        for series in &mut self.series {
-            pruning::bind_expired_testimony(series, quorum, expiry_ms);
-        }
-    }
-
-    pub fn remove_expired(&mut self, expiry_ms: u64) {
-        (self.series.iter_mut())
-            .for_each(|series| pruning::remove_expired(series, &mut self.state, expiry_ms));
-        self.assert_totals();
-    }
 
     /// Restores a sensor's closed ranges and sealed rows from a checkpoint.
     pub fn restore_closed(
@@ -563,17 +446,5 @@ impl Ledger {
     /// Renews each slot's quota for repeated testimony, once the log has been compacted.
     pub fn reset_repetitions(&mut self) {
         self.state.quotas.reset_repetitions();
-    }
-
-    /// Stops the station if a total differs from the rows. A restart rebuilds both from the log.
-    fn assert_totals(&self) {
-        let count_rows = |series| pruning::audit_rows(series, self.rules().quorum);
-        let totals = (self.series.iter().map(count_rows))
-            .fold((0, 0), |sum, counts| (sum.0 + counts.0, sum.1 + counts.1));
-        assert_eq!(
-            totals,
-            (self.row_count(), self.certified_count()),
-            "row and certificate totals"
-        );
     }
 }

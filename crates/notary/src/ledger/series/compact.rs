@@ -8,10 +8,10 @@ use pastnet_evidence::{LeafRef, is_certified, push_varint};
 use pastnet_protocol::ReadingRef;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 
-use super::Series;
 use super::prefetch::{RowAccess, prefetch_ahead};
 use super::resolved::{Entry, MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use crate::ledger::CellState;
+use crate::ledger::Ledger;
 use crate::ledger::row::{Row, flag};
 
 struct Run {
@@ -102,73 +102,6 @@ fn decode_compact_leaves(compact: &[u8]) -> Option<CompactLeaves> {
     Some((accesses, runs))
 }
 
-/// Returns the short form of `leaves`, which were built from the present rows.
-pub fn encode_resolved(table: &[Series], leaves: &ResolvedLeaves) -> Vec<u8> {
-    encode_entries(leaves.list_leaves().map(|(number, entries)| {
-        let rows = &table[number].rows;
-        let get_reading =
-            |entry: &Entry| (rows[entry.row_offset as usize].reading(), entry.received_s);
-        (number as u32, entries.iter().map(get_reading))
-    }))
-}
-
-/// Unpacks the rows that `compact` names, for testimony that arrives long after its readings.
-pub fn unpack_compact_leaves(table: &mut [Series], compact: &[u8]) {
-    let (accesses, runs) = decode_compact_leaves(compact).unwrap_or_default();
-    let mut runs = runs.iter();
-    for (access, run_count) in accesses {
-        for run in runs.by_ref().take(run_count) {
-            if let Some(series) = table.get_mut(access.series_number) {
-                series.unpack_rows(
-                    run.first_index as u32,
-                    (run.first_index + run.count - 1) as u32,
-                );
-            }
-        }
-    }
-}
-
-/// Rebuilds the `leaves` of a testimony from the likeliest local reading at each index, or
-/// returns `None` if a reading is missing. The caller checks the result against the signed root.
-pub fn rebuild_leaves(
-    table: &[Series],
-    state: &CellState,
-    compact: &[u8],
-    leaves: &mut ResolvedLeaves,
-) -> Option<()> {
-    leaves.clear();
-    let (accesses, runs) = decode_compact_leaves(compact)?;
-    let mut runs = runs.as_slice();
-    let mut entries = Vec::new();
-    for (leaf_index, (access, run_count)) in accesses.iter().enumerate() {
-        prefetch_ahead(table, leaf_index, |index| Some(accesses.get(index)?.0));
-        let series = table.get(access.series_number)?;
-        let mut row_offset = usize::MAX;
-        entries.clear();
-        for run in runs.split_off(..*run_count)? {
-            let first_index = run.first_index as u32;
-            row_offset = series.find_row_offset_near(first_index, row_offset);
-            for index in first_index..first_index + run.count as u32 {
-                let (chosen, end) = find_likeliest_row(state, &series.rows, row_offset, index)?;
-                let received_s =
-                    ((series.rows[chosen].timestamp_ms / 1000) as i64).checked_add(run.delay_s)?;
-                let received_s = u32::try_from(received_s)
-                    .ok()
-                    .filter(|time| is_certified(*time))?;
-                entries.push(Entry {
-                    row_offset: chosen as u32,
-                    received_s,
-                });
-                row_offset = end;
-            }
-        }
-        if leaves.push_leaf(series, &entries) < entries.len() {
-            return None;
-        }
-    }
-    Some(())
-}
-
 /// Returns the offset of the best supported of the rows with `index`, which start at `start`,
 /// and the offset after them.
 #[inline]
@@ -198,4 +131,69 @@ fn find_likeliest_row(
         })?,
         end,
     ))
+}
+
+impl Ledger {
+    /// Returns the short form of `leaves`, which were built from the present rows.
+    pub fn encode_resolved(&self, leaves: &ResolvedLeaves) -> Vec<u8> {
+        encode_entries(leaves.list_leaves().map(|(number, entries)| {
+            let rows = &self.series[number].rows;
+            let get_reading =
+                |entry: &Entry| (rows[entry.row_offset as usize].reading(), entry.received_s);
+            (number as u32, entries.iter().map(get_reading))
+        }))
+    }
+
+    /// Unpacks the rows that `compact` names, for testimony that arrives long after its readings.
+    pub fn unpack_compact_leaves(&mut self, compact: &[u8]) {
+        let (accesses, runs) = decode_compact_leaves(compact).unwrap_or_default();
+        let mut runs = runs.iter();
+        for (access, run_count) in accesses {
+            for run in runs.by_ref().take(run_count) {
+                if let Some(series) = self.series.get_mut(access.series_number) {
+                    series.unpack_rows(
+                        run.first_index as u32,
+                        (run.first_index + run.count - 1) as u32,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Rebuilds the `leaves` of a testimony from the likeliest local reading at each index, or
+    /// returns `None` if a reading is missing. The caller checks the result against the signed root.
+    pub fn rebuild_leaves(&self, compact: &[u8], leaves: &mut ResolvedLeaves) -> Option<()> {
+        let (table, state) = (&self.series, &self.state);
+        leaves.clear();
+        let (accesses, runs) = decode_compact_leaves(compact)?;
+        let mut runs = runs.as_slice();
+        let mut entries = Vec::new();
+        for (leaf_index, (access, run_count)) in accesses.iter().enumerate() {
+            prefetch_ahead(table, leaf_index, |index| Some(accesses.get(index)?.0));
+            let series = table.get(access.series_number)?;
+            let mut row_offset = usize::MAX;
+            entries.clear();
+            for run in runs.split_off(..*run_count)? {
+                let first_index = run.first_index as u32;
+                row_offset = series.find_row_offset_near(first_index, row_offset);
+                for index in first_index..first_index + run.count as u32 {
+                    let (chosen, end) = find_likeliest_row(state, &series.rows, row_offset, index)?;
+                    let received_s = ((series.rows[chosen].timestamp_ms / 1000) as i64)
+                        .checked_add(run.delay_s)?;
+                    let received_s = u32::try_from(received_s)
+                        .ok()
+                        .filter(|time| is_certified(*time))?;
+                    entries.push(Entry {
+                        row_offset: chosen as u32,
+                        received_s,
+                    });
+                    row_offset = end;
+                }
+            }
+            if leaves.push_leaf(series, &entries) < entries.len() {
+                return None;
+            }
+        }
+        Some(())
+    }
 }

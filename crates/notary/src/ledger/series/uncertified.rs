@@ -2,10 +2,10 @@
 //! memory before such a seal holds it.
 
 use pastnet_evidence::{LeafRef, LeafWriter, WITNESS_MISMATCH};
-use pastnet_protocol::{Payload, Quorum, SensorId};
+use pastnet_protocol::{Payload, SensorId};
 
 use super::Series;
-use crate::ledger::Rules;
+use crate::ledger::Ledger;
 use crate::ledger::row::{Row, Source, flag};
 use crate::slots::SlotSet;
 
@@ -16,90 +16,6 @@ const CONFLICT_DELAY_MS: u64 = 3000;
 /// The same, with a retransmission, for conflicts from more than `k` origins. Those come from someone
 /// with the sensor's link keys, and a window that has lost a block to a seal cannot show the fork.
 const SUSPECT_DELAY_MS: u64 = 30_000;
-
-/// Records a leaf of an uncertified seal that is on this station's disk.
-pub fn mark_in_uncertified_seal(series: &mut Series, leaf: &LeafRef<'_>) {
-    for (reading, marker) in leaf.iter() {
-        series.has_forked |= marker == FORK_MARKER;
-        if let Ok(row_index) = series.find_reading(reading) {
-            series.rows[row_index].flags |= flag::IN_UNCERTIFIED_SEAL;
-        }
-    }
-}
-
-/// Returns the rows that need an uncertified seal: those whose windows should have been complete
-/// by `cutoff_ms`, and conflicts whose windows have had the time to reveal a fork.
-///
-/// They are ordered by source, starting at the one that
-/// `rotation` selects so that no source's forgeries delay the others for ever, then by age.
-pub fn list_uncertified<'a>(
-    table: &'a [Series],
-    rules: &Rules,
-    cutoff_ms: u64,
-    wall_ms: u64,
-    rotation: u64,
-) -> Vec<(SensorId, &'a Row)> {
-    let get_stored_ms = |row: &Row| match row.stored_s {
-        0 if row.timestamp_ms > wall_ms + rules.clock_tolerance_ms => 0,
-        0 => row.timestamp_ms,
-        stored_s => u64::from(stored_s) * 1000,
-    };
-    let mut rows = Vec::new();
-    for series in table {
-        let window_ms =
-            (series.sample_period_ms).saturating_mul(u64::from(series.layout.window_length) - 1);
-        let origins = SlotSet::from_iter(series.rows.iter().filter_map(|row| match row.source {
-            Source::Origin(slot) if series.is_conflict(row) => Some(slot),
-            _ => None,
-        }));
-        let conflict_delay_ms = match origins.len() > rules.quorum.k.into() && !series.has_forked {
-            true => SUSPECT_DELAY_MS,
-            false => CONFLICT_DELAY_MS,
-        };
-        let is_due = |row: &&Row| {
-            !row.is_settled(rules.quorum)
-                && !row.has(flag::VARIANT)
-                && row.needs_uncertified_seal()
-                && get_stored_ms(row).saturating_add(window_ms)
-                    < match series.is_conflict(row) {
-                        true => wall_ms.saturating_sub(conflict_delay_ms),
-                        false => cutoff_ms,
-                    }
-        };
-        rows.extend(
-            series
-                .rows
-                .iter()
-                .filter(is_due)
-                .map(|row| (series.sensor, row)),
-        );
-    }
-    let slot_count = rules.quorum.slot_count() as u64;
-    rows.sort_by_key(|(_, row)| {
-        let path_index = match row.source {
-            Source::Origin(_) => 0,
-            Source::Repair(_) => 1,
-            Source::Testimony(_) => 2,
-        };
-        let source_index = path_index * slot_count + u64::from(row.source.get_slot());
-        (
-            (source_index + rotation) % (3 * slot_count),
-            get_stored_ms(row),
-        )
-    });
-    rows
-}
-
-/// Iterates over the timestamps of the readings that have values and no certificate. Blocks
-/// that only close windows are left out, because the last of them never get witnesses.
-pub fn list_uncertified_timestamps(series: &Series, quorum: Quorum) -> impl Iterator<Item = u64> {
-    (series.rows.iter())
-        .filter(move |row| !row.is_settled(quorum) && !row.has(flag::VARIANT))
-        .filter(|row| {
-            Payload::decode(row.reading().payload).is_ok_and(|payload| !payload.is_closing())
-        })
-        .map(|row| row.timestamp_ms)
-}
 
 /// Returns the canonical leaves of `rows`.
 pub fn encode_uncertified_leaves(
@@ -116,4 +32,101 @@ pub fn encode_uncertified_leaves(
     rows.chunk_by(|left, right| left.0 == right.0)
         .map(encode_leaf)
         .collect()
+}
+
+impl Ledger {
+    /// Iterates over the timestamps of the readings that have values and no certificate. Blocks
+    /// that only close windows are left out, because the last of them never get witnesses.
+    pub fn list_uncertified_timestamps(&self) -> impl Iterator<Item = u64> {
+        let quorum = self.rules().quorum;
+        (self.series.iter().flat_map(|series| &series.rows))
+            .filter(move |row| !row.is_settled(quorum) && !row.has(flag::VARIANT))
+            .filter(|row| {
+                Payload::decode(row.reading().payload).is_ok_and(|payload| !payload.is_closing())
+            })
+            .map(|row| row.timestamp_ms)
+    }
+
+    /// Returns the rows that need an uncertified seal: those whose windows should have been complete
+    /// by `cutoff_ms`, and conflicts whose windows have had the time to reveal a fork.
+    ///
+    /// They are ordered by source, starting at the one that
+    /// `rotation` selects so that no source's forgeries delay the others for ever, then by age.
+    pub fn list_uncertified(
+        &self,
+        cutoff_ms: u64,
+        wall_ms: u64,
+        rotation: u64,
+    ) -> Vec<(SensorId, &Row)> {
+        let (table, rules) = (&self.series, self.rules());
+        let get_stored_ms = |row: &Row| match row.stored_s {
+            0 if row.timestamp_ms > wall_ms + rules.clock_tolerance_ms => 0,
+            0 => row.timestamp_ms,
+            stored_s => u64::from(stored_s) * 1000,
+        };
+        let mut rows = Vec::new();
+        for series in table {
+            let window_ms = (series.sample_period_ms)
+                .saturating_mul(u64::from(series.layout.window_length) - 1);
+            let origins =
+                SlotSet::from_iter(series.rows.iter().filter_map(|row| match row.source {
+                    Source::Origin(slot) if series.is_conflict(row) => Some(slot),
+                    _ => None,
+                }));
+            let conflict_delay_ms =
+                match origins.len() > rules.quorum.k.into() && !series.has_forked {
+                    true => SUSPECT_DELAY_MS,
+                    false => CONFLICT_DELAY_MS,
+                };
+            let is_due = |row: &&Row| {
+                !row.is_settled(rules.quorum)
+                    && !row.has(flag::VARIANT)
+                    && row.needs_uncertified_seal()
+                    && get_stored_ms(row).saturating_add(window_ms)
+                        < match series.is_conflict(row) {
+                            true => wall_ms.saturating_sub(conflict_delay_ms),
+                            false => cutoff_ms,
+                        }
+            };
+            rows.extend(
+                series
+                    .rows
+                    .iter()
+                    .filter(is_due)
+                    .map(|row| (series.sensor, row)),
+            );
+        }
+        let slot_count = rules.quorum.slot_count() as u64;
+        rows.sort_by_key(|(_, row)| {
+            let path_index = match row.source {
+                Source::Origin(_) => 0,
+                Source::Repair(_) => 1,
+                Source::Testimony(_) => 2,
+            };
+            let source_index = path_index * slot_count + u64::from(row.source.get_slot());
+            (
+                (source_index + rotation) % (3 * slot_count),
+                get_stored_ms(row),
+            )
+        });
+        rows
+    }
+
+    pub fn mark_in_uncertified_seal(&mut self, leaf: &LeafRef<'_>) {
+        self.update_series(leaf.sensor(), |series, _| {
+            series.mark_in_uncertified_seal(leaf)
+        });
+    }
+}
+
+impl Series {
+    /// Records a leaf of an uncertified seal that is on this station's disk.
+    pub fn mark_in_uncertified_seal(&mut self, leaf: &LeafRef<'_>) {
+        for (reading, marker) in leaf.iter() {
+            self.has_forked |= marker == FORK_MARKER;
+            if let Ok(row_index) = self.find_reading(reading) {
+                self.rows[row_index].flags |= flag::IN_UNCERTIFIED_SEAL;
+            }
+        }
+    }
 }
