@@ -1,17 +1,15 @@
-//! Which keys may sign records and open connections.
+//! Which records are valid, effective and in force, and from when they apply.
 
-use pastnet_protocol::StationId;
+use pastnet_protocol::CellId;
 
 use super::Registry;
+use super::endorsed_record::EndorsedRecord;
+use super::index::Topic;
 use crate::record::CELL_SIGNER;
-use crate::{Error, Record, RecordBody, Result, RootFingerprint};
-
-/// Who holds a transport key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransportPeer {
-    Station(StationId),
-    Reader,
-}
+use crate::{
+    Declaration, DeliveryLimit, Device, EndOfService, Error, Hash, KEY_PERIOD_MS, Record,
+    RecordBody, Result, RootFingerprint, Scope,
+};
 
 impl Registry {
     /// Checks `record`'s signature and its signer's authority. Every condition is monotonic in
@@ -25,8 +23,8 @@ impl Registry {
                 dependency,
             })
         };
-        if let Some(claim) = record.get_claim() {
-            return match self.are_endorsements_valid(record, claim) {
+        if let Some(record) = EndorsedRecord::new(self, record) {
+            return match record.is_valid() {
                 true => Ok(()),
                 false => reject("it lacks valid signatures of enough known members of its cell"),
             };
@@ -42,7 +40,7 @@ impl Registry {
         {
             return reject("only the root key may sign this kind of record");
         }
-        if !is_root && !self.operators.contains_key(record.get_signer()) {
+        if !is_root && self.get_certificate(record.get_signer()).is_none() {
             return defer(format!(
                 "the certificate of operator key {}",
                 hex::encode(record.get_signer())
@@ -74,6 +72,11 @@ impl Registry {
         }
     }
 
+    /// Returns the record that makes `key` an operator key.
+    pub(super) fn get_certificate(&self, key: &[u8; 32]) -> Option<&Record> {
+        self.index.get_latest(Topic::Operator(*key))
+    }
+
     /// Returns whether `key` is the deployment's root public key.
     pub fn is_root_key(&self, key: &[u8; 32]) -> bool {
         RootFingerprint::from_public_key(key) == self.fingerprint
@@ -81,31 +84,25 @@ impl Registry {
 
     /// Returns whether the root key has revoked `key`.
     pub fn is_key_revoked(&self, key: &[u8; 32]) -> bool {
-        self.revocations.contains_key(key)
-    }
-
-    /// Returns whether the root key has revoked the transport key of `station`.
-    pub fn is_station_revoked(&self, station: StationId) -> bool {
-        self.get_station(station)
-            .is_some_and(|station| self.is_key_revoked(&station.transport_key))
+        self.index.get_latest(Topic::Revocation(*key)).is_some()
     }
 
     /// Returns false if `record`'s signer is revoked and its latest revocation does not retain
     /// the record, if it rests on retired keys, or if it is an activation that no migration lists. A station should refuse such a record from a client.
     pub fn is_record_effective(&self, record: &Record) -> bool {
-        if let Some(claim) = record.get_claim() {
-            return self.are_endorsements_effective(record, claim);
+        if let Some(record) = EndorsedRecord::new(self, record) {
+            return record.is_effective();
         }
         if let RecordBody::Activation(_) = record.get_body()
             && self.is_migrated()
-            && !self.listed_ids.contains(&record.id())
+            && self.index.get_latest(Topic::Listing(record.id())).is_none()
         {
             return false;
         }
-        match self
-            .revocations
-            .get(record.get_signer())
-            .map(Record::get_body)
+        match (self
+            .index
+            .get_latest(Topic::Revocation(*record.get_signer())))
+        .map(Record::get_body)
         {
             Some(RecordBody::Revocation(revocation)) => {
                 revocation.retained_records.contains(&record.id())
@@ -132,31 +129,131 @@ impl Registry {
         if *key == CELL_SIGNER {
             return Some("cell");
         }
-        match self.operators.get(key)?.get_body() {
+        match self.get_certificate(key)?.get_body() {
             RecordBody::Operator(operator) => Some(&operator.name),
             _ => None,
         }
     }
 
-    /// Returns who may connect with `key`, or `None` if it is unknown or revoked. A station that
-    /// has lost its slots can still relay, until its key is revoked or its service ended.
-    pub fn find_transport_peer(&self, key: &[u8; 32]) -> Option<TransportPeer> {
-        if self.is_key_revoked(key) {
-            return None;
-        }
-        let mut stations = self.transport_keys.get(key).into_iter().flatten();
-        let has_key = |id: &&StationId| {
-            self.get_station(**id)
-                .is_some_and(|station| station.transport_key == *key)
+    /// Returns whether a migration has ended the rules of release 0.2.
+    pub fn is_migrated(&self) -> bool {
+        self.migration_ms.is_some()
+    }
+
+    /// Iterates over the effective records that `cell` has made.
+    pub fn list_endorsed_records(&self, cell: CellId) -> impl Iterator<Item = &Record> {
+        self.list_scope_records(Scope::Cell(cell))
+            .filter(|record| record.get_claim().is_some() && self.is_record_effective(record))
+    }
+
+    /// Returns whether `record` is new and needs the endorsement of a member that is revoked and not
+    /// yet replaced. A station must refuse it, because it may already have given its final list.
+    pub fn needs_retiring_endorser(&self, record: &Record) -> bool {
+        self.get_record(&record.id()).is_none()
+            && EndorsedRecord::new(self, record)
+                .is_some_and(|record| record.needs_retiring_endorser())
+    }
+
+    /// Iterates over the attestations by `cell` and the activations that name `record`, effective
+    /// or not, each with its time.
+    pub fn list_stored_times(
+        &self,
+        record: &Hash,
+        cell: CellId,
+    ) -> impl Iterator<Item = (&Record, u64)> + use<'_> {
+        let records = self.index.list_records(Topic::StoredTime(*record)).iter();
+        records.filter_map(move |record| match record.get_body() {
+            RecordBody::Activation(body) => Some((record, body.at_ms)),
+            RecordBody::Attestation(body) if body.cell == cell => Some((record, body.at_ms)),
+            _ => None,
+        })
+    }
+
+    /// Returns the time from which `record` applies in `cell`, which is not before its issue. Without
+    /// one the record has no effect.
+    ///
+    /// Slots that miss an attestation make another, so the latest applies: one that surfaces late
+    /// must not retire a verified reading. The limit of one key period after the earliest keeps
+    /// stations that are captured later from moving the time.
+    pub fn get_stored_time_ms(&self, record: &Record, cell: CellId) -> Option<u64> {
+        let list_times = |is_attested: bool| {
+            let times = self.list_stored_times(&record.id(), cell);
+            times.filter_map(move |(record, at_ms)| {
+                (record.get_claim().is_some() == is_attested && self.is_record_effective(record))
+                    .then_some(at_ms)
+            })
         };
-        if let Some(station) = stations.find(has_key) {
-            return (!self.is_relay_retired(*station)).then_some(TransportPeer::Station(*station));
-        }
-        let is_reader = self
-            .readers
-            .get(key)?
+        let at_ms = list_times(false).min().or_else(|| {
+            let earliest_ms = list_times(true).min()?;
+            (list_times(true).filter(|at_ms| at_ms - earliest_ms < KEY_PERIOD_MS)).max()
+        })?;
+        Some(at_ms.max(record.get_issued_at_ms()))
+    }
+
+    /// Iterates over the records in force that await an attestation by `cell`, by scope and id.
+    pub fn list_unattested_records(&self, cell: CellId) -> impl Iterator<Item = &Record> {
+        let scopes = [Scope::Global, Scope::Cell(cell)].into_iter();
+        let records = scopes.flat_map(|scope| self.list_scope_records(scope));
+        records.filter(move |record| {
+            record.get_body().needs_stored_time()
+                && self.is_record_in_force(record)
+                && self.get_stored_time_ms(record, cell).is_none()
+        })
+    }
+
+    /// Iterates over the activations whose time rests on an operator key alone. A registry that
+    /// [`Self::is_migrated`] has none.
+    pub fn list_unattested_activations(&self) -> impl Iterator<Item = &Record> {
+        self.list_records().filter(|record| {
+            matches!(record.get_body(), RecordBody::Activation(_))
+                && !self.is_migrated()
+                && !self.is_root_key(record.get_signer())
+                && self.is_record_effective(record)
+        })
+    }
+
+    /// Iterates over the delivery limits, attested or not, in ascending order of precedence.
+    pub fn list_delivery_limits(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (&Record, &DeliveryLimit)> {
+        self.index
+            .list_records(Topic::DeliveryLimit)
             .iter()
-            .any(|record| self.is_record_effective(record));
-        is_reader.then_some(TransportPeer::Reader)
+            .filter_map(|record| match record.get_body() {
+                RecordBody::DeliveryLimit(limit) => Some((record, limit)),
+                _ => None,
+            })
+    }
+
+    /// Returns all withdrawals of `declaration`, effective or not, earliest first.
+    pub fn list_withdrawals(&self, declaration: &Hash) -> &[Record] {
+        self.index.list_records(Topic::Withdrawal(*declaration))
+    }
+
+    /// Returns the declaration in `record` if it is effective and has no effective withdrawal.
+    pub(super) fn get_declaration_in_force<'a>(
+        &self,
+        record: &'a Record,
+    ) -> Option<&'a Declaration> {
+        let RecordBody::Declaration(declaration) = record.get_body() else {
+            return None;
+        };
+        self.is_record_in_force(record).then_some(declaration)
+    }
+
+    /// Returns all ends of service of `device`, in force or not, earliest first.
+    pub fn list_service_end_records(&self, device: Device) -> &[Record] {
+        self.index.list_records(Topic::EndOfService(device))
+    }
+
+    pub(super) fn list_device_service_ends(
+        &self,
+        device: Device,
+    ) -> impl Iterator<Item = (&Record, &EndOfService)> {
+        let records = self.list_service_end_records(device).iter();
+        records.filter_map(|record| match record.get_body() {
+            RecordBody::EndOfService(end) if self.is_record_in_force(record) => Some((record, end)),
+            _ => None,
+        })
     }
 }

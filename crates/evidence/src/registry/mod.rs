@@ -1,34 +1,41 @@
 //! The grow-only set of signed records. All derived state is a function of the set, whatever the
 //! order in which the records arrived.
+//!
+//! [`Registry`] has its methods here and in `authority`, `stations` and `sensors`. The other modules
+//! each hold one type of derived state.
 
-mod amendments;
 mod authority;
-mod cell_declarations;
-mod declarations;
 mod disclosure;
-mod endorsements;
+mod endorsed_record;
+mod index;
 mod membership;
+mod sensor_history;
+mod sensor_table;
 mod sensors;
-mod service;
+mod station_table;
 mod stations;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::sync::{Arc, OnceLock};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
-use pastnet_protocol::{CellId, SensorId, StationId};
+use pastnet_protocol::{CellId, SensorId};
 
-pub use amendments::SensorChange;
-pub use authority::TransportPeer;
 pub use membership::{Member, Tenure, TestimonyScope};
+pub use sensor_history::SensorChange;
+pub use stations::TransportPeer;
 
 use crate::{
     Declaration, Device, EndOfService, Error, Hash, Parameters, Record, RecordBody, Result,
     RootFingerprint, Scope, Subject,
 };
-use amendments::SensorHistories;
+use disclosure::Disclosure;
+use endorsed_record::EndorsedRecord;
+use index::{RecordIndex, Topic};
 use membership::Membership;
-use sensors::{SensorIndex, SensorTable};
-use stations::StationDefinition;
+use sensor_table::SensorTable;
+use sensors::SensorViews;
+use station_table::StationTable;
 
 /// Each rejection costs a signature check, and one hostile message can hold 100,000 records.
 const MAX_REJECTIONS_PER_INSERT: usize = 256;
@@ -42,75 +49,24 @@ pub struct Registry {
     insertion_count: usize,
     scope_ids: BTreeMap<Scope, BTreeSet<Hash>>,
     accepts_withheld_entries: bool,
-    /// The parameters, delivery limit, operator, revocation and migration records, which affect every verdict.
-    common_ids: Vec<Hash>,
+    index: RecordIndex,
     parameters: Parameters,
     parameters_record: Option<Record>,
-    operators: HashMap<[u8; 32], Record>,
-    readers: HashMap<[u8; 32], Vec<Record>>,
-    revocations: HashMap<[u8; 32], Record>,
-    /// In ascending order of precedence.
-    delivery_limits: Vec<Record>,
-    time_zones: Vec<Record>,
-    stations: BTreeMap<StationId, StationDefinition>,
-    address_changes: HashMap<StationId, Vec<Record>>,
-    /// Every station that any definition gave the key.
-    transport_keys: HashMap<[u8; 32], BTreeSet<StationId>>,
+    /// The issue time of the first migration.
+    migration_ms: Option<u64>,
+    stations: StationTable,
     memberships: BTreeMap<CellId, Arc<Membership>>,
     sensor_tables: BTreeMap<CellId, Arc<SensorTable>>,
     sensor_views: Arc<SensorViews>,
-    amendments: HashMap<SensorId, Vec<Record>>,
-    /// Each record with the index of the site that names the sensor.
-    site_lists: HashMap<SensorId, Vec<(Record, usize)>>,
-    service_ends: HashMap<Device, Vec<Record>>,
-    sensor_declarations: HashMap<SensorId, Vec<Record>>,
-    station_declarations: HashMap<StationId, Vec<Record>>,
-    withdrawals: HashMap<Hash, Vec<Record>>,
-    /// The attestations and activations, by the id of each record that they name.
-    stored_times: HashMap<Hash, Vec<Record>>,
-    /// The ids that a migration, replacement or recovery lists.
-    listed_ids: HashSet<Hash>,
-    /// The issue time of the first migration.
-    migration_ms: Option<u64>,
-    /// By the id of the superseded record.
-    superseding_records: HashMap<Hash, Record>,
-}
-
-/// What is derived from the descriptions of sensors on first use, since stations need none of it.
-#[derive(Debug, Default)]
-struct SensorViews {
-    index: OnceLock<SensorIndex>,
-    histories: OnceLock<SensorHistories>,
-}
-
-fn push_record<K: std::hash::Hash + Eq>(
-    records: &mut HashMap<K, Vec<Record>>,
-    key: K,
-    record: &Record,
-) {
-    let records = records.entry(key).or_default();
-    records.retain(|copy| copy != record);
-    records.push(record.clone());
 }
 
 /// Returns a key that sorts each record after the records that it can depend on.
 fn get_dependency_rank(record: &Record) -> u8 {
     match record.get_body() {
-        RecordBody::Parameters(_)
-        | RecordBody::DeliveryLimit(_)
-        | RecordBody::Operator(_)
-        | RecordBody::Revocation(_)
-        | RecordBody::Migration(_) => 0,
+        body if index::is_common(body) => 0,
         RecordBody::Declaration(_) | RecordBody::Attestation(_) => 2,
         RecordBody::Withdrawal(_) | RecordBody::Activation(_) => 3,
         _ => 1,
-    }
-}
-
-/// Stores `record` under `key` unless a later record is stored there.
-fn keep_latest(records: &mut HashMap<[u8; 32], Record>, key: [u8; 32], record: &Record) {
-    if supersedes(record, records.get(&key)) {
-        records.insert(key, record.clone());
     }
 }
 
@@ -127,30 +83,14 @@ impl Registry {
             insertion_count: 0,
             scope_ids: BTreeMap::new(),
             accepts_withheld_entries: false,
-            common_ids: Vec::new(),
+            index: RecordIndex::default(),
             parameters: Parameters::default(),
             parameters_record: None,
-            operators: HashMap::new(),
-            readers: HashMap::new(),
-            revocations: HashMap::new(),
-            delivery_limits: Vec::new(),
-            time_zones: Vec::new(),
-            stations: BTreeMap::new(),
-            address_changes: HashMap::new(),
-            transport_keys: HashMap::new(),
+            migration_ms: None,
+            stations: StationTable::default(),
             memberships: BTreeMap::new(),
             sensor_tables: BTreeMap::new(),
             sensor_views: Arc::default(),
-            amendments: HashMap::new(),
-            site_lists: HashMap::new(),
-            service_ends: HashMap::new(),
-            sensor_declarations: HashMap::new(),
-            station_declarations: HashMap::new(),
-            withdrawals: HashMap::new(),
-            stored_times: HashMap::new(),
-            listed_ids: HashSet::new(),
-            migration_ms: None,
-            superseding_records: HashMap::new(),
         }
     }
 
@@ -190,104 +130,56 @@ impl Registry {
         (records, first_error)
     }
 
+    fn is_copy_void(&self, record: &Record) -> bool {
+        EndorsedRecord::new(self, record).is_some_and(|record| record.is_void())
+    }
+
     fn apply_record(&mut self, record: &Record) {
         self.records.insert(record.id(), record.clone());
         self.insertion_count += 1;
-        (self.listed_ids).extend(record.get_body().list_listed_records());
-        if !record.get_body().get_slot_changes().is_empty() {
-            self.sensor_views = Arc::default();
-        }
-        self.scope_ids
-            .entry(record.scope())
-            .or_default()
-            .insert(record.id());
-        if get_dependency_rank(record) == 0 {
-            self.common_ids.push(record.id());
-        }
-        if let Some(id) = record.get_superseded_id() {
-            keep_latest(&mut self.superseding_records, id, record);
-        }
-        match record.get_body() {
-            RecordBody::Parameters(parameters) => {
-                if supersedes(record, self.parameters_record.as_ref()) {
-                    self.parameters = *parameters;
-                    self.parameters_record = Some(record.clone());
-                }
+        (self.scope_ids.entry(record.scope()).or_default()).insert(record.id());
+        self.index.insert_record(record);
+        let body = record.get_body();
+        match body {
+            RecordBody::Parameters(parameters)
+                if supersedes(record, self.parameters_record.as_ref()) =>
+            {
+                self.parameters = *parameters;
+                self.parameters_record = Some(record.clone());
             }
-            RecordBody::Operator(operator) => {
-                keep_latest(&mut self.operators, operator.key, record)
+            RecordBody::Migration(_) => {
+                let issued_at_ms = record.get_issued_at_ms();
+                self.migration_ms = Some(issued_at_ms.min(self.migration_ms.unwrap_or(u64::MAX)));
             }
             RecordBody::Revocation(revocation) => {
-                keep_latest(&mut self.revocations, revocation.key, record);
                 self.rebuild_sensor_tables(&revocation.key);
-                self.sensor_views = Arc::default();
-                for station in Vec::from_iter(self.address_changes.keys().copied()) {
+                for station in Vec::from_iter(self.list_stations().map(|station| station.id)) {
                     self.update_addresses(station);
                 }
             }
-            RecordBody::DeliveryLimit(_) => {
-                self.delivery_limits.push(record.clone());
-                self.delivery_limits.sort_by_key(Record::get_precedence);
+            RecordBody::AddressChange(change) => self.update_addresses(change.station),
+            RecordBody::Stations(stations) => {
+                self.stations.add_record(record, stations);
+                (stations.iter()).for_each(|station| self.update_addresses(station.id));
             }
-            RecordBody::TimeZone(_) => self.time_zones.push(record.clone()),
-            RecordBody::Reader(reader) => push_record(&mut self.readers, reader.key, record),
-            RecordBody::AddressChange(change) => {
-                push_record(&mut self.address_changes, change.station, record);
-                self.update_addresses(change.station);
+            RecordBody::Cells(cells) => {
+                (cells.iter()).for_each(|cell| self.apply_membership(cell.id, record))
             }
-            RecordBody::Stations(stations) => self.apply_stations(record, stations),
-            RecordBody::Cells(cells) => cells
-                .iter()
-                .for_each(|cell| self.apply_membership(cell.id, record)),
             RecordBody::Replacement(replacement) => self.apply_membership(replacement.cell, record),
             RecordBody::RootList(list) => self.apply_membership(list.cell, record),
             RecordBody::Recovery(recovery) => self.apply_membership(recovery.cell, record),
             RecordBody::Sensors(batch) => self.apply_sensors(batch.first_sensor.cell(), record),
-            RecordBody::Declaration(declaration) => match &declaration.subject {
-                Subject::Sensors(sensors) => (sensors.iter())
-                    .for_each(|sensor| push_record(&mut self.sensor_declarations, *sensor, record)),
-                Subject::Station { station, .. } => {
-                    push_record(&mut self.station_declarations, *station, record)
-                }
-            },
-            RecordBody::Withdrawal(withdrawal) => {
-                push_record(&mut self.withdrawals, withdrawal.declaration, record)
-            }
-            RecordBody::EndOfService(end) => {
-                push_record(&mut self.service_ends, end.device, record)
-            }
-            RecordBody::Activation(activation) => {
-                push_record(&mut self.stored_times, activation.record, record);
-                self.sensor_views = Arc::default();
-            }
-            RecordBody::Attestation(attestation) => {
-                for id in &attestation.records {
-                    push_record(&mut self.stored_times, *id, record);
-                }
-                self.sensor_views = Arc::default();
-            }
-            RecordBody::Migration(_) => {
-                self.migration_ms = crate::receive_time::get_earlier(
-                    self.migration_ms,
-                    Some(record.get_issued_at_ms()),
-                );
-                self.sensor_views = Arc::default();
-            }
-            RecordBody::Amendment(amendment) => {
-                for amended in &amendment.sensors {
-                    push_record(&mut self.amendments, amended.sensor, record);
-                }
-                self.sensor_views = Arc::default();
-            }
-            RecordBody::Sites(list) => {
-                for (index, site) in list.sites.iter().enumerate() {
-                    for device in site.devices.iter().filter(|id| id.cell() == list.cell) {
-                        let lists = self.site_lists.entry(*device).or_default();
-                        lists.push((record.clone(), index));
-                    }
-                }
-            }
-            RecordBody::Rekeys(_) => {}
+            _ => {}
+        }
+        // These can be frequent, and change no description.
+        if !matches!(
+            body,
+            RecordBody::Declaration(_)
+                | RecordBody::Withdrawal(_)
+                | RecordBody::EndOfService(_)
+                | RecordBody::Rekeys(_)
+        ) {
+            self.sensor_views = Arc::default();
         }
     }
 
@@ -314,12 +206,9 @@ impl Registry {
 
     /// Returns the IANA name in the latest effective time zone record.
     pub fn get_time_zone(&self) -> Option<&str> {
-        let records = self
-            .time_zones
-            .iter()
-            .filter(|record| self.is_record_effective(record));
+        let mut records = self.index.list_records(Topic::TimeZone).iter();
         match records
-            .max_by_key(|record| record.get_precedence())?
+            .rfind(|record| self.is_record_effective(record))?
             .get_body()
         {
             RecordBody::TimeZone(name) => Some(name),
@@ -362,22 +251,30 @@ impl Registry {
     /// Returns, ascending, the ids of all records that can affect the rows of `sensors`, which
     /// belong to `cell`. The set includes every record that its records depend on.
     pub fn list_relevant_record_ids(&self, cell: CellId, sensors: &[SensorId]) -> Vec<Hash> {
-        let mut ids = self.common_ids.clone();
+        let mut ids = Vec::from_iter(
+            self.index
+                .list_records(Topic::Common)
+                .iter()
+                .map(Record::id),
+        );
         let membership_records = self
             .memberships
             .get(&cell)
             .map(|membership| &membership.records);
         ids.extend(membership_records.into_iter().flatten().map(Record::id));
         let stations = self.list_tenures(cell).iter().map(|tenure| tenure.station);
-        let station_records = stations
-            .clone()
-            .filter_map(|station| self.stations.get(&station));
-        ids.extend(station_records.map(|definition| definition.record.id()));
-        ids.extend(self.list_sensor_records(cell, sensors).map(Record::id));
-        for sensor in sensors {
-            let site_lists = self.site_lists.get(sensor).into_iter().flatten();
-            ids.extend(site_lists.map(|(record, _)| record.id()));
-        }
+        let station_records =
+            (stations.clone()).filter_map(|station| self.stations.get_record(station));
+        let table = self.sensor_tables.get(&cell).into_iter();
+        let definitions = table.flat_map(|table| table.list_covering_records(sensors));
+        let site_lists =
+            (sensors.iter()).flat_map(|sensor| self.index.list_records(Topic::SiteList(*sensor)));
+        ids.extend(
+            station_records
+                .chain(definitions)
+                .chain(site_lists)
+                .map(Record::id),
+        );
         let sensor_records = sensors.iter().flat_map(|sensor| {
             (self.list_sensor_declarations(*sensor).iter())
                 .chain(self.list_service_end_records(Device::Sensor(*sensor)))
@@ -385,7 +282,7 @@ impl Registry {
         });
         let parents = sensor_records
             .chain(stations.flat_map(|station| self.list_station_declarations(station)))
-            .chain(&self.delivery_limits);
+            .chain(self.index.list_records(Topic::DeliveryLimit));
         for id in parents.map(Record::id) {
             let stored_times = self.list_stored_times(&id, cell).map(|(record, _)| record);
             let children = self.list_withdrawals(&id).iter().chain(stored_times);
@@ -420,8 +317,8 @@ impl Registry {
                 self.list_cells().into_iter().filter(has_station).collect()
             }
             (_, RecordBody::Revocation(revocation))
-                if !self.operators.contains_key(&revocation.key)
-                    && let Some(stations) = self.transport_keys.get(&revocation.key) =>
+                if self.get_certificate(&revocation.key).is_none()
+                    && let Some(stations) = self.stations.get_key_holders(&revocation.key) =>
             {
                 let has_station = |cell: &CellId| {
                     stations
@@ -445,16 +342,73 @@ impl Registry {
     /// Returns the records that another registry needs in order to accept `record`: its signer's
     /// certificate, and its parent with that record's dependencies.
     pub fn list_dependencies(&self, record: &Record) -> Vec<Record> {
-        let mut records: Vec<Record> = self
-            .operators
-            .get(record.get_signer())
-            .cloned()
-            .into_iter()
-            .collect();
+        let mut records = Vec::from_iter(self.get_certificate(record.get_signer()).cloned());
         if let Some(parent) = self.get_parent(record) {
             records.extend(self.list_dependencies(parent));
             records.push(parent.clone());
         }
         records
+    }
+
+    /// Like [`Self::from_records`], but accepts withheld entries and unites the copies of a record.
+    /// The result describes only the sensors for which [`Self::check_disclosure`] succeeds.
+    pub fn from_disclosed_records(
+        fingerprint: RootFingerprint,
+        records: Vec<Record>,
+    ) -> Result<Self> {
+        let mut indices = HashMap::new();
+        let mut merged: Vec<Record> = Vec::new();
+        for record in records {
+            match indices.entry(record.id()) {
+                Entry::Vacant(entry) => {
+                    entry.insert(merged.len());
+                    merged.push(record);
+                }
+                Entry::Occupied(entry) => {
+                    let first = &mut merged[*entry.get()];
+                    if first.has_withheld_entries() {
+                        *first = first.merge_entries(&record)?;
+                    }
+                }
+            }
+        }
+        let mut registry = Self::new(fingerprint);
+        registry.accepts_withheld_entries = true;
+        registry.insert_all(merged)?;
+        Ok(registry)
+    }
+
+    /// Returns the record that reissues the version 1 record `id`.
+    pub fn get_superseding_record(&self, id: &Hash) -> Option<&Record> {
+        self.index.get_latest(Topic::Successor(*id))
+    }
+
+    /// Returns whether the registry holds the record `id` or one that supersedes it.
+    pub fn holds_or_supersedes(&self, id: &Hash) -> bool {
+        self.get_record(id).is_some() || self.get_superseding_record(id).is_some()
+    }
+
+    /// Iterates over the unsalted definitions that no record supersedes.
+    pub fn list_unmigrated_records(&self) -> impl Iterator<Item = &Record> {
+        self.list_records().filter(|record| {
+            record.is_unsalted_definition() && self.get_superseding_record(&record.id()).is_none()
+        })
+    }
+
+    /// Returns, by id, the records that an exhibit of `sensors` holds: those that are relevant to
+    /// the sensors or in `listed_ids`, each replaced by the one that supersedes it, and without the
+    /// entries about anything else. Unknown ids are skipped.
+    pub fn disclose_records(
+        &self,
+        listed_ids: impl IntoIterator<Item = Hash>,
+        sensors: &[SensorId],
+    ) -> Result<Vec<Record>> {
+        Disclosure::new(sensors).disclose_records(self, listed_ids)
+    }
+
+    /// Fails if a record withholds an entry about one of `sensors`, their cells or those cells'
+    /// stations, other than a station's own definition.
+    pub fn check_disclosure(&self, sensors: &[SensorId]) -> Result<()> {
+        Disclosure::new(sensors).check_records(self)
     }
 }

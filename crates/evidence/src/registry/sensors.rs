@@ -1,99 +1,21 @@
-//! The definition of each sensor, and look-up by name and site.
+//! What the records say about sensors: their descriptions over time, their sites, their service and their compromise.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
 use pastnet_protocol::{CellId, SensorId};
 
-use super::Registry;
-use crate::{Record, RecordBody, Sensor, SensorBatch};
+use super::index::Topic;
+use super::sensor_history::{SensorHistories, SensorHistory};
+use super::sensor_table::{SensorIndex, SensorTable};
+use super::{Registry, SensorChange};
+use crate::{CompromiseProof, Device, EndOfService, Hash, Record, RecordBody, Sensor, Site};
 
-/// Which batch defines a sensor. The latest root-signed one applies. Without one, all effective
-/// operator batches must agree, so that a stolen operator key cannot relabel readings.
-#[derive(Clone, Copy, Debug)]
-enum Definition {
-    Missing,
-    ByRoot(u32),
-    ByOperator(u32),
-    Ambiguous,
-}
-
-/// The sensors of one cell.
-#[derive(Clone, Debug, Default)]
-pub(super) struct SensorTable {
-    /// All sensor records of the cell, effective or not.
-    records: Vec<Record>,
-    /// By sensor number; the values index `records`.
-    definitions: Vec<Definition>,
-}
-
-fn get_batch(record: &Record) -> &SensorBatch {
-    match record.get_body() {
-        RecordBody::Sensors(batch) => batch,
-        _ => unreachable!("a sensor table holds only sensor records"),
-    }
-}
-
-impl SensorTable {
-    fn get_entry(&self, record_index: u32, number: usize) -> Option<&Sensor> {
-        let batch = get_batch(&self.records[record_index as usize]);
-        batch.sensors[number - batch.get_numbers().start].as_ref()
-    }
-
-    fn get_sensor(&self, number: usize) -> Option<&Sensor> {
-        match *self.definitions.get(number)? {
-            Definition::ByRoot(index) | Definition::ByOperator(index) => {
-                self.get_entry(index, number)
-            }
-            Definition::Missing | Definition::Ambiguous => None,
-        }
-    }
-
-    fn add_record(&mut self, record: &Record, is_root: bool, is_effective: bool) {
-        let index = self.records.len() as u32;
-        self.records.push(record.clone());
-        if !is_effective {
-            return;
-        }
-        let numbers = get_batch(record).get_numbers();
-        self.definitions
-            .resize(self.definitions.len().max(numbers.end), Definition::Missing);
-        for number in numbers {
-            self.definitions[number] = match self.definitions[number] {
-                Definition::ByRoot(current)
-                    if !is_root
-                        || !super::supersedes(record, self.records.get(current as usize)) =>
-                {
-                    continue;
-                }
-                _ if is_root => Definition::ByRoot(index),
-                Definition::Missing => Definition::ByOperator(index),
-                Definition::ByOperator(current)
-                    if self.get_entry(current, number) == self.get_entry(index, number) =>
-                {
-                    continue;
-                }
-                _ => Definition::Ambiguous,
-            };
-        }
-    }
-}
-
-/// Sensors sorted by the hash of their name and of their site, which avoids copying the strings.
+/// What is derived from the descriptions of sensors on first use, since stations need none of it.
 #[derive(Debug, Default)]
-pub(super) struct SensorIndex {
-    hasher: RandomState,
-    by_name: Vec<(u64, SensorId)>,
-    by_site: Vec<(u64, SensorId)>,
-    successors: HashMap<SensorId, SensorId>,
-}
-
-fn find_candidates(entries: &[(u64, SensorId)], hash: u64) -> impl Iterator<Item = SensorId> {
-    let candidates = entries[entries.partition_point(|entry| entry.0 < hash)..].iter();
-    candidates
-        .take_while(move |entry| entry.0 == hash)
-        .map(|entry| entry.1)
+pub(super) struct SensorViews {
+    index: OnceLock<SensorIndex>,
+    histories: OnceLock<SensorHistories>,
 }
 
 impl Registry {
@@ -102,49 +24,23 @@ impl Registry {
         let is_effective = self.is_record_effective(record);
         let table = self.sensor_tables.entry(cell).or_default();
         Arc::make_mut(table).add_record(record, is_root, is_effective);
-        self.sensor_views = Arc::default();
     }
 
     /// Derives again the tables that hold a record signed by `revoked_key`.
     pub(super) fn rebuild_sensor_tables(&mut self, revoked_key: &[u8; 32]) {
         let is_affected = |_: &CellId, table: &mut Arc<SensorTable>| {
             table
-                .records
+                .list_records()
                 .iter()
                 .any(|record| record.get_signer() == revoked_key)
         };
         let affected: Vec<_> = self.sensor_tables.extract_if(.., is_affected).collect();
         for (cell, table) in affected {
             table
-                .records
+                .list_records()
                 .iter()
                 .for_each(|record| self.apply_sensors(cell, record));
         }
-    }
-
-    /// Iterates over the sensor records of `cell` that cover one of `sensors`.
-    pub(super) fn list_sensor_records(
-        &self,
-        cell: CellId,
-        sensors: &[SensorId],
-    ) -> impl Iterator<Item = &Record> {
-        let mut numbers: Vec<usize> = sensors
-            .iter()
-            .map(|sensor| sensor.number() as usize)
-            .collect();
-        numbers.sort_unstable();
-        let records = self
-            .sensor_tables
-            .get(&cell)
-            .into_iter()
-            .flat_map(|table| &table.records);
-        records.filter(move |record| {
-            let covered = get_batch(record).get_numbers();
-            let position = numbers.partition_point(|number| *number < covered.start);
-            numbers
-                .get(position)
-                .is_some_and(|number| covered.contains(number))
-        })
     }
 
     /// Returns the definition of `sensor` before any amendment, or `None` if it has none or
@@ -160,20 +56,12 @@ impl Registry {
     pub fn get_sensor_count(&self, cell: CellId) -> u32 {
         self.sensor_tables
             .get(&cell)
-            .map_or(0, |table| table.definitions.len() as u32)
+            .map_or(0, |table| table.get_defined_count())
     }
 
     /// Returns the first sensor number of `cell` that no record, effective or not, has used.
     pub fn get_next_sensor_number(&self, cell: CellId) -> u32 {
-        let records = self
-            .sensor_tables
-            .get(&cell)
-            .into_iter()
-            .flat_map(|table| &table.records);
-        records
-            .map(|record| get_batch(record).get_numbers().end as u32)
-            .max()
-            .unwrap_or(0)
+        (self.sensor_tables.get(&cell)).map_or(0, |table| table.get_next_number())
     }
 
     /// Iterates over the sensors of `cell`, by id.
@@ -192,37 +80,18 @@ impl Registry {
     }
 
     fn get_sensor_index(&self) -> &SensorIndex {
-        self.sensor_views.index.get_or_init(|| {
-            let mut index = SensorIndex::default();
-            for (id, sensor) in self.list_sensors() {
-                index
-                    .by_name
-                    .push((index.hasher.hash_one(&sensor.name), id));
-                for (_, version) in self.list_sensor_versions(id) {
-                    index
-                        .by_site
-                        .push((index.hasher.hash_one(&version.site), id));
-                }
-                index
-                    .successors
-                    .extend(sensor.predecessor.map(|predecessor| (predecessor, id)));
-            }
-            index.by_name.sort_unstable();
-            index.by_site.sort_unstable();
-            index.by_site.dedup();
-            index
-        })
+        self.sensor_views
+            .index
+            .get_or_init(|| SensorIndex::new(self))
     }
 
     /// Returns the id of the sensor called `name`. Of several, a root-signed one is preferred,
     /// and then the lowest id.
     pub fn find_sensor(&self, name: &str) -> Option<SensorId> {
-        let index = self.get_sensor_index();
         let is_by_operator = |id: &SensorId| {
-            let definition = self.sensor_tables[&id.cell()].definitions[id.number() as usize];
-            matches!(definition, Definition::ByOperator(_))
+            self.sensor_tables[&id.cell()].is_defined_by_operator(id.number() as usize)
         };
-        find_candidates(&index.by_name, index.hasher.hash_one(name))
+        (self.get_sensor_index().list_name_candidates(name))
             .filter(|id| {
                 self.get_sensor(*id)
                     .is_some_and(|sensor| sensor.name == name)
@@ -232,14 +101,12 @@ impl Registry {
 
     /// Returns the sensors that have served at `site`, in order of installation.
     pub fn list_site_sensors(&self, site: &str) -> Vec<SensorId> {
-        let index = self.get_sensor_index();
-        let mut sensors: Vec<SensorId> =
-            find_candidates(&index.by_site, index.hasher.hash_one(site))
-                .filter(|id| {
-                    self.list_sensor_versions(*id)
-                        .any(|(_, sensor)| sensor.site == site)
-                })
-                .collect();
+        let mut sensors: Vec<SensorId> = (self.get_sensor_index().list_site_candidates(site))
+            .filter(|id| {
+                self.list_sensor_versions(*id)
+                    .any(|(_, sensor)| sensor.site == site)
+            })
+            .collect();
         sensors.sort_by_key(|id| self.get_sensor(*id).map(|sensor| sensor.installed_at_ms));
         sensors
     }
@@ -247,5 +114,192 @@ impl Registry {
     /// Returns the device that replaced `sensor`.
     pub fn get_successor(&self, sensor: SensorId) -> Option<SensorId> {
         self.get_sensor_index().successors.get(&sensor).copied()
+    }
+
+    fn get_history(&self, sensor: SensorId) -> Option<&SensorHistory> {
+        self.list_amendments(sensor).first()?;
+        let derive_all = || {
+            let derive_history = |topic| match topic {
+                Topic::Amendment(id) => Some((id, SensorHistory::derive(self, id)?)),
+                _ => None,
+            };
+            self.index
+                .list_topics()
+                .filter_map(derive_history)
+                .collect()
+        };
+        self.sensor_views
+            .histories
+            .get_or_init(derive_all)
+            .get(&sensor)
+    }
+
+    /// Returns the present description of `sensor`, or `None` if it has no definition or
+    /// contradictory ones.
+    pub fn get_sensor(&self, sensor: SensorId) -> Option<&Sensor> {
+        self.get_sensor_at(sensor, u64::MAX)
+    }
+
+    /// Returns the description of the reading of `sensor` that has `timestamp_ms`.
+    pub fn get_sensor_at(&self, sensor: SensorId, timestamp_ms: u64) -> Option<&Sensor> {
+        match self.get_history(sensor) {
+            Some(history) => Some(&history.versions[history.find_version(timestamp_ms)].1),
+            None => self.get_original_sensor(sensor),
+        }
+    }
+
+    /// Iterates over the descriptions of `sensor`, each with its first timestamp, ascending from 0.
+    pub fn list_sensor_versions(&self, sensor: SensorId) -> impl Iterator<Item = (u64, &Sensor)> {
+        let history = self.get_history(sensor);
+        let original = self
+            .get_original_sensor(sensor)
+            .filter(|_| history.is_none());
+        let versions = history.into_iter().flat_map(|history| &history.versions);
+        (original.map(|sensor| (0, sensor)).into_iter())
+            .chain(versions.map(|(from_ms, sensor)| (*from_ms, sensor)))
+    }
+
+    /// Returns the changes to `sensor`, in the order in which they apply.
+    pub fn list_sensor_changes(&self, sensor: SensorId) -> &[SensorChange] {
+        self.get_history(sensor)
+            .map_or(&[], |history| &history.changes)
+    }
+
+    /// Returns all amendments that name `sensor`, effective or not, earliest first.
+    pub fn list_amendments(&self, sensor: SensorId) -> &[Record] {
+        self.index.list_records(Topic::Amendment(sensor))
+    }
+
+    /// Iterates over the effective device lists that the cell of `sensor` holds and that name it.
+    pub fn list_device_lists(&self, sensor: SensorId) -> impl Iterator<Item = &Site> {
+        let records = self.index.list_records(Topic::SiteList(sensor)).iter();
+        let sites = records.flat_map(|record| match record.get_body() {
+            RecordBody::Sites(list) if self.is_record_effective(record) => list.sites.as_slice(),
+            _ => &[],
+        });
+        sites.filter(move |site| site.devices.contains(&sensor))
+    }
+
+    /// Returns, ascending, the sensors that a description puts at `site`, and all others that
+    /// their device lists name for it. In an exhibit the latter can lack a definition.
+    pub fn list_site_devices(&self, site: &str) -> Vec<SensorId> {
+        let mut devices = BTreeSet::new();
+        for sensor in self.list_site_sensors(site) {
+            devices.insert(sensor);
+            let lists = self
+                .list_device_lists(sensor)
+                .filter(|list| list.name == site);
+            devices.extend(lists.flat_map(|list| &list.devices));
+        }
+        devices.into_iter().collect()
+    }
+
+    /// Iterates over the ends of service in force for `sensor`, attested or not.
+    pub fn list_service_ends(
+        &self,
+        sensor: SensorId,
+    ) -> impl Iterator<Item = (&Record, &EndOfService)> {
+        self.list_device_service_ends(Device::Sensor(sensor))
+    }
+
+    /// Returns the earliest end of service in force for `sensor`.
+    pub fn get_end_of_service_ms(&self, sensor: SensorId) -> Option<u64> {
+        self.list_service_ends(sensor)
+            .map(|(_, end)| end.at_ms)
+            .min()
+    }
+
+    /// Returns whether `sensor` is expected to send no more readings: it has an end of service in
+    /// force, or it was replaced without one.
+    pub fn is_sensor_retired(&self, sensor: SensorId) -> bool {
+        match self.list_service_end_records(Device::Sensor(sensor)) {
+            [] => self.get_successor(sensor).is_some(),
+            _ => self.get_end_of_service_ms(sensor).is_some(),
+        }
+    }
+
+    /// Returns all declarations that name `sensor`, in force or not, earliest first.
+    pub fn list_sensor_declarations(&self, sensor: SensorId) -> &[Record] {
+        self.index
+            .list_records(Topic::Declaration(Device::Sensor(sensor)))
+    }
+
+    /// Returns the earliest compromise time in force for `sensor`.
+    pub fn get_compromise_time_ms(&self, sensor: SensorId) -> Option<u64> {
+        let records = self.list_sensor_declarations(sensor).iter();
+        let declarations = records.filter_map(|record| self.get_declaration_in_force(record));
+        declarations.map(|declaration| declaration.at_ms).min()
+    }
+
+    /// Returns when an operator last withdrew a declaration that the cell made of `sensor`, or 0.
+    /// That ends all its claims with an earlier `since_ms`, and only later readings raise a new one.
+    pub fn get_cleared_time_ms(&self, sensor: SensorId) -> u64 {
+        let records = self.list_sensor_declarations(sensor).iter();
+        let times = records.filter_map(|record| {
+            let claim = record.get_compromise_proof()?.claim;
+            let withdrawals = self.list_withdrawals(&record.id()).iter();
+            let effective = withdrawals.filter(|withdrawal| self.is_record_effective(withdrawal));
+            Some(
+                effective
+                    .map(Record::get_issued_at_ms)
+                    .max()?
+                    .max(claim.at_ms),
+            )
+        });
+        times.max().unwrap_or(0)
+    }
+
+    /// Returns the earliest declaration in force that the cell made of `sensor`.
+    pub fn find_cell_declaration(&self, sensor: SensorId) -> Option<(&Record, &CompromiseProof)> {
+        let records = self.list_sensor_declarations(sensor).iter();
+        records
+            .filter_map(|record| Some((record, record.get_compromise_proof()?)))
+            .filter(|(record, _)| self.is_record_in_force(record))
+            .min_by_key(|(record, _)| record.get_precedence())
+    }
+
+    /// Returns the cell's declaration that sets the compromise time of `sensor`, if fewer than `q`
+    /// of `summary_record_ids` name it. A later reader could miss it, so this one writes it back and
+    /// answers `pending` for the readings that it affects.
+    pub fn list_unacknowledged_declarations(
+        &self,
+        sensor: SensorId,
+        summary_record_ids: &[&[Hash]],
+    ) -> Vec<&Record> {
+        let is_unacknowledged = |(record, proof): &(&Record, &CompromiseProof)| {
+            let id = record.id();
+            let summaries = summary_record_ids.iter().filter(|ids| ids.contains(&id));
+            self.get_compromise_time_ms(sensor) == Some(proof.claim.at_ms)
+                && summaries.count() < self.parameters.quorum.size()
+        };
+        let declaration = self.find_cell_declaration(sensor).filter(is_unacknowledged);
+        Vec::from_iter(declaration.map(|(record, _)| record))
+    }
+
+    /// Returns how many of [`Self::list_unreviewed_sensors`] belong to `cell`.
+    pub fn count_unreviewed_sensors(&self, cell: CellId) -> u64 {
+        let sensors = self.list_unreviewed_sensors().into_iter();
+        sensors.filter(|sensor| sensor.cell() == cell).count() as u64
+    }
+
+    /// Returns, ascending, the sensors that their cell has declared, unless an operator has withdrawn
+    /// that or has declared them as well.
+    pub fn list_unreviewed_sensors(&self) -> Vec<SensorId> {
+        let find_unreviewed = |topic| {
+            let Topic::Declaration(Device::Sensor(sensor)) = topic else {
+                return None;
+            };
+            self.find_cell_declaration(sensor)?;
+            let is_by_operator =
+                |record: &Record| record.get_claim().is_none() && self.is_record_in_force(record);
+            (!self
+                .list_sensor_declarations(sensor)
+                .iter()
+                .any(is_by_operator))
+            .then_some(sensor)
+        };
+        let mut sensors = Vec::from_iter(self.index.list_topics().filter_map(find_unreviewed));
+        sensors.sort_unstable();
+        sensors
     }
 }

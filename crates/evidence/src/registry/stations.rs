@@ -1,82 +1,45 @@
-//! The definition and the addresses of each station.
+//! What the records say about stations: their definitions, their slots, and which of their signatures count.
 
 use std::sync::Arc;
 
-use pastnet_protocol::StationId;
+use pastnet_protocol::{CellId, StationId};
 
-use super::{Registry, supersedes};
-use crate::{Record, RecordBody, Station};
+use super::index::Topic;
+use super::membership::Membership;
+use super::{Member, Registry, Tenure, TestimonyScope};
+use crate::{
+    Declaration, Device, Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery, Signature, Statement,
+    Station, get_period_start_ms,
+};
 
-/// The latest definition of a station.
-#[derive(Clone, Debug)]
-pub(super) struct StationDefinition {
-    pub record: Record,
-    /// The station's index in `record`.
-    index: usize,
-    /// The definition with the addresses of the latest effective change, if that is later.
-    moved: Option<Arc<Station>>,
-}
-
-impl StationDefinition {
-    fn get_original(&self) -> &Station {
-        match self.record.get_body() {
-            RecordBody::Stations(stations) => &stations[self.index],
-            _ => unreachable!("a station is defined by a record of stations"),
-        }
-    }
-
-    fn get_station(&self) -> &Station {
-        self.moved.as_deref().unwrap_or_else(|| self.get_original())
-    }
+/// Who holds a transport key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransportPeer {
+    Station(StationId),
+    Reader,
 }
 
 impl Registry {
-    pub(super) fn apply_stations(&mut self, record: &Record, stations: &[Station]) {
-        for (index, station) in stations.iter().enumerate() {
-            let holders = self.transport_keys.entry(station.transport_key);
-            holders.or_default().insert(station.id);
-            let current = self.stations.get(&station.id);
-            if supersedes(record, current.map(|definition| &definition.record)) {
-                let definition = StationDefinition {
-                    record: record.clone(),
-                    index,
-                    moved: None,
-                };
-                self.stations.insert(station.id, definition);
-                self.update_addresses(station.id);
-            }
-        }
-    }
-
     /// Derives the addresses of `station` again.
     pub(super) fn update_addresses(&mut self, station: StationId) {
-        let changes = self.address_changes.get(&station).into_iter().flatten();
+        let mut changes = self
+            .index
+            .list_records(Topic::AddressChange(station))
+            .iter();
         let latest = changes
-            .filter(|record| self.is_record_effective(record))
-            .max_by_key(|record| record.get_precedence())
+            .rfind(|record| self.is_record_effective(record))
             .cloned();
-        let Some(definition) = self.stations.get_mut(&station) else {
-            return;
-        };
-        let latest = latest.filter(|record| supersedes(record, Some(&definition.record)));
-        let addresses = latest.and_then(|record| match record.get_body() {
-            RecordBody::AddressChange(change) => change.addresses.clone(),
-            _ => None,
-        });
-        definition.moved = addresses
-            .map(|addresses| Arc::new(definition.get_original().clone().with_addresses(addresses)));
+        self.stations.set_addresses(station, latest);
     }
 
     /// Returns the definition of `station`, with its present addresses.
     pub fn get_station(&self, station: StationId) -> Option<&Station> {
-        self.stations
-            .get(&station)
-            .map(StationDefinition::get_station)
+        self.stations.get_station(station)
     }
 
     /// Iterates over all stations, retired ones included, by id.
     pub fn list_stations(&self) -> impl Iterator<Item = &Station> {
-        self.stations.values().map(StationDefinition::get_station)
+        self.stations.list_stations()
     }
 
     /// Returns the id of the station called `name`.
@@ -84,5 +47,192 @@ impl Registry {
         self.list_stations()
             .find(|station| station.name == name)
             .map(|station| station.id)
+    }
+
+    /// Returns all declarations that name `station`, in force or not, earliest first.
+    pub fn list_station_declarations(&self, station: StationId) -> &[Record] {
+        self.index
+            .list_records(Topic::Declaration(Device::Station(station)))
+    }
+
+    /// Returns the first key period of `station` that a declaration in force exposes.
+    pub fn get_capture_period(&self, station: StationId) -> Option<u32> {
+        let records = self.list_station_declarations(station).iter();
+        let declarations = records.filter_map(|record| self.get_declaration_in_force(record));
+        declarations.map(Declaration::get_capture_period).min()
+    }
+
+    /// Returns whether a declared captor of the signer can have made `signature`.
+    pub fn is_signature_declared(&self, signature: &Signature) -> bool {
+        self.get_capture_period(signature.station)
+            .is_some_and(|period| signature.period >= period)
+    }
+
+    /// Returns whether `station` has an end of service in force and holds no slot. An operator key
+    /// therefore cannot exclude a notary.
+    fn is_relay_retired(&self, station: StationId) -> bool {
+        self.list_device_service_ends(Device::Station(station))
+            .next()
+            .is_some()
+            && (self.memberships.keys()).all(|cell| self.get_slot(*cell, station).is_none())
+    }
+
+    /// Returns whether `station` is neither revoked nor a retired relay.
+    pub fn is_station_in_service(&self, station: StationId) -> bool {
+        !self.is_station_revoked(station) && !self.is_relay_retired(station)
+    }
+
+    /// Returns whether the root key has revoked the transport key of `station`.
+    pub fn is_station_revoked(&self, station: StationId) -> bool {
+        self.get_station(station)
+            .is_some_and(|station| self.is_key_revoked(&station.transport_key))
+    }
+
+    /// Returns who may connect with `key`, or `None` if it is unknown or revoked. A station that
+    /// has lost its slots can still relay, until its key is revoked or its service ended.
+    pub fn find_transport_peer(&self, key: &[u8; 32]) -> Option<TransportPeer> {
+        if self.is_key_revoked(key) {
+            return None;
+        }
+        let mut stations = self.stations.get_key_holders(key).into_iter().flatten();
+        let has_key = |id: &&StationId| {
+            self.get_station(**id)
+                .is_some_and(|station| station.transport_key == *key)
+        };
+        if let Some(station) = stations.find(has_key) {
+            return (!self.is_relay_retired(*station)).then_some(TransportPeer::Station(*station));
+        }
+        let is_reader = (self.index.list_records(Topic::Reader(*key)))
+            .iter()
+            .any(|record| self.is_record_effective(record));
+        is_reader.then_some(TransportPeer::Reader)
+    }
+
+    pub(super) fn apply_membership(&mut self, cell: CellId, record: &Record) {
+        let membership = self.memberships.entry(cell).or_default();
+        let records = membership.records.iter().chain([record]).cloned().collect();
+        *membership = Arc::new(Membership::derive(cell, records));
+    }
+
+    fn get_membership(&self, cell: CellId) -> Option<&Membership> {
+        self.parameters_record.as_ref()?;
+        let membership = self.memberships.get(&cell)?;
+        (membership.members.len() == self.parameters.quorum.slot_count()).then_some(&**membership)
+    }
+
+    /// Returns the ids of the cells that have members, ascending.
+    pub fn list_cells(&self) -> Vec<CellId> {
+        self.memberships
+            .keys()
+            .copied()
+            .filter(|cell| self.get_membership(*cell).is_some())
+            .collect()
+    }
+
+    /// Returns the current holders of the `n` slots of `cell`, by slot.
+    pub fn get_members(&self, cell: CellId) -> Option<&[Member]> {
+        self.get_membership(cell)
+            .map(|membership| membership.members.as_slice())
+    }
+
+    /// Returns the slot of `cell` that `station` holds at present.
+    pub fn get_slot(&self, cell: CellId, station: StationId) -> Option<u8> {
+        self.get_tenure(cell, station)
+            .filter(|tenure| tenure.until_ms.is_none())
+            .map(|tenure| tenure.slot)
+    }
+
+    /// Returns whether `station` is revoked and still holds a slot of `cell`.
+    pub fn is_station_retiring(&self, cell: CellId, station: StationId) -> bool {
+        self.is_station_revoked(station) && self.get_slot(cell, station).is_some()
+    }
+
+    /// Returns the past and present holders of the slots of `cell`, by generation and slot.
+    pub fn list_tenures(&self, cell: CellId) -> &[Tenure] {
+        self.get_membership(cell)
+            .map_or(&[], |membership| &membership.tenures)
+    }
+
+    /// Returns the past or present tenure of `station` in `cell`.
+    pub fn get_tenure(&self, cell: CellId, station: StationId) -> Option<&Tenure> {
+        self.list_tenures(cell)
+            .iter()
+            .find(|tenure| tenure.station == station)
+    }
+
+    /// Iterates over the recovery records of `cell`, earliest issued first.
+    pub fn list_recoveries(&self, cell: CellId) -> impl Iterator<Item = &Recovery> {
+        let records = self
+            .memberships
+            .get(&cell)
+            .into_iter()
+            .flat_map(|membership| &membership.records);
+        records.filter_map(|record| match record.get_body() {
+            RecordBody::Recovery(recovery) => Some(recovery),
+            _ => None,
+        })
+    }
+
+    /// Returns the signer's tenure if `signature` counts for the statement with `root`: the
+    /// signer is a member of `cell`, or it is retired and either the key was erased before the
+    /// retirement or the replacement lists `root`. This does not verify the signature.
+    pub fn get_signer_tenure(
+        &self,
+        cell: CellId,
+        signature: &Signature,
+        root: &Hash,
+    ) -> Option<&Tenure> {
+        self.get_tenure(cell, signature.station).filter(|tenure| {
+            !tenure.is_key_retired(signature.period) || tenure.listed_roots.contains(root)
+        })
+    }
+
+    /// Returns the number of distinct slots whose signatures count for `statement`. This does
+    /// not verify the signatures.
+    pub fn count_signer_slots(&self, statement: &Statement, signatures: &[Signature]) -> usize {
+        let tenures = signatures.iter().filter_map(|signature| {
+            self.get_signer_tenure(statement.cell, signature, &statement.root)
+        });
+        tenures
+            .fold(0_u32, |slots, tenure| slots | 1 << tenure.slot)
+            .count_ones() as usize
+    }
+
+    /// Returns the earliest reading timestamp for which a signature of key period `period`
+    /// counts, in testimony and seals alike.
+    pub fn get_earliest_timestamp_ms(&self, period: u32) -> u64 {
+        get_period_start_ms(period).saturating_sub(self.parameters.witness_retention_ms)
+    }
+
+    /// Applies the tenure, retirement and retention rules to the testimony with `root`. This
+    /// does not verify the signature.
+    pub fn get_testimony_scope(
+        &self,
+        cell: CellId,
+        signature: &Signature,
+        root: &Hash,
+    ) -> Option<TestimonyScope> {
+        let tenure = self.get_signer_tenure(cell, signature, root)?;
+        let from_ms = tenure
+            .since_ms
+            .max(self.get_earliest_timestamp_ms(signature.period));
+        Some(TestimonyScope {
+            slot: tenure.slot,
+            timestamps: from_ms..tenure.until_ms.unwrap_or(u64::MAX),
+            earliest_s: self.get_earliest_receipt_s(signature.period),
+        })
+    }
+
+    /// Returns the earliest receive time that testimony of key period `period` proves: one period
+    /// before it began, so that keys stolen later cannot make an old reading timely. The periods
+    /// that began before the migration have no such bound.
+    fn get_earliest_receipt_s(&self, period: u32) -> u32 {
+        let start_ms = get_period_start_ms(period);
+        match self.migration_ms.is_some_and(|time_ms| time_ms <= start_ms) {
+            true => {
+                u32::try_from(start_ms.saturating_sub(KEY_PERIOD_MS) / 1000).unwrap_or(u32::MAX - 1)
+            }
+            false => 0,
+        }
     }
 }

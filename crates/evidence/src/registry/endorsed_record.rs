@@ -1,0 +1,145 @@
+//! When a record that a cell made is valid, and when it is effective.
+//!
+//! Retired keys must not make one, and a replacement must not end one. So the replacement lists the
+//! cell's records by id, and any other needs enough endorsements by keys that are not retired.
+
+use super::index::Topic;
+use super::{Registry, Tenure};
+use crate::{
+    Claim, CompromiseProof, Finding, Record, Signature, SignatureVerifier,
+    compute_endorsement_digest,
+};
+
+/// How far a claim's time could lie after the end of an endorser's tenure in release 0.2.
+const MAX_UNMIGRATED_LEAD_MS: u64 = 60_000;
+
+/// One copy of a cell's declaration or attestation, under the records of `registry`.
+pub(super) struct EndorsedRecord<'a> {
+    registry: &'a Registry,
+    record: &'a Record,
+    claim: &'a dyn Claim,
+}
+
+impl<'a> EndorsedRecord<'a> {
+    /// Returns `None` unless a cell made `record`.
+    pub fn new(registry: &'a Registry, record: &'a Record) -> Option<Self> {
+        let claim = record.get_claim()?;
+        Some(Self {
+            registry,
+            record,
+            claim,
+        })
+    }
+
+    /// Counts the slots that have one of `signatures` for which `is_counted` is true.
+    fn count_slots(
+        &self,
+        signatures: impl IntoIterator<Item = &'a Signature>,
+        is_counted: impl Fn(&Signature, &Tenure) -> bool,
+    ) -> usize {
+        let tenures = signatures.into_iter().filter_map(|signature| {
+            (self
+                .registry
+                .get_tenure(self.claim.get_cell(), signature.station))
+            .filter(|tenure| is_counted(signature, tenure))
+        });
+        let slots = tenures.fold(0_u32, |slots, tenure| slots | 1 << tenure.slot);
+        slots.count_ones() as usize
+    }
+
+    /// Returns `k + 1` for a declaration, and `q` for an attestation.
+    fn get_required_slot_count(&self) -> usize {
+        let quorum = self.registry.parameters.quorum;
+        match self.record.get_compromise_proof() {
+            Some(_) => usize::from(quorum.k) + 1,
+            None => quorum.size(),
+        }
+    }
+
+    fn has_enough_endorsers(&self, is_counted: impl Fn(&Signature, &Tenure) -> bool) -> bool {
+        self.count_slots(self.record.get_endorsements(), is_counted)
+            >= self.get_required_slot_count()
+    }
+
+    /// Returns whether enough past or present members signed, and no signature is invalid.
+    pub fn is_valid(&self) -> bool {
+        let mut verifier = SignatureVerifier::default();
+        let digest = compute_endorsement_digest(&self.registry.fingerprint, &self.record.id());
+        self.has_enough_endorsers(|_, _| true)
+            && self.record.get_endorsements().iter().all(|signature| {
+                self.claim.may_be_endorsed_by(signature)
+                    && verifier.verify(self.registry, &digest, signature).is_ok()
+            })
+            && (self.record.get_compromise_proof())
+                .is_none_or(|proof| self.are_findings_valid(proof, &mut verifier))
+    }
+
+    fn are_findings_valid(
+        &self,
+        proof: &'a CompromiseProof,
+        verifier: &mut SignatureVerifier,
+    ) -> bool {
+        let (claim, fingerprint) = (proof.claim, &self.registry.fingerprint);
+        let signatures = proof.findings.iter().map(|finding| &finding.signature);
+        self.count_slots(signatures, |_, _| true) >= self.get_required_slot_count()
+            && proof.findings.iter().all(|finding| {
+                let subject = (claim.sensor, claim.cause);
+                let digest =
+                    Finding::compute_digest(fingerprint, subject, finding.index, finding.dated_ms);
+                finding.dated_ms > claim.since_ms
+                    && verifier
+                        .verify(self.registry, &digest, &finding.signature)
+                        .is_ok()
+            })
+    }
+
+    /// Returns whether another record has fixed that the cell made this one.
+    fn is_listed(&self) -> bool {
+        let (id, index) = (self.record.id(), &self.registry.index);
+        index.get_latest(Topic::Listing(id)).is_some()
+            || self.registry.is_migrated() && index.get_latest(Topic::Withdrawal(id)).is_some()
+    }
+
+    /// Returns whether the rule of release 0.2 applies, which its exhibits keep.
+    fn is_unmigrated(&self) -> bool {
+        !self.registry.is_migrated() && self.record.get_compromise_proof().is_some()
+    }
+
+    pub fn is_effective(&self) -> bool {
+        let is_unretired =
+            |signature: &Signature, tenure: &Tenure| !tenure.is_key_retired(signature.period);
+        if self.is_listed() {
+            return true;
+        }
+        if !self.is_unmigrated() {
+            return self.has_enough_endorsers(is_unretired);
+        }
+        let was_serving = |_: &Signature, tenure: &Tenure| {
+            let until_ms = tenure.until_ms.unwrap_or(u64::MAX);
+            self.claim.get_at_ms() < until_ms.saturating_add(MAX_UNMIGRATED_LEAD_MS)
+        };
+        let is_trusted = |signature: &Signature, tenure: &Tenure| {
+            was_serving(signature, tenure)
+                && is_unretired(signature, tenure)
+                && !self.registry.is_signature_declared(signature)
+        };
+        self.has_enough_endorsers(was_serving)
+            && self.count_slots(self.record.get_endorsements(), is_trusted) > 0
+    }
+
+    /// Returns whether this copy rests on retired keys. The registry then acts as if it lacked the
+    /// id, so that a copy with other endorsements can replace it.
+    pub fn is_void(&self) -> bool {
+        !self.is_unmigrated() && !self.is_effective()
+    }
+
+    /// Returns whether this copy becomes void once the revoked members are replaced.
+    pub fn needs_retiring_endorser(&self) -> bool {
+        let cell = self.claim.get_cell();
+        !self.is_listed()
+            && self.has_enough_endorsers(|_, _| true)
+            && !self.has_enough_endorsers(|signature, _| {
+                !self.registry.is_station_retiring(cell, signature.station)
+            })
+    }
+}

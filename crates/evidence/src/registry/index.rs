@@ -1,0 +1,114 @@
+//! Look-up of records by whom or what they are about.
+
+use std::collections::HashMap;
+
+use pastnet_protocol::{SensorId, StationId};
+
+use crate::{Device, Hash, Record, RecordBody, Subject};
+
+/// A kind of record, with the key, device or record that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Topic {
+    /// The kinds that can affect every verdict.
+    Common,
+    TimeZone,
+    DeliveryLimit,
+    Operator([u8; 32]),
+    Reader([u8; 32]),
+    Revocation([u8; 32]),
+    AddressChange(StationId),
+    Declaration(Device),
+    EndOfService(Device),
+    Amendment(SensorId),
+    /// The device lists that the sensor's own cell holds.
+    SiteList(SensorId),
+    Withdrawal(Hash),
+    /// Attestations and activations.
+    StoredTime(Hash),
+    /// Migrations, replacements and recoveries.
+    Listing(Hash),
+    Successor(Hash),
+}
+
+/// Returns whether `body` is of [`Topic::Common`].
+pub(super) fn is_common(body: &RecordBody) -> bool {
+    use RecordBody::*;
+    matches!(
+        body,
+        Parameters(_) | DeliveryLimit(_) | Operator(_) | Revocation(_) | Migration(_)
+    )
+}
+
+fn list_topics(record: &Record) -> Vec<Topic> {
+    let body = record.get_body();
+    let mut topics = match body {
+        RecordBody::TimeZone(_) => vec![Topic::TimeZone],
+        RecordBody::DeliveryLimit(_) => vec![Topic::DeliveryLimit],
+        RecordBody::Operator(operator) => vec![Topic::Operator(operator.key)],
+        RecordBody::Reader(reader) => vec![Topic::Reader(reader.key)],
+        RecordBody::Revocation(revocation) => vec![Topic::Revocation(revocation.key)],
+        RecordBody::AddressChange(change) => vec![Topic::AddressChange(change.station)],
+        RecordBody::Declaration(declaration) => match &declaration.subject {
+            Subject::Sensors(sensors) => Vec::from_iter(
+                sensors
+                    .iter()
+                    .map(|id| Topic::Declaration(Device::Sensor(*id))),
+            ),
+            Subject::Station { station, .. } => vec![Topic::Declaration(Device::Station(*station))],
+        },
+        RecordBody::EndOfService(end) => vec![Topic::EndOfService(end.device)],
+        RecordBody::Amendment(amendment) => Vec::from_iter(
+            amendment
+                .sensors
+                .iter()
+                .map(|amended| Topic::Amendment(amended.sensor)),
+        ),
+        RecordBody::Sites(list) => {
+            let devices = list.sites.iter().flat_map(|site| &site.devices);
+            Vec::from_iter(
+                devices
+                    .filter(|id| id.cell() == list.cell)
+                    .map(|id| Topic::SiteList(*id)),
+            )
+        }
+        RecordBody::Withdrawal(withdrawal) => vec![Topic::Withdrawal(withdrawal.declaration)],
+        RecordBody::Activation(activation) => vec![Topic::StoredTime(activation.record)],
+        RecordBody::Attestation(attestation) => {
+            Vec::from_iter(attestation.records.iter().copied().map(Topic::StoredTime))
+        }
+        _ => Vec::from_iter(body.list_listed_records().copied().map(Topic::Listing)),
+    };
+    topics.extend(is_common(body).then_some(Topic::Common));
+    topics.extend(record.get_superseded_id().map(Topic::Successor));
+    topics
+}
+
+/// The records of each topic, effective or not, in ascending order of precedence.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RecordIndex(HashMap<Topic, Vec<Record>>);
+
+impl RecordIndex {
+    /// Adds `record`, or replaces the copy with its id.
+    pub fn insert_record(&mut self, record: &Record) {
+        for topic in list_topics(record) {
+            let records = self.0.entry(topic).or_default();
+            match records.binary_search_by_key(&record.get_precedence(), Record::get_precedence) {
+                Ok(index) => records[index] = record.clone(),
+                Err(index) => records.insert(index, record.clone()),
+            }
+        }
+    }
+
+    pub fn list_records(&self, topic: Topic) -> &[Record] {
+        self.0.get(&topic).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get_latest(&self, topic: Topic) -> Option<&Record> {
+        self.list_records(topic).last()
+    }
+
+    /// Iterates over the topics that have a record, in no specified order.
+    pub fn list_topics(&self) -> impl Iterator<Item = Topic> {
+        self.0.keys().copied()
+    }
+}

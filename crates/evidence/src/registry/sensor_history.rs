@@ -1,0 +1,93 @@
+//! How amendments change a sensor's description over time.
+
+use std::collections::HashMap;
+
+use pastnet_protocol::SensorId;
+
+use super::Registry;
+use crate::{FieldValue, Record, RecordBody, Sensor};
+
+/// One field that an amendment changed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SensorChange {
+    pub record: Record,
+    /// The first timestamp of the readings that `new_value` describes.
+    pub from_ms: u64,
+    /// The value at `from_ms` before this change.
+    pub old_value: FieldValue,
+    pub new_value: FieldValue,
+}
+
+/// The descriptions of an amended sensor.
+#[derive(Debug)]
+pub(super) struct SensorHistory {
+    /// Each with its first timestamp, ascending from 0.
+    pub versions: Vec<(u64, Sensor)>,
+    pub changes: Vec<SensorChange>,
+}
+
+pub(super) type SensorHistories = HashMap<SensorId, SensorHistory>;
+
+impl SensorHistory {
+    pub fn derive(registry: &Registry, sensor: SensorId) -> Option<Self> {
+        let mut amendments = Vec::new();
+        for record in registry
+            .list_amendments(sensor)
+            .iter()
+            .filter(|record| registry.is_record_effective(record))
+        {
+            if let RecordBody::Amendment(amendment) = record.get_body()
+                && let Some(stored_ms) = registry.get_stored_time_ms(record, sensor.cell())
+            {
+                amendments.push((stored_ms, record, amendment));
+            }
+        }
+        amendments.sort_by_key(|(stored_ms, record, _)| (*stored_ms, record.get_precedence()));
+        let mut history = Self {
+            versions: vec![(0, registry.get_original_sensor(sensor)?.clone())],
+            changes: Vec::new(),
+        };
+        for (stored_ms, record, amendment) in amendments {
+            let amended = amendment
+                .sensors
+                .iter()
+                .find(|amended| amended.sensor == sensor)?;
+            for value in &amended.changes {
+                history.apply_change(
+                    record,
+                    amendment.corrected_from_ms.unwrap_or(stored_ms),
+                    value,
+                );
+            }
+        }
+        Some(history)
+    }
+
+    pub fn find_version(&self, timestamp_ms: u64) -> usize {
+        self.versions
+            .partition_point(|(from_ms, _)| *from_ms <= timestamp_ms)
+            - 1
+    }
+
+    /// Sets a field for every timestamp from `from_ms` on.
+    fn apply_change(&mut self, record: &Record, from_ms: u64, new_value: &FieldValue) {
+        let mut index = self.find_version(from_ms);
+        let (version_from_ms, mut sensor) = self.versions[index].clone();
+        let Some(old_value) = sensor.replace_field(new_value.clone()) else {
+            return;
+        };
+        if version_from_ms < from_ms {
+            index += 1;
+            self.versions.insert(index, (from_ms, sensor));
+        }
+        for (_, sensor) in &mut self.versions[index..] {
+            sensor.replace_field(new_value.clone());
+        }
+        self.changes.push(SensorChange {
+            record: record.clone(),
+            from_ms,
+            old_value,
+            new_value: new_value.clone(),
+        });
+    }
+}
