@@ -176,9 +176,9 @@ async fn add_archived_readings(
     let verifier = SignatureVerifier::with_shared_cache();
     let mut batch = read_batch(&mut reader).await?;
     while !batch.is_empty() {
-        let (registry, verifier) = (Arc::clone(registry), verifier.clone());
+        let (shared_registry, verifier) = (Arc::clone(registry), verifier.clone());
         let evaluate = move |verifier: &mut _, page: EvidencePage| {
-            (page.range, evaluate_page(&registry, verifier, page))
+            (page.range, evaluate_page(&shared_registry, verifier, page))
         };
         let evaluation = spawn_blocking(|| {
             batch
@@ -189,8 +189,13 @@ async fn add_archived_readings(
         batch = read_batch(&mut reader).await?;
         for (range, result) in evaluation.await? {
             let is_same = |device: &&mut ArchivedDevice| device.range.sensor == range.sensor;
-            let (readings, as_of_ms) =
-                result.with_context(|| format!("the archived evidence of {range:?} is invalid"))?;
+            let (readings, as_of_ms) = result.with_context(|| {
+                let name = registry
+                    .get_sensor(range.sensor)
+                    .map_or("", |sensor| &sensor.name);
+                let [from, to] = [range.from_ms, range.to_ms].map(format_timestamp);
+                format!("the archived evidence of sensor {name:?} from {from} to {to} is invalid")
+            })?;
             for device in devices.iter_mut().filter(is_same) {
                 device.integrator.add_page(range, as_of_ms, &readings)?;
                 if range.from_ms <= device.complete_until_ms {

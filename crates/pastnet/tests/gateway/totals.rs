@@ -129,6 +129,27 @@ fn every_interface_gives_the_exact_totals_of_a_site_with_two_devices() {
             .contains("no site \"pond\"")
     );
 
+    let unit_table = "id,variables,units\nb,flow,cfs\n";
+    fs::write(cluster.get_path("unit.csv"), unit_table).unwrap();
+    cluster.run_ok(&[
+        "add",
+        "--sensors-file",
+        "unit.csv",
+        "--update",
+        "--correct-past",
+        "--yes",
+    ]);
+    cluster.run_ok(&["records", "exhibit", "--output", "records.json"]);
+    let output = cluster.run_command(&[&verify[..], &["007"]].concat());
+    let text = String::from_utf8(output.stdout).unwrap();
+    let last_line = text.lines().last().unwrap();
+    assert!(
+        output.status.code() == Some(3)
+            && last_line.contains(r#"the total of site "007" changes"#)
+            && last_line.contains(r#"the unit 1 of sensor "b" from "l/s" to "cfs""#),
+        "{last_line}"
+    );
+
     for (site, variable, expected) in [
         ("pond", "stage", "a total needs a volume per time"),
         ("pond", "flow", "no sensor of site \"pond\" measures"),
@@ -144,4 +165,126 @@ fn every_interface_gives_the_exact_totals_of_a_site_with_two_devices() {
     ] {
         assert_eq!(send_request(&cluster, target).status, status, "{target}");
     }
+}
+
+#[test]
+fn archived_totals_state_their_as_of_time_and_need_every_listed_record() {
+    let cluster = start_cluster_with(FLOW_SENSORS);
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    let (rows, _) = cluster.query_rows(&["--sensor", "b"]);
+    let declared = cluster.run_ok(&[
+        "declare", "--sensor", "b", "--at", "now", "--reason", "opened", "--yes",
+    ]);
+    let declared_ms = jiff::Timestamp::now().as_millisecond();
+    cluster.run_fleet("3s");
+    let total = [
+        "total",
+        "--site",
+        "007",
+        "--variable",
+        "flow",
+        "--format",
+        "jsonl",
+    ];
+    let archived = [
+        &total[..],
+        &["--archive", "deployment/gateway/archive", "--root", &root],
+    ]
+    .concat();
+    let row = common::wait_for("a checkpoint after the declaration", || {
+        let output = cluster.run_command(&archived);
+        let error = String::from_utf8(output.stderr).unwrap();
+        let as_of = (error.split_once(" as of ")).and_then(|(_, text)| text.split_once(". "));
+        let is_later = as_of.is_some_and(|(time, _)| parse_time_ms(&time.into()) > declared_ms);
+        (parse_json_lines(&output.stdout).pop().filter(|_| is_later)).ok_or(error)
+    });
+    let expected = cluster.run_ok(&[&total[..], &["--to", row["to"].as_str().unwrap()]].concat());
+    assert!(row["total"].is_number(), "{row}");
+    assert_eq!([row], parse_json_lines(expected.as_bytes())[..]);
+
+    stop_gateway(&cluster, common::Signal::TERM);
+    let id = declared.split_whitespace().last().unwrap();
+    let path = format!("deployment/gateway/archive/v1/{root}/registry/{id}.record");
+    fs::remove_file(cluster.get_path(&path)).unwrap();
+    // This range ends before the checkpoints that list the declaration.
+    let error = cluster.run_failing(
+        &[
+            &archived[..],
+            &["--to", rows[8]["timestamp"].as_str().unwrap()],
+        ]
+        .concat(),
+    );
+    assert!(
+        error.contains(&format!("the archive lacks record {id}")),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_site_has_no_total_while_the_cell_that_moved_a_device_to_it_has_no_quorum() {
+    let cluster = Cluster::create_empty();
+    fs::write(
+        cluster.get_path("sensors.csv"),
+        "id,site,variables,units\na,weir,flow,cfs\nb,depot,flow,cfs\n",
+    )
+    .unwrap();
+    cluster.run_ok(&["init", "--stations", "14", "--sensors-file", "sensors.csv"]);
+    cluster.start_stations();
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let [own_cell, other_cell] = ["a", "b"].map(|name| registry.find_sensor(name).unwrap().cell());
+    assert_ne!(own_cell, other_cell);
+    let registry_path = cluster.get_path("deployment/registry");
+    let older_registry = fs::read(&registry_path).unwrap();
+    fs::write(cluster.get_path("moved.csv"), "id,site\nb,weir\n").unwrap();
+    cluster.run_ok(&["add", "--sensors-file", "moved.csv", "--update", "--yes"]);
+    let total = ["total", "--site", "weir", "--variable", "flow"];
+    cluster.run_ok(&total);
+
+    for member in registry.get_members(other_cell).unwrap() {
+        cluster.kill_station(&pastnet_client::get_station_name(&registry, member.station));
+    }
+    fs::write(&registry_path, &older_registry).unwrap();
+    let error = cluster.run_failing(&total);
+    assert!(
+        error.contains("every device of the sites") && error.contains("no quorum"),
+        "{error}"
+    );
+    fs::write(&registry_path, &older_registry).unwrap();
+    let _gateway = cluster.spawn_command(&["gateway"]);
+    let address = cluster.open_deployment().get_gateway_address();
+    wait_until("the gateway serves the cell of `a`", || {
+        TcpStream::connect(address).is_ok()
+            && send_request(&cluster, "/api/v1/readings?sensor=a").status == 200
+    });
+    for target in [
+        "/api/v1/totals?site=weir&variable=flow",
+        "/api/v1/readings?site=weir",
+        "/sta/v1.1/FeaturesOfInterest('weir')/Observations",
+    ] {
+        assert_eq!(send_request(&cluster, target).status, 503, "{target}");
+    }
+}
+
+#[test]
+fn summaries_and_totals_share_the_days_of_the_deployment() {
+    let cluster = start_cluster_with(FLOW_SENSORS);
+    cluster.run_ok(&["configure", "--time-zone", "Asia/Kathmandu"]);
+    let (rows, _) = cluster.query_rows(&["--sensor", "b"]);
+    let first: jiff::Timestamp = rows[0]["timestamp"].as_str().unwrap().parse().unwrap();
+    let day = first.in_tz("Asia/Kathmandu").unwrap().date();
+    let query = format!(
+        "site=007&variable=flow&format=jsonl&interval=day&from={day}&to={}",
+        day.tomorrow().unwrap()
+    );
+    let target = format!("/api/v1/summaries?{query}");
+    wait_until("the gateway has the time zone", || {
+        send_request(&cluster, &target).status == 200
+    });
+    let summary = &fetch_ok(&cluster, &target).parse_rows()[0];
+    let total = &fetch_ok(&cluster, &format!("/api/v1/totals?{query}")).parse_rows()[0];
+    assert_eq!(total["from"], format!("{day}T00:00:00.000+05:45"));
+    assert_eq!(
+        [&summary["start"], &summary["end"]].map(parse_time_ms),
+        [&total["from"], &total["to"]].map(parse_time_ms)
+    );
 }
