@@ -89,8 +89,8 @@ impl Sensor {
     /// reading cancels the shutdown.
     pub fn close_windows(&mut self, now: u64) {
         self.ensure_started(now);
-        if !self.is_closing {
-            // The request could overtake the newest streamed block, and then lack its range.
+        if !self.is_closing && !self.can_stream_bursts() {
+            // A request that does not wait could overtake the newest streamed block, and lack its range.
             self.stream.truncate(self.next_index().saturating_sub(1));
         }
         self.is_closing = true;

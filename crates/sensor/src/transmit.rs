@@ -15,8 +15,8 @@ use crate::link::{Attempt, AttemptKind};
 use crate::route::ORIGIN_TURN_MS;
 use crate::stream::MIN_FRAME_INTERVAL_MS;
 
-/// A frame is repeated at least this long after its first transmission, and up to 1 s more.
-const REPEAT_DELAY_MS: u32 = 2_500;
+/// A frame is repeated at least this long after its first transmission, and up to 40% later.
+const REPEAT_DELAY_MS: u32 = 1_250;
 /// An older block is part of the backlog, which yields to fresh blocks at the sensor and at the stations.
 const MAX_FRESH_AGE_MS: u64 = 40_000;
 /// A retransmission with more blocks behind it is part of a burst.
@@ -159,7 +159,7 @@ impl Sensor {
             && !config.emulates_release_0_2
     }
 
-    /// The local time until which the unsent blocks wait for further ones, if they belong to a burst.
+    /// The local time until which the unsent blocks wait, if they closely follow a streamed block.
     fn get_burst_frame_time(&self) -> Option<u64> {
         let may_wait = self.unsent_index < self.next_index()
             && self.can_stream_bursts()
@@ -168,10 +168,12 @@ impl Sensor {
         let entry = (may_wait.then(|| self.iter_buffer())?)
             .find(|entry| entry.index == self.unsent_index)
             .filter(|entry| entry.interval_ms < MIN_FRAME_INTERVAL_MS)?;
-        Some(
-            self.clock
-                .to_local_time(entry.timestamp_ms + MIN_FRAME_INTERVAL_MS),
-        )
+        let start_ms = match self.is_closing {
+            true if self.get_streamed_count() == 0 => return None,
+            true => entry.timestamp_ms - entry.interval_ms,
+            false => entry.timestamp_ms,
+        };
+        Some(self.clock.to_local_time(start_ms + MIN_FRAME_INTERVAL_MS))
     }
 
     /// The first range after a restart is shorter, by an amount that depends on the sensor. Sensors
@@ -217,10 +219,10 @@ impl Sensor {
         let indices = self.unsent_index..self.next_index();
         let origin = self.choose_origin(now, indices.len() > 1);
         let frame = self.encode_streamed_frame(indices.clone(), origin, output);
-        let delay_ms = self
-            .charge_airtime(now, &output[..frame.length])
-            .max(REPEAT_DELAY_MS)
-            + 4 * u32::from(frame.link_tag[0]);
+        let factor = 1 + u32::from(self.config.emulates_release_0_2);
+        let delay_ms = (self.charge_airtime(now, &output[..frame.length]))
+            .max(factor * REPEAT_DELAY_MS)
+            + factor * 2 * u32::from(frame.link_tag[0]);
         self.unsent_index = indices.end;
         self.stream.push(indices, origin, now + u64::from(delay_ms));
         Transmission {
@@ -458,10 +460,12 @@ impl Sensor {
 
     /// Whether the blocks from `first_index` on wait for more blocks to share their frame.
     fn is_batching(&self, now: u64, first_index: u32) -> bool {
+        let is_too_short =
+            self.next_index() - first_index < self.config.min_blocks_per_frame.into();
         first_index >= self.unsent_index
-            && (self.next_index() - first_index < self.config.min_blocks_per_frame.into()
+            && ((is_too_short && !self.is_closing)
                 || self.get_burst_frame_time().is_some_and(|time| now < time))
             && usize::from(self.buffer.used_bytes) < self.get_buffer_capacity() / 2
-            && !(self.is_closing || self.is_tampered)
+            && !self.is_tampered
     }
 }
