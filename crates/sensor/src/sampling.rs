@@ -89,7 +89,7 @@ impl Sensor {
     /// reading cancels the shutdown.
     pub fn close_windows(&mut self, now: u64) {
         self.ensure_started(now);
-        if !self.is_closing && !self.can_stream_bursts() {
+        if !self.is_closing && (self.is_ack_urgent || !self.can_stream_bursts()) {
             // A request that does not wait could overtake the newest streamed block, and lack its range.
             self.stream.truncate(self.next_index().saturating_sub(1));
         }

@@ -60,7 +60,7 @@ pub struct Sensor {
     pub(crate) is_started: bool,
     pub(crate) is_dirty: bool,
     pub(crate) is_closing: bool,
-    /// Whether the newest reading is off the grid, and so asks for its ack at once.
+    /// Whether the newest block asks for its ack at once, as a single reading off the grid does.
     pub(crate) is_ack_urgent: bool,
 }
 

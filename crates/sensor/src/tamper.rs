@@ -57,6 +57,7 @@ impl Sensor {
     /// Ignores [`Self::report_tamper`] for an hour, also across resets, and closes the windows, so
     /// that a technician can change the battery. The firmware must authenticate the technician.
     pub fn start_service(&mut self, now: u64) {
+        self.is_ack_urgent = true;
         self.close_windows(now);
         let end_ms = self.clock.get_estimate_ms(now) + SERVICE_MS;
         self.service_end_period = u32::try_from(end_ms / KEY_PERIOD_MS).unwrap_or(u32::MAX);

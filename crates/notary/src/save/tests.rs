@@ -286,3 +286,64 @@ fn frames_of_a_backlog_are_deferred_until_a_quorum_has_answered_the_window() {
         frame_count
     );
 }
+
+#[test]
+fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_losses_end() {
+    use pastnet_protocol::{
+        BlockDigest, BlockRef, FrameHeader, FrameMode, FrameWriter, GapCheck, ReadingRef,
+    };
+
+    let mut slot = TestSlot::new(false);
+    let (sensor, origin) = (SensorId::new(CELL, 0), slot.environment.membership.slot);
+    let series = slot.store.ledger.get_series(sensor).unwrap();
+    let (link_key, layout) = (series.link_key().clone(), series.layout());
+    let create_block = |index| BlockRef {
+        reading: ReadingRef {
+            index,
+            timestamp_ms: START_MS,
+            payload: &[0x5c],
+        },
+        witnesses: &[1; 24][..layout.get_witness_bytes(index)],
+    };
+    let mut reporter = super::gaps::GapReporter::default();
+    // Saves the frame of `index`, which is a retransmission unless `attempt` is 0, and returns its report.
+    let mut deliver = |index: u32, attempt| {
+        let check = GapCheck::compute(
+            &link_key,
+            index
+                .checked_sub(1)
+                .map(create_block)
+                .map(BlockDigest::compute),
+        );
+        let mode = match attempt {
+            0 => FrameMode::Streamed(check),
+            _ => FrameMode::Request(Default::default()),
+        };
+        let header = FrameHeader {
+            sensor,
+            origin,
+            attempt,
+            mode,
+            ..FrameHeader::default()
+        };
+        let mut buffer = [0; MAX_FRAME_BYTES];
+        let mut writer = FrameWriter::new(&mut buffer, header);
+        assert!(writer.push(create_block(index)));
+        let length = writer.finish(&link_key).length;
+        slot.frame = buffer[..length].to_vec();
+        slot.save_frame(0, 0);
+        let frame = Frame::parse(&slot.frame).unwrap();
+        reporter.choose_index(
+            &slot.store.ledger,
+            &slot.saver.streamed_blocks,
+            &frame,
+            check,
+        )
+    };
+    let reports = [0, 2, 3, 5, 7, 8].map(|index| deliver(index, 0));
+    assert_eq!(reports, [None, Some(1), None, Some(4), Some(6), Some(7)]);
+    deliver(8, 1);
+    assert!((9..=74).all(|index| deliver(index, 0).is_none()));
+    assert_eq!(deliver(75, 0), Some(74));
+    assert_eq!((76..100).map(|index| deliver(index, 0)).last(), Some(None));
+}
