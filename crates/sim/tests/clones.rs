@@ -10,6 +10,18 @@ const MAX_DELAY_MS: u64 = 60_000;
 const JUNK: &str = r#"{ kind = "capture", at = "2s", stations = { slots = [SLOTS] }, behaviours = [
     "inject_candidates", "equivocate", "withhold"] },"#;
 
+/// Simulates the scenario `text`, which must break no rule, and returns its history.
+fn list_events(text: &str) -> Vec<Event> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let writer = HistoryWriter::create(file.path()).unwrap();
+    let report = simulate_scenario(&Scenario::parse(text).unwrap(), Some(writer)).unwrap();
+    assert!(report.violation_counts.is_empty(), "{text}\n{report}");
+    read_history(file.path())
+        .unwrap()
+        .map(Result::unwrap)
+        .collect()
+}
+
 /// Returns the time from the first moment at which both branches were sent to the declared time.
 fn measure_declaration_delay_ms(
     seed: u64,
@@ -30,12 +42,8 @@ faults = [{} {{ kind = "clone", at = "{}s", offset = "{offset}", sensors = {{ na
         if is_captured { &capture } else { "" },
         400 + 11 * (seed % 5),
     );
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let writer = HistoryWriter::create(file.path()).unwrap();
-    let report = simulate_scenario(&Scenario::parse(&text).unwrap(), Some(writer)).unwrap();
-    assert!(report.violation_counts.is_empty(), "{text}\n{report}");
     let (mut is_stolen, mut genuine_ms, mut forged_ms) = (false, None, None);
-    for event in read_history(file.path()).unwrap().map(Result::unwrap) {
+    for event in list_events(&text) {
         match event {
             Event::Stolen { .. } => is_stolen = true,
             Event::Taken(reading) if is_stolen => _ = genuine_ms.get_or_insert(reading.at_ms),
@@ -76,4 +84,21 @@ fn junk_from_two_captured_stations_does_not_delay_the_declaration_beyond_a_minut
 #[test]
 fn junk_in_long_windows_does_not_delay_the_declaration_beyond_a_minute() {
     assert_declared_in_time(5, true);
+}
+
+/// The jammed original defers its witnesses, so only its double windows show the fork.
+#[test]
+fn clone_of_a_jammed_sensor_is_declared_once_the_original_is_heard() {
+    let text = r#"
+version = 1
+duration = "18m"
+deployment = { stations = 7 }
+sensors = [{ count = 1, sample_period = "10s" }]
+queries = { point_rate = 0 }
+faults = [
+    { kind = "jam", at = "30s", duration = "900s", sensors = { names = ["sensor-0"] } },
+    { kind = "clone", at = "710s", duration = "120s", offset = "0s", sensors = { names = ["sensor-0"] } },
+]"#;
+    let is_declared = |event| matches!(event, Event::Query(query) if query.cell_declarations_ms.iter().any(Option::is_some));
+    assert!(list_events(text).into_iter().any(is_declared));
 }

@@ -8,7 +8,8 @@ use super::admission::LIVENESS_WINDOW_S;
 use super::prefetch::prefetch_changed_windows;
 use super::suspects::add_suspect_window;
 use super::witness::{
-    Branch, UnambiguousRun, compute_unambiguous_runs, detect_fork, search_window,
+    Branch, UnambiguousRun, compute_unambiguous_runs, detect_deferred_fork, detect_fork,
+    search_window,
 };
 use super::{OpenWindow, Series, Vouch};
 use crate::backlog::BACKLOG_AGE_MS;
@@ -61,6 +62,7 @@ pub fn vouch_changed_windows(table: &mut [Series], state: &mut CellState, wall_m
                 let run = own_runs.first_mut().filter(|run| {
                     run.row_offsets.start <= range.start && range.len() == window.count_indices()
                 });
+                let has_alternatives = run.is_none();
                 let mut outcome =
                     evaluate_window(series, state, (window, range), (run, &tags), wall_ms);
                 if matches!(outcome, Outcome::AwaitingBlocks) {
@@ -70,6 +72,9 @@ pub fn vouch_changed_windows(table: &mut [Series], state: &mut CellState, wall_m
                     }
                 }
                 window.is_changed = matches!(outcome, Outcome::Deferred);
+                if has_alternatives && !window.is_changed {
+                    detect_deferred_fork(series, state, window);
+                }
                 !matches!(outcome, Outcome::Closed)
             });
             if !double_windows.is_empty() {

@@ -177,6 +177,24 @@ pub fn detect_fork(series: &mut Series, state: &mut CellState, range: Range<usiz
     }
 }
 
+/// Calls [`detect_fork`] for the double window of `half`, if a block in it has deferred this slot's witness.
+pub fn detect_deferred_fork(series: &mut Series, state: &mut CellState, half: &OpenWindow) {
+    let Some((first_index, last_index)) = series.layout.get_double_window(half.last_index) else {
+        return;
+    };
+    let window = OpenWindow {
+        first_index,
+        last_index,
+        ..*half
+    };
+    let range = series.find_range(first_index, last_index);
+    if (range.clone()).any(|row_offset| get_witness(series, row_offset, &state.rules) == Some(0))
+        && window.is_covered_by(&series.rows[range.clone()])
+    {
+        detect_fork(series, state, range);
+    }
+}
+
 fn has_refuted_block(index_rows: &[Row], rules: &Rules) -> bool {
     index_rows.iter().any(|row| rules.is_binding(row))
         && index_rows.iter().any(|row| is_nonbinding_block(row, rules))
