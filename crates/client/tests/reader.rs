@@ -474,3 +474,20 @@ fn other_evidence_with_the_leaf_of_a_seal_does_not_hide_the_seal() {
         }
     }
 }
+
+#[test]
+fn declaration_by_the_cell_counts_only_once_a_quorum_names_it() {
+    let mut template = MockCell::new(SEAL_COUNT);
+    let declaration = template.store_fork_declaration(0..1, TestReading::new(5).timestamp_ms);
+    let mut cell = template.clone();
+    assert_complete(&cell.read_all(), 5, "honest");
+    assert!(cell.count_holders(&declaration) >= 5);
+    (4..7).for_each(|station| template.set_behavior(station, Behavior::Omit));
+    let result = template.read_all();
+    assert!(result.error.is_some());
+    assert!(
+        result
+            .list_readings()
+            .all(|reading| reading.verdict.is_pending())
+    );
+}

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use pastnet_client::{CellReader, ClientError, Operation, Page, Query, ReaderOptions, Reading};
 use pastnet_evidence::read::{
     Cursor, Listing, Refusal, Request, Response, Selection, SensorRange, Summary, SummaryBody,
+    SummaryMirror, SummaryPoll,
 };
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{Excerpt, LeafRef, Record, Registry, UNCERTIFIED, hash_leaf};
@@ -80,6 +81,7 @@ pub struct MockStation {
     pub certificate_limit: Option<usize>,
     /// Replaces the cell's seals in the evidence that the station sends.
     pub seals: Option<Vec<Excerpt>>,
+    pub session: Option<SummaryMirror>,
 }
 
 #[derive(Clone)]
@@ -133,6 +135,7 @@ impl MockCell {
             has_certificates: true,
             certificate_limit: None,
             seals: None,
+            session: None,
         };
         Self {
             initial_registry: Arc::new(keys.registry.clone()),
@@ -159,6 +162,23 @@ impl MockCell {
         for station in &mut self.stations[stations] {
             station.registry.insert_all(vec![record.clone()]).unwrap();
         }
+    }
+
+    /// Has the cell declare [`SENSOR`] from `at_ms` on, and stores that only at `stations`.
+    pub fn store_fork_declaration(
+        &mut self,
+        stations: std::ops::Range<usize>,
+        at_ms: u64,
+    ) -> Record {
+        let declaration = self.keys.add_fork_declaration(0..3, 0, at_ms);
+        self.store_record(stations, &declaration);
+        declaration
+    }
+
+    pub fn count_holders(&self, record: &Record) -> usize {
+        let holds_record =
+            |station: &&MockStation| station.registry.get_record(&record.id()).is_some();
+        self.stations.iter().filter(holds_record).count()
     }
 
     /// Drops the responses to an earlier operation, whose request identifiers the next one reuses.
@@ -217,7 +237,8 @@ impl MockCell {
                 let station = usize::from(request.station.0);
                 let transfer_ms = match Request::decode(&request.message).unwrap() {
                     Request::Evidence { .. } => self.evidence_delay_ms,
-                    Request::Summary { lease_ms, .. } => {
+                    Request::Summary { lease_ms, .. }
+                    | Request::Poll(SummaryPoll { lease_ms, .. }) => {
                         self.max_lease_ms = self.max_lease_ms.max(lease_ms);
                         0
                     }
@@ -285,6 +306,7 @@ impl MockCell {
                 *limit = limit.map(|_| 0);
                 Response::Summary(summary)
             }
+            (_, Request::Poll(poll)) => self.create_update(station, &poll),
             (_, Request::Evidence { selection, .. }) => self.create_evidence(station, &selection),
             (_, request) => self.stations[station].answer_request(request, &self.testimony),
         };
@@ -354,7 +376,19 @@ impl MockCell {
         }
     }
 
-    fn create_summary(&self, index: usize, mut nonce: [u8; 16], selection: Selection) -> Summary {
+    fn create_summary(&self, index: usize, nonce: [u8; 16], selection: Selection) -> Summary {
+        let body = self.create_summary_body(index, nonce, selection);
+        let signature =
+            self.keys.signers[index].sign(&body.digest(&self.keys.registry.fingerprint()));
+        Summary { body, signature }
+    }
+
+    fn create_summary_body(
+        &self,
+        index: usize,
+        mut nonce: [u8; 16],
+        selection: Selection,
+    ) -> SummaryBody {
         let station = &self.stations[index];
         let complete = self.compute_cursor(
             index,
@@ -372,17 +406,52 @@ impl MockCell {
             Behavior::StaleNonce => nonce = [0; 16],
             _ => {}
         }
-        let body = SummaryBody {
+        SummaryBody {
             nonce,
             selection,
             as_of_ms: START_MS + self.now_ms,
             complete,
             record_ids,
             listings,
+        }
+    }
+
+    /// Answers `poll` with the listings of one-off summaries, and without testimony.
+    fn create_update(&mut self, index: usize, poll: &SummaryPoll) -> Response {
+        let previous = self.stations[index].session.take();
+        let Some(mut mirror) = (poll.sequence == 0)
+            .then(SummaryMirror::default)
+            .or(previous)
+        else {
+            return Response::Refused(Refusal::UnknownSession);
         };
-        let signature =
-            self.keys.signers[index].sign(&body.digest(&self.keys.registry.fingerprint()));
-        Summary { body, signature }
+        mirror.apply_range_changes(CELL, &poll.ranges).unwrap();
+        let create_body = |range| {
+            let selection = Selection {
+                cell: CELL,
+                sensors: vec![range],
+            };
+            self.create_summary_body(index, poll.nonce, selection)
+        };
+        let mut header = create_body(SensorRange {
+            sensor: SENSOR,
+            from_ms: 0,
+            to_ms: 0,
+        });
+        (header.record_ids).retain(|id| !mirror.get_record_ids().contains(id));
+        let writer = mirror.start_update(|range| {
+            let body = create_body(range.requested);
+            let (covered, listing) = body.list_entries().next().unwrap();
+            (covered.to_ms, listing.clone())
+        });
+        let update = writer.finish(
+            &self.keys.registry.fingerprint(),
+            (&header.nonce, header.as_of_ms, header.record_ids),
+            Vec::new(),
+            |digest| self.keys.signers[index].sign(digest),
+        );
+        self.stations[index].session = Some(mirror);
+        Response::Update(update.into())
     }
 
     fn create_evidence(&mut self, index: usize, selection: &Selection) -> Response {

@@ -1,0 +1,230 @@
+//! The follower against failing and lying stations. Times are virtual.
+
+mod mock;
+
+use std::collections::BTreeMap;
+
+use mock::{Behavior, FAULTY_BEHAVIORS, MockCell, READINGS_PER_SEAL};
+use pastnet_client::{CellFollower, CellUpdate, ClientError, FollowerOptions, Reading};
+use pastnet_evidence::Verdict;
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::test_support::{CELL, SENSOR, TestReading, create_readings};
+
+const SEAL_COUNT: u32 = 10;
+const READING_COUNT: u32 = SEAL_COUNT * READINGS_PER_SEAL + 10;
+const INTERVAL_MS: u64 = 2000;
+
+/// A follower, and what its updates have shown of [`SENSOR`].
+struct Replica {
+    follower: CellFollower,
+    readings: BTreeMap<u32, Reading>,
+    /// The number of readings in all updates, repeats included.
+    delivered_count: usize,
+    latest: Option<Result<CellUpdate, ClientError>>,
+}
+
+impl Replica {
+    fn new(cell: &mut MockCell) -> Self {
+        // The stations' clocks are an hour past the last reading.
+        cell.now_ms = u64::from(READING_COUNT) * 10_000 + 3_600_000;
+        let options = FollowerOptions {
+            poll_interval_ms: INTERVAL_MS,
+            proof_lifetime_ms: INTERVAL_MS,
+        };
+        let registry = cell.initial_registry.clone();
+        Self {
+            follower: CellFollower::new(registry, CELL, Vec::new(), options, [1; 32]),
+            readings: BTreeMap::new(),
+            delivered_count: 0,
+            latest: None,
+        }
+    }
+
+    /// Runs until the next update or error.
+    fn receive_update(&mut self, cell: &mut MockCell) {
+        cell.run_until(&mut self.follower, |follower| {
+            self.latest = follower.poll_update();
+            self.latest.is_some()
+        });
+        let updates = self
+            .latest
+            .iter()
+            .flatten()
+            .flat_map(|update| &update.ranges);
+        for update in updates.filter(|update| update.range.sensor == SENSOR) {
+            self.delivered_count += update.readings.len();
+            (self.readings).retain(|_, reading| !update.range.contains(reading.timestamp_ms));
+            let readings = update.readings.iter().cloned();
+            (self.readings).extend(readings.map(|reading| (reading.index, reading)));
+        }
+    }
+
+    /// Runs until an update of a later round has no lagging range. Returns the time that it took.
+    fn catch_up(&mut self, cell: &mut MockCell) -> u64 {
+        let started_ms = cell.now_ms;
+        let is_current = |update: &CellUpdate| {
+            update.lagging.is_empty() && update.proof.requested_at_ms > started_ms
+        };
+        while !self.latest.iter().flatten().any(is_current) {
+            self.receive_update(cell);
+            assert!(cell.now_ms < started_ms + 60_000, "a range lags for good");
+        }
+        cell.now_ms - started_ms
+    }
+
+    fn list_verdicts(&self) -> Vec<Verdict> {
+        self.readings
+            .values()
+            .map(|reading| reading.verdict)
+            .collect()
+    }
+}
+
+fn create_verdicts(verified_count: u32, other: Verdict, other_count: usize) -> Vec<Verdict> {
+    [
+        vec![Verdict::Verified; verified_count as usize],
+        vec![other; other_count],
+    ]
+    .concat()
+}
+
+#[test]
+fn any_two_faulty_stations_hide_nothing_and_cause_no_timeout() {
+    let mut template = MockCell::new(SEAL_COUNT);
+    // The declaration and the certificates are on the smallest quorum that includes both faults.
+    let compromise_ms = TestReading::new(READING_COUNT - 5).timestamp_ms;
+    let declaration = template.keys.declare_sensor(compromise_ms);
+    template.store_record(0..5, &declaration);
+    (template.stations[5..].iter_mut()).for_each(|station| station.has_certificates = false);
+    let expected = create_verdicts(READING_COUNT - 5, Verdict::AfterCompromise, 5);
+    for (index, first) in FAULTY_BEHAVIORS.into_iter().enumerate() {
+        for second in FAULTY_BEHAVIORS.into_iter().skip(index) {
+            let mut cell = template.clone();
+            cell.set_behavior(0, first);
+            cell.set_behavior(1, second);
+            let mut replica = Replica::new(&mut cell);
+            let duration_ms = replica.catch_up(&mut cell);
+            assert!(
+                replica.list_verdicts() == expected,
+                "{first:?} and {second:?}"
+            );
+            assert!(
+                duration_ms < 10_000,
+                "{first:?} and {second:?} took {duration_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_declaration_causes_no_closed_reading_to_be_read_again() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let mut replica = Replica::new(&mut cell);
+    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    let counts = (cell.evidence_request_count, replica.delivered_count);
+    let declaration = cell.keys.declare_sensor(TestReading::new(1).timestamp_ms);
+    cell.store_record(2..7, &declaration);
+    assert!(replica.catch_up(&mut cell) < INTERVAL_MS + 100);
+    let last = &replica.readings[&(READING_COUNT - 1)];
+    assert_eq!(last.verdict, Verdict::AfterCompromise);
+    assert_eq!(
+        (cell.evidence_request_count, replica.delivered_count),
+        (counts.0, counts.1 + 1)
+    );
+}
+
+#[test]
+fn a_hole_stays_open_until_its_reading_is_certified() {
+    let mut cell = MockCell::new(0);
+    let late_reading = cell.unsealed.remove(4);
+    cell.testimony = cell.keys.sign_testimony(0..5, &cell.unsealed);
+    let mut replica = Replica::new(&mut cell);
+    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    assert_eq!(replica.readings.len(), 9);
+    (cell.testimony).extend(
+        cell.keys
+            .sign_testimony(0..5, std::slice::from_ref(&late_reading)),
+    );
+    cell.unsealed = create_readings(0..10);
+    replica.catch_up(&mut cell);
+    assert_eq!(replica.list_verdicts(), [Verdict::Verified; 10]);
+}
+
+#[test]
+fn a_reading_received_after_the_compromise_verifies_with_later_evidence() {
+    let mut cell = MockCell::new(0);
+    let (timely, compromise_ms) = (cell.unsealed[4].clone(), TestReading::new(20).timestamp_ms);
+    cell.unsealed[4].received_s = (compromise_ms / 1000) as u32 + 1;
+    cell.testimony = cell.keys.sign_testimony(0..5, &cell.unsealed);
+    let declaration = cell.keys.declare_sensor(compromise_ms);
+    cell.store_record(0..7, &declaration);
+    let mut replica = Replica::new(&mut cell);
+    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    assert_eq!(
+        replica.readings[&4].verdict,
+        Verdict::ReceivedAfterCompromise
+    );
+    (cell.testimony).extend(
+        cell.keys
+            .sign_testimony(2..7, std::slice::from_ref(&timely)),
+    );
+    cell.unsealed[4] = timely;
+    replica.catch_up(&mut cell);
+    assert_eq!(replica.list_verdicts(), [Verdict::Verified; 10]);
+}
+
+#[test]
+fn an_opened_range_is_reported_again() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let mut replica = Replica::new(&mut cell);
+    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    let expected = replica.readings.remove(&700).unwrap();
+    replica.follower.open_range(SensorRange {
+        sensor: SENSOR,
+        from_ms: expected.timestamp_ms,
+        to_ms: expected.timestamp_ms + 1,
+    });
+    replica.catch_up(&mut cell);
+    assert_eq!(replica.readings.get(&700), Some(&expected));
+}
+
+#[test]
+fn without_a_quorum_each_round_is_an_error_and_restarted_stations_count_again() {
+    let mut cell = MockCell::new(0);
+    let mut replica = Replica::new(&mut cell);
+    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    (0..3).for_each(|station| cell.set_behavior(station, Behavior::Down));
+    for _ in 0..3 {
+        replica.receive_update(&mut cell);
+        assert!(matches!(
+            replica.latest,
+            Some(Err(ClientError::NoQuorum { .. }))
+        ));
+    }
+    (0..3).for_each(|station| cell.set_behavior(station, Behavior::Honest));
+    (cell.stations.iter_mut()).for_each(|station| station.session = None);
+    assert!(replica.catch_up(&mut cell) < INTERVAL_MS);
+}
+
+#[test]
+fn a_slow_quorum_gives_a_leased_proof_that_lasts_until_the_next_poll() {
+    let mut cell = MockCell::new(0);
+    (cell.stations.iter_mut()).for_each(|station| station.latency_ms = 6000);
+    let mut replica = Replica::new(&mut cell);
+    replica.receive_update(&mut cell);
+    let proof = replica.latest.unwrap().unwrap().proof;
+    assert!(proof.expires_at_ms >= cell.now_ms + INTERVAL_MS);
+    assert!(proof.expires_at_ms <= proof.requested_at_ms + 5000 + cell.max_lease_ms);
+}
+
+#[test]
+fn a_declaration_by_the_cell_counts_once_it_is_written_back() {
+    let mut cell = MockCell::new(0);
+    let declaration = cell.store_fork_declaration(0..1, TestReading::new(5).timestamp_ms);
+    let mut replica = Replica::new(&mut cell);
+    while !(replica.list_verdicts().iter()).any(|verdict| verdict.is_tainted()) {
+        assert_eq!(replica.list_verdicts(), []);
+        replica.receive_update(&mut cell);
+    }
+    assert!(cell.count_holders(&declaration) >= 5);
+}
