@@ -10,7 +10,6 @@ mod clock;
 mod context;
 mod diagnosis;
 mod endorsement;
-mod follow;
 pub mod frame_list;
 mod keys;
 mod ledger;

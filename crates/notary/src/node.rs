@@ -229,7 +229,7 @@ impl Node {
                 }));
             }
             Request::ConfirmTime(confirmation) => return self.confirm_time(&confirmation),
-            Request::Summary { .. } | Request::Poll(_) | Request::Follow { .. }
+            Request::Summary { .. } | Request::Poll(_)
                 if !self.shared.keys.trusted_time.is_plausible(self.shared.now) =>
             {
                 return Ok(Response::Refused(Refusal::ClockUnconfirmed));
@@ -245,8 +245,7 @@ impl Node {
                 lease_ms,
                 ..
             }
-            | Request::Poll(SummaryPoll { cell, lease_ms, .. })
-            | Request::Follow { cell, lease_ms, .. } => {
+            | Request::Poll(SummaryPoll { cell, lease_ms, .. }) => {
                 let (shared, record_count) = (&self.shared, self.shared.registry().len());
                 (self.leases).grant_lease(&*shared.data, shared.now, record_count, lease_ms)?;
                 cell

@@ -168,14 +168,6 @@ pub enum Request {
     },
     Status,
     ListStatements(StatementQuery),
-    /// A gateway's poll for what has changed, in the encoding of `pastnet-follow`.
-    Follow {
-        cell: CellId,
-        /// As in [`Self::Summary`].
-        lease_ms: u64,
-        #[serde(with = "serde_bytes")]
-        poll: Vec<u8>,
-    },
     /// Hands over the file of a seal. The response is [`Response::Stored`] if the station then has
     /// an intact copy, so empty `bytes` ask whether it needs one.
     PutSegment {
@@ -237,7 +229,6 @@ pub enum Response {
     },
     /// The station's status as JSON.
     Status(String),
-    Follow(#[serde(with = "serde_bytes")] Vec<u8>),
     Refused(Refusal),
     /// In ascending order of [`StatementCursor`]; `has_more` if the list was cut.
     Statements {

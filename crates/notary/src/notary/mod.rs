@@ -13,7 +13,6 @@ use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
 use crate::context::{Actions, Context, Membership};
 use crate::diagnosis::Diagnosis;
 use crate::endorsement::Attester;
-use crate::follow::FollowServer;
 use crate::ledger::{Ledger, Rules};
 use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::replacement::RecentStatements;
@@ -68,7 +67,6 @@ pub(crate) struct Notary {
     detector: Detector,
     alarms: Alarms,
     attester: Attester,
-    follow_server: FollowServer,
     sessions: crate::read::Sessions,
     sealer: Sealer,
     sync: Synchronizer,
@@ -143,7 +141,6 @@ impl Notary {
             detector: Detector::new(shared.now.wall_ms),
             alarms: Alarms::default(),
             attester: Attester::default(),
-            follow_server: FollowServer::default(),
             sessions: Default::default(),
             sealer: Sealer::new(cell, parameters),
             sync: Synchronizer::new(

@@ -20,9 +20,7 @@ impl Notary {
             store: &self.store,
         };
         let response = match request {
-            Request::Summary { .. } | Request::Poll(_) | Request::Follow { .. }
-                if !self.is_caught_up() =>
-            {
+            Request::Summary { .. } | Request::Poll(_) if !self.is_caught_up() => {
                 Ok(Response::Refused(Refusal::CatchingUp))
             }
             Request::Summary {
@@ -31,15 +29,6 @@ impl Notary {
             Request::Poll(poll) => Ok((self.sessions)
                 .handle_poll(&holdings, &mut self.actions, &poll)
                 .map_or_else(Response::Refused, |update| Response::Update(update.into()))),
-            Request::Follow { poll, .. } => Ok(
-                match self
-                    .follow_server
-                    .handle_poll(&holdings, &mut self.actions, &poll)
-                {
-                    Ok(update) => Response::Follow(update),
-                    Err(error) => Response::Refused(Refusal::Invalid(error.to_string())),
-                },
-            ),
             Request::Evidence { selection } => (holdings
                 .collect_evidence(&mut self.actions, &selection))
             .map(|(excerpts, complete)| Response::Evidence { excerpts, complete }),
