@@ -72,6 +72,13 @@ impl Replica {
         cell.now_ms - started_ms
     }
 
+    /// Reads the history, and waits for the rounds in which its parts merge and close.
+    fn close_history(&mut self, cell: &mut MockCell) {
+        for _ in 0..3 {
+            self.catch_up(cell);
+        }
+    }
+
     fn list_verdicts(&self) -> Vec<Verdict> {
         self.readings
             .values()
@@ -120,7 +127,7 @@ fn any_two_faulty_stations_hide_nothing_and_cause_no_timeout() {
 fn a_declaration_causes_no_closed_reading_to_be_read_again() {
     let mut cell = MockCell::new(SEAL_COUNT);
     let mut replica = Replica::new(&mut cell);
-    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    replica.close_history(&mut cell);
     let counts = (cell.evidence_request_count, replica.delivered_count);
     let declaration = cell.keys.declare_sensor(TestReading::new(1).timestamp_ms);
     cell.store_record(2..7, &declaration);
@@ -139,7 +146,7 @@ fn a_hole_stays_open_until_its_reading_is_certified() {
     let late_reading = cell.unsealed.remove(4);
     cell.testimony = cell.keys.sign_testimony(0..5, &cell.unsealed);
     let mut replica = Replica::new(&mut cell);
-    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    replica.close_history(&mut cell);
     assert_eq!(replica.readings.len(), 9);
     (cell.testimony).extend(
         cell.keys
@@ -159,7 +166,7 @@ fn a_reading_received_after_the_compromise_verifies_with_later_evidence() {
     let declaration = cell.keys.declare_sensor(compromise_ms);
     cell.store_record(0..7, &declaration);
     let mut replica = Replica::new(&mut cell);
-    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    replica.close_history(&mut cell);
     assert_eq!(
         replica.readings[&4].verdict,
         Verdict::ReceivedAfterCompromise
@@ -177,7 +184,7 @@ fn a_reading_received_after_the_compromise_verifies_with_later_evidence() {
 fn an_opened_range_is_reported_again() {
     let mut cell = MockCell::new(SEAL_COUNT);
     let mut replica = Replica::new(&mut cell);
-    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    replica.close_history(&mut cell);
     let expected = replica.readings.remove(&700).unwrap();
     replica.follower.open_range(SensorRange {
         sensor: SENSOR,
@@ -192,7 +199,7 @@ fn an_opened_range_is_reported_again() {
 fn without_a_quorum_each_round_is_an_error_and_restarted_stations_count_again() {
     let mut cell = MockCell::new(0);
     let mut replica = Replica::new(&mut cell);
-    (0..3).for_each(|_| drop(replica.catch_up(&mut cell)));
+    replica.close_history(&mut cell);
     (0..3).for_each(|station| cell.set_behavior(station, Behavior::Down));
     for _ in 0..3 {
         replica.receive_update(&mut cell);

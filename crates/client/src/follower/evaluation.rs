@@ -13,6 +13,7 @@ use super::pool::Pool;
 use super::ranges::{AwaitedCertificates, MAX_MERGED_WEIGHT, OpenRange, merge_ranges};
 use super::slot::Slot;
 use super::{Proof, RangeUpdate};
+use crate::reader::is_awaited;
 
 /// The weight of a sealed leaf, and the bytes of a listing that count as one reading.
 const SEAL_WEIGHT: usize = 8;
@@ -178,7 +179,11 @@ impl Evaluator<'_> {
             open.undelivered_slots |= undelivered_slots;
             let is_better =
                 |best: &Prefix| count_final(&evaluation) > count_final(&best.evaluation);
-            if !evaluation.has_quorum || !best.as_ref().is_none_or(is_better) {
+            // Summaries older than the view's proof may lack readings that it vouches for.
+            let counted_slots = listed_slots & !undelivered_slots;
+            let is_current = combine_proofs(self.registry, self.slots, counted_slots)
+                .is_some_and(|proof| proof.requested_at_ms >= open.get_latest_request_ms());
+            if !is_current || !best.as_ref().is_none_or(is_better) {
                 continue;
             }
             let weigh_listing = |listed: &SlotListing<'_>| {
@@ -192,7 +197,7 @@ impl Evaluator<'_> {
             best = Some(Prefix {
                 to_ms,
                 evaluation,
-                counted_slots: listed_slots & !undelivered_slots,
+                counted_slots,
                 weight: weights[weights.len() - 1 - usize::from(quorum.k)],
             });
             if is_stable {
@@ -225,7 +230,7 @@ impl Evaluator<'_> {
                     .evaluate(&facts);
                 reading.facts = Some(facts);
             }
-            reading.verdict.is_pending() && unstable.listing_slots != 0
+            reading.verdict.is_pending() && is_awaited(unstable, reading, self.as_of_ms)
         });
         (open.counted_slots, open.weight) = (prefix.counted_slots, prefix.weight);
         if lacks_evidence && (has_new_records || !open.is_reported) {

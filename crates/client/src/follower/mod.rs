@@ -389,10 +389,13 @@ impl CellFollower {
         };
         if let Err(failure) = result {
             let slot = &mut self.slots[slot_index];
-            if failure == Failure::Refused(Refusal::UnknownSession) && slot.failure.is_none() {
-                slot.polled_round = 0;
-            }
+            // A station that has restarted has not failed, and gets the first poll of a session at once.
+            let has_restarted =
+                failure == Failure::Refused(Refusal::UnknownSession) && slot.get_proof().is_some();
             slot.record_failure(failure);
+            if has_restarted {
+                (slot.failure, slot.polled_round) = (None, 0);
+            }
             (self.ranges.iter_mut()).for_each(|open| open.counted_slots &= !slot.get_bit());
             self.report_failure();
         }

@@ -85,6 +85,14 @@ impl OpenRange {
         (self.proof).is_none_or(|own| own.requested_at_ms < proof.requested_at_ms)
     }
 
+    /// Returns `requested_at_ms` of the latest proof that the view has or awaits.
+    pub fn get_latest_request_ms(&self) -> u64 {
+        let awaited = self.awaited.as_ref().map(|awaited| awaited.proof);
+        awaited
+            .or(self.proof)
+            .map_or(0, |proof| proof.requested_at_ms)
+    }
+
     /// Adopts `proof` if it is later than the present one. Returns whether it is.
     pub fn advance_proof(&mut self, proof: Option<Proof>) -> bool {
         let proof = proof.filter(|proof| self.is_lagging(proof));
