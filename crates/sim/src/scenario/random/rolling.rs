@@ -8,9 +8,12 @@ use super::Generator;
 use crate::scenario::{Attack, FaultKind, Interval, Offset};
 
 /// The time from one loss to the next, in which the station catches up from an undisturbed cell.
-const STEP_MS: u64 = 30_000;
+/// A second loss before that would exceed the fault budget.
+const STEP_MS: u64 = 60_000;
 /// A replacement also waits for the rekeys and the windows of the previous one.
 const REPLACEMENT_STEP_MS: u64 = 100_000;
+/// A replacement waits this long for a sensor that fell silent, at its last index, before its rekey.
+const SILENT_SENSOR_WAIT_MS: u64 = 600_000;
 
 impl Generator {
     pub(super) fn add_rolling_losses(&mut self) {
@@ -29,6 +32,9 @@ impl Generator {
             };
             self.add_station_fault((start_ms, downtime_ms), &[*member], kind);
             start_ms += step_ms;
+        }
+        if is_replacement {
+            self.scenario.settle_timeout.ms += SILENT_SENSOR_WAIT_MS;
         }
         self.scenario.duration = Interval { ms: start_ms };
         self.scenario.queries.sweep_interval = Interval::from_seconds(20);
