@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Shows that the simulator's checks can fail: breaks one safeguard at a time in a copy of the source,
-# and requires a violation of the expected rule within the first seeds.
+# Shows that the checks can fail. It builds a copy of the source in which $MUTATION selects a safeguard to break, and requires
+# a violation of the expected rule within the first seeds, or a failed test of the replica, that does not occur without it.
 #
 # Usage: tests/checks/mutations.sh [NAME...]    Environment: SEED_COUNT (default 2000), JOBS
 set -euo pipefail
@@ -8,53 +8,80 @@ renice --priority 19 $$ > /dev/null
 cd "$(dirname "$0")/../.."
 
 work_directory=$PWD/target/mutations
-source_directory=$work_directory/source
 export CARGO_TARGET_DIR=$work_directory/target
-selected_names=("$@")
+simulate=$CARGO_TARGET_DIR/simulation/simulate
 batch_size=50
-survivor_count=0
+declare -A expected_rules
 
-# check_mutation NAME RULES FILE SED_SCRIPT
-check_mutation() {
-    local name=$1 rules=$2 file=$3 script=$4 seed output finding
-    if ((${#selected_names[@]} > 0)) && [[ " ${selected_names[*]} " != *" $name "* ]]; then
-        return
-    fi
-    sed -E --in-place=.original "$script" "$file"
-    if cmp --silent "$file" "$file.original"; then
-        echo "$name: the mutation no longer matches $file" >&2
+# Arguments: NAME RULES FILE SED_SCRIPT. In the script, IS_MUTATED stands for a Rust expression that is true under NAME.
+add_mutation() {
+    local condition="({ extern crate std; static IS_SET: std::sync::LazyLock<bool> = std::sync::LazyLock::new(\
+        || std::env::var(\"MUTATION\").as_deref() == Ok(\"$1\")); *IS_SET })"
+    sed -E --in-place=.original "${4//IS_MUTATED/$condition}" "$3"
+    if cmp --silent "$3" "$3.original"; then
+        echo "$1: the mutation no longer matches $3" >&2
         exit 2
     fi
-    RUSTFLAGS=-Awarnings cargo build --quiet --profile simulation --package pastnet-sim
-    cp "$file.original" "$file"
-    for ((seed = 0; seed < ${SEED_COUNT:-2000}; seed += batch_size)); do
-        output=$("$CARGO_TARGET_DIR/simulation/simulate" --seed "$seed" --count "$batch_size" \
-            --max-failures "$batch_size" --jobs "${JOBS:-$(nproc)}" || true)
-        if finding=$(grep -E --max-count=1 "^seed [0-9]+: .*[{ ]($rules): [0-9]" <<<"$output"); then
-            printf '%s: caught in seeds %s to %s\n  %s\n' "$name" "$seed" $((seed + batch_size - 1)) "$finding"
-            return
-        fi
-    done
-    echo "$name: NOT CAUGHT, expected $rules"
-    survivor_count=$((survivor_count + 1))
+    expected_rules[$1]=$2
 }
 
-rm -rf "$source_directory"
-mkdir -p "$source_directory"
-git ls-files -z | tar --create --null --files-from - | tar --extract --touch --directory "$source_directory"
-cd "$source_directory"
+run_replica_tests() { cargo test --quiet --profile simulation --package pastnet-gateway --lib replica:: 2>&1; }
 
-check_mutation lower-quorum 'Durability|Ordering|Taint|Stability' crates/protocol/src/quorum.rs \
-    's/^( +self\.f as usize \+ self\.k as usize)$/\1 - 1/'
-check_mutation skip-fsync 'Durability|Stability|Ordering' crates/storage/src/log/mod.rs \
-    '/^ +file\.sync\(\)\?;$/d'
-check_mutation keep-sensor-key SensorForwardSecurity crates/sensor/src/sampling.rs \
-    's/(fn erase_time_keys\(.*\{)$/\1 return;/'
-check_mutation keep-station-key StationForwardSecurity crates/notary/src/keys.rs \
-    's/replace_secret_file\(SIGNER_FILE,/replace_secret_file(\&format!("signer-{period}"),/'
-check_mutation ignore-declaration Taint crates/evidence/src/registry/declarations.rs \
-    's/(fn get_compromise_time_ms\(.*\{)$/\1 return None;/'
-check_mutation skip-catch-up 'Durability|Stability|Ordering|Taint' crates/notary/src/notary/mod.rs \
-    's/(fn is_caught_up\(.*\{)$/\1 return true;/'
+# Prints how the mutation $1 is caught, or returns 1.
+find_violation() {
+    local seed finding
+    if [ "${expected_rules[$1]}" = replica ]; then
+        { MUTATION=$1 run_replica_tests || true; } | grep -E '^    replica::'
+        return
+    fi
+    for ((seed = 0; seed < ${SEED_COUNT:-2000}; seed += batch_size)); do
+        while read -r finding; do
+            "$simulate" --seed "$(grep -Eo '[0-9]+' <<< "${finding%%:*}")" > /dev/null && echo "$finding" && return
+        done < <(MUTATION=$1 "$simulate" --seed "$seed" --count "$batch_size" --max-failures "$batch_size" \
+            --jobs "${JOBS:-$(nproc)}" 2> /dev/null | grep -E "^seed [0-9]+: .*[{ ](${expected_rules[$1]}): [0-9]")
+    done
+    return 1
+}
 
+rm -rf "$work_directory/source"
+mkdir -p "$work_directory/source"
+git ls-files -z | tar --create --null --files-from - | tar --extract --touch --directory "$work_directory/source"
+cd "$work_directory/source"
+
+add_mutation lower-quorum 'Durability|Ordering|Taint|Stability' crates/protocol/src/quorum.rs \
+    's/^( +self\.f as usize \+ self\.k as usize)$/\1 - IS_MUTATED as usize/; s/const fn size/fn size/'
+add_mutation skip-fsync 'Durability|Stability|Ordering' crates/storage/src/log/mod.rs \
+    's/^ +(file\.sync\(\)\?;)$/if !IS_MUTATED { \1 }/'
+add_mutation keep-sensor-key SensorForwardSecurity crates/sensor/src/sampling.rs \
+    's/(fn erase_time_keys\(.*\{)$/\1 if IS_MUTATED { return; }/'
+add_mutation keep-station-key StationForwardSecurity crates/notary/src/keys.rs \
+    's/replace_secret_file\(SIGNER_FILE,/replace_secret_file(\&if IS_MUTATED { format!("signer-{period}") } else { SIGNER_FILE.into() },/'
+add_mutation ignore-declaration Taint crates/evidence/src/registry/declarations.rs \
+    's/(fn get_compromise_time_ms\(.*\{)$/\1 if IS_MUTATED { return None; }/'
+add_mutation skip-catch-up 'Durability|Stability|Ordering|Taint' crates/notary/src/notary/mod.rs \
+    's/(fn is_caught_up\(.*\{)$/\1 if IS_MUTATED { return true; }/'
+add_mutation never-declare-a-fork MissedAlarm crates/notary/src/alarm/mod.rs \
+    's/(fn assemble_record\(.*\{)$/\1 if IS_MUTATED { return None; }/'
+add_mutation replace-without-statements Stability crates/admin/src/replacement/collection.rs \
+    's/^ +(history\.add_statements\(.*;)$/if !IS_MUTATED { \1 }/'
+add_mutation replace-without-cell-records 'Taint|Stability' crates/admin/src/replacement/collection.rs \
+    's/^ +(fetch_cell_records\(.*;)$/if !IS_MUTATED { \1 }/'
+add_mutation drop-uncertified-seal Durability crates/notary/src/store/seals.rs \
+    's/^( +let attached = attach_testimony\(.*;)$/if IS_MUTATED \&\& !id.is_signed { apply_leaves(context, store, false, leaves); checkpoint::prune(context, store, actions)?; return Ok(()); } \1/'
+add_mutation replica-skips-mac replica crates/gateway/src/replica/database.rs \
+    's/(self\.compute_mac\(.*\) == \*mac)$/(IS_MUTATED || \1)/'
+add_mutation replica-ignores-records replica crates/gateway/src/replica/basis.rs \
+    's/(fn find_first_difference_ms\(.*\{)$/\1 if IS_MUTATED { return None; }/'
+
+cargo build --quiet --profile simulation --package pastnet-sim
+run_replica_tests
+survivor_count=0
+for name in ${*:-${!expected_rules[*]}}; do
+    if finding=$(find_violation "$name"); then
+        printf '%s: caught\n  %s\n' "$name" "$finding"
+    else
+        echo "$name: NOT CAUGHT, expected ${expected_rules[$name]}"
+        survivor_count=$((survivor_count + 1))
+    fi
+done
 exit $((survivor_count > 0))

@@ -136,7 +136,7 @@ class Clients:
         records = [json.loads(line) for line in result.stdout.splitlines()]
         attestations = [record for record in records if record["kind"] == "attestation"]
         for record in records:
-            if record["signer"] == "cell":
+            if record["signer"] == "cell" and record["kind"] != "attestation":
                 (sensor,), at_ms = record["subjects"], parse_time_ms(record["at"])
                 self.declared_names.add(sensor)
                 self.cluster.record_event("declared_by_cell", sensor=sensor, compromise_ms=at_ms)

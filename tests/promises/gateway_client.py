@@ -3,6 +3,7 @@
 import csv
 import http.client
 import json
+import math
 import time
 import urllib.error
 import urllib.parse
@@ -33,7 +34,7 @@ class GatewayClient:
         self.cluster = cluster
         self.url = url
         self.feed_cursor: str | None = None
-        self.feed_rows: dict[tuple[str, int, str, str], dict[str, Any]] = {}
+        self.feed_rows: dict[tuple[str, int, str, str, str], dict[str, Any]] = {}
 
     def fetch_response(self, endpoint: str, parameters: Parameters) -> Response:
         """A failed response has a body only if that holds CSV rows."""
@@ -75,6 +76,15 @@ class GatewayClient:
         )
         return is_complete
 
+    def remove_rows(self, removal: dict[str, Any]) -> None:
+        from_ms = parse_time_ms(removal["from"])
+        to_ms = parse_time_ms(removal["to"]) if removal["to"] else math.inf
+        self.feed_rows = {
+            key: row
+            for key, row in self.feed_rows.items()
+            if key[0] != removal["sensor"] or not from_ms <= parse_time_ms(key[2]) < to_ms
+        }
+
     def update_copy(self, sensors: list[str]) -> bool:
         """Applies the change feed of `sensors`. Records the copy and returns True if current."""
         page: dict[str, Any] = {"has_more": True}
@@ -86,8 +96,12 @@ class GatewayClient:
                 return False
             page = json.loads(response.body, parse_float=str)
             self.feed_cursor = page["cursor"]
+            for removal in page["removed"]:
+                self.remove_rows(removal)
             for row in page["rows"]:
-                self.feed_rows[row["sensor"], row["index"], row["timestamp"], row["variable"]] = row
+                value = str(row["claimed_value"] if row["value"] is None else row["value"])
+                key = (row["sensor"], row["index"], row["timestamp"], row["variable"], value)
+                self.feed_rows[key] = row
         if page["cells_without_quorum"]:
             return False
         path = self.cluster.create_response_path("changes")

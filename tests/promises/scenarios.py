@@ -40,6 +40,10 @@ def list_failures(binary: str, path: Path) -> tuple[list[str], float]:
     return failures, time.monotonic() - start_s
 
 
+def count_sensors(path: Path) -> int:
+    return sum(group.get("count", 1) for group in tomllib.loads(path.read_text())["sensors"])
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", type=Path, nargs="+", help="scenario files")
@@ -51,7 +55,7 @@ def main() -> int:
     with ProcessPoolExecutor(arguments.jobs) as pool:
         names = {
             pool.submit(list_failures, arguments.binary, path): path.stem
-            for path in arguments.paths
+            for path in sorted(arguments.paths, key=count_sensors, reverse=True)
         }
         for future in as_completed(names):
             name, (failures, duration_s) = names[future], future.result()
