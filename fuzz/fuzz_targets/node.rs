@@ -19,10 +19,10 @@ use pastnet_evidence::{
 };
 use pastnet_notary::Input;
 use pastnet_notary::message::{
-    Block, CellMessage, Evidence, FetchedEvidence, Inventory, MESSAGE_VERSION, PeerMessage,
-    SealMessage, SyncMessage, encode_blocks, encode_value,
+    Block, CellMessage, Evidence, FetchedEvidence, MESSAGE_VERSION, PeerMessage,
+    SealMessage, SetKind, encode_blocks, encode_value,
 };
-use pastnet_notary::packed::{compress, push_item};
+use pastnet_notary::packed::push_item;
 use pastnet_protocol::{
     BlockRef, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, ReadingRef, SensorId, StationId,
     WindowLayout,
@@ -291,34 +291,18 @@ impl Fixture {
     fn offer_testimony(&mut self, targets: u8, reading: &Reading) {
         let evidence = Evidence::Excerpt(self.sign_testimony(reading));
         let node = self.cell.stations[CAPTURED].node.take();
-        let inventory = Inventory {
-            incarnation: 0,
-            from: 0,
-            next: 0,
-            is_complete: true,
-            ids: vec![evidence.get_id()],
-        };
-        self.send_message(
-            targets,
-            CellMessage::Sync(SyncMessage::Inventory(inventory)),
-        );
-        self.cell.run_for(2000);
-        let mut objects = Vec::new();
-        push_item(
-            &mut objects,
-            &encode_value(&FetchedEvidence::Full(evidence)),
-        );
-        for ((requester, responder), token) in self.cell.tokens.clone() {
-            let answer = SyncMessage::Evidence {
-                token,
-                absent: Vec::new(),
-                objects: &compress(&objects),
-            };
-            if responder == CAPTURED {
-                self.send_message(1 << requester, CellMessage::Sync(answer));
-            }
+        for target in (0..CAPTURED).filter(|target| targets >> target & 1 == 1) {
+            (self.cell).announce_testimony(CAPTURED, target, vec![evidence.get_id()]);
         }
+        self.cell.run_for(2000);
+        self.answer_requests(SetKind::Testimony, &encode_value(&FetchedEvidence::Full(evidence)));
         self.cell.stations[CAPTURED].node = node;
+    }
+
+    fn answer_requests(&mut self, set: SetKind, item: &[u8]) {
+        for target in 0..CAPTURED {
+            self.cell.answer_requests(CAPTURED, target, set, item);
+        }
     }
 
     /// The thief has sensor 0's keys from its first reading on, which is more than a real one has.
@@ -374,11 +358,11 @@ impl Fixture {
                     payload,
                     witnesses: has_witnesses.then_some(&witnesses),
                 };
-                let blocks = &encode_blocks([block]);
-                self.send_message(
-                    targets,
-                    CellMessage::Sync(SyncMessage::Blocks { token: 0, blocks }),
-                );
+                // The captured node would answer first.
+                let node = self.cell.stations[CAPTURED].node.take();
+                self.cell.run_for(3000);
+                self.answer_requests(SetKind::Windows, &encode_blocks([block]));
+                self.cell.stations[CAPTURED].node = node;
             }
             Action::Testify(reading) => self.offer_testimony(targets, reading),
             Action::WriteBack(reading) => {

@@ -9,7 +9,7 @@ use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, SensorId, StationId};
 
 use crate::clock::LinkDelays;
 use crate::ledger::Arrival;
-use crate::message::{CellMessage, PeerMessage, SealMessage, SyncMessage};
+use crate::message::{CellMessage, PeerMessage, SealMessage};
 use crate::slots::SlotSet;
 use crate::{Now, Tuning};
 
@@ -202,10 +202,6 @@ impl Actions {
         for slot in self.membership.list_peer_slots() {
             self.send_encoded(slot, bytes.clone());
         }
-    }
-
-    pub fn send_sync(&mut self, slot: u8, message: SyncMessage<'_>) {
-        self.send(slot, CellMessage::Sync(message));
     }
 
     pub fn send_seal(&mut self, slot: u8, message: SealMessage) {

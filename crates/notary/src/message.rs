@@ -2,7 +2,7 @@
 //!
 //! Fields described as packed are lists in the format of [`crate::packed`].
 
-use pastnet_evidence::{Excerpt, Hash, Record, Scope, Signature, Statement};
+use pastnet_evidence::{Excerpt, Signature, Statement};
 use pastnet_protocol::{
     CellId, LinkTag, MAX_TIMESTAMP_MS, Payload, ReadingRef, SensorId, StationId, TrafficClass,
 };
@@ -13,7 +13,7 @@ pub use crate::backlog::{compress_backlog, expand_backlog};
 use crate::frame_list::{Receiver, expand_frames};
 pub use crate::ledger::{IndexRange, encode_compact_leaves};
 pub use crate::seal::SealMessage;
-pub use crate::sync::{FetchedEvidence, SyncMessage, encode_blocks};
+pub use crate::sync::{FetchedEvidence, SetKind, SyncBody, SyncMessage, encode_blocks};
 
 /// The version of the backhaul messages.
 pub const MESSAGE_VERSION: u8 = 2;
@@ -121,7 +121,7 @@ pub enum CellMessage<'a> {
         compact_leaves: &'a [u8],
     },
     Seal(SealMessage),
-    Sync(#[serde(borrow)] SyncMessage<'a>),
+    Sync(SyncMessage),
     Alarm(AlarmMessage),
     /// The sender's endorsement of the attestation with this id.
     Endorsement(pastnet_evidence::Hash, Signature),
@@ -197,8 +197,6 @@ pub struct Inventory {
     pub incarnation: u32,
     pub from: u32,
     pub next: u32,
-    /// False if the notary has testimony from `next` on.
-    pub is_complete: bool,
     pub ids: Vec<EvidenceId>,
 }
 
@@ -246,21 +244,7 @@ pub enum RegistryMessage {
         digest: u64,
         needs_reply: bool,
     },
-    ListRecords {
-        scope: Scope,
-    },
-    RecordIds {
-        scope: Scope,
-        ids: Vec<Hash>,
-    },
-    GetRecords {
-        scope: Scope,
-        ids: Vec<Hash>,
-    },
-    Records {
-        scope: Scope,
-        records: Vec<Record>,
-    },
+    Sync(SyncMessage),
 }
 
 impl<'a> PeerMessage<'a> {

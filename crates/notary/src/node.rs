@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pastnet_evidence::read::{Refusal, Request, Response, Selection, StatementQuery, SummaryPoll};
-use pastnet_evidence::{Record, RecordBody, Registry, RootFingerprint, TimeConfirmation};
+use pastnet_evidence::{Record, RecordBody, Registry, RootFingerprint, Scope, TimeConfirmation};
 use pastnet_protocol::{CellId, Frame, StationId};
 use pastnet_storage::FileSystem;
 
 use crate::backlog::expand_backlog;
 use crate::frame_list::Receiver;
 use crate::keys::{KeyStore, MAX_CONFIRMATION_OFFSET_MS};
-use crate::message::PeerMessage;
+use crate::message::{PeerMessage, RegistryMessage};
 use crate::notary::Notary;
 use crate::packed::iterate_items;
 use crate::read::Leases;
@@ -19,6 +19,7 @@ use crate::relay::{Outcome, Relay};
 use crate::replica::Replica;
 use crate::save::{Lane, Route};
 use crate::shared::{Outbox, Shared};
+use crate::sync::RecordSync;
 use crate::{Input, Now, Output, Result, StationLogic, Status, Tuning};
 
 const MAINTENANCE_INTERVAL_MS: u64 = 1000;
@@ -66,6 +67,7 @@ impl Node {
             data,
             keys,
             replica,
+            record_sync: RecordSync::new(config.seed as u32),
             outbox: Outbox::new(station),
         };
         if shared.replica.has_lost_records {
@@ -172,13 +174,22 @@ impl Node {
                     notary.handle_message(shared, peer, message)?;
                 }
             }
-            Some(PeerMessage::Registry(message)) => {
-                shared.replica.handle_message(
-                    peer,
-                    message,
-                    shared.now.monotonic_ms,
-                    &mut shared.outbox,
-                )?;
+            Some(PeerMessage::Registry(RegistryMessage::Digest {
+                digest,
+                needs_reply,
+            })) => {
+                if digest != shared.replica.get_digest(Scope::Global) {
+                    (shared.record_sync).record_comparison(peer, &[Scope::Global], false);
+                    shared.advance_record_sync()?;
+                    if needs_reply {
+                        self.send_registry_digest(peer, false);
+                    }
+                }
+            }
+            Some(PeerMessage::Registry(RegistryMessage::Sync(message))) => {
+                let now_ms = shared.now.monotonic_ms;
+                (shared.record_sync).handle_message(&mut shared.replica, peer, &message, now_ms)?;
+                shared.advance_record_sync()?;
             }
             None => self
                 .notaries
@@ -302,6 +313,8 @@ impl Node {
             );
         shared.keys.run_maintenance(shared.now)?;
         self.relay.run_maintenance(shared)?;
+        shared.record_sync.run_maintenance(shared.now.monotonic_ms);
+        shared.advance_record_sync()?;
         for notary in self.notaries.values_mut() {
             notary.run_maintenance(shared)?;
         }
@@ -315,23 +328,26 @@ impl Node {
     /// Compares global records with one fixed cell, a different slot in each `round`. Heartbeats
     /// do the same within a cell, so records spread over a bounded number of connections.
     fn gossip_registry(&mut self, round: u64) {
-        let Shared {
-            station,
-            replica,
-            outbox,
-            ..
-        } = &mut self.shared;
-        let cells = replica.registry().list_cells();
-        let members = cells
-            .get(usize::from(station.0) % cells.len().max(1))
-            .and_then(|cell| replica.registry().get_members(*cell));
+        let (registry, number) = (self.shared.registry(), usize::from(self.shared.station.0));
+        let cells = registry.list_cells();
+        let members =
+            (cells.get(number % cells.len().max(1))).and_then(|cell| registry.get_members(*cell));
         if let Some(members) = members {
-            replica.send_digest(
-                members[(round as usize + usize::from(station.0)) % members.len()].station,
+            self.send_registry_digest(
+                members[(round as usize + number) % members.len()].station,
                 true,
-                outbox,
             );
         }
+    }
+
+    /// Offers the global digest to `peer`, which answers with its own if they differ and `needs_reply`.
+    fn send_registry_digest(&mut self, peer: StationId, needs_reply: bool) {
+        let digest = self.shared.replica.get_digest(Scope::Global);
+        let message = RegistryMessage::Digest {
+            digest,
+            needs_reply,
+        };
+        (self.shared.outbox).send(peer, &PeerMessage::Registry(message));
     }
 }
 
@@ -345,6 +361,7 @@ impl StationLogic for Node {
             }
             Input::Peer { station, message } => self.handle_peer_message(station, message)?,
             Input::Unreachable { station } => {
+                self.shared.record_sync.handle_unreachable(station);
                 self.relay
                     .handle_unreachable_origin(&mut self.shared, station);
                 self.notaries

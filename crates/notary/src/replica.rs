@@ -1,44 +1,27 @@
-//! A station's durable copy of the registry, and the anti-entropy that completes it.
+//! A station's durable copy of the registry.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pastnet_evidence::read::TARGET_RESPONSE_BYTES;
 use pastnet_evidence::{
     Hash, Record, RecordBody, Registry, RootFingerprint, Scope, decode_records, encode_records,
 };
-use pastnet_protocol::{CellId, StationId};
+use pastnet_protocol::CellId;
 use pastnet_storage::key_files::REGISTRY_FILE;
 use pastnet_storage::{FileSystem, Log};
 
 use crate::keys::KeyStore;
 use crate::marks::MarkStore;
-use crate::message::{PeerMessage, RegistryMessage};
-use crate::shared::Outbox;
 use crate::{FatalError, Result};
 
 const LOG_DIRECTORY: &str = "registry";
-/// The least time between two pulls of one scope from one peer.
-const PULL_INTERVAL_MS: u64 = 2000;
-/// The most missing ids that are kept of one peer's list. A later pull fetches the rest.
-const MAX_MISSING_IDS: usize = 4096;
-
-/// One attempt to fetch the records of one scope from one peer.
-struct Pull {
-    updated_ms: u64,
-    /// `None` until the peer's list arrives.
-    missing: Option<Vec<Hash>>,
-    is_truncated: bool,
-}
 
 pub(crate) struct Replica {
     registry: Registry,
     log: Log,
     marks: MarkStore,
     digests: BTreeMap<Scope, u64>,
-    pulls: BTreeMap<(StationId, Scope), Pull>,
-    /// The peers whose records of a scope this process has fetched completely at least once.
-    synchronized: BTreeSet<(StationId, Scope)>,
     /// True if committed records were missing when the log was opened.
     pub has_lost_records: bool,
 }
@@ -72,8 +55,6 @@ impl Replica {
             log,
             marks: keys.marks.clone(),
             digests: BTreeMap::new(),
-            pulls: BTreeMap::new(),
-            synchronized: BTreeSet::new(),
             has_lost_records,
         };
         replica.update_digests();
@@ -154,171 +135,7 @@ impl Replica {
         self.get_digest(Scope::Global) ^ self.get_digest(Scope::Cell(cell))
     }
 
-    /// Pulls from `peer` unless `digest`, its [`Self::get_cell_digest`], shows the same records.
-    pub fn compare_cell_digest(
-        &mut self,
-        peer: StationId,
-        cell: CellId,
-        digest: u64,
-        monotonic_ms: u64,
-        outbox: &mut Outbox,
-    ) {
-        let is_equal = digest == self.get_cell_digest(cell);
-        for scope in [Scope::Global, Scope::Cell(cell)] {
-            if is_equal {
-                self.synchronized.insert((peer, scope));
-            } else {
-                self.start_pull(peer, scope, monotonic_ms, outbox);
-            }
-        }
-    }
-
-    /// Returns true if this process has at some time held all of `peer`'s records for `cell`.
-    pub fn is_synchronized(&self, peer: StationId, cell: CellId) -> bool {
-        [Scope::Global, Scope::Cell(cell)]
-            .iter()
-            .all(|scope| self.synchronized.contains(&(peer, *scope)))
-    }
-
-    /// Offers the global digest to `peer`, which answers with its own if they differ.
-    pub fn send_digest(&self, peer: StationId, needs_reply: bool, outbox: &mut Outbox) {
-        let digest = self.get_digest(Scope::Global);
-        outbox.send(
-            peer,
-            &PeerMessage::Registry(RegistryMessage::Digest {
-                digest,
-                needs_reply,
-            }),
-        );
-    }
-
-    pub fn handle_message(
-        &mut self,
-        peer: StationId,
-        message: RegistryMessage,
-        monotonic_ms: u64,
-        outbox: &mut Outbox,
-    ) -> Result<()> {
-        match message {
-            RegistryMessage::Digest {
-                digest,
-                needs_reply,
-            } => {
-                if digest != self.get_digest(Scope::Global) {
-                    self.start_pull(peer, Scope::Global, monotonic_ms, outbox);
-                    if needs_reply {
-                        self.send_digest(peer, false, outbox);
-                    }
-                }
-            }
-            RegistryMessage::ListRecords { scope } => {
-                let ids = self.registry.list_record_ids(scope);
-                outbox.send(
-                    peer,
-                    &PeerMessage::Registry(RegistryMessage::RecordIds { scope, ids }),
-                );
-            }
-            RegistryMessage::GetRecords { scope, ids } => {
-                let records = self.get_records(&ids);
-                outbox.send(
-                    peer,
-                    &PeerMessage::Registry(RegistryMessage::Records { scope, records }),
-                );
-            }
-            RegistryMessage::RecordIds { scope, mut ids } => {
-                if let Some(pull) = self
-                    .pulls
-                    .get_mut(&(peer, scope))
-                    .filter(|pull| pull.missing.is_none())
-                {
-                    ids.retain(|id| self.registry.get_record(id).is_none());
-                    pull.is_truncated = ids.len() > MAX_MISSING_IDS;
-                    pull.missing = Some(ids[..ids.len().min(MAX_MISSING_IDS)].to_vec());
-                    self.continue_pull(peer, scope, monotonic_ms, outbox);
-                }
-            }
-            RegistryMessage::Records { scope, records } => {
-                if let Some(Pull {
-                    missing: Some(missing),
-                    ..
-                }) = self.pulls.get_mut(&(peer, scope))
-                {
-                    let (record_count, missing_count) = (self.registry.len(), missing.len());
-                    // The replacement waits for this member, so this member must not wait for them.
-                    for record in &records {
-                        if self.registry.needs_retiring_endorser(record) {
-                            missing.retain(|id| *id != record.id());
-                        }
-                    }
-                    let has_skipped = missing.len() < missing_count;
-                    self.store_records(records)?;
-                    if self.registry.len() > record_count || has_skipped {
-                        self.continue_pull(peer, scope, monotonic_ms, outbox);
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn start_pull(
-        &mut self,
-        peer: StationId,
-        scope: Scope,
-        monotonic_ms: u64,
-        outbox: &mut Outbox,
-    ) {
-        if self
-            .pulls
-            .get(&(peer, scope))
-            .is_none_or(|pull| monotonic_ms >= pull.updated_ms + PULL_INTERVAL_MS)
-        {
-            self.pulls.insert(
-                (peer, scope),
-                Pull {
-                    updated_ms: monotonic_ms,
-                    missing: None,
-                    is_truncated: false,
-                },
-            );
-            outbox.send(
-                peer,
-                &PeerMessage::Registry(RegistryMessage::ListRecords { scope }),
-            );
-        }
-    }
-
-    fn continue_pull(
-        &mut self,
-        peer: StationId,
-        scope: Scope,
-        monotonic_ms: u64,
-        outbox: &mut Outbox,
-    ) {
-        let Some(Pull {
-            updated_ms,
-            missing: Some(missing),
-            is_truncated,
-        }) = self.pulls.get_mut(&(peer, scope))
-        else {
-            return;
-        };
-        missing.retain(|id| self.registry.get_record(id).is_none());
-        *updated_ms = monotonic_ms;
-        if !missing.is_empty() {
-            outbox.send(
-                peer,
-                &PeerMessage::Registry(RegistryMessage::GetRecords {
-                    scope,
-                    ids: missing.clone(),
-                }),
-            );
-        } else if !*is_truncated {
-            self.synchronized.insert((peer, scope));
-        }
-    }
-
-    fn get_digest(&self, scope: Scope) -> u64 {
+    pub fn get_digest(&self, scope: Scope) -> u64 {
         self.digests.get(&scope).copied().unwrap_or(0)
     }
 

@@ -11,6 +11,7 @@ use pastnet_storage::FileSystem;
 use crate::keys::KeyStore;
 use crate::message::PeerMessage;
 use crate::replica::Replica;
+use crate::sync::RecordSync;
 use crate::{Now, Output, Tuning};
 
 pub(crate) struct Shared {
@@ -21,12 +22,21 @@ pub(crate) struct Shared {
     pub data: Arc<dyn FileSystem>,
     pub keys: KeyStore,
     pub replica: Replica,
+    pub record_sync: RecordSync,
     pub outbox: Outbox,
 }
 
 impl Shared {
     pub fn registry(&self) -> &Registry {
         self.replica.registry()
+    }
+
+    pub fn advance_record_sync(&mut self) -> crate::Result<()> {
+        (self.record_sync).advance(
+            self.replica.registry(),
+            self.now.monotonic_ms,
+            &mut self.outbox,
+        )
     }
 }
 

@@ -3,7 +3,7 @@
 mod read;
 
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Parameters, Registry, Tenure};
+use pastnet_evidence::{Parameters, Registry, Scope, Tenure};
 use pastnet_protocol::{CellId, Frame, LinkTag, StationId};
 use pastnet_storage::{Log, SegmentStore, get_segment_directory};
 
@@ -20,7 +20,7 @@ use crate::save::{FrameInput, Lane, Origin, Route, Saver};
 use crate::seal::Sealer;
 use crate::shared::Shared;
 use crate::store::{Store, replay};
-use crate::sync::Synchronizer;
+use crate::sync::{SlotIo, Synchronizer};
 use crate::testimony::{CompactTestimony, Testifier};
 use crate::{Now, Output, PeerStatus, Result, SlotStatus};
 
@@ -143,11 +143,7 @@ impl Notary {
             attester: Attester::default(),
             sessions: Default::default(),
             sealer: Sealer::new(cell, parameters),
-            sync: Synchronizer::new(
-                incarnation,
-                membership.slot_count(),
-                shared.now.monotonic_ms,
-            ),
+            sync: Synchronizer::new(incarnation, shared.now.monotonic_ms),
             commit_ms: u64::MAX,
             last_commit_ms: 0,
             heartbeat_ms: 0,
@@ -166,7 +162,11 @@ impl Notary {
             &*shared.data,
             &locations,
         )?;
-        notary.sync.start(context, &notary.store);
+        (notary.sync).start(&SlotIo::new(
+            context,
+            &mut notary.store,
+            &mut notary.actions,
+        ));
         notary.broadcast_heartbeat(shared, true);
         notary.perform_actions(shared)?;
         Ok(Some(notary))
@@ -174,15 +174,13 @@ impl Notary {
 
     /// Returns true once the notary holds what a quorum of its cell does.
     pub fn is_caught_up(&self) -> bool {
-        self.sync.catch_up.is_complete()
+        self.sync.catch_up.is_complete
     }
 
     /// Ends the catch-up at the first quorum. For a notary that was caught up a moment ago in this
     /// process, unless it has data to restore.
     pub fn skip_straggler_wait(&mut self) {
-        if !self.store.is_stale() {
-            self.sync.catch_up.skip_straggler_wait();
-        }
+        self.sync.catch_up.skips_stragglers = !self.store.is_stale();
     }
 
     /// Fails the open requests to `peer`.
@@ -339,23 +337,23 @@ impl Notary {
             },
             CellMessage::Seal(SealMessage::Announce { id }) => {
                 let delay_ms = self.sealer.get_completion_delay_ms(&id.root);
-                self.sync
-                    .segments
-                    .handle_announcement(context, slot, id, delay_ms)
+                self.sync.add_announced_seal(context, slot, id, delay_ms)
             }
             CellMessage::Seal(message) => {
                 if let SealMessage::GetCertificates { .. } = message {
                     // The signer may have pruned the readings for a seal that this notary lacks.
-                    self.sync.segments.request_pass(slot);
+                    self.sync.segments.peers[usize::from(slot)].next_pass_ms = 0;
                 }
                 self.sealer
                     .handle_message(context, store, actions, slot, message)?
             }
             CellMessage::Sync(message) => {
-                for signature in self
-                    .sync
-                    .handle_message(context, store, actions, slot, message)?
-                {
+                (self.sync).handle_message(
+                    &mut SlotIo::new(context, store, actions),
+                    slot,
+                    &message,
+                )?;
+                for signature in self.sync.testimony.signatures.drain(..) {
                     self.testifier.record_key_proof(context, &signature);
                 }
                 self.advance_sync(shared)?
@@ -370,7 +368,7 @@ impl Notary {
             .min(self.origins[1].get_next_timeout())
             .min(self.saver.get_next_timeout())
             .min(self.testifier.get_next_timeout())
-            .min(self.sync.catch_up.get_next_timeout())
+            .min(self.sync.catch_up.rebuild.get_next_timeout())
     }
 
     pub fn handle_timeout(&mut self, shared: &mut Shared) -> Result<()> {
@@ -395,9 +393,10 @@ impl Notary {
         for origin in &mut self.origins {
             origin.handle_timeout(context, &mut self.actions);
         }
-        if !missing_testimony.is_empty() || now_ms >= self.sync.catch_up.get_next_timeout() {
+        if !missing_testimony.is_empty() || now_ms >= self.sync.catch_up.rebuild.get_next_timeout()
+        {
             for (slot, id) in missing_testimony {
-                self.sync.exchange.add_missing(slot, id);
+                self.sync.add_missing_testimony(slot, id);
             }
             self.advance_sync(shared)?;
         }
@@ -413,13 +412,16 @@ impl Notary {
             self.diagnosis.log_changes(&previous, context);
         }
         let is_starting = !context.is_caught_up
-            && context.now.monotonic_ms < self.sync.catch_up.started_ms() + START_UP_MS;
+            && context.now.monotonic_ms < self.sync.catch_up.started_ms + START_UP_MS;
         if is_starting || !context.is_clock_confirmed {
             self.broadcast_heartbeat(shared, true);
         }
         self.saver.run_maintenance(shared.now);
-        self.sync
-            .run_maintenance(context, &mut self.store, &mut self.actions)?;
+        (self.sync).run_maintenance(&mut SlotIo::new(
+            context,
+            &mut self.store,
+            &mut self.actions,
+        ))?;
         self.advance_sync(shared)?;
         self.testifier.schedule_vouching(shared.now.monotonic_ms);
         self.sealer
@@ -442,14 +444,17 @@ impl Notary {
     fn advance_sync(&mut self, shared: &Shared) -> Result<()> {
         let context = &self.create_context(shared);
         for slot in self.membership.list_peer_slots() {
-            if (shared.replica)
+            if (shared.record_sync)
                 .is_synchronized(self.membership.get_station(slot), self.membership.cell)
             {
-                self.sync.add_informed_slot(slot);
+                self.sync.informed_slots.insert(slot);
             }
         }
-        self.sync
-            .advance(context, &mut self.store, &mut self.actions)?;
+        (self.sync).advance(&mut SlotIo::new(
+            context,
+            &mut self.store,
+            &mut self.actions,
+        ))?;
         if !context.is_caught_up && self.is_caught_up() {
             self.testifier.schedule_vouching(context.now.monotonic_ms);
         }
@@ -600,8 +605,8 @@ impl Notary {
                 .iter()
                 .map(|series| (series.find_newest_timestamp_ms() / 1000) as u32)
                 .collect(),
-            fetched_testimonies: self.sync.exchange.fetched_count,
-            repaired_blocks: self.sync.stored_block_count,
+            fetched_testimonies: self.sync.testimony.fetched_count,
+            repaired_blocks: self.sync.count_stored_blocks(),
         }
     }
 
@@ -613,7 +618,7 @@ impl Notary {
             tenure_count: self.view.tenures.len(),
             needs_reply,
             registry_digest: shared.replica.get_cell_digest(self.membership.cell),
-            inventory: self.sync.exchange.list_announcements(&self.store.evidence),
+            inventory: self.sync.testimony.list_announcements(&self.store.evidence),
         };
         self.actions.send(slot, CellMessage::Heartbeat(heartbeat));
     }
@@ -622,7 +627,7 @@ impl Notary {
         for slot in self.membership.list_peer_slots() {
             self.send_heartbeat(shared, slot, needs_reply);
         }
-        self.sync.exchange.announced_count = self.store.evidence.committed_count();
+        self.sync.testimony.announced_count = self.store.evidence.committed_count();
     }
 
     fn handle_heartbeat(
@@ -632,21 +637,17 @@ impl Notary {
         heartbeat: Heartbeat,
     ) -> Result<()> {
         let (cell, peer) = (self.membership.cell, self.membership.get_station(slot));
-        shared.replica.compare_cell_digest(
-            peer,
-            cell,
-            heartbeat.registry_digest,
-            shared.now.monotonic_ms,
-            &mut shared.outbox,
-        );
+        let is_equal = heartbeat.registry_digest == shared.replica.get_cell_digest(cell);
+        (shared.record_sync).record_comparison(peer, &[Scope::Global, Scope::Cell(cell)], is_equal);
+        shared.advance_record_sync()?;
         if heartbeat.needs_reply {
             // A peer without an echo has just started, and its clock may have changed.
             self.send_heartbeat(shared, slot, heartbeat.clock.echo.is_none());
         }
         let is_intact = heartbeat.is_intact && heartbeat.tenure_count >= self.view.tenures.len();
         let context = &self.create_context(shared);
-        self.sync
-            .handle_heartbeat(context, &self.store, slot, is_intact, heartbeat.inventory);
+        let io = &SlotIo::new(context, &mut self.store, &mut self.actions);
+        (self.sync).handle_heartbeat(io, slot, is_intact, &heartbeat.inventory);
         self.advance_sync(shared)
     }
 }

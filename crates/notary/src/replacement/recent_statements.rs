@@ -50,22 +50,29 @@ fn expand_groups(
     groups: &[StatementGroup],
 ) -> impl Iterator<Item = (Statement, Signature)> {
     groups.iter().flat_map(move |group| {
-        group.entries.iter().map(move |(root, entry)| {
-            let statement = Statement {
-                kind: StatementKind::Testimony,
-                cell,
-                leaf_count: entry.leaf_count,
-                root: *root,
-            };
-            let signature = Signature {
-                station: signer,
-                period: group.period,
-                key_proof: group.key_proof.clone(),
-                bytes: entry.signature_bytes,
-            };
-            (statement, signature)
-        })
+        (group.entries.iter()).map(move |entry| expand_entry(cell, signer, group, entry))
     })
+}
+
+fn expand_entry(
+    cell: CellId,
+    signer: StationId,
+    group: &StatementGroup,
+    (root, entry): (&Hash, &SignedRoot),
+) -> (Statement, Signature) {
+    let statement = Statement {
+        kind: StatementKind::Testimony,
+        cell,
+        leaf_count: entry.leaf_count,
+        root: *root,
+    };
+    let signature = Signature {
+        station: signer,
+        period: group.period,
+        key_proof: group.key_proof.clone(),
+        bytes: entry.signature_bytes,
+    };
+    (statement, signature)
 }
 
 /// Keeps the latest `MAX_STATEMENTS_PER_SIGNER` entries of the signer's latest two periods up to
@@ -150,6 +157,28 @@ impl RecentStatements {
         signer: StationId,
     ) -> impl Iterator<Item = (Statement, Signature)> {
         expand_groups(self.membership.cell, signer, self.get_groups(signer))
+    }
+
+    pub fn list_ids(&self, signer: StationId) -> impl Iterator<Item = EvidenceId> {
+        let roots = self
+            .get_groups(signer)
+            .iter()
+            .flat_map(|group| group.entries.keys());
+        roots.map(move |root| EvidenceId {
+            signer,
+            root_prefix: std::array::from_fn(|index| root[index]),
+            leaf_index: None,
+        })
+    }
+
+    pub fn find_statement(&self, id: &EvidenceId) -> Option<(Statement, Signature)> {
+        let first_root: Hash =
+            std::array::from_fn(|index| *id.root_prefix.get(index).unwrap_or(&0));
+        self.get_groups(id.signer).iter().find_map(|group| {
+            let entry = (group.entries.range(first_root..).next())
+                .filter(|(root, _)| root.starts_with(&id.root_prefix))?;
+            Some(expand_entry(self.membership.cell, id.signer, group, entry))
+        })
     }
 
     /// Keeps the `statement` and `signature` of verified testimony, if the signer holds a slot.

@@ -1,354 +1,351 @@
 //! Copies from the other slots what this one lacks: at start-up, and whenever a message was lost.
 //!
-//! Each item is fetched from one peer, in chunks, and the others are asked only for digests. A
-//! peer has a bounded number of open requests, so copies drain at the rate that its link has left.
-//! See `docs/catch-up.md`.
+//! One [`Reconciler`] runs for each [`ItemSet`]. See `docs/catch-up.md`.
 
-mod backfill;
-mod block_pages;
 mod blocks;
 mod catch_up;
-mod exchange;
 mod message;
-mod repair;
-mod requests;
+mod reconciler;
+mod records;
 mod segments;
-mod statements;
+mod stale;
+mod testimony;
+#[cfg(test)]
+mod tests;
 
-use pastnet_evidence::Signature;
+use pastnet_evidence::read::SegmentId;
 
-use self::backfill::Backfill;
 pub use self::blocks::encode_blocks;
+use self::blocks::{BlockSet, ReadingSet, WindowSet};
 use self::catch_up::CatchUp;
-use self::exchange::Exchange;
-pub use self::message::{FetchedEvidence, SyncMessage};
-use self::repair::Repairer;
-use self::requests::list_slots;
-use self::segments::SegmentSync;
+pub use self::message::{SetKind, SyncBody, SyncMessage};
+use self::reconciler::{Entry, ItemSet, Peer, Reconciler};
+pub(crate) use self::records::RecordSync;
+use self::segments::SegmentSet;
+use self::stale::{CertificateSet, StatementSet};
+pub use self::testimony::FetchedEvidence;
+use self::testimony::TestimonySet;
 use crate::Result;
 use crate::context::{Actions, Context};
-use crate::message::Inventory;
-use crate::read::collect_certificates;
+use crate::message::{CellMessage, EvidenceId, Inventory, encode_value};
+use crate::slots::SlotSet;
 use crate::store::Store;
 
-/// A peer that leaves a request unanswered for this long makes no progress, and is disconnected.
-const STALL_TIMEOUT_MS: u64 = 120_000;
+/// The sets of a slot, in the order of [`SetKind`].
+const SETS: [SetKind; 7] = {
+    use SetKind::*;
+    [
+        Readings,
+        Testimony,
+        Certificates,
+        Blocks,
+        Segments,
+        Statements,
+        Windows,
+    ]
+};
+/// The missing testimonies of one peer from which their readings are fetched first.
+const BACKFILL_TESTIMONY_COUNT: usize = 16;
+/// How long an announced seal may take to complete locally, besides the transit of its signatures.
+const ANNOUNCEMENT_DELAY_MS: u64 = 1000;
 
-pub struct Synchronizer {
-    pub catch_up: CatchUp,
-    pub exchange: Exchange,
-    pub segments: SegmentSync,
-    backfill: Backfill,
-    repairer: Repairer,
-    /// Bitmap of the peers that have sent a heartbeat since their connection last failed.
-    reachable_slots: u16,
-    /// Bitmap of the peers whose registry records this station has held at some time.
-    informed_slots: u16,
-    /// The incarnation in each slot's last heartbeat.
-    incarnations: Vec<Option<u32>>,
-    pub stored_block_count: u64,
+/// What the sets of a slot read and change.
+pub struct SlotIo<'a> {
+    pub context: &'a Context<'a>,
+    pub store: &'a mut Store,
+    pub actions: &'a mut Actions,
 }
 
-impl Synchronizer {
-    pub fn new(incarnation: u32, slot_count: usize, now_ms: u64) -> Self {
+impl<'a> SlotIo<'a> {
+    pub fn new(context: &'a Context<'a>, store: &'a mut Store, actions: &'a mut Actions) -> Self {
         Self {
-            catch_up: CatchUp::new(incarnation, slot_count, now_ms),
-            exchange: Exchange::new(incarnation, slot_count),
-            segments: SegmentSync::new(incarnation, slot_count),
-            backfill: Backfill::new(incarnation),
-            repairer: Repairer::new(incarnation),
-            reachable_slots: 0,
-            informed_slots: 0,
-            incarnations: vec![None; slot_count],
-            stored_block_count: 0,
+            context,
+            store,
+            actions,
         }
     }
 
-    /// Begins the catch-up of `store`, whose log has been replayed.
-    pub fn start(&mut self, context: &Context<'_>, store: &Store) {
-        self.exchange.announced_count = store.evidence.committed_count();
-        self.backfill
-            .start_pass(context.now.monotonic_ms, &store.ledger);
+    /// Returns how long testimony that a peer holds may still be on its way from its signer.
+    fn get_fetch_delay_ms(&self) -> u64 {
+        self.context.get_transit_ms() * u64::from(self.context.is_caught_up)
+    }
+}
+
+pub struct Synchronizer {
+    pub catch_up: CatchUp,
+    pub testimony: TestimonySet,
+    pub segments: SegmentSet,
+    readings: ReadingSet,
+    blocks: BlockSet,
+    windows: WindowSet,
+    stale_sets: (CertificateSet, StatementSet),
+    /// Indexed by [`SetKind`].
+    reconcilers: [Reconciler; SETS.len()],
+    /// The peers that have sent a heartbeat since their connection last failed.
+    reachable_slots: SlotSet,
+    /// The peers whose registry records this station has held at some time.
+    pub informed_slots: SlotSet,
+    /// Selects the peer that is asked first.
+    rotation: usize,
+}
+
+impl Synchronizer {
+    pub fn new(incarnation: u32, now_ms: u64) -> Self {
+        Self {
+            catch_up: CatchUp::new(now_ms),
+            testimony: TestimonySet::new(incarnation),
+            segments: SegmentSet::default(),
+            readings: ReadingSet::default(),
+            blocks: BlockSet::default(),
+            windows: WindowSet::default(),
+            stale_sets: (CertificateSet, StatementSet),
+            reconcilers: SETS.map(|set| Reconciler::new(set, incarnation)),
+            reachable_slots: SlotSet::EMPTY,
+            informed_slots: SlotSet::EMPTY,
+            rotation: 0,
+        }
     }
 
-    /// Records that this station holds the registry records of `slot`.
-    pub fn add_informed_slot(&mut self, slot: u8) {
-        self.informed_slots |= 1 << slot;
+    /// Begins the catch-up of the store, whose log has been replayed.
+    pub fn start(&mut self, io: &SlotIo<'_>) {
+        self.testimony.announced_count = io.store.evidence.committed_count();
+        (self.readings).start_backfill(io, &mut self.reconcilers[SetKind::Readings as usize]);
+    }
+
+    pub fn count_stored_blocks(&self) -> u64 {
+        self.readings.stored_count + self.blocks.stored_count + self.windows.stored_count
     }
 
     pub fn handle_heartbeat(
         &mut self,
-        context: &Context<'_>,
-        store: &Store,
+        io: &SlotIo<'_>,
         slot: u8,
         is_intact: bool,
-        inventory: Inventory,
+        inventory: &Inventory,
     ) {
         // A notary that was closed has dropped the requests that arrived meanwhile.
-        if self.incarnations[usize::from(slot)].replace(inventory.incarnation)
-            != Some(inventory.incarnation)
-        {
+        if self.testimony.get_incarnation(slot.into()) != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
         }
-        self.reachable_slots |= 1 << slot;
-        self.catch_up
-            .set_intact(slot, is_intact, context.now.monotonic_ms);
-        (self.exchange).handle_inventory(context, &store.evidence, slot, inventory, false);
+        self.reachable_slots.insert(slot);
+        (self.catch_up).set_intact(slot, is_intact, io.context.now.monotonic_ms);
+        let reconciler = &mut self.reconcilers[SetKind::Testimony as usize];
+        (self.testimony).handle_inventory(io, reconciler, slot.into(), inventory);
     }
 
     /// Fails the requests to `slot`. It gets no further one before its next heartbeat.
     pub fn handle_unreachable(&mut self, slot: u8) {
-        self.reachable_slots &= !(1 << slot);
-        self.catch_up.fail_requests(slot);
-        self.exchange.fail_requests(slot);
-        self.segments.fail_requests(slot);
-        self.backfill.fail_requests(slot);
-        self.repairer.requests.fail(slot);
+        self.reachable_slots = self.reachable_slots - SlotSet::EMPTY.with(slot);
+        (self.reconcilers.iter_mut()).for_each(|reconciler| reconciler.fail_requests(slot.into()));
     }
 
-    /// Returns the signatures of the testimony that `message` delivered. [`Self::advance`] must follow.
-    pub fn handle_message(
+    /// Fetches the testimony `id` from `slot` without waiting for an announcement.
+    pub fn add_missing_testimony(&mut self, slot: u8, id: EvidenceId) {
+        self.reconcilers[SetKind::Testimony as usize]
+            .add_entry(slot.into(), Entry::new(encode_value(&id), 0));
+    }
+
+    /// `delay_ms` is the further time that the proposal of the seal `id` may need here.
+    pub fn add_announced_seal(
         &mut self,
         context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
         slot: u8,
-        message: SyncMessage<'_>,
-    ) -> Result<Vec<Signature>> {
-        self.catch_up.count_received(&message);
-        let (ledger, evidence) = (&store.ledger, &store.evidence);
-        match message {
-            SyncMessage::ListEvidence {
-                incarnation,
-                from,
-                digests,
-            } => (self.exchange).send_inventory(
-                evidence,
-                actions,
-                slot,
-                (incarnation, from),
-                &digests,
-            ),
-            SyncMessage::Inventory(inventory) => {
-                (self.exchange).handle_inventory(context, evidence, slot, inventory, true)
+        id: SegmentId,
+        delay_ms: u64,
+    ) {
+        let due_ms = context.now.monotonic_ms
+            + ANNOUNCEMENT_DELAY_MS
+            + context.delays.round_trip_ms
+            + delay_ms;
+        self.reconcilers[SetKind::Segments as usize]
+            .add_entry(slot.into(), Entry::new(encode_value(&id), due_ms));
+    }
+
+    /// [`Self::advance`] must follow.
+    pub fn handle_message(
+        &mut self,
+        io: &mut SlotIo<'_>,
+        slot: u8,
+        message: &SyncMessage,
+    ) -> Result<()> {
+        self.catch_up.received_bytes +=
+            postcard::experimental::serialized_size(message).unwrap_or(0);
+        // A long list of testimony waits for the other peers' lists, which start a backfill.
+        let delay_ms = io.get_fetch_delay_ms() * u64::from(message.set == SetKind::Testimony);
+        let times = (io.context.now.monotonic_ms, delay_ms);
+        match self.get_set(message.set) {
+            Some((reconciler, set)) => {
+                reconciler.handle_message((set, io), (slot.into(), message), times)
             }
-            SyncMessage::GetEvidence {
-                token,
-                ids,
-                full_count,
-            } => exchange::send_evidence(store, actions, (slot, token), &ids, full_count),
-            SyncMessage::Evidence {
-                token,
-                absent,
-                objects,
-            } => {
-                return (self.exchange).handle_evidence(
-                    context,
-                    store,
-                    actions,
-                    (slot, token),
-                    &absent,
-                    objects,
-                );
+            None => {
+                io.actions.report_invalid(slot);
+                Ok(())
             }
-            SyncMessage::GetBlocks { token, ranges } => {
-                repair::send_offers(ledger, actions, (slot, token), &ranges)
-            }
-            SyncMessage::Blocks { token, blocks } => {
-                self.stored_block_count +=
-                    (self.repairer).handle_blocks(context, store, actions, (slot, token), blocks)
-            }
-            SyncMessage::GetReadings {
-                token,
-                first_sensor,
-                gaps,
-            } => backfill::send_readings(
-                context,
-                ledger,
-                actions,
-                (slot, token),
-                first_sensor,
-                &gaps,
-            ),
-            SyncMessage::Readings {
-                token,
-                sensor_count,
-                blocks,
-            } => {
-                self.stored_block_count += (self.backfill).handle_readings(
-                    context,
-                    store,
-                    actions,
-                    (slot, token),
-                    sensor_count,
-                    blocks,
-                )
-            }
-            SyncMessage::ListBlocks { token, query } => {
-                block_pages::send_block_page(context, ledger, actions, (slot, token), &query)
-            }
-            SyncMessage::BlockPage {
-                token,
-                next,
-                blocks,
-            } => {
-                self.stored_block_count += (self.catch_up).handle_block_page(
-                    context,
-                    store,
-                    actions,
-                    (slot, token),
-                    next,
-                    blocks,
-                )
-            }
-            SyncMessage::GetCertificates { token, ranges } => {
-                store.commit_testimony()?;
-                let (excerpts, end) = collect_certificates(context, store, actions, &ranges);
-                actions.send_sync(
-                    slot,
-                    SyncMessage::Certificates {
-                        token,
-                        excerpts,
-                        end,
-                    },
-                );
-            }
-            SyncMessage::Certificates {
-                token,
-                excerpts,
-                end,
-            } => (self.catch_up).handle_certificates(
-                context,
-                store,
-                actions,
-                (slot, token),
-                excerpts,
-                end,
-            )?,
-            SyncMessage::GetStatements {
-                token,
-                signer_slot,
-                first_bucket,
-                digests,
-            } => match context.membership.stations().get(usize::from(signer_slot)) {
-                Some(signer) => statements::send_statements(
-                    store,
-                    actions,
-                    (slot, token),
-                    *signer,
-                    first_bucket,
-                    &digests,
-                ),
-                None => actions.report_invalid(slot),
-            },
-            SyncMessage::Statements {
-                token,
-                next_bucket,
-                objects,
-            } => (self.catch_up).handle_statements(
-                context,
-                store,
-                actions,
-                (slot, token),
-                next_bucket,
-                objects,
-            ),
-            SyncMessage::ListSegments {
-                token,
-                page,
-                digest,
-            } => segments::send_page(&store.segments, actions, (slot, token), page, digest)?,
-            SyncMessage::Segments {
-                token,
-                ids,
-                has_more,
-            } => (self.segments).handle_page(context, store, (slot, token), &ids, has_more)?,
-            SyncMessage::GetSegment { token, id, offset } => {
-                segments::send_chunk(&store.segments, actions, (slot, token), id, offset)
-            }
-            SyncMessage::SegmentChunk {
-                token,
-                size_bytes,
-                bytes,
-            } => (self.segments).handle_chunk(
-                context,
-                store,
-                actions,
-                (slot, token),
-                size_bytes as usize,
-                bytes,
-            )?,
         }
-        Ok(Vec::new())
     }
 
     /// Runs once a second. [`Self::advance`] must follow.
-    pub fn run_maintenance(
-        &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
-    ) -> Result<()> {
-        let now_ms = context.now.monotonic_ms;
-        let sent_ms = now_ms.saturating_sub(STALL_TIMEOUT_MS);
-        let stalled_slots = self.catch_up.requests.find_silent_slots(sent_ms)
-            | self.exchange.find_silent_slots(sent_ms)
-            | self.segments.requests.find_silent_slots(sent_ms)
-            | self.backfill.requests.find_silent_slots(sent_ms)
-            | self.repairer.requests.find_silent_slots(sent_ms);
-        for slot in list_slots(context, stalled_slots, 0) {
+    pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
+        let now_ms = io.context.now.monotonic_ms;
+        let stalled =
+            (self.reconcilers.iter_mut()).flat_map(|reconciler| reconciler.run_maintenance(now_ms));
+        for slot in SlotSet::from_iter(stalled.map(|peer| peer as u8)).iter() {
             self.handle_unreachable(slot);
-            actions.stalled_slots.push(slot);
+            io.actions.stalled_slots.push(slot);
         }
-        self.exchange.remove_expired_claims(now_ms);
-        if context.is_ready() && !self.backfill.is_running() {
-            (self.repairer).request_repairs(
-                context,
-                &mut store.ledger,
-                actions,
-                self.reachable_slots,
+        self.rotation += 1;
+        if io.context.is_ready() && !self.readings.is_running() {
+            let peers = self.list_peers(io);
+            (self.windows).queue_repairs(
+                io,
+                &mut self.reconcilers[SetKind::Windows as usize],
+                peers,
             );
         }
-        Ok(self.segments.run_maintenance(context, store)?)
+        (self.segments).run_maintenance(io, &mut self.reconcilers[SetKind::Segments as usize])
     }
 
     /// Sends the requests that the last input has made possible, and ends the catch-up when it can.
-    pub fn advance(
-        &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
-    ) -> Result<()> {
-        let (now_ms, slots) = (
-            context.now.monotonic_ms,
-            self.reachable_slots & self.informed_slots,
-        );
-        (self.catch_up).advance_rebuild(context, store, self.informed_slots)?;
+    pub fn advance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
+        let (context, peers) = (io.context, self.list_peers(io));
+        // A rebuild verifies seals, so it needs the records of `q - 1` peers.
+        if !self.catch_up.is_rebuilt(io.store)
+            && self.informed_slots.len() >= context.quorum().size() - 1
+        {
+            self.catch_up.rebuild.advance(context, io.store)?;
+        }
+        let [readings, testimony, ..] = &mut self.reconcilers;
+        let has_backlog = |slot: &u8| {
+            (testimony
+                .list_entries((*slot).into())
+                .filter(|entry| entry.is_required))
+            .nth(BACKFILL_TESTIMONY_COUNT)
+            .is_some()
+        };
         // Captured peers alone must not be able to interrupt the testimony and the repairs.
-        if self.exchange.count_backlogs() > context.quorum().k.into() {
-            self.backfill.start_pass(now_ms, &store.ledger);
+        if context
+            .membership
+            .list_peer_slots()
+            .filter(has_backlog)
+            .count()
+            > context.quorum().k.into()
+        {
+            self.readings.start_backfill(io, readings);
         }
-        self.backfill
-            .send_requests(context, &store.ledger, actions, slots);
-        for slot in list_slots(context, slots, 0) {
-            self.exchange
-                .request_inventory(now_ms, &store.evidence, actions, slot);
-            if !self.backfill.is_running() {
-                self.exchange
-                    .request_evidence(context, &store.evidence, actions, slot);
-                if !self.catch_up.is_complete() {
-                    let parts = (&self.exchange, &mut self.segments);
-                    self.catch_up
-                        .advance_source(context, store, actions, parts, slot)?;
-                }
+        (peers.iter()).for_each(|peer| self.testimony.start_due_pass(io, testimony, *peer));
+        self.send_requests(io, &peers)?;
+        if !self.catch_up.is_complete && !self.readings.is_running() {
+            for peer in &peers {
+                self.advance_source(io, *peer)?;
             }
-            if self.catch_up.is_rebuilt(store) {
-                self.segments.send_requests(context, store, actions, slot)?;
-            }
-        }
-        if !self.catch_up.is_complete() {
-            (self.catch_up).finish_if_sufficient(context, store, actions, &self.segments)?;
+            self.send_requests(io, &peers)?;
+            let segments = &self.reconcilers[SetKind::Segments as usize];
+            let is_lossy = |slot: &u8| self.segments.has_lost_segments(segments, (*slot).into());
+            let lossy_slots = context
+                .membership
+                .list_peer_slots()
+                .filter(is_lossy)
+                .collect();
+            self.catch_up.finish_if_sufficient(io, lossy_slots)?;
         }
         Ok(())
+    }
+
+    fn send_requests(&mut self, io: &mut SlotIo<'_>, all_peers: &[Peer]) -> Result<()> {
+        let (now_ms, round_trip_ms) =
+            (io.context.now.monotonic_ms, io.context.delays.round_trip_ms);
+        for kind in SETS {
+            let mut peers = all_peers.to_vec();
+            peers.retain(|peer| match kind {
+                SetKind::Segments => {
+                    self.catch_up.is_rebuilt(io.store)
+                        && now_ms >= self.segments.peers[usize::from(*peer)].resume_ms
+                }
+                SetKind::Certificates | SetKind::Blocks | SetKind::Statements => {
+                    !self.catch_up.is_complete
+                }
+                _ => true,
+            });
+            let awaits_readings = kind == SetKind::Testimony && self.readings.is_running();
+            let (reconciler, set) = self.get_set(kind).expect("a slot has each of `SETS`");
+            if !awaits_readings {
+                reconciler.request_items((set, io), &peers, (now_ms, round_trip_ms))?;
+            }
+            reconciler.request_ids((set, io), &peers, now_ms)?;
+            for (peer, message) in reconciler.outbox.drain(..) {
+                io.actions.send(peer as u8, CellMessage::Sync(message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts the next stages of the copy from `peer`. Segments follow the unsealed data, because a
+    /// peer may seal and prune anything that the earlier stages have not copied yet.
+    fn advance_source(&mut self, io: &SlotIo<'_>, peer: Peer) -> Result<()> {
+        const STAGES: [SetKind; 5] = *SETS.split_at(1).1.first_chunk().unwrap();
+        let (membership, is_stale) = (io.context.membership, io.store.is_stale());
+        let get_kind = |stage: usize| STAGES[stage.min(STAGES.len() - 1)];
+        let stage_count = STAGES.len() - 1 + membership.slot_count() * usize::from(is_stale);
+        while let source = self.catch_up.sources[usize::from(peer)]
+            && self.reconcilers[get_kind(source.stage) as usize].is_synchronized(peer)
+            && (source.stage > 0 || self.testimony.is_followed(peer))
+        {
+            let (stage, kind) = (source.stage + 1, get_kind(source.stage + 1));
+            let reconciler = &mut self.reconcilers[kind as usize];
+            match kind {
+                _ if stage >= stage_count => {
+                    self.catch_up.complete_slots.insert(peer as u8);
+                    break;
+                }
+                SetKind::Certificates => {
+                    reconciler.remove_peer(peer);
+                    if is_stale && !CertificateSet::list_ranges(io, &[]).is_empty() {
+                        reconciler.add_entry(peer, Entry::require(encode_value(&peer), 0));
+                    }
+                }
+                SetKind::Blocks => {
+                    reconciler.start_pass(peer, BlockSet::create_filter(io, source.started_ms))
+                }
+                SetKind::Segments if !self.catch_up.is_rebuilt(io.store) => break,
+                SetKind::Segments => self.segments.start_pass(io, reconciler, peer, true)?,
+                // Each peer starts with another signer, so that most lists later have equal digests.
+                _ => {
+                    let signer = membership.stations()
+                        [(stage + usize::from(peer)) % membership.slot_count()];
+                    reconciler.start_pass(peer, encode_value(&signer));
+                }
+            }
+            self.catch_up.sources[usize::from(peer)].stage = stage;
+        }
+        Ok(())
+    }
+
+    /// Returns the peers that may be asked, in an order that differs between slots and seconds.
+    fn list_peers(&self, io: &SlotIo<'_>) -> Vec<Peer> {
+        let mut peers = Vec::from_iter(
+            (self.reachable_slots & self.informed_slots)
+                .iter()
+                .map(Peer::from),
+        );
+        let offset = (self.rotation + usize::from(io.context.membership.slot)) % peers.len().max(1);
+        peers.rotate_left(offset);
+        peers
+    }
+
+    fn get_set<'a>(
+        &mut self,
+        kind: SetKind,
+    ) -> Option<(&mut Reconciler, &mut dyn ItemSet<SlotIo<'a>>)> {
+        let set: &mut dyn ItemSet<SlotIo<'a>> = match kind {
+            SetKind::Readings => &mut self.readings,
+            SetKind::Testimony => &mut self.testimony,
+            SetKind::Certificates => &mut self.stale_sets.0,
+            SetKind::Blocks => &mut self.blocks,
+            SetKind::Segments => &mut self.segments,
+            SetKind::Statements => &mut self.stale_sets.1,
+            SetKind::Windows => &mut self.windows,
+            SetKind::Records => return None,
+        };
+        Some((&mut self.reconcilers[kind as usize], set))
     }
 }

@@ -5,10 +5,7 @@ use std::ops::Range;
 use pastnet_evidence::read::{Request, Response, Selection, SensorRange};
 use pastnet_evidence::{Excerpt, LeafWriter, NamedKey, RecordBody, Revocation};
 use pastnet_notary::StationLogic;
-use pastnet_notary::message::{
-    CellMessage, Evidence, FetchedEvidence, Inventory, SyncMessage, encode_value,
-};
-use pastnet_notary::packed::{compress, push_item};
+use pastnet_notary::message::{Evidence, FetchedEvidence, SetKind, encode_value};
 use pastnet_protocol::{ReadingRef, SensorId};
 
 use crate::cell::{CELL, TestCell};
@@ -44,30 +41,16 @@ pub fn sign_forged_readings(
 /// Announces `excerpt` from `sender` to `receiver`, and answers its request.
 pub fn offer_excerpt(cell: &mut TestCell, sender: usize, receiver: usize, excerpt: Excerpt) {
     let evidence = Evidence::Excerpt(excerpt);
-    let inventory = Inventory {
-        incarnation: 0,
-        from: 0,
-        next: 0,
-        is_complete: true,
-        ids: vec![evidence.get_id()],
-    };
-    cell.inject_cell_message(
-        sender,
-        receiver,
-        CellMessage::Sync(SyncMessage::Inventory(inventory)),
+    let (id, item) = (
+        evidence.get_id(),
+        encode_value(&FetchedEvidence::Full(evidence)),
     );
-    cell.run_for(2000);
-    let mut objects = Vec::new();
-    push_item(
-        &mut objects,
-        &encode_value(&FetchedEvidence::Full(evidence)),
-    );
-    let answer = SyncMessage::Evidence {
-        token: cell.tokens[&(receiver, sender)],
-        absent: Vec::new(),
-        objects: &compress(&objects),
-    };
-    cell.inject_cell_message(sender, receiver, CellMessage::Sync(answer));
+    // `sender` answers nothing else, so `receiver` disconnects it now and then.
+    assert!((0..2).any(|_| {
+        cell.announce_testimony(sender, receiver, vec![id]);
+        cell.run_for(2000);
+        cell.answer_requests(sender, receiver, SetKind::Testimony, &item)
+    }));
 }
 
 #[test]

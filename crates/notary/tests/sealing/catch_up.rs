@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pastnet_evidence::{LeafRef, LeafWriter, Parameters};
-use pastnet_notary::message::{CellMessage, SealMessage, SyncMessage};
+use pastnet_notary::message::{CellMessage, SealMessage, SetKind, SyncMessage};
 use pastnet_protocol::{ClockError, Decimal, Payload, ReadingRef};
 use pastnet_storage::{FileSystem, Segment};
 use rand::{Rng, SeedableRng};
@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::captured::SENSOR;
 use crate::cell::{CELL, STATION_COUNT, TestCell};
-use crate::{INTERVAL_MS, assert_all_sealed, start_cell};
+use crate::{INTERVAL_MS, assert_all_sealed, find_chunk_request, has_items, start_cell};
 
 /// Makes the filter record what `select` returns for each message, and deliver the message.
 fn record_messages<T: 'static>(
@@ -71,9 +71,20 @@ fn missed_testimony_is_requested_once_and_in_short_form() {
         cell.is_sampling = false;
         cell.run_for(5000);
         let requests = record_messages(&mut cell, |sender, _, message| match message {
-            CellMessage::Sync(SyncMessage::GetEvidence {
-                ids, full_count, ..
-            }) if sender == 6 => Some((ids.clone(), *full_count)),
+            CellMessage::Sync(SyncMessage {
+                set: SetKind::Testimony,
+                body,
+                ..
+            }) if sender == 6 => {
+                let full_count = body
+                    .list_requests()
+                    .filter(|(_, hint)| !hint.is_empty())
+                    .count();
+                Some((
+                    Vec::from_iter(body.list_requests().map(|(id, _)| id.to_vec())),
+                    full_count,
+                ))
+            }
             _ => None,
         });
         cell.stations[6].node = node;
@@ -115,11 +126,10 @@ fn silent_peer_gets_one_request_and_another_peer_delivers() {
     cell.run_for(3000);
     let id = add_large_seal(&cell).id();
     cell.stations[1].node = None;
-    let requests = record_messages(&mut cell, |sender, receiver, message| match message {
-        CellMessage::Sync(SyncMessage::GetSegment { offset, .. }) if sender == 0 => {
-            Some((receiver, *offset))
-        }
-        _ => None,
+    let requests = record_messages(&mut cell, |sender, receiver, message| {
+        find_chunk_request(message)
+            .filter(|_| sender == 0)
+            .map(|(_, offset)| (receiver, offset))
     });
     cell.inject_message(1, 0, SealMessage::Announce { id });
     cell.run_for(2500);
@@ -144,20 +154,15 @@ fn download_resumes_after_a_reset_connection() {
     let mut chunk_count = 0;
     let offsets = Rc::new(RefCell::new(Vec::new()));
     let recorded = offsets.clone();
-    cell.filter = Box::new(move |_, _, message| match message {
-        CellMessage::Sync(SyncMessage::GetSegment { offset, .. }) => {
-            recorded.borrow_mut().push(*offset >> 15);
-            true
-        }
-        CellMessage::Sync(SyncMessage::SegmentChunk { .. }) => {
-            chunk_count += 1;
-            chunk_count != 3
-        }
-        _ => true,
+    cell.filter = Box::new(move |_, _, message| {
+        (recorded.borrow_mut()).extend(find_chunk_request(message).map(|(_, offset)| offset >> 15));
+        let is_chunk = has_items(message, SetKind::Segments);
+        chunk_count += usize::from(is_chunk);
+        !(is_chunk && chunk_count == 3)
     });
     cell.inject_message(1, 0, SealMessage::Announce { id: segment.id() });
     cell.run_for(6000);
-    assert_eq!(offsets.take(), [0, 1, 2, 3, 2, 3]);
+    assert_eq!(offsets.take(), [0, 1, 2, 2, 3]);
     let stored = cell
         .open_store(0)
         .read_verified_bytes(&segment.id())
@@ -185,9 +190,8 @@ fn empty_disk_verifies_a_copy_of_the_archive_and_fetches_only_the_rest() {
         }
         data.replace_file(&name, &segment.to_bytes()).unwrap();
     }
-    let requests = record_messages(&mut cell, |_, _, message| match message {
-        CellMessage::Sync(SyncMessage::GetSegment { id, .. }) => Some(*id),
-        _ => None,
+    let requests = record_messages(&mut cell, |_, _, message| {
+        Some(find_chunk_request(message)?.0)
     });
     cell.restart(6);
     assert!(!cell.get_status(6).is_caught_up);
@@ -211,9 +215,8 @@ fn signer_of_an_outline_fetches_only_the_leaves_that_it_cannot_build() {
                 .map(|leaf| LeafRef::parse(leaf).unwrap().sensor());
             Some((receiver, sensors.collect::<Vec<_>>()))
         }
-        CellMessage::Seal(SealMessage::Propose { .. })
-        | CellMessage::Sync(SyncMessage::SegmentChunk { .. }) => Some((receiver, Vec::new())),
-        _ => None,
+        CellMessage::Seal(SealMessage::Propose { .. }) => Some((receiver, Vec::new())),
+        _ => has_items(message, SetKind::Segments).then_some((receiver, Vec::new())),
     });
     cell.run_for(3 * INTERVAL_MS + 2000);
     cell.is_sampling = false;
@@ -225,8 +228,7 @@ fn signer_of_an_outline_fetches_only_the_leaves_that_it_cannot_build() {
     let lagging = cell.find_holder(0);
     let mut record = std::mem::replace(&mut cell.filter, Box::new(|_, _, _| true));
     cell.filter = Box::new(move |sender, receiver, message| {
-        record(sender, receiver, message)
-            && !matches!(message, CellMessage::Sync(SyncMessage::Evidence { .. }))
+        record(sender, receiver, message) && !has_items(message, SetKind::Testimony)
     });
     for index in (0..STATION_COUNT).filter(|index| *index != lagging) {
         crate::replacement::write_back(&mut cell, index, &certificate);

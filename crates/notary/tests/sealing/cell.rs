@@ -10,7 +10,9 @@ use pastnet_evidence::{
     Excerpt, LeafRef, MerkleTree, Parameters, Signature, Signer, Statement, StatementKind,
     hash_leaf,
 };
-use pastnet_notary::message::{CellMessage, PeerMessage, SealMessage, SyncMessage};
+use pastnet_notary::message::{
+    CellMessage, EvidenceId, Heartbeat, PeerMessage, SealMessage, SetKind, SyncBody, SyncMessage,
+};
 use pastnet_notary::{
     Input, Node, NodeConfig, Now, Output, SlotStatus, StationLogic, Tuning, get_segment_directory,
 };
@@ -56,8 +58,10 @@ pub struct TestCell {
     /// When each radio packet was transmitted.
     pub transmission_times_ms: Vec<u64>,
     pub sensors: Vec<Sensor>,
-    /// The token of the last request for testimony or a segment, by its sender and receiver.
-    pub tokens: BTreeMap<(usize, usize), u32>,
+    /// The tokens of the requests for items, by their sender, receiver and set.
+    pub tokens: BTreeMap<(usize, usize, SetKind), Vec<u32>>,
+    /// The last heartbeat from each sender to each receiver.
+    heartbeats: BTreeMap<(usize, usize), Heartbeat>,
     /// The bytes of the copies and seal messages that each station has received.
     pub copied_bytes: [usize; STATION_COUNT],
     queue: VecDeque<(usize, Output)>,
@@ -107,6 +111,7 @@ impl TestCell {
             acked_count: 0,
             transmission_times_ms: Vec::new(),
             tokens: BTreeMap::new(),
+            heartbeats: BTreeMap::new(),
             copied_bytes: [0; STATION_COUNT],
             queue: VecDeque::new(),
         };
@@ -381,6 +386,38 @@ impl TestCell {
         }
     }
 
+    /// Repeats the last heartbeat from `sender` to `receiver`, with `ids` as its testimony.
+    pub fn announce_testimony(&mut self, sender: usize, receiver: usize, ids: Vec<EvidenceId>) {
+        if let Some(mut heartbeat) = self.heartbeats.get(&(sender, receiver)).cloned() {
+            (heartbeat.inventory.ids, heartbeat.clock.echo) = (ids, None);
+            self.inject_cell_message(sender, receiver, CellMessage::Heartbeat(heartbeat));
+        }
+    }
+
+    /// Answers each request of `receiver` for items of `set` with `item`, in the name of `sender`.
+    /// Returns false if there was none.
+    pub fn answer_requests(
+        &mut self,
+        sender: usize,
+        receiver: usize,
+        set: SetKind,
+        item: &[u8],
+    ) -> bool {
+        let tokens = self
+            .tokens
+            .remove(&(receiver, sender, set))
+            .unwrap_or_default();
+        for &token in &tokens {
+            let body = SyncBody::from_items([item]);
+            self.inject_cell_message(
+                sender,
+                receiver,
+                CellMessage::Sync(SyncMessage { set, token, body }),
+            );
+        }
+        !tokens.is_empty()
+    }
+
     fn reset_connection(&mut self, first: usize, second: usize) {
         for (receiver, peer) in [(first, second), (second, first)] {
             let station = StationId(peer as u16);
@@ -390,11 +427,17 @@ impl TestCell {
 
     fn deliver_message(&mut self, sender: usize, receiver: usize, bytes: &[u8]) {
         if let Some(PeerMessage::Cell { message, .. }) = PeerMessage::decode(bytes) {
-            if let CellMessage::Sync(
-                SyncMessage::GetEvidence { token, .. } | SyncMessage::GetSegment { token, .. },
-            ) = message
-            {
-                self.tokens.insert((sender, receiver), token);
+            match &message {
+                CellMessage::Sync(SyncMessage {
+                    set,
+                    token,
+                    body: SyncBody::Get(_),
+                }) => (self.tokens.entry((sender, receiver, *set)).or_default()).push(*token),
+                CellMessage::Heartbeat(heartbeat) => drop(
+                    self.heartbeats
+                        .insert((sender, receiver), heartbeat.clone()),
+                ),
+                _ => {}
             }
             if !(self.filter)(sender, receiver, &message) {
                 use SealMessage::{Certificates, GetCertificates, GetLeaves, Leaves};

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use pastnet_evidence::LeafRef;
 use pastnet_evidence::read::MAX_MESSAGE_BYTES;
-use pastnet_notary::message::{Block, CellMessage, SyncMessage, encode_blocks};
+use pastnet_notary::message::{Block, CellMessage, SetKind, encode_blocks};
 use pastnet_notary::packed::push_item;
 use pastnet_protocol::{
     BlockRef, ClockError, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, Payload,
@@ -241,9 +241,15 @@ fn forged_offers_at_one_timestamp_keep_the_summary_within_a_message() {
             payload,
             witnesses: None,
         }));
-        let message = CellMessage::Sync(SyncMessage::Blocks { token: 0, blocks });
-        cell.inject_cell_message(captured, honest, message);
+        // The forged testimony opens windows, for which `honest` soon asks each peer.
+        let is_answered = (0..20).any(|_| {
+            cell.announce_testimony(captured, honest, Vec::new());
+            cell.run_for(1000);
+            cell.answer_requests(captured, honest, SetKind::Windows, blocks)
+        });
+        assert!(is_answered);
     }
+    assert!(cell.get_status(honest).repaired_blocks >= 8192);
     let size_bytes = cell.list_unsealed(honest, SENSOR).len();
     assert!(size_bytes < MAX_MESSAGE_BYTES, "{size_bytes}");
 }

@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use pastnet_notary::message::{CellMessage, SyncMessage};
+use pastnet_notary::message::{CellMessage, SetKind};
 use pastnet_notary::{Node, NodeConfig, Now, SlotStatus, StationLogic, Tuning};
 use pastnet_protocol::StationId;
 use pastnet_storage::{FileSystem, MemoryFileSystem, OsFileSystem};
@@ -58,10 +58,8 @@ fn present_station_directories_are_usable() {
     let mut cell = start_cell();
     cell.run_for(INTERVAL_MS + 3000);
     cell.filter = Box::new(|_, _, message| {
-        !matches!(
-            message,
-            CellMessage::Testimony { .. } | CellMessage::Sync(SyncMessage::Evidence { .. })
-        )
+        !matches!(message, CellMessage::Testimony { .. })
+            && !crate::has_items(message, SetKind::Testimony)
     });
     cell.run_for(2500);
     let station = &cell.stations[0];

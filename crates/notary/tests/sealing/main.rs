@@ -24,7 +24,9 @@ use pastnet_deployment::{Change, ChangeBuilder, SigningHistory, StationSpec, Suc
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{LeafRef, LeafWriter, Parameters, RecordKey};
 use pastnet_notary::get_segment_directory;
-use pastnet_notary::message::{CellMessage, SealMessage, SyncMessage};
+use pastnet_notary::message::{
+    CellMessage, SealMessage, SetKind, SyncBody, SyncMessage, decode_value, encode_value,
+};
 use pastnet_protocol::{ReadingRef, StationId};
 use pastnet_storage::{FileSystem, PowerLoss, Segment};
 use rand::SeedableRng;
@@ -33,6 +35,27 @@ use rand_chacha::ChaCha8Rng;
 const INTERVAL_MS: u64 = 10_000;
 /// Fills for two key periods; `statements_file_is_flat_after_two_key_periods` checks its size.
 const STATEMENTS_FILE: &str = "cell-0/statements";
+
+/// Returns true if `message` delivers items of `expected_set`.
+fn has_items(message: &CellMessage<'_>, expected_set: SetKind) -> bool {
+    matches!(message, CellMessage::Sync(SyncMessage { set, body: SyncBody::Items(_), .. }) if *set == expected_set)
+}
+
+/// Returns the segment and the offset that `message` asks for.
+fn find_chunk_request(
+    message: &CellMessage<'_>,
+) -> Option<(pastnet_evidence::read::SegmentId, u32)> {
+    let CellMessage::Sync(SyncMessage {
+        set: SetKind::Segments,
+        body,
+        ..
+    }) = message
+    else {
+        return None;
+    };
+    let (id, hint) = body.list_requests().next()?;
+    decode_value(id).zip(decode_value(hint))
+}
 
 fn start_cell() -> TestCell {
     TestCell::start(Parameters {
@@ -377,8 +400,8 @@ fn announced_segment_without_a_quorum_of_signatures_is_not_stored() {
     let is_requested = Rc::new(RefCell::new(false));
     let (request_flag, segment_id) = (is_requested.clone(), segment.id());
     cell.filter = Box::new(move |sender, _, message| {
-        *request_flag.borrow_mut() |= sender == 0
-            && matches!(message, CellMessage::Sync(SyncMessage::GetSegment { id, .. }) if *id == segment_id);
+        *request_flag.borrow_mut() |=
+            sender == 0 && find_chunk_request(message).is_some_and(|(id, _)| id == segment_id);
         true
     });
     cell.stations[2].node = None;
@@ -391,12 +414,12 @@ fn announced_segment_without_a_quorum_of_signatures_is_not_stored() {
     }
     assert!(*is_requested.borrow(), "the segment was not requested");
     let bytes = &segment.to_bytes();
-    let chunk = SyncMessage::SegmentChunk {
-        token: cell.tokens[&(0, 2)],
-        size_bytes: bytes.len() as u32,
-        bytes,
-    };
-    cell.inject_cell_message(2, 0, CellMessage::Sync(chunk));
+    cell.answer_requests(
+        2,
+        0,
+        SetKind::Segments,
+        &encode_value(&(bytes.len(), bytes)),
+    );
     assert_eq!(
         cell.get_status(0)
             .peers
@@ -442,10 +465,7 @@ fn uncertified_readings_expire_to_uncertified_seals_that_an_empty_disk_recovers(
     };
     let mut cell = TestCell::start(parameters);
     cell.filter = Box::new(|_, _, message| {
-        !matches!(
-            message,
-            CellMessage::Testimony { .. } | CellMessage::Sync(SyncMessage::Evidence { .. })
-        )
+        !matches!(message, CellMessage::Testimony { .. }) && !has_items(message, SetKind::Testimony)
     });
     cell.run_for(5000);
     cell.is_sampling = false;

@@ -9,7 +9,7 @@ use pastnet_evidence::{
     Excerpt, Hash, KEY_PERIOD_MS, LeafRef, Parameters, Record, RecordKey, Signature, Statement,
     is_certified,
 };
-use pastnet_notary::message::{CellMessage, SealMessage, SyncMessage};
+use pastnet_notary::message::{CellMessage, SealMessage, SetKind, SyncBody, SyncMessage};
 use pastnet_protocol::StationId;
 use pastnet_storage::{FileSystem, MemoryFileSystem};
 
@@ -200,7 +200,12 @@ fn seal_that_a_replacement_voids_is_discarded_and_its_readings_are_restored() {
     cell.filter = Box::new(|sender, receiver, message| match message {
         CellMessage::Seal(SealMessage::Endorse { .. }) => receiver == 5 && sender >= 2,
         CellMessage::Seal(SealMessage::Propose { .. }) => true,
-        CellMessage::Seal(_) | CellMessage::Sync(SyncMessage::Segments { .. }) => sender != 5,
+        CellMessage::Seal(_)
+        | CellMessage::Sync(SyncMessage {
+            set: SetKind::Segments,
+            body: SyncBody::Ids { .. },
+            ..
+        }) => sender != 5,
         _ => true,
     });
     cell.run_for(5000);

@@ -10,7 +10,7 @@ use pastnet_evidence::{
     Declaration, KEY_PERIOD_MS, LeafRef, LeafWriter, Parameters, RecordBody, RecordKey,
     SlotListing, StatementKind, Subject, UNCERTIFIED, Verdict, evaluate_sensor, verify_excerpts,
 };
-use pastnet_notary::message::{CellMessage, SealMessage, SyncMessage};
+use pastnet_notary::message::{CellMessage, SealMessage, SetKind};
 use pastnet_protocol::{Decimal, ReadingRef, StationId};
 use pastnet_storage::{FileSystem, MemoryFileSystem};
 
@@ -303,7 +303,7 @@ fn certificate_that_precedes_its_seal_survives_the_loss_of_every_disk_in_turn() 
     let is_open = Rc::clone(&has_seals);
     cell.filter = Box::new(move |sender, _, message| match message {
         CellMessage::Seal(SealMessage::Propose { .. }) => false,
-        CellMessage::Sync(SyncMessage::Evidence { .. }) => is_open.get() || sender == 0,
+        _ if crate::has_items(message, SetKind::Testimony) => is_open.get() || sender == 0,
         _ => true,
     });
     let write_back = create_twin_write_back(&cell, &cell, &ids, &[-20; 5]);

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use pastnet_notary::message::{
-    CellMessage, EvidenceId, FetchedEvidence, SyncMessage, decode_value,
+    CellMessage, Evidence, EvidenceId, FetchedEvidence, SetKind, SyncBody, SyncMessage,
+    decode_value, encode_value,
 };
-use pastnet_notary::packed::{compress, decompress, iterate_items, push_item};
+use pastnet_notary::packed::{iterate_items, push_item};
 use pastnet_protocol::{CellId, StationId};
 
 use super::adversary::Adversary;
@@ -25,72 +26,68 @@ impl Adversary {
         message: &CellMessage<'_>,
     ) {
         let retained = self.retained_evidence.entry(cell).or_default();
-        match message {
-            CellMessage::Heartbeat(heartbeat) if retained.len() < MAX_RETAINED_COUNT => {
-                let is_new = |id: &&EvidenceId| id.signer == peer && !retained.contains_key(id);
-                let ids = heartbeat
-                    .inventory
-                    .ids
-                    .iter()
-                    .filter(is_new)
-                    .copied()
-                    .collect();
-                self.send_cell_message(
-                    peer,
-                    cell,
-                    CellMessage::Sync(SyncMessage::GetEvidence {
-                        token: 0,
-                        ids,
-                        full_count: u32::MAX,
-                    }),
-                );
-            }
-            CellMessage::Sync(SyncMessage::Evidence { objects, .. })
-                if retained.len() < MAX_RETAINED_COUNT =>
-            {
-                let identify = |bytes: &[u8]| {
-                    Some((
-                        decode_value::<FetchedEvidence<'_>>(bytes)?.get_id(),
-                        bytes.to_vec(),
-                    ))
-                };
-                retained.extend(
-                    iterate_items(&decompress(objects).unwrap_or_default()).filter_map(identify),
-                );
-            }
-            CellMessage::Sync(SyncMessage::GetEvidence { token, ids, .. }) => {
-                let mut objects = Vec::new();
-                ids.iter()
-                    .filter_map(|id| retained.get(id))
-                    .for_each(|bytes| push_item(&mut objects, bytes));
-                if !objects.is_empty() {
-                    self.send_cell_message(
-                        peer,
-                        cell,
-                        CellMessage::Sync(SyncMessage::Evidence {
-                            token: *token,
-                            absent: Vec::new(),
-                            objects: &compress(&objects),
-                        }),
-                    );
+        let (set, has_capacity) = (SetKind::Testimony, retained.len() < MAX_RETAINED_COUNT);
+        let (token, body) = match message {
+            CellMessage::Heartbeat(heartbeat) if has_capacity => {
+                let mut requests = Vec::new();
+                for id in &heartbeat.inventory.ids {
+                    if id.signer == peer && !retained.contains_key(id) {
+                        push_item(&mut requests, &encode_value(id));
+                        // The hint asks for the readings.
+                        push_item(&mut requests, &[1]);
+                    }
                 }
+                (0, SyncBody::Get(requests))
             }
+            CellMessage::Sync(message) if message.set == set => {
+                for item in iterate_items(&message.body.unpack_items()).filter(|_| has_capacity) {
+                    retained.extend(identify_item(item).map(|id| (id, item.to_vec())));
+                }
+                let find_item = |(id, _)| decode_value(id).and_then(|id| retained.get(&id));
+                let items = Vec::from_iter(message.body.list_requests().map(find_item));
+                if items.iter().all(Option::is_none) {
+                    return;
+                }
+                let items = items
+                    .into_iter()
+                    .map(|item| item.map_or(&[][..], Vec::as_slice));
+                (message.token, SyncBody::from_items(items))
+            }
+            _ => return,
+        };
+        self.send_cell_message(
+            peer,
+            cell,
+            CellMessage::Sync(SyncMessage { set, token, body }),
+        );
+    }
+
+    /// Adds the kept testimony to the ids in `message`, if it lists any.
+    pub(super) fn announce_retained_evidence(&self, cell: CellId, message: &mut CellMessage<'_>) {
+        let kept_ids = self
+            .retained_evidence
+            .get(&cell)
+            .into_iter()
+            .flat_map(BTreeMap::keys);
+        match message {
+            CellMessage::Heartbeat(heartbeat) => heartbeat.inventory.ids.extend(kept_ids),
+            CellMessage::Sync(SyncMessage {
+                set: SetKind::Testimony,
+                body: SyncBody::Ids { ids, .. },
+                ..
+            }) => kept_ids.for_each(|id| push_item(ids, &encode_value(id))),
             _ => {}
         }
     }
+}
 
-    /// Adds the kept testimony to the inventory in `message`, if it has one.
-    pub(super) fn announce_retained_evidence(&self, cell: CellId, message: &mut CellMessage<'_>) {
-        let inventory = match message {
-            CellMessage::Heartbeat(heartbeat) => &mut heartbeat.inventory,
-            CellMessage::Sync(SyncMessage::Inventory(inventory)) => inventory,
-            _ => return,
-        };
-        inventory.ids.extend(
-            self.retained_evidence
-                .get(&cell)
-                .into_iter()
-                .flat_map(BTreeMap::keys),
-        );
-    }
+fn identify_item(item: &[u8]) -> Option<EvidenceId> {
+    Some(match decode_value(item)? {
+        FetchedEvidence::Full(evidence) => Evidence::get_id(&evidence),
+        FetchedEvidence::Short {
+            statement,
+            signature,
+            ..
+        } => EvidenceId::new(signature.station, &statement, None),
+    })
 }

@@ -1,11 +1,12 @@
 //! What a captured station does on the backhaul.
 
-use pastnet_evidence::{Hash, RecordBody, Registry};
+use pastnet_evidence::{Hash, RecordBody, Registry, decode_records};
 use pastnet_notary::frame_list::Receiver;
 use pastnet_notary::message::{
-    CellMessage, PeerMessage, RegistryMessage, SaveBatch, SealMessage, SyncMessage, expand_backlog,
+    CellMessage, PeerMessage, RegistryMessage, SaveBatch, SealMessage, SetKind, SyncBody,
+    SyncMessage, expand_backlog,
 };
-use pastnet_notary::packed::iterate_items;
+use pastnet_notary::packed::{iterate_items, push_item};
 use pastnet_protocol::{Frame, FrameMode, GapCheck, StationId, WindowLayout};
 use rand::Rng;
 
@@ -126,7 +127,6 @@ impl Adversary {
             return;
         };
         let invalid_shares: Vec<u8>;
-        let mut forged_chunk = Vec::new();
         let mut late_delay_ms = LATE_MESSAGE_DELAY_MS;
         match &mut message {
             PeerMessage::Saved { ack: shares, .. }
@@ -157,7 +157,7 @@ impl Adversary {
                     return;
                 }
                 if let CellMessage::Sync(message) = message
-                    && !self.rewrite_segment_message(registry, now_ms, message, &mut forged_chunk)
+                    && !self.rewrite_segment_message(registry, now_ms, message)
                 {
                     return;
                 }
@@ -165,11 +165,20 @@ impl Adversary {
                     self.announce_retained_evidence(*cell, message);
                 }
             }
-            PeerMessage::Registry(RegistryMessage::RecordIds { ids, .. }) => {
-                self.hide_declarations(registry, ids)
-            }
-            PeerMessage::Registry(RegistryMessage::Records { records, .. }) => {
-                records.retain(|record| !self.is_hidden(registry, &record.id()));
+            PeerMessage::Registry(RegistryMessage::Sync(message)) => {
+                let is_hidden =
+                    |id: Option<Hash>| id.is_some_and(|id| self.is_hidden(registry, &id));
+                rewrite_sync_answer(message, |field, is_id| {
+                    let id = match is_id {
+                        true => field[..].try_into().ok(),
+                        false => decode_records(field)
+                            .ok()
+                            .and_then(|records| Some(records.first()?.id())),
+                    };
+                    if is_hidden(id) {
+                        field.clear();
+                    }
+                });
             }
             _ => {}
         }
@@ -206,31 +215,15 @@ impl Adversary {
                 }
             }
             CellMessage::Testimony { .. } => return !hides_testimony,
-            CellMessage::Sync(message) => match message {
-                SyncMessage::Inventory(_)
-                | SyncMessage::Evidence { .. }
-                | SyncMessage::Blocks { .. }
-                | SyncMessage::Readings { .. }
-                | SyncMessage::BlockPage { .. }
-                | SyncMessage::Statements { .. }
-                | SyncMessage::Segments { .. }
-                | SyncMessage::SegmentChunk { .. }
-                    if is_withholding =>
-                {
-                    return false;
+            CellMessage::Sync(SyncMessage { set, body, .. }) => match (set, body) {
+                (_, SyncBody::Ids { .. } | SyncBody::Items(_)) if is_withholding => return false,
+                (SetKind::Testimony, SyncBody::Ids { ids, .. }) if hides_testimony => ids.clear(),
+                (SetKind::Statements, _) => {}
+                // A segment that it has announced is still delivered.
+                (SetKind::Segments, SyncBody::Items(_)) => {}
+                (_, SyncBody::Ids { ids: list, .. } | SyncBody::Items(list)) if hides_blocks => {
+                    list.clear()
                 }
-                SyncMessage::Inventory(inventory) if hides_testimony || hides_blocks => {
-                    inventory.ids.clear()
-                }
-                SyncMessage::Evidence { objects: items, .. }
-                | SyncMessage::Blocks { blocks: items, .. }
-                | SyncMessage::Readings { blocks: items, .. }
-                | SyncMessage::BlockPage { blocks: items, .. }
-                    if hides_blocks =>
-                {
-                    *items = &[];
-                }
-                SyncMessage::Segments { ids, .. } if hides_blocks => ids.clear(),
                 _ => {}
             },
             _ => {}
@@ -260,6 +253,31 @@ impl Adversary {
                     RecordBody::Declaration(_) | RecordBody::Withdrawal(_)
                 )
             })
+    }
+}
+
+/// Lets `rewrite_field` change each id or item of an answer. Its second argument is true for an id.
+pub(super) fn rewrite_sync_answer(
+    message: &mut SyncMessage,
+    mut rewrite_field: impl FnMut(&mut Vec<u8>, bool),
+) {
+    let mut rewrite_list = |list: &[u8], is_id| {
+        let mut fields = Vec::from_iter(iterate_items(list).map(<[u8]>::to_vec));
+        fields
+            .iter_mut()
+            .for_each(|field| rewrite_field(field, is_id));
+        fields
+    };
+    match &mut message.body {
+        SyncBody::Ids { ids, .. } => {
+            for id in rewrite_list(&std::mem::take(ids), true) {
+                push_item(ids, &id);
+            }
+        }
+        body @ SyncBody::Items(_) => {
+            *body = SyncBody::from_items(rewrite_list(&body.unpack_items(), false))
+        }
+        _ => {}
     }
 }
 

@@ -1,12 +1,16 @@
 //! What a captured station does to sealing and to the repair of segments.
 
+use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{LeafRef, LeafWriter, Registry};
-use pastnet_notary::message::{CellMessage, SealMessage, SyncMessage};
+use pastnet_notary::message::{
+    CellMessage, SealMessage, SetKind, SyncBody, SyncMessage, decode_value, encode_value,
+};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::Segment;
 use rand::Rng;
 
 use super::adversary::Adversary;
+use super::hostile_notary::rewrite_sync_answer;
 use crate::forgery::OwnedReading;
 use crate::scenario::Behaviour;
 
@@ -84,39 +88,42 @@ impl Adversary {
         self.random.random_ratio(7, 8)
     }
 
-    /// Like [`Self::rewrite_seal_message`], for copies of segments. A forged chunk is kept in `buffer`.
-    pub(super) fn rewrite_segment_message<'a>(
+    /// Like [`Self::rewrite_seal_message`], for copies of segments.
+    pub(super) fn rewrite_segment_message(
         &mut self,
         registry: &Registry,
         now_ms: u64,
-        message: &mut SyncMessage<'a>,
-        buffer: &'a mut Vec<u8>,
+        message: &mut SyncMessage,
     ) -> bool {
-        match message {
-            _ if !self.has_behaviour(Behaviour::HostileSeals) => return true,
-            SyncMessage::SegmentChunk {
-                size_bytes, bytes, ..
-            } => {
-                if let Some(mut segment) = self.tamper_with_segment(now_ms, bytes) {
-                    let signature = self
-                        .sign_digest(now_ms, &segment.statement().digest(&registry.fingerprint()));
-                    let copy_count = self
-                        .random
-                        .random_range(0..=registry.parameters().quorum.size());
-                    segment.set_signatures(
-                        signature.map_or_else(Vec::new, |signature| vec![signature; copy_count]),
-                    );
-                    *buffer = segment.to_bytes();
-                    (*size_bytes, *bytes) = (buffer.len() as u32, buffer);
-                }
-            }
-            SyncMessage::Segments { ids, .. } => {
-                if let Some((id, is_intact)) = ids.last_mut().filter(|_| self.random.random()) {
-                    (id.root, *is_intact) = self.random.random();
-                }
-            }
-            _ => return true,
+        let is_answer = matches!(message.body, SyncBody::Ids { .. } | SyncBody::Items(_));
+        if !(self.has_behaviour(Behaviour::HostileSeals)
+            && message.set == SetKind::Segments
+            && is_answer)
+        {
+            return true;
         }
+        rewrite_sync_answer(message, |field, is_id| {
+            if let Some(mut id) =
+                decode_value::<SegmentId>(field).filter(|_| is_id && self.random.random())
+            {
+                id.root = self.random.random();
+                *field = encode_value(&id);
+            } else if let Some((_, bytes)) =
+                decode_value::<(usize, &[u8])>(field).filter(|_| !is_id)
+                && let Some(mut segment) = self.tamper_with_segment(now_ms, bytes)
+            {
+                let signature =
+                    self.sign_digest(now_ms, &segment.statement().digest(&registry.fingerprint()));
+                let copy_count = self
+                    .random
+                    .random_range(0..=registry.parameters().quorum.size());
+                segment.set_signatures(
+                    signature.map_or_else(Vec::new, |signature| vec![signature; copy_count]),
+                );
+                let file = segment.to_bytes();
+                *field = encode_value(&(file.len(), file));
+            }
+        });
         self.random.random_ratio(7, 8)
     }
 

@@ -38,6 +38,10 @@ impl<'a> SeriesView<'a> {
         &self.rows
     }
 
+    pub fn get_index_rows(&self, index: u32) -> &[Row] {
+        self.get_rows(index, index)
+    }
+
     /// See [`super::repair::list_offers`].
     pub fn list_offers(&self, rules: &Rules, range: IndexRange) -> Vec<&Row> {
         super::repair::list_offers(self, rules, range)

@@ -1,0 +1,250 @@
+//! The testimony of a cell. Heartbeats announce what a peer has stored, and a pass fills any gap.
+//!
+//! An id is an [`EvidenceId`], and its key starts with a time. The filter is an incarnation and the
+//! first number in it. A hint that is not empty asks for the readings. An item is [`FetchedEvidence`].
+
+use pastnet_evidence::{Signature, Statement};
+use pastnet_protocol::MAX_SLOTS;
+use serde::{Deserialize, Serialize};
+
+use super::SlotIo;
+use super::reconciler::{Entry, Id, ItemSet, Limits, Outcome, Peer, Reconciler};
+use crate::Result;
+use crate::ledger::{ResolvedLeaves, encode_compact_leaves};
+use crate::message::{Evidence, EvidenceId, Inventory, decode_value, encode_value};
+use crate::store::{EvidenceTable, LogRecord};
+
+const MAX_ANNOUNCED_IDS: usize = 4096;
+/// The least time between two passes with one peer, once this notary has caught up.
+const PASS_INTERVAL_MS: u64 = 2000;
+
+/// Testimony as a peer delivers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FetchedEvidence<'a> {
+    Full(#[serde(borrow)] Evidence<'a>),
+    /// The receiver rebuilds the leaves from its own readings.
+    Short {
+        statement: Statement,
+        signature: Signature,
+        #[serde(with = "serde_bytes")]
+        compact_leaves: &'a [u8],
+    },
+}
+
+/// How far this notary has followed one peer's numbers.
+#[derive(Clone, Copy, Default)]
+struct Follower {
+    incarnation: Option<u32>,
+    /// The testimony before this number is queued, or covered by a pass.
+    cursor: u32,
+    announced_count: u32,
+    needs_pass: bool,
+    next_pass_ms: u64,
+}
+
+#[derive(Default)]
+pub struct TestimonySet {
+    incarnation: u32,
+    /// The number of the first testimony that no broadcast heartbeat has listed.
+    pub announced_count: u32,
+    pub fetched_count: u64,
+    /// Those of the fetched testimony, which the owner takes.
+    pub signatures: Vec<Signature>,
+    followers: [Follower; MAX_SLOTS],
+}
+
+impl TestimonySet {
+    pub fn new(incarnation: u32) -> Self {
+        Self {
+            incarnation,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the inventory for a heartbeat. If it would be too long, it leaves a gap.
+    pub fn list_announcements(&self, evidence: &EvidenceTable) -> Inventory {
+        let (next, mut ids) = (
+            evidence.committed_count(),
+            evidence.list_ids(self.announced_count),
+        );
+        let listed = ids
+            .by_ref()
+            .take(MAX_ANNOUNCED_IDS)
+            .map(|(_, id)| id)
+            .collect();
+        Inventory {
+            incarnation: self.incarnation,
+            from: ids.next().map_or(self.announced_count, |_| next),
+            next,
+            ids: listed,
+        }
+    }
+
+    pub fn get_incarnation(&self, peer: Peer) -> Option<u32> {
+        self.followers[usize::from(peer)].incarnation
+    }
+
+    /// Returns true if no pass with `peer` is waiting to start.
+    pub fn is_followed(&self, peer: Peer) -> bool {
+        !self.followers[usize::from(peer)].needs_pass
+    }
+
+    pub fn handle_inventory(
+        &mut self,
+        io: &SlotIo<'_>,
+        reconciler: &mut Reconciler,
+        peer: Peer,
+        inventory: &Inventory,
+    ) {
+        let follower = &mut self.followers[usize::from(peer)];
+        if follower.incarnation.replace(inventory.incarnation) != Some(inventory.incarnation) {
+            follower.cursor = 0;
+            reconciler.remove_peer(peer);
+        }
+        // New testimony is usually on its way from its signer.
+        let due_ms = io.context.now.monotonic_ms + io.get_fetch_delay_ms();
+        let is_queued = (inventory
+            .ids
+            .iter()
+            .filter(|id| !io.store.evidence.is_known(id)))
+        .all(|id| reconciler.add_entry(peer, Entry::require(encode_value(id), due_ms)));
+        follower.announced_count = inventory.next;
+        match is_queued && inventory.from <= follower.cursor {
+            true => follower.cursor = follower.cursor.max(inventory.next),
+            false => follower.needs_pass = true,
+        }
+    }
+
+    pub fn start_due_pass(&mut self, io: &SlotIo<'_>, reconciler: &mut Reconciler, peer: Peer) {
+        let (follower, now_ms) = (
+            &mut self.followers[usize::from(peer)],
+            io.context.now.monotonic_ms,
+        );
+        if follower.needs_pass && now_ms >= follower.next_pass_ms && !reconciler.is_listing(peer) {
+            reconciler.start_pass(peer, encode_value(&(follower.incarnation, follower.cursor)));
+            (follower.needs_pass, follower.cursor) = (false, follower.announced_count);
+            follower.next_pass_ms = now_ms + PASS_INTERVAL_MS * u64::from(io.context.is_caught_up);
+        }
+    }
+}
+
+impl ItemSet<SlotIo<'_>> for TestimonySet {
+    /// The short form of 32 testimonies fills a chunk at the basin's load, with one key proof.
+    fn get_limits(&self, _: &SlotIo<'_>) -> Limits {
+        Limits {
+            is_grouped: true,
+            ..Limits::new(256, 32, 1024)
+        }
+    }
+
+    fn list_ids(
+        &mut self,
+        io: &SlotIo<'_>,
+        filter: &[u8],
+        from_key: u64,
+        peer: Option<Peer>,
+    ) -> Result<Vec<(u64, Id)>> {
+        let (incarnation, from): (Option<u32>, u32) = decode_value(filter).unwrap_or_default();
+        let from = match peer {
+            Some(peer) => {
+                // Between two pages, a checkpoint may replace testimony with excerpts of a lower key.
+                self.followers[usize::from(peer)].needs_pass |= from_key > 0;
+                if from == 0 { 0 } else { u32::MAX }
+            }
+            None => from * u32::from(incarnation == Some(self.incarnation)),
+        };
+        let evidence = &io.store.evidence;
+        let ids = evidence.list_ids(from).filter_map(|(number, id)| {
+            let hash = u64::from_le_bytes(id.root_prefix) as u32 ^ id.leaf_index.unwrap_or(0);
+            let key = u64::from(evidence.get_time_bucket(number)) << 32 | u64::from(hash);
+            (key >= from_key).then(|| (key, encode_value(&id)))
+        });
+        Ok(ids.collect())
+    }
+
+    fn is_needed(&self, io: &SlotIo<'_>, id: &[u8]) -> Result<bool> {
+        Ok(decode_value(id).is_some_and(|id| !io.store.evidence.is_known(&id)))
+    }
+
+    fn read_item(&self, io: &mut SlotIo<'_>, id: &[u8], hint: &[u8]) -> Result<Vec<u8>> {
+        let number = decode_value(id).and_then(|id| io.store.evidence.find_number(&id));
+        let bytes = number.and_then(|number| io.store.read_evidence(io.actions, number));
+        let Some(LogRecord::Evidence(evidence)) = bytes.as_deref().and_then(LogRecord::decode)
+        else {
+            return Ok(Vec::new());
+        };
+        let leaves = hint.is_empty().then(|| evidence.parse_leaves()).flatten();
+        let compact_leaves = leaves.as_deref().map(encode_compact_leaves);
+        Ok(encode_value(&match (evidence, &compact_leaves) {
+            (
+                Evidence::Whole {
+                    statement,
+                    signature,
+                    ..
+                },
+                Some(compact_leaves),
+            ) => FetchedEvidence::Short {
+                statement,
+                signature,
+                compact_leaves,
+            },
+            (evidence, _) => FetchedEvidence::Full(evidence),
+        }))
+    }
+
+    fn store_item(
+        &mut self,
+        io: &mut SlotIo<'_>,
+        peer: Peer,
+        entry: &mut Entry,
+        item: &[u8],
+    ) -> Result<Outcome> {
+        let (context, store, mut leaves) = (io.context, &mut *io.store, ResolvedLeaves::default());
+        let (evidence, resolved) = match decode_value(item) {
+            Some(FetchedEvidence::Full(evidence)) => (evidence, None),
+            Some(FetchedEvidence::Short {
+                statement,
+                signature,
+                compact_leaves,
+            }) => {
+                store.ledger.unpack_compact_leaves(compact_leaves);
+                // After a failure `leaves` does not match the root.
+                store.ledger.rebuild_leaves(compact_leaves, &mut leaves);
+                let evidence = Evidence::Whole {
+                    statement,
+                    signature,
+                    leaves: leaves.as_bytes(),
+                };
+                (evidence, Some(&leaves))
+            }
+            None => {
+                // A checkpoint may have replaced the testimony with excerpts under later numbers.
+                self.followers[usize::from(peer)].needs_pass = true;
+                return Ok(Outcome::Finished);
+            }
+        };
+        let id = evidence.get_id();
+        if decode_value::<EvidenceId>(&entry.id) != Some(id) || store.evidence.is_known(&id) {
+            return Ok(Outcome::Finished);
+        }
+        if !store.verify_evidence(context, &evidence) {
+            if resolved.is_some() && entry.progress.is_empty() {
+                entry.progress.push(1);
+                return Ok(Outcome::Partial);
+            }
+            // It may be valid under records that have not arrived.
+            io.actions.report_invalid(peer as u8);
+            return Ok(Outcome::Postponed);
+        }
+        self.fetched_count += 1;
+        (self.signatures).extend(evidence.get_parts().map(|(_, signature)| signature.clone()));
+        // Only a certificate justifies an excerpt beyond its signer's quota.
+        let has_capacity = (store.get_attester(context, &evidence))
+            .is_some_and(|attester| store.ledger.has_testimony_capacity(&attester));
+        if !(has_capacity && store.store_evidence(context, evidence, resolved)?) {
+            return Ok(Outcome::Postponed);
+        }
+        io.actions.schedule_commit(context.tuning.commit_delay_ms);
+        Ok(Outcome::Finished)
+    }
+}
