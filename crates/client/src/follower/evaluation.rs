@@ -239,7 +239,15 @@ impl Evaluator<'_> {
         let list_unstable =
             || (unstable_readings.iter()).map(|unstable| &readings[unstable.reading_index]);
         let resolved = open.awaited.take_if(|awaited| {
-            list_unstable().all(|reading| awaited.indices.binary_search(&reading.index).is_err())
+            let mut listed = unstable_readings
+                .iter()
+                .filter(|unstable| unstable.listing_slots != 0);
+            listed.all(|unstable| {
+                awaited
+                    .indices
+                    .binary_search(&readings[unstable.reading_index].index)
+                    .is_err()
+            })
         });
         open.advance_proof(resolved.map(|awaited| awaited.proof));
         let proof = combine_proofs(self.registry, self.slots, open.counted_slots);
@@ -263,6 +271,9 @@ impl Evaluator<'_> {
                     to_ms: last_ms + 1,
                     ..open.range
                 },
+                is_overdue: unstable_readings
+                    .iter()
+                    .any(|unstable| unstable.listing_slots == 0),
                 lagging_slots: lagging_slots & open.counted_slots,
             }));
         } else {

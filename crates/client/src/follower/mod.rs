@@ -480,8 +480,8 @@ impl CellFollower {
         };
         for (sensor, ranges) in &mut self.ranges.0 {
             for open in ranges.iter_mut() {
-                open.is_changed |=
-                    open.expiry_ms < proof.as_of_ms || is_new && open.counted_slots == 0;
+                open.is_changed |= open.expiry_ms < proof.as_of_ms
+                    || is_new && (open.counted_slots == 0 || open.awaited.is_some());
             }
             if self.unacknowledged_sensors.binary_search(sensor).is_err() {
                 evaluator.evaluate_sensor(ranges, |open| is_new || open.is_lagging(&proof));

@@ -31,6 +31,8 @@ pub(super) struct AwaitedCertificates {
     /// The timestamps of the unstable readings, and the bitmap of the counted slots that lack one.
     pub unstable: SensorRange,
     pub lagging_slots: u16,
+    /// Whether no slot lists one. Slots may refuse it for good, so it does not hold the proof back.
+    pub is_overdue: bool,
 }
 
 #[derive(Clone)]

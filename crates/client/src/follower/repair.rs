@@ -263,14 +263,16 @@ impl CellFollower {
     /// Hands the certificates that have been unstable since before `proof` to the slots that lack them.
     pub(super) fn send_write_backs(&mut self, proof: Proof) {
         let mut by_slot = BTreeMap::<usize, Vec<SensorRange>>::new();
-        for awaited in (self.ranges.iter().filter_map(|open| open.awaited.as_ref()))
-            .filter(|awaited| awaited.proof.requested_at_ms < proof.requested_at_ms)
+        for awaited in
+            (self.ranges.iter().filter_map(|open| open.awaited.as_ref())).filter(|awaited| {
+                awaited.is_overdue || awaited.proof.requested_at_ms < proof.requested_at_ms
+            })
         {
             for (slot_index, slot) in self.slots.iter().enumerate() {
                 let is_current = (slot.get_proof())
                     .is_some_and(|own| own.requested_at_ms > awaited.proof.requested_at_ms);
                 if awaited.lagging_slots & slot.get_bit() != 0
-                    && is_current
+                    && (is_current || awaited.is_overdue)
                     && slot.written_round < self.round
                 {
                     (by_slot.entry(slot_index).or_default()).push(awaited.unstable);

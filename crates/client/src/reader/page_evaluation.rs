@@ -16,7 +16,7 @@ pub(super) type ReadingKey = (SensorId, u32, u64);
 /// Slots normally list a certificate within this time after the reading's receipt.
 const MAX_LISTING_DELAY_MS: u64 = 90_000;
 
-/// Returns whether a reader must write the certificate of `reading` back before it answers. One that
+/// Returns whether a reader writes the certificate of `reading` back before it answers. One that
 /// no counted slot lists is newer than every verdict of an earlier reader. It is awaited only once it
 /// is overdue, because a captured slot may then have given its testimony to this reader alone.
 pub(crate) fn is_awaited(unstable: &UnstableReading, reading: &Reading, as_of_ms: u64) -> bool {

@@ -247,7 +247,7 @@ impl PageFetch {
             if !self.has_exhausted_slots(session) {
                 return remainder;
             }
-            if self.is_write_back_open() {
+            if self.is_write_back_required() {
                 // The next call continues, because one call can return only one remainder.
                 self.check_deadline(session, session.now_ms + 1);
                 return remainder.or_else(|| self.narrow_or_fail(session));
@@ -423,6 +423,13 @@ impl PageFetch {
         self.get_lagging_slots() != 0
     }
 
+    /// Returns whether the page has no quorum unless its write-back succeeds. Slots may refuse a
+    /// certificate that none of them lists, if a captured signer has made a part of it invalid.
+    fn is_write_back_required(&self) -> bool {
+        (self.evaluation.as_ref()).is_some_and(|evaluation| evaluation.unaware_slots != 0)
+            || (self.list_awaited_readings()).any(|(_, unstable)| unstable.listing_slots != 0)
+    }
+
     /// Returns whether there is a quorum and no further response could improve a verdict.
     fn is_evaluation_final(&self, session: &Session) -> bool {
         let (Some(evaluation), Some(_)) = (&self.evaluation, &self.write_back) else {
@@ -461,7 +468,7 @@ impl PageFetch {
             has_work && !slot.is_failing(session)
         };
         // A failed write-back loses the page's quorum, unless a shorter page gains slots.
-        let is_quorum_at_risk = self.is_write_back_open() && !self.has_short_summary();
+        let is_quorum_at_risk = self.is_write_back_required() && !self.has_short_summary();
         let wait_ms = match is_quorum_at_risk {
             true => session.options.page_timeout_ms,
             false => STRAGGLER_HEDGE_DELAYS * self.get_hedge_delay_ms(session),
