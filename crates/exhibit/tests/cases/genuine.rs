@@ -4,8 +4,8 @@ use std::path::Path;
 
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    FieldValue, Parameters, RecordBody, Recovery, Replacement, RootList, Sensor, SensorBatch,
-    UNCERTIFIED, Variable, WITNESS_MISMATCH, encode_records, get_key_period,
+    FieldValue, KEY_PERIOD_MS, Parameters, RecordBody, Recovery, Replacement, RootList, Sensor,
+    SensorBatch, UNCERTIFIED, Variable, WITNESS_MISMATCH, encode_records, get_key_period,
 };
 use pastnet_protocol::{ClockError, Decimal, Payload};
 
@@ -171,6 +171,11 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
         "4 verified, 1 tainted, 4 unverifiable, 4 pending",
         &write_every_verdict,
     );
+    add_case(
+        "late-testimony",
+        "1 verified, 0 tainted, 1 unverifiable",
+        &write_late_testimony,
+    );
     add_case("channels-and-formulas", "8 verified", &write_channels);
 }
 
@@ -209,6 +214,22 @@ fn write_every_verdict(directory: &Path, History { mut cell, .. }: History) {
     cell.declare_stations(4..7, END_MS + DAY_MS, None);
     cell.declare_sensor(reading(11).timestamp_ms);
     let page = create_page(&cell, 0..u64::MAX, END_MS + DAY_MS, &listing, excerpts);
+    write_exhibit(directory, &cell, vec![page]);
+}
+
+/// Testimony of the period of [`END_MS`] proves a receipt one hour before it, and none earlier.
+fn write_late_testimony(directory: &Path, History { mut cell, .. }: History) {
+    cell.migrate_registry(&[]);
+    let earliest_ms = END_MS - KEY_PERIOD_MS;
+    let readings = [TestReading::new(0), TestReading::new(1)];
+    let mut excerpts = vec![cell.sign_seal(0..5, &readings[..1])];
+    let raised = readings[1]
+        .clone()
+        .with_received_s((earliest_ms / 1000) as u32);
+    let listing = create_listing(&[raised], &excerpts);
+    excerpts.extend(cell.sign_testimony(0..7, &readings[1..]));
+    cell.declare_sensor(earliest_ms);
+    let page = create_page(&cell, 0..u64::MAX, END_MS, &listing, excerpts);
     write_exhibit(directory, &cell, vec![page]);
 }
 
