@@ -29,6 +29,8 @@ mod shared;
 mod slots;
 mod store;
 mod sync;
+#[cfg(test)]
+mod test_support;
 mod testimony;
 mod trusted_time;
 mod tuning;

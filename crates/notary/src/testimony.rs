@@ -320,3 +320,83 @@ impl CompactTestimony {
         EvidenceId::new(self.signature.station, &self.statement, None)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pastnet_deployment::{DeploymentSpec, SensorClass, provision};
+    use pastnet_protocol::{Frame, MAX_FRAME_BYTES, SensorId};
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::save::Saver;
+    use crate::test_support::{CELL, Environment, START_MS};
+
+    #[test]
+    fn testimony_of_q_slots_certifies_a_reading_once_its_block_has_arrived() {
+        let class = SensorClass {
+            count: 1,
+            window_length: Some(1),
+            ..SensorClass::default()
+        };
+        let spec = DeploymentSpec::generate_with_classes(7, &[class]);
+        let provisioned = provision(
+            &spec,
+            &mut rand_chacha::ChaCha8Rng::seed_from_u64(0),
+            START_MS,
+        )
+        .unwrap();
+        let id = SensorId::new(CELL, 0);
+        let mut sensor = (provisioned
+            .issuer
+            .issue_state(&provisioned.registry, id, START_MS))
+        .unwrap();
+        sensor.set_clock(0, START_MS, 1);
+        sensor.take_reading(0, &[None]).unwrap();
+        let mut buffer = [0; MAX_FRAME_BYTES];
+        let transmission = (0..60_000).find_map(|now_ms| {
+            sensor.handle_timeout(now_ms);
+            sensor.skip_persist();
+            sensor.poll_transmit(now_ms, &mut buffer)
+        });
+        let frame = Frame::parse(&buffer[..transmission.unwrap().length]).unwrap();
+        let store_frame = |context: &Context<'_>, store: &mut Store| {
+            let (ledger, segments) = (&mut store.ledger, &store.segments);
+            assert!(Saver::default().restore_frame(
+                ledger,
+                segments,
+                &frame,
+                1,
+                context.get_arrival()
+            ));
+        };
+
+        let (receiver, mut receiver_store) = Environment::open(&provisioned, 6);
+        let (mut testifier, mut actions) =
+            (Testifier::default(), Actions::new(receiver.membership));
+        for slot in 0..5 {
+            let (environment, mut store) = Environment::open(&provisioned, slot);
+            let (context, mut signer) = (&environment.create_context(1000), Testifier::default());
+            store_frame(context, &mut store);
+            signer
+                .handle_timeout(context, &mut store, &mut actions)
+                .unwrap();
+            let (context, testimony) = (&receiver.create_context(1000), signer.held.remove(0));
+            testifier
+                .handle_testimony(context, &mut receiver_store, &mut actions, slot, testimony)
+                .unwrap();
+        }
+        assert_eq!(
+            (testifier.deferred.len(), receiver_store.ledger.row_count()),
+            (5, 0)
+        );
+        let context = &receiver.create_context(1000 + REBUILD_RETRY_MS);
+        store_frame(context, &mut receiver_store);
+        assert_eq!(
+            testifier
+                .retry_deferred(context, &mut receiver_store)
+                .unwrap(),
+            []
+        );
+        assert_eq!(receiver_store.ledger.certified_count(), 1);
+    }
+}

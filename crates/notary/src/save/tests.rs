@@ -1,42 +1,24 @@
 //! The origin and the saver of one slot, without a node, a network or the other components.
 
-use std::sync::Arc;
-
 use pastnet_deployment::{DeploymentSpec, SensorClass, provision};
-use pastnet_evidence::Registry;
-use pastnet_protocol::{CellId, Decimal, Frame, MAX_FRAME_BYTES, SHARE_BYTES, SensorId, StationId};
+use pastnet_protocol::{Decimal, Frame, MAX_FRAME_BYTES, SHARE_BYTES, SensorId, StationId};
 use pastnet_sensor::Sensor;
-use pastnet_storage::{Log, MemoryFileSystem, SegmentStore};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::clock::LinkDelays;
-use crate::context::{Actions, Context, Membership};
+use crate::context::Actions;
 use crate::frame_list::{Receiver, compress_frames};
-use crate::keys::KeyStore;
-use crate::ledger::{Ledger, Rules};
 use crate::message::{CellMessage, PeerMessage, SaveBatch};
 use crate::packed::push_item;
-use crate::replacement::RecentStatements;
 use crate::store::Store;
-use crate::{Now, Tuning};
+use crate::test_support::{CELL, Environment, START_MS, get_now};
 
-const CELL: CellId = CellId(0);
-const START_MS: u64 = 1_800_000_000_000;
 const ROUTE: Route = Route {
     relay: StationId(0),
     token: 0,
     lane: Lane::Spool,
 };
-
-/// The inputs of the components.
-struct Environment {
-    registry: Registry,
-    membership: Membership,
-    keys: KeyStore,
-    tuning: Tuning,
-}
 
 /// The slot that `frame` addresses.
 struct TestSlot {
@@ -47,31 +29,6 @@ struct TestSlot {
     is_backlog: bool,
     saver: Saver,
     frame: Vec<u8>,
-}
-
-fn get_now(elapsed_ms: u64) -> Now {
-    Now {
-        monotonic_ms: elapsed_ms,
-        wall_ms: START_MS + elapsed_ms,
-    }
-}
-
-impl Environment {
-    fn create_context(&self, elapsed_ms: u64) -> Context<'_> {
-        Context {
-            now: get_now(elapsed_ms),
-            tuning: &self.tuning,
-            registry: &self.registry,
-            membership: self.membership,
-            signer: &self.keys.signer,
-            trusted_time_ms: START_MS,
-            is_clock_plausible: true,
-            is_clock_confirmed: true,
-            is_caught_up: true,
-            live_slots: (0..7).collect(),
-            delays: LinkDelays::default(),
-        }
-    }
 }
 
 impl TestSlot {
@@ -105,38 +62,11 @@ impl TestSlot {
         assert_eq!(frame.header().attempt >= MIN_CHALLENGE, is_challenge);
 
         let slot = frame.origin();
-        let station = registry.get_members(CELL).unwrap()[usize::from(slot)].station;
-        let membership = Membership::new(&registry, CELL, station).unwrap();
-        let disk = Arc::new(MemoryFileSystem::new(0));
-        provisioned.write_station_keys(station, &*disk).unwrap();
-        let keys = KeyStore::open(disk.clone(), get_now(0)).unwrap();
-        let parameters = registry.parameters();
-        let rules = Rules {
-            cell: CELL,
-            slot,
-            quorum: parameters.quorum,
-            clock_tolerance_ms: parameters.clock_tolerance_ms,
-            witness_retention_ms: parameters.witness_retention_ms,
-            tenure_start_ms: 0,
-            packing_age_ms: Tuning::default().packing_age_ms,
-        };
-        let secret = keys.read_slot_secret(CELL, slot, 0).unwrap().unwrap();
-        let store = Store::new(
-            Ledger::new(rules, secret, &registry),
-            Log::open(disk.clone(), "log", |_, _| {}).unwrap().0,
-            SegmentStore::open(disk.clone(), "segments"),
-            RecentStatements::open(disk, membership).unwrap(),
-            keys.marks.clone(),
-        );
+        let (environment, store) = Environment::open(&provisioned, slot);
         Self {
-            environment: Environment {
-                registry,
-                membership,
-                keys,
-                tuning: Tuning::default(),
-            },
+            actions: Actions::new(environment.membership),
+            environment,
             store,
-            actions: Actions::new(membership),
             origin: Origin::new(0),
             is_backlog: false,
             saver: Saver::default(),

@@ -1,0 +1,87 @@
+//! The context and the store of one slot, for testing a component without a node or a network.
+
+use std::sync::Arc;
+
+use pastnet_deployment::Provisioned;
+use pastnet_evidence::Registry;
+use pastnet_protocol::CellId;
+use pastnet_storage::{Log, MemoryFileSystem, SegmentStore};
+
+use crate::clock::LinkDelays;
+use crate::context::{Context, Membership};
+use crate::keys::KeyStore;
+use crate::ledger::{Ledger, Rules};
+use crate::replacement::RecentStatements;
+use crate::store::Store;
+use crate::{Now, Tuning};
+
+pub const CELL: CellId = CellId(0);
+pub const START_MS: u64 = 1_800_000_000_000;
+
+/// The inputs of the components.
+pub struct Environment {
+    pub registry: Registry,
+    pub membership: Membership,
+    keys: KeyStore,
+    pub tuning: Tuning,
+}
+
+pub fn get_now(elapsed_ms: u64) -> Now {
+    Now {
+        monotonic_ms: elapsed_ms,
+        wall_ms: START_MS + elapsed_ms,
+    }
+}
+
+impl Environment {
+    /// Returns the environment and the empty store of the first holder of `slot`.
+    pub fn open(provisioned: &Provisioned, slot: u8) -> (Self, Store) {
+        let registry = provisioned.registry.clone();
+        let station = registry.get_members(CELL).unwrap()[usize::from(slot)].station;
+        let membership = Membership::new(&registry, CELL, station).unwrap();
+        let disk = Arc::new(MemoryFileSystem::new(0));
+        provisioned.write_station_keys(station, &*disk).unwrap();
+        let keys = KeyStore::open(disk.clone(), get_now(0)).unwrap();
+        let parameters = registry.parameters();
+        let rules = Rules {
+            cell: CELL,
+            slot,
+            quorum: parameters.quorum,
+            clock_tolerance_ms: parameters.clock_tolerance_ms,
+            witness_retention_ms: parameters.witness_retention_ms,
+            tenure_start_ms: 0,
+            packing_age_ms: Tuning::default().packing_age_ms,
+        };
+        let secret = keys.read_slot_secret(CELL, slot, 0).unwrap().unwrap();
+        let store = Store::new(
+            Ledger::new(rules, secret, &registry),
+            Log::open(disk.clone(), "log", |_, _| {}).unwrap().0,
+            SegmentStore::open(disk.clone(), "segments"),
+            RecentStatements::open(disk, membership).unwrap(),
+            keys.marks.clone(),
+        );
+        let environment = Self {
+            registry,
+            membership,
+            keys,
+            tuning: Tuning::default(),
+        };
+        (environment, store)
+    }
+
+    pub fn create_context(&self, elapsed_ms: u64) -> Context<'_> {
+        Context {
+            now: get_now(elapsed_ms),
+            tuning: &self.tuning,
+            registry: &self.registry,
+            membership: self.membership,
+            signer: &self.keys.signer,
+            trusted_time_ms: START_MS,
+            is_clock_plausible: true,
+            is_clock_confirmed: true,
+            is_caught_up: true,
+            live_slots: (0..7).collect(),
+            delays: LinkDelays::default(),
+        }
+    }
+}
