@@ -1,4 +1,4 @@
-//! One station: routes each input to the relay, the registry replica or a notary.
+//! One station: routes each input to the relay, the registry store or a notary.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use crate::message::{PeerMessage, RegistryMessage};
 use crate::notary::Notary;
 use crate::packed::iterate_items;
 use crate::read::Leases;
+use crate::registry_store::RegistryStore;
 use crate::relay::{Outcome, Relay};
-use crate::replica::Replica;
 use crate::save::{Lane, Route};
 use crate::shared::{Outbox, Shared};
 use crate::sync::RecordSync;
@@ -58,7 +58,7 @@ impl Node {
         now: Now,
     ) -> Result<Self> {
         let keys = KeyStore::open(keys, now)?;
-        let replica = Replica::open(config.root, &keys, data.clone())?;
+        let registry_store = RegistryStore::open(config.root, &keys, data.clone())?;
         let (station, tuning) = (config.station, config.tuning);
         let mut shared = Shared {
             now,
@@ -66,13 +66,13 @@ impl Node {
             tuning,
             data,
             keys,
-            replica,
+            registry_store,
             record_sync: RecordSync::new(config.seed as u32),
             outbox: Outbox::new(station),
         };
-        if shared.replica.has_lost_records {
+        if shared.registry_store.has_lost_records {
             shared.keys.marks.mark_all_stale(list_own_cells(&shared))?;
-            shared.replica.rewrite_log()?;
+            shared.registry_store.rewrite_log()?;
         }
         let mut node = Self {
             relay: Relay::open(&shared, (config.seed >> 32) as u16)?,
@@ -178,7 +178,7 @@ impl Node {
                 digest,
                 needs_reply,
             })) => {
-                if digest != shared.replica.get_digest(Scope::Global) {
+                if digest != shared.registry_store.get_digest(Scope::Global) {
                     (shared.record_sync).record_comparison(peer, &[Scope::Global], false);
                     shared.advance_record_sync()?;
                     if needs_reply {
@@ -188,7 +188,12 @@ impl Node {
             }
             Some(PeerMessage::Registry(RegistryMessage::Sync(message))) => {
                 let now_ms = shared.now.monotonic_ms;
-                (shared.record_sync).handle_message(&mut shared.replica, peer, &message, now_ms)?;
+                (shared.record_sync).handle_message(
+                    &mut shared.registry_store,
+                    peer,
+                    &message,
+                    now_ms,
+                )?;
                 shared.advance_record_sync()?;
             }
             None => self
@@ -217,7 +222,9 @@ impl Node {
         };
         let cell = match request {
             Request::GetRecords { ids } => {
-                return Ok(Response::Records(self.shared.replica.get_records(&ids)));
+                return Ok(Response::Records(
+                    self.shared.registry_store.get_records(&ids),
+                ));
             }
             Request::ListRecords { scope } => {
                 return Ok(Response::RecordIds(
@@ -225,7 +232,7 @@ impl Node {
                 ));
             }
             Request::PutRecords { records } => {
-                let rejection = self.shared.replica.store_client_records(&records)?;
+                let rejection = self.shared.registry_store.store_client_records(&records)?;
                 let is_declaration =
                     |record: &Record| matches!(record.get_body(), RecordBody::Declaration(_));
                 if rejection.is_none()
@@ -342,7 +349,7 @@ impl Node {
 
     /// Offers the global digest to `peer`, which answers with its own if they differ and `needs_reply`.
     fn send_registry_digest(&mut self, peer: StationId, needs_reply: bool) {
-        let digest = self.shared.replica.get_digest(Scope::Global);
+        let digest = self.shared.registry_store.get_digest(Scope::Global);
         let message = RegistryMessage::Digest {
             digest,
             needs_reply,

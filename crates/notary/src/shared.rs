@@ -10,7 +10,7 @@ use pastnet_storage::FileSystem;
 
 use crate::keys::KeyStore;
 use crate::message::PeerMessage;
-use crate::replica::Replica;
+use crate::registry_store::RegistryStore;
 use crate::sync::RecordSync;
 use crate::{Now, Output, Tuning};
 
@@ -21,19 +21,19 @@ pub(crate) struct Shared {
     pub tuning: Tuning,
     pub data: Arc<dyn FileSystem>,
     pub keys: KeyStore,
-    pub replica: Replica,
+    pub registry_store: RegistryStore,
     pub record_sync: RecordSync,
     pub outbox: Outbox,
 }
 
 impl Shared {
     pub fn registry(&self) -> &Registry {
-        self.replica.registry()
+        self.registry_store.registry()
     }
 
     pub fn advance_record_sync(&mut self) -> crate::Result<()> {
         (self.record_sync).advance(
-            self.replica.registry(),
+            self.registry_store.registry(),
             self.now.monotonic_ms,
             &mut self.outbox,
         )

@@ -437,7 +437,7 @@ impl Notary {
                     .run_maintenance(context, &mut self.actions, observations),
             );
         }
-        shared.replica.store_records(records)?;
+        shared.registry_store.store_records(records)?;
         self.perform_actions(shared)
     }
 
@@ -617,7 +617,7 @@ impl Notary {
             is_intact: !self.store.is_stale(),
             tenure_count: self.view.tenures.len(),
             needs_reply,
-            registry_digest: shared.replica.get_cell_digest(self.membership.cell),
+            registry_digest: shared.registry_store.get_cell_digest(self.membership.cell),
             inventory: self.sync.testimony.list_announcements(&self.store.evidence),
         };
         self.actions.send(slot, CellMessage::Heartbeat(heartbeat));
@@ -637,7 +637,7 @@ impl Notary {
         heartbeat: Heartbeat,
     ) -> Result<()> {
         let (cell, peer) = (self.membership.cell, self.membership.get_station(slot));
-        let is_equal = heartbeat.registry_digest == shared.replica.get_cell_digest(cell);
+        let is_equal = heartbeat.registry_digest == shared.registry_store.get_cell_digest(cell);
         (shared.record_sync).record_comparison(peer, &[Scope::Global, Scope::Cell(cell)], is_equal);
         shared.advance_record_sync()?;
         if heartbeat.needs_reply {

@@ -11,7 +11,7 @@ use super::message::{SetKind, SyncMessage};
 use super::reconciler::{Entry, Id, ItemSet, Limits, Outcome, Peer, Reconciler};
 use crate::Result;
 use crate::message::{PeerMessage, RegistryMessage, decode_value, encode_value};
-use crate::replica::Replica;
+use crate::registry_store::RegistryStore;
 use crate::shared::Outbox;
 
 /// The least time between the starts of two passes with one peer.
@@ -68,18 +68,23 @@ impl RecordSync {
     /// [`Self::advance`] must follow.
     pub fn handle_message(
         &mut self,
-        replica: &mut Replica,
+        registry_store: &mut RegistryStore,
         peer: StationId,
         message: &SyncMessage,
         now_ms: u64,
     ) -> Result<()> {
-        let source = (&mut self.set as _, &mut replica.registry());
+        let source = (&mut self.set as _, &mut registry_store.registry());
         (self.reconciler).handle_message(source, (peer.0, message), (now_ms, 0))?;
         let records = std::mem::take(&mut self.set.received);
         let ids = Vec::from_iter(records.iter().map(Record::id));
-        replica.store_records(records)?;
+        registry_store.store_records(records)?;
         // A record may depend on one that has not arrived, so the next pass fetches it again.
-        if replica.registry().list_missing_ids(&ids).next().is_some() {
+        if registry_store
+            .registry()
+            .list_missing_ids(&ids)
+            .next()
+            .is_some()
+        {
             self.pulls.entry(peer.0).or_default().running_scopes.clear();
         }
         Ok(())

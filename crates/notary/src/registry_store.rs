@@ -17,7 +17,7 @@ use crate::{FatalError, Result};
 
 const LOG_DIRECTORY: &str = "registry";
 
-pub(crate) struct Replica {
+pub(crate) struct RegistryStore {
     registry: Registry,
     log: Log,
     marks: MarkStore,
@@ -26,7 +26,7 @@ pub(crate) struct Replica {
     pub has_lost_records: bool,
 }
 
-impl Replica {
+impl RegistryStore {
     pub fn open(root: RootFingerprint, keys: &KeyStore, data: Arc<dyn FileSystem>) -> Result<Self> {
         let mut records = keys.read_initial_records()?;
         let mut decode_error = None;
@@ -50,15 +50,15 @@ impl Replica {
         }
         let has_lost_records =
             recovery.is_damaged || log.sequence() < keys.marks.get_registry_sequence();
-        let mut replica = Self {
+        let mut registry_store = Self {
             registry,
             log,
             marks: keys.marks.clone(),
             digests: BTreeMap::new(),
             has_lost_records,
         };
-        replica.update_digests();
-        Ok(replica)
+        registry_store.update_digests();
+        Ok(registry_store)
     }
 
     /// Replaces a damaged log with the records that survive. Every slot must be marked stale first.
