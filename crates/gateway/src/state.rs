@@ -19,7 +19,8 @@ use crate::limits;
 use crate::metrics::Metrics;
 use crate::replica::Replica;
 
-const STATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Several round trips of a satellite link, which a handshake or a lost packet takes.
+const STATION_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A value that concurrent requests compute once.
 pub struct Cached<T>(tokio::sync::Mutex<Option<(Instant, T)>>);
