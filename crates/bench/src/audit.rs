@@ -46,6 +46,7 @@ impl Audit {
 struct SensorAudit {
     counts: Audit,
     is_returned: Vec<bool>,
+    first_unverified: Option<(u32, Verdict)>,
 }
 
 impl SensorAudit {
@@ -53,6 +54,7 @@ impl SensorAudit {
         Self {
             counts: Audit::default(),
             is_returned: vec![false; record.readings.len()],
+            first_unverified: None,
         }
     }
 
@@ -72,6 +74,8 @@ impl SensorAudit {
             self.counts.verified += 1;
         } else {
             self.counts.unverified += 1;
+            self.first_unverified
+                .get_or_insert((reading.index, reading.verdict));
         }
     }
 
@@ -131,6 +135,15 @@ async fn audit_cell(client: Client, mut records: BTreeMap<SensorId, SensorRecord
             }
         }
         for (sensor, audit) in audits {
+            if let Some((index, verdict)) = audit
+                .first_unverified
+                .filter(|_| read_count == MAX_READ_COUNT)
+            {
+                let (count, taken_count) = (audit.counts.unverified, audit.is_returned.len());
+                tracing::warn!(
+                    "sensor {sensor}: {count} of {taken_count} readings are not verified; index {index} is {verdict:?}"
+                );
+            }
             let mut counts = audit.finish(&records[&sensor]);
             // A wrong reading, or one that a successful read omits, is final.
             let is_final = counts.wrong > 0 || (counts.lost > 0 && !has_failed);

@@ -234,6 +234,7 @@ impl Notary {
             ledger,
             rekeys,
             streamed_blocks: &self.saver.streamed_blocks,
+            is_busy: self.saver.pacing.is_busy(),
         };
         self.origins[usize::from(is_backlog)].handle_forward(
             &input,
@@ -258,6 +259,7 @@ impl Notary {
             ledger,
             rekeys,
             streamed_blocks: &self.saver.streamed_blocks,
+            is_busy: self.saver.pacing.is_busy(),
         };
         self.origins[0].handle_heard(&input, &mut self.actions, relay, frames, link_tags);
         self.perform_actions(shared)

@@ -36,6 +36,8 @@ const BATCH_TIMEOUT_MS: u64 = 2 * MAX_CLOCK_OFFSET_MS + 5000;
 const BACKLOG_DELAY_MS: u64 = 1200;
 /// An origin that is slower than its peers divides the batch window by at most this.
 const MAX_WINDOW_DIVISOR: u64 = 8;
+/// The batch window in a busy cell, whose sensors expect the round trip of early batches.
+const BUSY_WINDOW_MS: u64 = 30;
 /// Both clocks are rounded down, so a window's timer can expire this long before its end.
 const CLOCK_ROUNDING_MS: u64 = 2;
 
@@ -67,6 +69,8 @@ pub struct FrameInput<'a> {
     pub ledger: &'a Ledger,
     pub rekeys: &'a Rekeys,
     pub streamed_blocks: &'a StreamedBlocks,
+    /// See [`super::pacing::Pacing::is_busy`].
+    pub is_busy: bool,
 }
 
 /// A frame that awaits its ack.
@@ -265,7 +269,7 @@ impl Origin {
                 .or(frame.first_index()?.checked_sub(range.block_count.into()))
         });
         self.requests.push(Some(Request { route, gap_index }));
-        self.add_frame(input.context, actions, frame);
+        self.add_frame(input, actions, frame);
     }
 
     /// Adds the authentic streamed `frames` of `relay` to the next batch, and reports their gaps.
@@ -312,7 +316,7 @@ impl Origin {
             }
             if is_authentic {
                 self.record_sighting(now_ms, relay, &frame, gap_index);
-                self.add_frame(input.context, actions, &frame);
+                self.add_frame(input, actions, &frame);
             }
         }
     }
@@ -380,10 +384,14 @@ impl Origin {
         Some(std::mem::replace(&mut request.route, route))
     }
 
-    fn add_frame(&mut self, context: &Context<'_>, actions: &mut Actions, frame: &Frame<'_>) {
+    fn add_frame(&mut self, input: &FrameInput<'_>, actions: &mut Actions, frame: &Frame<'_>) {
+        let context = input.context;
         let (tuning, now) = (context.tuning, context.now);
         if self.frames.is_empty() {
-            let delay_ms = compute_flush_delay_ms(context, now.wall_ms);
+            let mut delay_ms = compute_flush_delay_ms(context, now.wall_ms);
+            if input.is_busy {
+                delay_ms = delay_ms.min(BUSY_WINDOW_MS.max(context.delays.min_round_trip_ms));
+            }
             self.flush_ms = self.flush_ms.min(now.monotonic_ms + delay_ms);
         }
         let previous_bytes = self.frames.len();

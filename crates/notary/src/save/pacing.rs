@@ -5,6 +5,8 @@
 const SOLE_ORIGIN_BATCH_COUNT: u32 = 3;
 /// Frame bytes after which windows are evaluated without waiting for the next maintenance.
 const VOUCHING_FRAME_BYTES: usize = 8 << 10;
+/// Frame bytes per second from which commits follow each other closely, and CPU time is the limit.
+const BUSY_BYTES_PER_SECOND: usize = 512 << 10;
 
 /// A summary of the recent batches. It affects only timing.
 #[derive(Default)]
@@ -14,6 +16,8 @@ pub struct Pacing {
     batch_count: u32,
     /// Frame bytes since windows were last evaluated.
     frame_bytes: usize,
+    /// Frame bytes in the present second and in the previous one.
+    second_bytes: [usize; 2],
 }
 
 impl Pacing {
@@ -23,6 +27,16 @@ impl Pacing {
         }
         self.batch_count = self.batch_count.saturating_add(1);
         self.frame_bytes = self.frame_bytes.saturating_add(frame_bytes);
+        self.second_bytes[0] = self.second_bytes[0].saturating_add(frame_bytes);
+    }
+
+    pub fn start_second(&mut self) {
+        self.second_bytes = [0, self.second_bytes[0]];
+    }
+
+    /// Returns true at a load at which a batch window saves no commit.
+    pub fn is_busy(&self) -> bool {
+        (self.second_bytes.iter()).any(|bytes| *bytes >= BUSY_BYTES_PER_SECOND)
     }
 
     /// Returns true if a commit should wait for the batches of other origins.
@@ -43,6 +57,17 @@ impl Pacing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn busy_state_ends_after_one_whole_quiet_second() {
+        let mut pacing = Pacing::default();
+        let states = [100_000, 600_000, 0, 0].map(|frame_bytes| {
+            pacing.start_second();
+            pacing.record_batch(0, frame_bytes);
+            pacing.is_busy()
+        });
+        assert_eq!(states, [false, true, true, false]);
+    }
 
     #[test]
     fn commits_wait_only_while_origins_alternate() {

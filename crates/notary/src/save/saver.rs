@@ -60,6 +60,7 @@ impl Saver {
     /// Runs once a second.
     pub fn run_maintenance(&mut self, now: Now) {
         self.lookup_bytes = [0; MAX_SLOTS];
+        self.pacing.start_second();
         self.rekeys.remove_silent_sensors(now);
     }
 
@@ -149,6 +150,7 @@ impl Saver {
                 refused.extend(request_index);
             }
         }
+        store.log.is_compressing = !self.pacing.is_busy();
         if !window_lengths.is_empty() {
             store.append_record(&LogRecord::Frames {
                 stored_s: arrival.stored_s,

@@ -110,6 +110,7 @@ impl TestSlot {
             ledger: &self.store.ledger,
             rekeys: &self.saver.rekeys,
             streamed_blocks: &self.saver.streamed_blocks,
+            is_busy: self.saver.pacing.is_busy(),
         };
         let frame = Frame::parse(&self.frame).unwrap();
         for _ in 0..count {

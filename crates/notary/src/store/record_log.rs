@@ -16,6 +16,8 @@ const MAX_COMPRESSED_COMMIT_BYTES: usize = 48 << 10;
 pub struct RecordLog {
     log: Log,
     compressor: zstd::bulk::Compressor<'static>,
+    /// False at a load at which CPU time matters more.
+    pub is_compressing: bool,
 }
 
 impl RecordLog {
@@ -24,12 +26,13 @@ impl RecordLog {
         Self {
             log,
             compressor: compressor.expect("zstd supports level 1"),
+            is_compressing: true,
         }
     }
 
     pub fn append(&mut self, record: &[u8]) -> Location {
         let free_bytes = MAX_COMPRESSED_COMMIT_BYTES.saturating_sub(self.log.uncommitted_bytes());
-        if (MIN_COMPRESSED_BYTES..=free_bytes).contains(&record.len()) {
+        if self.is_compressing && (MIN_COMPRESSED_BYTES..=free_bytes).contains(&record.len()) {
             let mut bytes = vec![COMPRESSED_VERSION; record.len()];
             // This fails if compression would not shorten the record.
             if let Ok(length) = (self.compressor).compress_to_buffer(record, &mut bytes[1..]) {

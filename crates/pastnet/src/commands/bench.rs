@@ -69,9 +69,9 @@ pub struct Arguments {
     /// Readings in flight at saturation [default: 1000 per station]
     #[arg(long, value_name = "N", requires = "saturate")]
     max_unacked: Option<usize>,
-    /// Synchronize and close all sensors at once [default: 100 a second, within 10 s]
-    #[arg(long)]
-    start_at_once: bool,
+    /// Start and close all sensors at once instead of 100 a second [default: true with --saturate]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    start_at_once: Option<bool>,
     /// Stations that hear each sensor [default: 3, or 1 with --saturate]
     #[arg(long, value_name = "N")]
     relays: Option<NonZeroUsize>,
@@ -107,7 +107,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         poll_interval: Duration::from_millis(arguments.poll_interval),
         thread_count: arguments.threads,
         max_unacked_blocks: arguments.max_unacked,
-        starts_at_once: arguments.start_at_once,
+        starts_at_once: arguments.start_at_once.unwrap_or(arguments.saturate),
         relay_count: arguments.relays,
         tuning: arguments.tuning,
         directory: arguments.directory.unwrap_or_else(std::env::temp_dir),
