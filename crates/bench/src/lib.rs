@@ -27,6 +27,8 @@ use crate::traffic::{Recorder, Traffic};
 
 /// Rates are measured after a quarter of the duration, or this long if that is shorter.
 const MAX_WARM_UP: Duration = Duration::from_secs(60);
+/// An overloaded cell takes minutes for the sensors' buffers, whose last blocks close their windows.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// What the load phase produced.
 struct LoadOutcome {
@@ -86,6 +88,7 @@ fn run_load(
 ) -> Result<LoadOutcome> {
     let run_options = RunOptions {
         duration: Some(options.duration),
+        drain_timeout: DRAIN_TIMEOUT,
         thread_count: options.get_thread_count(),
         radio_loss: options.radio_loss,
         max_unacked_blocks: options.get_max_unacked_blocks(),

@@ -166,7 +166,7 @@ impl fmt::Display for BenchReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { fleet, audit, rates, .. } = self;
         let mut write_line = |label: &str, value: String| writeln!(formatter, "{label:<36}{value}");
-        write_line("Readings", format!("{} taken, {} acked, {} samples skipped", fleet.taken_count, fleet.acked_count, fleet.skipped_count))?;
+        write_line("Readings", format!("{} taken, {} acked, {} samples skipped, {} sensors undrained", fleet.taken_count, fleet.acked_count, fleet.skipped_count, fleet.undrained_sensor_count))?;
         write_line("Audit", format!("{} verified, {} unverified, {} lost, {} unread, {} wrong ({:.1} s)", audit.verified, audit.unverified, audit.lost, audit.unread, audit.wrong, audit.duration_s))?;
         if let (Some(share), Some(latency)) = (self.share_verified_within_60s, self.verification_latency_ms) {
             write_line("Verified within 60 s", format!("{:.3}% of {} observed", share * 100.0, latency.count))?;
