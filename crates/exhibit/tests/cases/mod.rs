@@ -81,6 +81,12 @@ impl CaseWriter<'_> {
                 0,
                 "under a corrected rule, the total of site",
             ),
+            (
+                "v2-amended.zip",
+                "v2-amended-root.txt",
+                0,
+                r#"from "cfs" to "gpm""#,
+            ),
             ("v1-replaced", "cluster-root.txt", 0, "In service until"),
             (
                 "v1-declared",
