@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 source benchmarks/history-environment.sh
 days=${1:?usage: season.sh DAYS}
 
-root=$(build_history --days "$days" --full-sensors 21 --season)
+root=$(build_history --days "$days" --full-sensors 20 --season)
 "$pastnet" up >/dev/null 2>&1
 "$pastnet" publish >/dev/null
 compromise=$(date -u -d "-$((days / 3)) days" +%FT%TZ)

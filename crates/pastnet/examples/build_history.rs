@@ -15,8 +15,7 @@ use pastnet_deployment::{
     ChangeBuilder, Deployment, DeploymentEditor, DeploymentSpec, SensorClass,
 };
 use pastnet_evidence::{
-    KEY_PERIOD_MS, LeafWriter, RecordBody, SensorBatch, Signer, Variable, get_key_period,
-    get_period_start_ms,
+    KEY_PERIOD_MS, LeafWriter, Signer, Variable, get_key_period, get_period_start_ms,
 };
 use pastnet_fleet::generate_value;
 use pastnet_notary::get_segment_directory;
@@ -51,18 +50,23 @@ struct Arguments {
     /// Further sensors without a history, which sample every 100 ms
     #[arg(long, default_value_t = 10)]
     live_sensors: usize,
-    /// Give the full sensors a discharge and outages. The last one replaces sensor-0 at site-0 in the
+    /// Give the full sensors a discharge and outages. A further one replaces sensor-0 at site-0 in the
     /// middle of the history, with an overlap of three hours
     #[arg(long)]
     season: bool,
 }
 
 impl Arguments {
+    /// Returns the number of the sensor that replaces sensor-0.
+    fn get_successor_number(&self) -> Option<u32> {
+        (self.season).then_some(self.sensors + self.live_sensors as u32)
+    }
+
     fn is_silent(&self, number: u32, hour: u32) -> bool {
         let replacement_hour = self.days * 12;
         self.season
             && (number == 0 && hour >= replacement_hour + 3
-                || number + 1 == self.full_sensors && hour < replacement_hour
+                || Some(number) == self.get_successor_number() && hour < replacement_hour
                 || (hour + 31 * number) % 499 < 2)
     }
 }
@@ -70,9 +74,10 @@ impl Arguments {
 fn build_segment(arguments: &Arguments, first_period: u32, hour: u32) -> Result<Segment> {
     let start_ms = get_period_start_ms(first_period + hour);
     let mut leaves = Vec::new();
-    for number in (0..arguments.sensors).filter(|number| !arguments.is_silent(*number, hour)) {
+    let numbers = (0..arguments.sensors).chain(arguments.get_successor_number());
+    for number in numbers.filter(|number| !arguments.is_silent(*number, hour)) {
         let sensor = SensorId::new(CELL, number);
-        let count = if number < arguments.full_sensors {
+        let count = if number < arguments.full_sensors || number >= arguments.sensors {
             (KEY_PERIOD_MS / SAMPLE_PERIOD_MS) as u32
         } else {
             1
@@ -116,15 +121,11 @@ fn link_directory(source: &Path, target: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Redefines `successor` as the replacement of sensor-0. `pastnet publish` sends that to the stations.
-fn commit_replacement(deployment: &Deployment, successor: SensorId) -> Result<()> {
-    let registry = deployment.load_registry()?;
-    let mut sensor =
-        (registry.get_sensor(successor).cloned()).context("--full-sensors exceeds --sensors")?;
-    sensor.predecessor = Some(SensorId::new(CELL, 0));
+/// Replaces sensor-0 by a sensor called `name` at `at_ms`. `pastnet publish` sends that to the stations.
+fn commit_replacement(deployment: &Deployment, name: &str, at_ms: u64) -> Result<()> {
     let (coverage, key) = (deployment.load_coverage()?, deployment.load_root_key()?);
-    let mut builder = ChangeBuilder::new(registry, coverage, key, get_wall_time_ms());
-    builder.add_record(RecordBody::Sensors(SensorBatch::new(successor, [sensor])))?;
+    let mut builder = ChangeBuilder::new(deployment.load_registry()?, coverage, key, at_ms);
+    builder.replace_sensor(SensorId::new(CELL, 0), name)?;
     DeploymentEditor::open(deployment)?.commit(&builder.finish())
 }
 
@@ -163,17 +164,15 @@ fn main() -> Result<()> {
             let (name, unit) = ("discharge".to_owned(), unit.to_string());
             sensor.variables = [Variable { name, unit }].into();
         }
-        if let [first, .., last] = sensors {
-            last.site = first.site.clone();
-        }
     }
     let (deployment, _) = Deployment::create_at(
         &arguments.directory,
         &spec,
         get_period_start_ms(first_period),
     )?;
-    if arguments.season {
-        commit_replacement(&deployment, SensorId::new(CELL, arguments.full_sensors - 1))?;
+    if let Some(number) = arguments.get_successor_number() {
+        let at_ms = get_period_start_ms(first_period + arguments.days * 12);
+        commit_replacement(&deployment, &format!("sensor-{number}"), at_ms)?;
     }
 
     let stations = deployment.list_local_stations()?;
