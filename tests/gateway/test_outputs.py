@@ -1,0 +1,418 @@
+"""Compares every output with `pastnet query` after a random history of records and gateway crashes.
+
+HISTORY_SEEDS, such as `1,2,3`, selects the histories, and HISTORY_ROUNDS their length. A round does
+each kind of step once, in random order, while the sensors run.
+"""
+
+import csv
+import io
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import TIMEOUT_S, Cluster, create_cluster, wait_until
+
+Row = dict[str, Any]
+VERIFIER = Path(__file__).resolve().parents[2] / "verifier" / "verify_exhibit.py"
+SITES = ["north", "south", "east"]
+VARIABLES = ["flow", "spill"]
+UNITS = ["cfs", "l/s", "gpm", "m3 s-1"]
+# The gateway may answer under a proof of 5 s, and a stored time can be attested again within 5 s.
+SETTLING_TIME_S = 11
+# The replica may keep a later `received_at` than `query`, so that column is left out.
+COLUMNS = ["site", "sensor", "index", "timestamp", "variable", "value", "unit", "verdict", "reason"]
+
+
+def format_time(time_s: float) -> str:
+    return datetime.fromtimestamp(time_s, UTC).isoformat(timespec="milliseconds")[:-6] + "Z"
+
+
+def parse_time_ms(text: str) -> int:
+    return round(datetime.fromisoformat(text).timestamp() * 1000)
+
+
+def normalize_rows(rows: Iterable[Row], columns: list[str] = COLUMNS) -> list[tuple[Any, ...]]:
+    """Returns the sorted `columns` of rows from CSV or JSON."""
+
+    def normalize_field(name: str, value: Any) -> str:  # noqa: ANN401
+        if value is None or value == "":
+            return ""
+        return str(float(value)) if name == "value" else str(value)
+
+    return sorted(tuple(normalize_field(name, row[name]) for name in columns) for row in rows)
+
+
+def select_rows(rows: Iterable[Row], selection: Row) -> list[Row]:
+    return [row for row in rows if all(row[name] == value for name, value in selection.items())]
+
+
+def parse_csv(text: str) -> list[Row]:
+    return list(csv.DictReader(io.StringIO(text)))
+
+
+class Gateway:
+    def __init__(self, url: str) -> None:
+        self.url = url
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def fetch_url(self, url: str) -> tuple[int, str, str | None]:
+        """Returns the status, the body and the `Link` header."""
+        try:
+            with self.opener.open(url, timeout=TIMEOUT_S) as response:
+                return response.status, response.read().decode(), response.headers["Link"]
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode(), None
+
+    def fetch_path(self, path: str, parameters: Row) -> tuple[int, str, str | None]:
+        query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
+        return self.fetch_url(f"{self.url}{urllib.parse.quote(path)}?{query}")
+
+    def fetch_json(self, path: str, parameters: Row) -> Any:  # noqa: ANN401
+        status, body, _ = self.fetch_path(path, parameters)
+        assert status == 200, (path, parameters, body)
+        return json.loads(body)
+
+    def fetch_rows(self, endpoint: str, parameters: Row) -> list[Row]:
+        """Returns the rows of all pages. A selection that nothing has gives none."""
+        status, body, link = self.fetch_path(f"/api/v1/{endpoint}", parameters)
+        if status == 404:
+            return []
+        rows = []
+        while True:
+            assert status == 200, (endpoint, parameters, body)
+            rows += parse_csv(body)
+            if not link:
+                return rows
+            status, body, link = self.fetch_url(self.url + link[1 : link.index(">")])
+
+
+class FeedCopy:
+    """A table that follows the change feed as docs/api.md describes."""
+
+    def __init__(self, selection: Row) -> None:
+        self.selection, self.cursor = selection, ""
+        self.rows: dict[tuple[Any, ...], Row] = {}
+
+    def apply_changes(self, gateway: Gateway) -> int:
+        """Applies one response. Returns the time as of which the copy is complete, or 0."""
+        changes = gateway.fetch_json("/api/v1/changes", self.selection | {"cursor": self.cursor})
+        for removed in changes.get("removed", []):
+            for key, row in list(self.rows.items()):
+                is_in_range = removed["from"] <= row["timestamp"] < (removed["to"] or "Z")
+                if row["sensor"] == removed["sensor"] and is_in_range:
+                    del self.rows[key]
+        for row in changes["rows"]:
+            value = row["claimed_value"] if row["value"] is None else row["value"]
+            key = row["sensor"], row["index"], row["timestamp"], row["variable"], value
+            self.rows[key] = row
+            if row["verdict"] != self.selection.get("verdict", row["verdict"]):
+                del self.rows[key]
+        self.cursor = changes["cursor"]
+        is_complete = changes["as_of"] and not changes["has_more"]
+        return parse_time_ms(changes["as_of"]) if is_complete else 0
+
+
+class History:
+    """Changes a running deployment at random."""
+
+    def __init__(self, cluster: Cluster, table: dict[str, Row], seed: int) -> None:
+        self.cluster, self.table, self.random = cluster, table, random.Random(seed)
+        self.gateway = Gateway(cluster.get_status()["gateway_url"].rstrip("/"))
+        self.start_s, self.in_service = time.time(), list(table)
+        self.declaration_ids: list[str] = []
+        selections = [{}, {"site": "north"}, {"variable": "flow", "verdict": "verified"}]
+        self.copies = [FeedCopy(selection) for selection in selections]
+        self.fleet: subprocess.Popen[bytes] | None = None
+
+    def start_fleet(self) -> None:
+        command = [os.environ["PASTNET"], "fleet"]
+        self.fleet = subprocess.Popen(command, env=self.cluster.environment)
+
+    def stop_fleet(self) -> None:
+        if self.fleet:
+            self.fleet.terminate()
+            self.fleet.wait(TIMEOUT_S)
+
+    def run_signed(self, *arguments: str) -> str:
+        print(format_time(time.time()), *arguments)
+        return self.cluster.run_command(*arguments, "--reason", "test", "--yes")
+
+    def draw_past_time(self) -> str:
+        return format_time(self.random.uniform(self.start_s, time.time()))
+
+    def amend_sensors(self, *options: str) -> None:
+        # `keeper` stays as it is, so that the feeds' selections always name something.
+        for row in self.random.sample(list(self.table.values())[1:], 3):
+            column, values = self.random.choice(
+                [("site", SITES), ("variables", VARIABLES), ("units", UNITS)]
+            )
+            parts = row[column].split(";")
+            parts[-1] = self.random.choice([value for value in values if value != parts[-1]])
+            row[column] = ";".join(parts)
+            print(row)
+        write_table(self.cluster.directory, self.table)
+        self.run_signed("add", "--sensors-file", "sensors.csv", "--update", *options)
+
+    def correct_sensors(self) -> None:
+        self.amend_sensors(
+            "--correct-past", "--overwrite-amendments", "--from", self.draw_past_time()
+        )
+
+    def take_sensor_out_of_service(self) -> str:
+        return self.in_service.pop(self.random.randrange(1, len(self.in_service)))
+
+    def replace_sensor(self) -> None:
+        old, new = self.take_sensor_out_of_service(), f"device-{len(self.table)}"
+        print(format_time(time.time()), "replace", old, new)
+        self.cluster.run_command("replace-sensor", "--id", old, "--new-id", new)
+        self.table[new] = self.table[old] | {"id": new}
+        self.in_service.append(new)
+        self.stop_fleet()
+        self.start_fleet()
+
+    def retire_sensor(self) -> None:
+        if len(self.in_service) > 3:
+            self.run_signed("retire", "--sensor", self.take_sensor_out_of_service())
+
+    def declare_sensor(self) -> None:
+        sensor = self.random.choice(list(self.table))
+        output = self.run_signed("declare", "--sensor", sensor, "--at", self.draw_past_time())
+        self.declaration_ids.append(output.split()[-1])
+
+    def withdraw_declaration(self) -> None:
+        self.declare_sensor()
+        self.update_copies()
+        self.random.shuffle(self.declaration_ids)
+        self.run_signed("withdraw", self.declaration_ids.pop())
+
+    def crash_gateway(self) -> None:
+        """Kills the gateway, which then misses a record and may lose its replica."""
+        print(format_time(time.time()), "crash")
+        os.kill(self.cluster.get_status()["gateway_pid"], signal.SIGKILL)
+        self.random.choice([self.declare_sensor, self.withdraw_declaration, self.correct_sensors])()
+        if self.random.random() < 0.3:
+            shutil.rmtree(self.cluster.gateway_directory / "replica")
+        self.cluster.run_command("up")
+
+    def update_copies(self) -> None:
+        if self.cluster.get_status()["gateway_pid"]:
+            for copy in self.copies:
+                copy.apply_changes(self.gateway)
+
+    def run_round(self) -> None:
+        steps: list[Callable[[], None]] = [
+            self.amend_sensors,
+            self.correct_sensors,
+            self.replace_sensor,
+        ]
+        steps += [
+            self.retire_sensor,
+            self.declare_sensor,
+            self.withdraw_declaration,
+            self.crash_gateway,
+        ]
+        self.random.shuffle(steps)
+        self.start_fleet()
+        try:
+            for step in steps:
+                time.sleep(self.random.uniform(1, 3))
+                self.update_copies()
+                step()
+        finally:
+            self.stop_fleet()
+
+
+def write_table(directory: Path, table: dict[str, Row]) -> None:
+    with (directory / "sensors.csv").open("w") as file:
+        writer = csv.DictWriter(file, list(table["keeper"]))
+        writer.writeheader()
+        writer.writerows(table.values())
+
+
+def compare_selected_rows(
+    cluster: Cluster, gateway: Gateway, rows: list[Row], selection: Row
+) -> None:
+    """Compares `query`, `readings`, `latest` and `summaries` of a site, and possibly a variable."""
+    selected = select_rows(rows, selection)
+    expected = normalize_rows(selected)
+    options = [f"--{name}={value}" for name, value in selection.items()]
+    assert normalize_rows(parse_csv(cluster.try_command("query", *options).stdout)) == expected
+    assert normalize_rows(gateway.fetch_rows("readings", selection)) == expected
+    assert normalize_rows(gateway.fetch_rows("readings", selection | {"limit": 97})) == expected
+
+    verified = select_rows(selected, {"verdict": "verified"})
+    last_indices = {row["sensor"]: row["index"] for row in verified}
+    latest = [row for row in verified if row["index"] == last_indices[row["sensor"]]]
+    assert normalize_rows(gateway.fetch_rows("latest", selection)) == normalize_rows(latest)
+
+    values = defaultdict(list)
+    for row in verified:
+        values[row["site"], row["variable"], row["unit"], row["timestamp"][:16]].append(
+            row["value"]
+        )
+    summaries = gateway.fetch_rows("summaries", selection | {"group": "site", "interval": "minute"})
+    assert sorted(
+        (
+            row["site"],
+            row["variable"],
+            row["unit"],
+            row["start"][:16],
+            int(row["count"]),
+            float(row["max"]),
+        )
+        for row in summaries
+        if row["max"]
+    ) == sorted((*key, len(items), max(items)) for key, items in values.items())
+
+
+def compare_plots(gateway: Gateway, rows: list[Row]) -> None:
+    """Each point is a row, and the plots of the sites' spans count every row."""
+    columns = ["site", "variable", "unit", "index", "value", "verdict"]
+    sites = gateway.fetch_json("/api/v1/sites", {})["items"]
+    spans = [span for site in sites for span in site["spans"]]
+    row_count = 0
+    for sensor, site, variable in {
+        (span["sensor"], span["site"], span["variable"]) for span in spans
+    }:
+        selection = {"sensor": sensor, "site": site, "variable": variable}
+        selected, plot = select_rows(rows, selection), gateway.fetch_json("/api/v1/plot", selection)
+        assert +Counter(plot["verdict_counts"]) == Counter(row["verdict"] for row in selected)
+        points = normalize_rows(plot["points"] + plot["latest"], columns)
+        assert set(points) <= set(normalize_rows(selected, columns))
+        assert {point["unit"] for point in plot["points"]} == {
+            row["unit"] for row in selected if row["value"] is not None
+        }
+        row_count += len(selected)
+    assert row_count == len(rows)
+
+
+def compare_observations(gateway: Gateway, rows: list[Row], site: str) -> None:
+    expand = "Sensor,ObservedProperty,Observations($top=10000;$filter=parameters/verdict ne null)"
+    datastreams = gateway.fetch_json(f"/sta/v1.1/Things('{site}')/Datastreams", {"$expand": expand})
+    observations = [
+        observation["parameters"]
+        | {"site": site, "sensor": datastream["Sensor"]["name"], "value": observation["result"]}
+        | {
+            "variable": datastream["ObservedProperty"]["name"],
+            "timestamp": observation["phenomenonTime"],
+        }
+        | {"unit": datastream["unitOfMeasurement"]["symbol"]}
+        for datastream in datastreams["value"]
+        for observation in datastream["Observations"]
+    ]
+    assert normalize_rows(observations) == normalize_rows(select_rows(rows, {"site": site}))
+    count = gateway.fetch_json(
+        f"/sta/v1.1/FeaturesOfInterest('{site}')/Observations", {"$count": "true"}
+    )
+    assert count["@iot.count"] == len(select_rows(rows, {"site": site, "verdict": "verified"}))
+
+
+def compare_totals(
+    cluster: Cluster, gateway: Gateway, rows: list[Row], selection: Row, to: str
+) -> bool:
+    """Returns whether the site has totals. Without them, every output must refuse."""
+    site, variable = selection["site"], selection["variable"]
+    options = ["--site", site, "--to", to, "--unit", "l", "--interval", "10s"]
+    total = cluster.try_command("total", "--variable", variable, *options)
+    status, body, _ = gateway.fetch_path(
+        "/api/v1/totals", selection | {"to": to, "unit": "l", "interval": "10s"}
+    )
+    directory = cluster.directory / "exhibit"
+    shutil.rmtree(directory, ignore_errors=True)
+    exhibit = cluster.try_command("exhibit", "--total", variable, "--output", "exhibit", *options)
+    archived = cluster.try_command(
+        "total", "--variable", variable, *options, "--archive", "deployment/gateway/archive"
+    )
+    if total.returncode:
+        is_unmeasured = not select_rows((row for row in rows if row["timestamp"] < to), selection)
+        assert is_unmeasured or "neither replaced the other" in total.stderr, total.stderr
+        assert status in (400, 404) and exhibit.returncode and archived.returncode
+        return False
+    assert (status, body) == (200, total.stdout)
+    assert archived.stdout == total.stdout, archived.stderr
+    assert (directory / "totals.csv").read_text() == total.stdout, exhibit.stderr
+    exhibited = select_rows(parse_csv((directory / "readings.csv").read_text()), {"site": site})
+    expected = [row for row in select_rows(rows, {"site": site}) if row["timestamp"] < to]
+    assert normalize_rows(exhibited) == normalize_rows(expected)
+    # The second verifier computes the totals again from the evidence of those rows.
+    cluster.run_command("records", "exhibit", "--output", "records.json")
+    arguments = [str(directory), "--root", cluster.get_status()["root_fingerprint"], "--site", site]
+    arguments += ["--records", str(cluster.directory / "records.json")]
+    cluster.run_command("verify", *arguments)
+    subprocess.run([sys.executable, VERIFIER, *arguments], check=True, stdout=subprocess.DEVNULL)
+    return any(row["total"] for row in parse_csv(total.stdout))
+
+
+def compare_outputs(history: History) -> None:
+    cluster, gateway = history.cluster, history.gateway
+    wait_until("no row is pending", lambda: not cluster.query_rows("--all", "--verdict", "pending"))
+    time.sleep(SETTLING_TIME_S)
+    rows, now_ms = cluster.query_rows("--all"), time.time() * 1000
+    to = max(row["timestamp"] for row in rows if row["sensor"] == "keeper")
+    archived = [
+        "total",
+        "--site",
+        "north",
+        "--variable",
+        "flow",
+        "--to",
+        to,
+        "--archive",
+        "deployment/gateway/archive",
+    ]
+    wait_until(
+        "the archive is complete", lambda: "only until" not in cluster.try_command(*archived).stderr
+    )
+    sites = sorted({row["site"] for row in rows})
+    total_count = 0
+    for site in sites:
+        compare_selected_rows(cluster, gateway, rows, {"site": site})
+        compare_observations(gateway, rows, site)
+        for selection in ({"site": site, "variable": variable} for variable in VARIABLES):
+            compare_selected_rows(cluster, gateway, rows, selection)
+            total_count += compare_totals(cluster, gateway, rows, selection, to)
+    compare_plots(gateway, rows)
+    for copy in history.copies:
+        wait_until("a copy is complete", lambda copy=copy: copy.apply_changes(gateway) > now_ms)
+        expected = normalize_rows(select_rows(rows, copy.selection))
+        assert normalize_rows(copy.rows.values()) == expected, copy.selection
+    print(
+        len(rows), "rows and", total_count, "totals agree:", Counter(row["verdict"] for row in rows)
+    )
+    assert total_count > 0
+
+
+@pytest.mark.parametrize("seed", os.environ.get("HISTORY_SEEDS", "1").split(","))
+def test_every_output_agrees_with_query(tmp_path: Path, seed: str) -> None:
+    columns = ["id", "site", "variables", "units", "parallel meter"]
+    devices = [
+        ["keeper", "north", "flow", "cfs", "yes"],
+        ["device-1", "north", "stage;flow", "m;l/s", "yes"],
+        ["device-2", "south", "flow", "gpm", "yes"],
+        ["device-3", "south", "stage;spill", "ft;cfs", "yes"],
+        ["device-4", "east", "flow", "m3 s-1", "no"],
+    ]
+    table = {device[0]: dict(zip(columns, device, strict=True)) for device in devices}
+    write_table(tmp_path, table)
+    options = ["--sensors-file", "sensors.csv", "--sample-period", "500ms", "--seal-interval", "4s"]
+    with create_cluster(tmp_path, "--stations", "7", *options) as cluster:
+        cluster.run_command("up", "--timeout", "120s")
+        history = History(cluster, table, int(seed))
+        for _ in range(int(os.environ.get("HISTORY_ROUNDS", "1"))):
+            history.run_round()
+            compare_outputs(history)
