@@ -23,7 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::declarations::{Declaration, describe_declarations};
 use super::documentation::Row;
 use super::readings::{AllRowsParameter, RowOptions};
-use super::selection::{Selection, SensorFilter};
+use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{
@@ -143,7 +143,7 @@ fn digest_selection(sensors: &[SensorId], next_number: u32) -> Option<[u8; 6]> {
 
 /// A response in the making.
 struct Feed<'a> {
-    selection: &'a Selection,
+    selection: &'a RowSelection,
     verdicts: VerdictSet,
     writer: RowWriter<Vec<u8>>,
     changes: Changes,
@@ -338,7 +338,7 @@ async fn select_sensors(
     gateway: &Gateway,
     filter: &SensorFilter,
     cursor: &Cursor,
-) -> ApiResult<(Selection, Vec<Arc<Cell>>)> {
+) -> ApiResult<(RowSelection, Vec<Arc<Cell>>)> {
     let (catalog, mut sensors) =
         (gateway.find_in_catalog(|catalog| filter.find_sensors(catalog))).await?;
     if !filter.has_names() && filter.cell.is_none() {
@@ -357,7 +357,7 @@ async fn select_sensors(
         .into_iter()
         .map(|id| gateway.replica.get_cell(id))
         .collect::<ApiResult<_>>()?;
-    let selection = Selection {
+    let selection = RowSelection {
         series: filter.create_series_filter(&catalog)?,
         catalog,
         sensors,

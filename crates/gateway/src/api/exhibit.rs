@@ -24,7 +24,7 @@ use utoipa::IntoParams;
 use zip::write::SimpleFileOptions;
 use zip::{CompressionMethod, ZipWriter};
 
-use super::selection::{Selection, SensorFilter};
+use super::selection::{RowSelection, SensorFilter};
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, RangeParameters};
 use crate::state::Gateway;
@@ -125,7 +125,11 @@ pub async fn get_records(
             ApiError::not_found(format!("exhibit {id:?} is not in this gateway's list"))
         })?
         .list_sensor_ids(),
-        None => Selection::resolve(&gateway, &mut parameters).await?.sensors,
+        None => {
+            RowSelection::resolve(&gateway, &mut parameters)
+                .await?
+                .sensors
+        }
     };
     parameters.reject_unknown()?;
     let _permit = gateway.acquire_permit(false).await?;
@@ -150,7 +154,7 @@ pub async fn get_exhibit(
     request: Parts,
 ) -> ApiResult {
     let sites = parameters.clone().take_all("site");
-    let selection = Selection::resolve(&gateway, &mut parameters).await?;
+    let selection = RowSelection::resolve(&gateway, &mut parameters).await?;
     let registry = &selection.catalog.registry;
     let ExhibitParameters {
         total,

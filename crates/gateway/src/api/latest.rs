@@ -10,7 +10,7 @@ use tokio::task::block_in_place;
 
 use super::documentation::RowFiles;
 use super::readings::{FormatParameter, RowOptions, finish_rows, get_content_type};
-use super::selection::{Selection, SensorFilter};
+use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::Attestation;
 use crate::error::ApiResult;
 use crate::parameters::{Parameters, VerdictSet};
@@ -43,7 +43,7 @@ pub async fn get_latest(
         has_all_rows: false,
     };
     parameters.reject_unknown()?;
-    let selection = Selection::from_filter(&gateway, filter, 0..u64::MAX).await?;
+    let selection = RowSelection::from_filter(&gateway, filter, 0..u64::MAX).await?;
     let _permit = gateway.acquire_permit(false).await?;
     // A search can take longer than a proof lasts. It leaves its result in the replica, so the second
     // pass is quick.
@@ -80,7 +80,7 @@ pub async fn get_latest(
 /// Returns the latest readings of `sensors`, which are of one cell, and whether any needed a search.
 async fn find_latest_readings(
     gateway: &Gateway,
-    selection: &Selection,
+    selection: &RowSelection,
     sensors: &[SensorId],
 ) -> ApiResult<(LatestReadings, Attestation, bool)> {
     let (cell, mut attestation) = (

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::documentation::{FormatName, RowFiles};
-use super::selection::{Selection, SensorFilter};
+use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{
@@ -77,7 +77,7 @@ pub struct RowOptions {
 impl RowOptions {
     pub fn create_writer<W: Write + Send>(
         &self,
-        selection: &Selection,
+        selection: &RowSelection,
         output: W,
     ) -> ApiResult<RowWriter<W>> {
         let writer = RowWriter::new(self.format, output)?.with_all_rows(self.has_all_rows);
@@ -166,7 +166,7 @@ pub async fn get_readings(
             "expected at least one of sensor, site, variable, attribute, bbox and cell",
         ));
     }
-    let selection = Selection::from_filter(&gateway, filter, range_ms).await?;
+    let selection = RowSelection::from_filter(&gateway, filter, range_ms).await?;
     let content_type = get_content_type(options.format);
     let response = match limit {
         None if cursor.is_some() => return Err(ApiError::invalid("cursor requires limit")),
@@ -224,7 +224,7 @@ pub async fn export_day(
         has_all_rows: parameters.take_fields::<AllRowsParameter>()?.all_rows.0,
     };
     parameters.reject_unknown()?;
-    let selection = Selection::from_filter(&gateway, filter, from_ms..from_ms + DAY_MS).await?;
+    let selection = RowSelection::from_filter(&gateway, filter, from_ms..from_ms + DAY_MS).await?;
     let permit = gateway.acquire_permit(true).await?;
     let response = stream_rows(gateway, selection, options, permit, &request).await?;
     let disposition = [(
@@ -238,7 +238,7 @@ pub async fn export_day(
 /// so its verdicts are fresh.
 async fn stream_rows(
     gateway: Arc<Gateway>,
-    selection: Selection,
+    selection: RowSelection,
     options: RowOptions,
     permit: ReadPermit,
     request: &Parts,
@@ -265,7 +265,7 @@ async fn stream_rows(
 /// Returns up to `limit` readings after `cursor`, with a `Link` header if more follow.
 async fn read_limited_rows(
     gateway: &Gateway,
-    selection: &Selection,
+    selection: &RowSelection,
     options: &RowOptions,
     (limit, cursor): (usize, Option<(SensorId, ReadingKey)>),
     parameters: &Parameters,

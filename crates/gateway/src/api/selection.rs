@@ -235,7 +235,7 @@ pub async fn attest_sites(gateway: &Gateway, sites: &[impl AsRef<str>]) -> ApiRe
 }
 
 /// The rows that a request selects.
-pub struct Selection {
+pub struct RowSelection {
     pub catalog: Arc<Catalog>,
     /// Ascending.
     pub sensors: Vec<SensorId>,
@@ -246,7 +246,7 @@ pub struct Selection {
     pub attestation: Attestation,
 }
 
-impl Selection {
+impl RowSelection {
     /// Applies `filter`, which may be empty.
     pub async fn from_filter(
         gateway: &Gateway,

@@ -24,7 +24,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::documentation::RowFiles;
 use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::readings::{FormatParameter, get_content_type};
-use super::selection::{Selection, SensorFilter};
+use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, RangeParameters, VerdictParameters, VerdictSet};
@@ -82,7 +82,7 @@ type TimedStatistics = Vec<(u64, Vec<Statistics>)>;
 #[derive(Clone)]
 struct Summarizer {
     gateway: Arc<Gateway>,
-    selection: Arc<Selection>,
+    selection: Arc<RowSelection>,
     interval: Interval,
     zone: TimeZone,
     /// The period that was found last.
@@ -422,7 +422,7 @@ pub async fn get_summaries(
         group.unwrap_or_default(),
     );
     parameters.reject_unknown()?;
-    let selection = Arc::new(Selection::from_filter(&gateway, filter, range_ms).await?);
+    let selection = Arc::new(RowSelection::from_filter(&gateway, filter, range_ms).await?);
     let permit = selection.acquire_permit(&gateway).await?;
     let response = stream_body(&request, move |body| {
         let (_permit, mut attestation, mut output) = (
@@ -462,7 +462,7 @@ struct Group {
 }
 
 /// Returns the groups of the selected sensors, in the order of each group's first sensor.
-fn group_sensors(selection: &Selection, grouping: Grouping) -> Vec<Group> {
+fn group_sensors(selection: &RowSelection, grouping: Grouping) -> Vec<Group> {
     let (mut groups, mut site_indices) = (Vec::new(), BTreeMap::new());
     for &sensor in &selection.sensors {
         if grouping == Grouping::Sensor {

@@ -15,7 +15,7 @@ use super::exhibit::{
     TimeZoneParameter, TotalsParameters, reject_request, take_time_zone, take_totals_options,
 };
 use super::readings::{FormatParameter, get_content_type};
-use super::selection::{Selection, SensorFilter};
+use super::selection::{RowSelection, SensorFilter};
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, RangeParameters};
 use crate::replica::Detail;
@@ -48,7 +48,7 @@ pub async fn get_totals(
     }
     sites.sort();
     sites.dedup();
-    let selection = Selection::resolve(&gateway, &mut parameters).await?;
+    let selection = RowSelection::resolve(&gateway, &mut parameters).await?;
     let variable = (selection.series.variables.first().cloned())
         .ok_or_else(|| ApiError::invalid("variable is required"))?;
     let options = take_totals_options(&mut parameters, variable)?;
