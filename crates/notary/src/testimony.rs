@@ -146,22 +146,24 @@ impl Testifier {
             return Ok(());
         }
         if !std::mem::replace(&mut self.has_vouched, true) {
-            store.ledger.bind_expired_testimony(context.get_expiry_ms());
+            store
+                .ledger_mut()
+                .bind_expired_testimony(context.get_expiry_ms());
         }
-        store.ledger.vouch_changed_windows(now.wall_ms);
-        while let Some((sensor, readings)) = store.ledger.pop_possible_fork() {
+        store.ledger_mut().vouch_changed_windows(now.wall_ms);
+        while let Some((sensor, readings)) = store.ledger_mut().pop_possible_fork() {
             let is_contradicted = |reading| {
-                find_certified_conflict(&store.ledger, &store.segments, sensor, reading)
+                find_certified_conflict(store.ledger(), store.segments(), sensor, reading)
                     .is_ok_and(|conflict_ms| conflict_ms.is_some())
             };
             if readings.iter().any(is_contradicted) {
-                store.ledger.mark_forked(sensor);
+                store.ledger_mut().mark_forked(sensor);
             }
         }
         let lead_ms = (URGENT_ROUND_TRIPS * context.delays.min_round_trip_ms).min(URGENT_AGE_MS);
-        let age_ms = now.wall_ms.saturating_sub(store.ledger.oldest_vouch_ms());
+        let age_ms = now.wall_ms.saturating_sub(store.ledger().oldest_vouch_ms());
         let is_urgent = age_ms > URGENT_AGE_MS - lead_ms;
-        let is_regular = is_interval_over || store.ledger.is_testimony_full();
+        let is_regular = is_interval_over || store.ledger().is_testimony_full();
         if is_urgent && !is_regular {
             if now.monotonic_ms < self.urgent_resume_ms {
                 self.urgent_testimony_ms = Some(self.urgent_resume_ms);
@@ -173,7 +175,7 @@ impl Testifier {
                 .max(now.monotonic_ms.saturating_add(interval_ms / 2));
         }
         if let Some(signer) = context.get_signer().filter(|_| is_regular || is_urgent) {
-            while store.ledger.has_unsigned_vouches() {
+            while store.ledger().has_unsigned_vouches() {
                 self.sign_vouches(context, store, signer)?;
             }
             if !self.held.is_empty() {
@@ -251,7 +253,7 @@ impl Testifier {
         signer: &Signer,
     ) -> Result<()> {
         store
-            .ledger
+            .ledger_mut()
             .take_vouches(&mut self.leaves, context.get_expiry_ms());
         if self.leaves.as_bytes().is_empty() {
             return Ok(());
@@ -262,7 +264,7 @@ impl Testifier {
         let testimony = CompactTestimony {
             statement,
             signature: signer.sign(&statement.digest(&context.registry.fingerprint())),
-            compact_leaves: store.ledger.encode_resolved(&self.leaves),
+            compact_leaves: store.ledger().encode_resolved(&self.leaves),
         };
         self.store_leaves(context, store, &testimony)?;
         self.held.push(testimony);
@@ -276,7 +278,7 @@ impl Testifier {
         store: &mut Store,
         testimony: &CompactTestimony,
     ) -> Result<bool> {
-        if store.evidence.is_known(&testimony.get_id()) {
+        if store.evidence().is_known(&testimony.get_id()) {
             return Ok(true);
         }
         let CompactTestimony {
@@ -284,7 +286,7 @@ impl Testifier {
             signature,
             compact_leaves,
         } = testimony;
-        let ledger = &mut store.ledger;
+        let ledger = store.ledger_mut();
         // The rows of a backlog may be packed as soon as `q` slots have signed.
         let is_rebuilt = (ledger.rebuild_leaves(compact_leaves, &mut self.leaves))
             .or_else(|| {
@@ -360,7 +362,7 @@ mod tests {
         });
         let frame = Frame::parse(&buffer[..transmission.unwrap().length]).unwrap();
         let store_frame = |context: &Context<'_>, store: &mut Store| {
-            let (ledger, segments) = (&mut store.ledger, &store.segments);
+            let (ledger, segments) = store.split_ledger();
             assert!(Saver::default().restore_frame(
                 ledger,
                 segments,
@@ -386,7 +388,10 @@ mod tests {
                 .unwrap();
         }
         assert_eq!(
-            (testifier.deferred.len(), receiver_store.ledger.row_count()),
+            (
+                testifier.deferred.len(),
+                receiver_store.ledger().row_count()
+            ),
             (5, 0)
         );
         let context = &receiver.create_context(1000 + REBUILD_RETRY_MS);
@@ -397,6 +402,6 @@ mod tests {
                 .unwrap(),
             []
         );
-        assert_eq!(receiver_store.ledger.certified_count(), 1);
+        assert_eq!(receiver_store.ledger().certified_count(), 1);
     }
 }

@@ -200,7 +200,7 @@ impl Notary {
     /// Takes over new sensors and rekey messages. Returns false if the notary must be reopened.
     pub fn adapt_to_registry(&mut self, registry: &Registry) -> bool {
         let Membership { cell, slot, .. } = self.membership;
-        self.store.ledger.update_sensors(registry);
+        self.store.ledger_mut().update_sensors(registry);
         self.saver.rekeys.load(registry, cell, slot);
         !self.needs_reopen() && self.view == RegistryView::new(registry, cell)
     }
@@ -228,7 +228,7 @@ impl Notary {
             return self.perform_actions(shared);
         }
         let is_backlog = route.lane != Lane::Fresh || is_backlog(frame, shared.now.wall_ms);
-        let (ledger, rekeys) = (&self.store.ledger, &self.saver.rekeys);
+        let (ledger, rekeys) = (self.store.ledger(), &self.saver.rekeys);
         let input = FrameInput {
             context,
             ledger,
@@ -253,7 +253,7 @@ impl Notary {
         link_tags: &[LinkTag],
     ) -> Result<()> {
         let context = &self.create_context(shared);
-        let (ledger, rekeys) = (&self.store.ledger, &self.saver.rekeys);
+        let (ledger, rekeys) = (self.store.ledger(), &self.saver.rekeys);
         let input = FrameInput {
             context,
             ledger,
@@ -309,14 +309,14 @@ impl Notary {
                 .handle_shares(context, actions, slot, batch, &refused, shares),
             CellMessage::Alarm(message) => {
                 self.alarms
-                    .handle_message(context, &mut store.verifier, actions, slot, message)
+                    .handle_message(context, store.verifier_mut(), actions, slot, message)
             }
             CellMessage::Suspicion(sensor, suspicion) => self
                 .detector
                 .handle_suspicion(context, slot, sensor, suspicion),
             CellMessage::Endorsement(id, signature) => (self.attester).handle_endorsement(
                 context,
-                &mut store.verifier,
+                store.verifier_mut(),
                 actions,
                 slot,
                 (id, signature),
@@ -430,7 +430,7 @@ impl Notary {
             .run_maintenance(context, &mut self.store, &mut self.actions)?;
         let mut records = Vec::from_iter(self.attester.run_maintenance(context, &mut self.actions));
         if context.get_signer().is_some() {
-            let stored = (&mut self.store.ledger, &self.store.segments);
+            let stored = self.store.split_ledger();
             let observations =
                 self.detector
                     .collect_observations(context, stored, &mut self.actions);
@@ -539,13 +539,16 @@ impl Notary {
     }
 
     pub fn get_status(&self, shared: &Shared, now: Now) -> SlotStatus {
-        let counters = self.store.ledger.counters();
-        let uncertified = self.store.ledger.list_uncertified_timestamps();
+        let counters = self.store.ledger().counters();
+        let uncertified = self.store.ledger().list_uncertified_timestamps();
         let (uncertified_readings, oldest_ms) = uncertified
             .fold((0, u64::MAX), |(count, oldest_ms), timestamp_ms| {
                 (count + 1, timestamp_ms.min(oldest_ms))
             });
-        let (series, rules) = (self.store.ledger.list_series(), self.store.ledger.rules());
+        let (series, rules) = (
+            self.store.ledger().list_series(),
+            self.store.ledger().rules(),
+        );
         let refuted_origins = Vec::from_iter(
             series
                 .iter()
@@ -557,8 +560,8 @@ impl Notary {
             round_trip_ms: self.clock.get_round_trip_ms(slot),
             clock_offset_ms: self.clock.get_offset_ms(slot, now),
             invalid_messages: self.invalid_message_counts[usize::from(slot)],
-            unsupported_candidates: self.store.ledger.count_unsupported(slot),
-            false_testimony: self.store.false_testimony[usize::from(slot)].clone(),
+            unsupported_candidates: self.store.ledger().count_unsupported(slot),
+            false_testimony: self.store.get_false_testimony(slot).cloned(),
             refuted_sensors: (0..)
                 .zip(&refuted_origins)
                 .filter(|(_, origins)| origins.contains(slot))
@@ -584,15 +587,15 @@ impl Notary {
             certified_readings: counters.certified_readings,
             sealed_readings: counters.sealed_readings,
             skipped_samples: counters.skipped_samples,
-            unsealed_readings: self.store.ledger.certified_count() as u64 + uncertified_readings,
+            unsealed_readings: self.store.ledger().certified_count() as u64 + uncertified_readings,
             uncertified_readings,
             oldest_uncertified_ms: (uncertified_readings > 0).then_some(oldest_ms),
-            last_seal_ms: self.store.seal_log.last_seal.map(|seal| seal.stored_ms),
-            damaged_segments: self.store.segments.list_damaged().len() as u64,
+            last_seal_ms: self.store.last_seal().map(|seal| seal.stored_ms),
+            damaged_segments: self.store.segments().list_damaged().len() as u64,
             unreviewed_sensors: shared
                 .registry()
                 .count_unreviewed_sensors(self.membership.cell),
-            log_bytes: self.store.log.size_bytes(),
+            log_bytes: self.store.log().size_bytes(),
             sensors_awaiting_rekey: self.saver.rekeys.count_awaiting_sensors(),
             off_schedule_sensors: (0..)
                 .zip(series)
@@ -602,7 +605,7 @@ impl Notary {
             peers: peers.collect(),
             last_reading_s: self
                 .store
-                .ledger
+                .ledger()
                 .list_series()
                 .iter()
                 .map(|series| (series.find_newest_timestamp_ms() / 1000) as u32)
@@ -620,7 +623,10 @@ impl Notary {
             tenure_count: self.view.tenures.len(),
             needs_reply,
             registry_digest: shared.registry_store.get_cell_digest(self.membership.cell),
-            inventory: self.sync.testimony.list_announcements(&self.store.evidence),
+            inventory: self
+                .sync
+                .testimony
+                .list_announcements(self.store.evidence()),
         };
         self.actions.send(slot, CellMessage::Heartbeat(heartbeat));
     }
@@ -629,7 +635,7 @@ impl Notary {
         for slot in self.membership.list_peer_slots() {
             self.send_heartbeat(shared, slot, needs_reply);
         }
-        self.sync.testimony.announced_count = self.store.evidence.committed_count();
+        self.sync.testimony.announced_count = self.store.evidence().committed_count();
     }
 
     fn handle_heartbeat(

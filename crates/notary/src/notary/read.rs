@@ -43,7 +43,7 @@ impl Notary {
             ),
             Request::ListSegments { from_ms, to_ms, .. } => self
                 .store
-                .segments
+                .segments()
                 .list_intact(from_ms, to_ms, None, MAX_LISTED_SEGMENTS)
                 .map(|segments| Response::Segments {
                     has_more: segments.len() == MAX_LISTED_SEGMENTS,
@@ -52,7 +52,7 @@ impl Notary {
             Request::ListStatements(query) => crate::replacement::list_statements(
                 &context,
                 &self.store,
-                &self.store.segments,
+                self.store.segments(),
                 &query,
             ),
             Request::PutSegment { id, bytes, .. } => Ok(
@@ -67,7 +67,7 @@ impl Notary {
             ),
             Request::GetSegment { id, offset, .. } => self
                 .store
-                .segments
+                .segments()
                 .read_chunk(&id, offset, TARGET_RESPONSE_BYTES)
                 .map(|(bytes, size_bytes)| Response::SegmentChunk { bytes, size_bytes }),
             _ => Ok(Response::Refused(Refusal::Invalid(

@@ -30,7 +30,7 @@ pub fn collect_certificates(
     for range in
         (ranges.iter().take(MAX_REQUESTED_RANGES)).filter(|range| range.from_ms < range.to_ms)
     {
-        let (to_ms, cost_bytes) = store.ledger.limit_range(*range, budget_bytes);
+        let (to_ms, cost_bytes) = store.ledger().limit_range(*range, budget_bytes);
         answered.push(SensorRange { to_ms, ..*range });
         budget_bytes = budget_bytes.saturating_sub(cost_bytes);
         if budget_bytes == 0 {
@@ -71,12 +71,12 @@ pub fn visit_certificates(
             to_ms: hull.to_ms.max(range.to_ms),
             ..hull
         });
-        let Some(series) = store.ledger.view_range(hull) else {
+        let Some(series) = store.ledger().view_range(hull) else {
             continue;
         };
         for number in ranges
             .iter()
-            .flat_map(|range| series.list_evidence_numbers(*range, store.ledger.rules().quorum))
+            .flat_map(|range| series.list_evidence_numbers(*range, store.ledger().rules().quorum))
         {
             needed.entry(number).or_default().push(hull.sensor);
         }

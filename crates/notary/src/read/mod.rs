@@ -81,7 +81,7 @@ impl Holdings<'_> {
     /// Adds to the `listing` of `range` the nearest certified readings outside it that refute one in it.
     fn add_contradictions(&self, range: SensorRange, mut listing: Listing) -> io::Result<Listing> {
         for point in self.find_contradictions(range, &listing.unsealed)? {
-            let mut scan = self.store.segments.begin_scan(SUMMARY_BUDGET_BYTES)?;
+            let mut scan = self.store.segments().begin_scan(SUMMARY_BUDGET_BYTES)?;
             for leaf in (scan.find_leaves(point.sensor, point.from_ms, point.to_ms)?).sealed {
                 let hash = hash_leaf(&leaf.bytes);
                 if !listing.sealed.contains(&hash) {
@@ -97,7 +97,7 @@ impl Holdings<'_> {
 
     /// Returns a leaf of the readings in `range` that are in memory or in `unsigned` leaves.
     fn list_unsealed(&self, range: SensorRange, unsigned: &[Leaf]) -> Vec<u8> {
-        let ledger = &self.store.ledger;
+        let ledger = self.store.ledger();
         let held = ledger.list_unsealed(range);
         if unsigned.is_empty() {
             return held;
@@ -119,7 +119,7 @@ impl Holdings<'_> {
         range: SensorRange,
         unsealed: &[u8],
     ) -> io::Result<Vec<SensorRange>> {
-        find_contradictions(&self.store.ledger, &self.store.segments, range, unsealed)
+        find_contradictions(self.store.ledger(), self.store.segments(), range, unsealed)
     }
 
     /// Returns the seals and certificates of `selection`, and how much of it they cover.
@@ -141,7 +141,7 @@ impl Holdings<'_> {
                 seals.extend(page.excerpts);
                 ranges.push(range);
                 for point in self.find_contradictions(range, &unsealed)? {
-                    let mut scan = self.store.segments.begin_scan(budget_bytes)?;
+                    let mut scan = self.store.segments().begin_scan(budget_bytes)?;
                     seals.extend(
                         (scan.find_excerpts(point.sensor, point.from_ms, point.to_ms)?).excerpts,
                     );
@@ -151,7 +151,7 @@ impl Holdings<'_> {
             })?;
             seals.extend(read_kept_testimony(
                 self.context,
-                &self.store.segments,
+                self.store.segments(),
                 &seals,
             )?);
             let mut bundle = EvidenceBundle::from(seals);
@@ -173,7 +173,7 @@ impl Holdings<'_> {
         budget_bytes: usize,
         mut visit: impl FnMut(&mut SegmentScan<'_>, SensorRange) -> io::Result<u64>,
     ) -> io::Result<Cursor> {
-        let mut scan = self.store.segments.begin_scan(budget_bytes)?;
+        let mut scan = self.store.segments().begin_scan(budget_bytes)?;
         for (range, sensor_index) in selection.sensors.iter().zip(0..) {
             if sensor_index > 0 && scan.is_exhausted() {
                 return Ok(Cursor {
@@ -181,7 +181,7 @@ impl Holdings<'_> {
                     until_ms: 0,
                 });
             }
-            let (to_ms, cost_bytes) = (self.store.ledger).limit_range(*range, budget_bytes / 2);
+            let (to_ms, cost_bytes) = self.store.ledger().limit_range(*range, budget_bytes / 2);
             let until_ms = visit(&mut scan, SensorRange { to_ms, ..*range })?;
             if until_ms < range.to_ms {
                 return Ok(Cursor {

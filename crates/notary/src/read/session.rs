@@ -148,7 +148,7 @@ impl RangeLister<'_> {
         let unsigned_bytes: usize = stored.unsigned.iter().map(|leaf| leaf.bytes.len()).sum();
         let is_full = stored.get_limit_ms(range.from_ms) < stored.until_ms
             || unsigned_bytes > MAX_UNSIGNED_BYTES;
-        let segments = &self.holdings.store.segments;
+        let segments = &self.holdings.store.segments();
         let scan = match &mut self.scan {
             Some(scan) => scan,
             empty => empty.insert(segments.begin_scan(SUMMARY_BUDGET_BYTES)?),
@@ -185,7 +185,7 @@ impl Sessions {
     ) -> Result<SummaryUpdate, Refusal> {
         let Holdings { context, store } = *holdings;
         let now_ms = context.now.monotonic_ms;
-        let added_from_ms = (store.segments.take_earliest_added_time_ms()).unwrap_or(u64::MAX);
+        let added_from_ms = (store.segments().take_earliest_added_time_ms()).unwrap_or(u64::MAX);
         self.0.retain(|_, session| {
             session.added_from_ms = session.added_from_ms.min(added_from_ms);
             now_ms < session.polled_ms + SESSION_TIMEOUT_MS
@@ -237,7 +237,7 @@ impl Session {
         let announced_count = (interval_count as usize + 1) * context.membership.slot_count();
         let announced_count = announced_count.min(MAX_ANNOUNCEMENTS) as u32;
         Self {
-            next_number: (store.evidence.committed_count()).saturating_sub(announced_count),
+            next_number: (store.evidence().committed_count()).saturating_sub(announced_count),
             ..Self::default()
         }
     }
@@ -263,12 +263,12 @@ fn add_testimony(
     writer: &mut UpdateWriter<'_, StoredLeaves>,
 ) -> Vec<Announcement> {
     let requested = (poll.requested_numbers.iter().take(MAX_ANNOUNCEMENTS)).filter_map(|&number| {
-        let first = store.evidence.list_ids(number).next();
+        let first = store.evidence().list_ids(number).next();
         first.filter(|(first_number, _)| *first_number == number && number < *next_number)
     });
     let requested: BTreeMap<_, _> = requested.collect();
     let first_new_number = *next_number;
-    let new = (store.evidence.list_ids(first_new_number)).take(MAX_ANNOUNCEMENTS);
+    let new = (store.evidence().list_ids(first_new_number)).take(MAX_ANNOUNCEMENTS);
     let (mut announcements, mut sent_bytes) = (Vec::new(), 0);
     for (number, id) in requested.into_iter().chain(new) {
         *next_number = (number + 1).max(*next_number);

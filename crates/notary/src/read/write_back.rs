@@ -24,11 +24,11 @@ pub fn store_certificate_page(
     slot: u8,
     excerpts: Vec<Excerpt>,
 ) -> Result<bool> {
-    let sequence = store.log.sequence();
+    let sequence = store.log().sequence();
     if excerpts.len() > MAX_PAGE_EXCERPTS || !store_certificates(context, store, excerpts)? {
         actions.report_invalid(slot);
     }
-    Ok(store.log.sequence() > sequence)
+    Ok(store.log().sequence() > sequence)
 }
 
 /// Stores those of `excerpts` that form certificates, and commits. Returns false if there are
@@ -59,7 +59,7 @@ pub fn store_certificates(
         };
         let arrival = context.get_arrival();
         if let Ok(leaf) = LeafRef::parse(&certified) {
-            store.ledger.open_certified_readings(&leaf, arrival);
+            store.ledger_mut().open_certified_readings(&leaf, arrival);
         }
         store.append_record(&LogRecord::Certified(&certified));
         for evidence in evidence_list {
@@ -81,7 +81,7 @@ fn find_new_certificates(
     evidence_list: &[Evidence<'_>],
 ) -> Option<Vec<u8>> {
     let (series, quorum) = (
-        store.ledger.get_series(sensor)?.view_all_rows(),
+        store.ledger().get_series(sensor)?.view_all_rows(),
         context.quorum(),
     );
     let mut rows = BTreeMap::<ReadingRef<'_>, Row>::new();
@@ -132,7 +132,9 @@ fn find_new_certificates(
         .map(|reading| reading.timestamp_ms);
     if let (Some(first_ms), Some(last_ms)) = (closed.clone().min(), closed.max()) {
         let lookup =
-            (store.segments).find_leaves_cached(sensor, first_ms..last_ms + 1, LOOKUP_BUDGET_BYTES);
+            store
+                .segments()
+                .find_leaves_cached(sensor, first_ms..last_ms + 1, LOOKUP_BUDGET_BYTES);
         let leaves = lookup.unwrap_or_default().0.sealed;
         let entries = leaves
             .iter()

@@ -75,7 +75,7 @@ pub fn list_statements(
         from_period: query.from_period,
         statements: BTreeMap::new(),
     };
-    for (statement, signature) in store.statements.list_statements(query.signer) {
+    for (statement, signature) in store.statements().list_statements(query.signer) {
         selection.add_statement(statement, signature);
     }
     selection.add_seals(context, segments, query)?;

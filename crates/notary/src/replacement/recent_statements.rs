@@ -5,13 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pastnet_evidence::{Hash, Signature, SignatureVerifier, Statement, StatementKind, hash_leaf};
+use pastnet_evidence::{Hash, Signature, Statement, StatementKind, hash_leaf};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::FileSystem;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::context::{Context, Membership};
+use crate::context::Membership;
 use crate::message::{EvidenceId, decode_versioned, encode_versioned};
 
 /// Two key periods of urgent testimony every second and regular testimony every 5 s, in about
@@ -210,26 +210,6 @@ impl RecentStatements {
             signature_bytes: signature.bytes,
         };
         groups[index].entries.insert(statement.root, entry);
-    }
-
-    /// Keeps the `statement` of testimony that a peer holds. Returns false if `signature` is invalid.
-    pub fn import_statement(
-        &mut self,
-        context: &Context<'_>,
-        verifier: &mut SignatureVerifier,
-        statement: &Statement,
-        signature: &Signature,
-    ) -> bool {
-        let digest = statement.digest(&context.registry.fingerprint());
-        let is_valid = (statement.kind, statement.cell)
-            == (StatementKind::Testimony, self.membership.cell)
-            && verifier
-                .verify(context.registry, &digest, signature)
-                .is_ok();
-        if is_valid {
-            self.insert(statement, signature, false);
-        }
-        is_valid
     }
 }
 

@@ -116,17 +116,18 @@ impl Saver {
         );
         let (mut request_count, mut ranges) = (0, Vec::new());
         for (frame_index, frame) in parsed.iter().copied().enumerate() {
-            store.ledger.prefetch_ahead(frame_index, get_access);
+            store.ledger().prefetch_ahead(frame_index, get_access);
             let request_index = frame
                 .is_none_or(|frame| frame.requests_ack())
                 .then_some(request_count);
             request_count += u16::from(request_index.is_some());
             let admission = frame.as_ref().map_or(Admission::Refused, |frame| {
-                self.admit_frame(&mut store.ledger, &store.segments, frame, arrival)
+                let (ledger, segments) = store.split_ledger();
+                self.admit_frame(ledger, segments, frame, arrival)
             });
             let accepted = frame
                 .filter(|_| admission != Admission::Refused)
-                .and_then(|frame| Some((store.ledger.get_series(frame.sensor())?, frame)));
+                .and_then(|frame| Some((store.ledger().get_series(frame.sensor())?, frame)));
             let Some((series, frame)) = accepted else {
                 self.refused_frames += 1;
                 refused.extend(request_index);
@@ -150,7 +151,7 @@ impl Saver {
                 refused.extend(request_index);
             }
         }
-        store.log.is_compressing = !self.pacing.is_busy();
+        store.set_log_compression(!self.pacing.is_busy());
         if !window_lengths.is_empty() {
             store.append_record(&LogRecord::Frames {
                 stored_s: arrival.stored_s,
@@ -158,14 +159,14 @@ impl Saver {
                 frames: &stored_frames,
             });
         }
-        let shares = Self::create_shares(&store.ledger, &confirmed, &ranges, stated_time_ms);
+        let shares = Self::create_shares(store.ledger(), &confirmed, &ranges, stated_time_ms);
         let message = actions.encode_message(CellMessage::Shares {
             batch: batch.number,
             refused,
             shares: shares.as_flattened(),
         });
         self.pacing.record_batch(origin, frames.len());
-        if store.log.uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES {
+        if store.log().uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES {
             store.commit()?;
         }
         if confirmed.is_empty() {
@@ -273,7 +274,7 @@ impl Saver {
     /// Returns true if segments hold all readings of `frame`, and no window needs its witnesses.
     pub fn is_frame_sealed(&mut self, store: &Store, frame: &Frame<'_>) -> bool {
         let (ledger, arrival) = (
-            &store.ledger,
+            store.ledger(),
             Arrival {
                 monotonic_ms: 0,
                 stored_s: 0,
@@ -286,7 +287,7 @@ impl Saver {
                 && self.decode_frame(frame, series.layout(), arrival)
                 && self.drop_sealed_blocks(
                     ledger,
-                    &store.segments,
+                    store.segments(),
                     frame.sensor(),
                     Some(frame.origin()),
                 )

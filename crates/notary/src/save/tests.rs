@@ -107,7 +107,7 @@ impl TestSlot {
     fn forward_spooled_frames(&mut self, elapsed_ms: u64, count: usize) {
         let input = FrameInput {
             context: &self.environment.create_context(elapsed_ms),
-            ledger: &self.store.ledger,
+            ledger: self.store.ledger(),
             rekeys: &self.saver.rekeys,
             streamed_blocks: &self.saver.streamed_blocks,
             is_busy: self.saver.pacing.is_busy(),
@@ -226,7 +226,7 @@ fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_lo
 
     let mut slot = TestSlot::new(false);
     let (sensor, origin) = (SensorId::new(CELL, 0), slot.environment.membership.slot);
-    let series = slot.store.ledger.get_series(sensor).unwrap();
+    let series = slot.store.ledger().get_series(sensor).unwrap();
     let (link_key, layout) = (series.link_key().clone(), series.layout());
     let create_block = |index| BlockRef {
         reading: ReadingRef {
@@ -265,7 +265,7 @@ fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_lo
         slot.save_frame(0, 0);
         let frame = Frame::parse(&slot.frame).unwrap();
         reporter.choose_index(
-            &slot.store.ledger,
+            slot.store.ledger(),
             &slot.saver.streamed_blocks,
             &frame,
             check,

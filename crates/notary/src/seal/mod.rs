@@ -159,11 +159,11 @@ impl Sealer {
                 };
                 let proposed = own_proposal.filter(|proposal| proposal.statement.root == root);
                 // The seal can be complete before the slowest signer asks.
-                let sealed = store.seal_log.last_seal.filter(|seal| seal.id.root == root);
+                let sealed = store.last_seal().filter(|seal| seal.id.root == root);
                 let segment = match (proposed.and_then(Proposal::get_leaves), sealed) {
                     (Some(leaves), _) if is_allowed => encode(leaves),
                     (_, Some(seal)) if is_allowed => (store
-                        .segments
+                        .segments()
                         .read_segment(&seal.id, |reader| reader.read_all_leaves()))
                     .map_or_else(|_| Vec::new(), |leaves| encode(&leaves)),
                     _ => Vec::new(),
@@ -225,7 +225,7 @@ impl Sealer {
         actions: &mut Actions,
     ) -> Result<()> {
         let (now_ms, turn_ms) = (context.now.monotonic_ms, self.schedule.turn_ms);
-        store.segments.release_lookup_cache();
+        store.segments().release_lookup_cache();
         for slot in 0..self.slots.len() as u8 {
             self.complete_proposal(context, store, actions, slot, 0)?;
             let state = &mut self.slots[usize::from(slot)];
@@ -335,7 +335,7 @@ impl Sealer {
             let is_sufficient = self.sufficient_root == Some(id.root)
                 || is_enough_covered(
                     context,
-                    &store.ledger,
+                    store.ledger(),
                     self.schedule.turn_ms,
                     sealed_count,
                     sealed_count,

@@ -96,11 +96,7 @@ impl Proposal {
         {
             return true;
         }
-        let digest = self.statement.digest(&context.registry.fingerprint());
-        let is_valid = store
-            .verifier
-            .verify(context.registry, &digest, signature)
-            .is_ok();
+        let is_valid = store.verify_signature(context, &self.statement, signature);
         self.signatures.extend(is_valid.then(|| signature.clone()));
         is_valid
     }
@@ -165,7 +161,7 @@ impl Proposal {
                 if !self.is_awaiting_answer && (partial.is_started() || may_start()) =>
             {
                 if !partial.is_started() {
-                    partial.build_own_leaves(&store.ledger, context.quorum());
+                    partial.build_own_leaves(store.ledger(), context.quorum());
                 }
                 let leaf_indices = partial.list_missing();
                 if !leaf_indices.is_empty() {
@@ -263,7 +259,7 @@ impl Proposal {
         (slot, limits): (u8, &mut ProposerLimits),
         schedule: &Schedule,
     ) -> Result<Decision> {
-        let is_backlogged = store.ledger.certified_count() >= BACKLOG_READINGS * 3 / 4;
+        let is_backlogged = store.ledger().certified_count() >= BACKLOG_READINGS * 3 / 4;
         if self.is_in_turn || is_backlogged {
             self.decode(context, store, actions, (slot, limits), schedule.turn_ms);
         }
@@ -278,7 +274,7 @@ impl Proposal {
             let epoch = Some(schedule.get_epoch(context.now.wall_ms));
             // One of `k + 1` signers is honest, and has seen the forks itself.
             let may_sign_forks = self.signatures.len() > context.quorum().k.into()
-                || uncertified::are_forks_known(&store.ledger, leaves);
+                || uncertified::are_forks_known(store.ledger(), leaves);
             if limits.uncertified_epoch == epoch || !may_sign_forks {
                 return Ok(Decision::Retry);
             }
@@ -293,7 +289,7 @@ impl Proposal {
                 .registry
                 .get_earliest_timestamp_ms(context.signer.period());
         let Some(comparison) = is_within_retention
-            .then(|| compare_leaves(&store.ledger, leaves))
+            .then(|| compare_leaves(store.ledger(), leaves))
             .flatten()
         else {
             return Ok(Decision::Refuse);
@@ -316,7 +312,7 @@ impl Proposal {
         // later seal. Refusing it would let a captured slot veto seals with one late testimony.
         let exact_count = comparison.exact_count;
         self.is_sufficient = self.is_in_turn
-            && is_enough_covered(context, &store.ledger, schedule.turn_ms, exact_count, 0);
+            && is_enough_covered(context, store.ledger(), schedule.turn_ms, exact_count, 0);
         let is_useful = 2 * exact_count >= segment.reading_count() as usize
             && (self.is_sufficient
                 || (is_backlogged && exact_count >= BACKLOG_READINGS * 3 / 8)

@@ -120,11 +120,11 @@ impl Proposer {
             return Ok(());
         }
         let age_ms = (context.parameters().witness_retention_ms).saturating_add(EXPIRY_MARGIN_MS);
-        let row_count = store.ledger.row_count();
+        let row_count = store.ledger().row_count();
         store
-            .ledger
+            .ledger_mut()
             .remove_expired(context.now.wall_ms.saturating_sub(age_ms));
-        if store.ledger.row_count() < row_count {
+        if store.ledger().row_count() < row_count {
             // A log record of the expiry could remove other rows when replayed under a later registry.
             checkpoint::prune_memory(store);
             checkpoint::write_checkpoint(context, store, actions)?;
@@ -140,7 +140,7 @@ fn select_certified(
     actions: &mut Actions,
     schedule: &mut Schedule,
 ) -> Result<Option<(Leaves, usize)>> {
-    let certified_count = store.ledger.certified_count();
+    let certified_count = store.ledger().certified_count();
     let poll_trigger = || {
         schedule.poll_trigger(
             context.now,
@@ -154,7 +154,7 @@ fn select_certified(
     };
     prune_redundant_certificates(context, store, actions)?;
     let selection = Selection::new(context, schedule.turn_ms, trigger == Trigger::Backlog);
-    let (leaves, reading_count, earliest_s) = selection.collect_leaves(&store.ledger);
+    let (leaves, reading_count, earliest_s) = selection.collect_leaves(store.ledger());
     let is_due = match trigger {
         Trigger::Interval { start_ms } => {
             reading_count > 0 && u64::from(earliest_s) * 1000 < start_ms

@@ -23,9 +23,9 @@ pub(super) fn prune_redundant_certificates(
     actions: &mut Actions,
 ) -> Result<()> {
     let leaves = find_sealed_copies(store);
-    let certified_count = store.ledger.certified_count();
+    let certified_count = store.ledger().certified_count();
     seals::apply_leaves(context, store, true, &leaves);
-    if store.ledger.certified_count() < certified_count {
+    if store.ledger().certified_count() < certified_count {
         checkpoint::prune(context, store, actions)?;
     }
     Ok(())
@@ -34,11 +34,11 @@ pub(super) fn prune_redundant_certificates(
 /// Returns leaves of the stored seals, reduced to the readings that are also certified in the ledger.
 fn find_sealed_copies(store: &Store) -> Vec<Vec<u8>> {
     let mut copies = Vec::new();
-    let Ok(mut scan) = store.segments.begin_scan(SCAN_BUDGET_BYTES) else {
+    let Ok(mut scan) = store.segments().begin_scan(SCAN_BUDGET_BYTES) else {
         return copies;
     };
-    for series in store.ledger.list_series() {
-        let Some(certified) = encode_closed_certificates(series, store.ledger.rules().quorum)
+    for series in store.ledger().list_series() {
+        let Some(certified) = encode_closed_certificates(series, store.ledger().rules().quorum)
         else {
             continue;
         };

@@ -59,7 +59,7 @@ pub fn is_acceptable(
 ) -> io::Result<bool> {
     let period = get_period(context, segment.id().first_ms);
     let is_valid = |leaf: LeafRef<'_>| {
-        store.ledger.get_series(leaf.sensor()).is_some()
+        store.ledger().get_series(leaf.sensor()).is_some()
             && leaf.iter().all(|(reading, _)| is_valid_reading(reading))
     };
     Ok(period.contains(&segment.id().last_ms)
@@ -67,7 +67,7 @@ pub fn is_acceptable(
         && leaves
             .iter()
             .all(|leaf| LeafRef::parse(leaf).is_ok_and(is_valid))
-        && !is_period_full(&store.segments, &period)?)
+        && !is_period_full(store.segments(), &period)?)
 }
 
 /// Returns the leaves for an uncertified seal in the `epoch` that began at `start_ms`.
@@ -81,7 +81,7 @@ pub fn select_leaves(
     // A slot's first turns are `n` epochs apart.
     let rotation = epoch + epoch / context.membership.slot_count() as u64;
     let mut rows = store
-        .ledger
+        .ledger()
         .list_uncertified(cutoff_ms, context.now.wall_ms, rotation);
     let (mut full_periods, mut open_period) = (BTreeSet::new(), 0..0);
     for (_, row) in &rows {
@@ -89,14 +89,14 @@ pub fn select_leaves(
         if full_periods.len() == MAX_SKIPPED_PERIODS {
             break;
         }
-        if !full_periods.contains(&period.start) && !is_period_full(&store.segments, &period)? {
+        if !full_periods.contains(&period.start) && !is_period_full(store.segments(), &period)? {
             open_period = period;
             break;
         }
         full_periods.insert(period.start);
     }
     rows.retain(|(_, row)| open_period.contains(&row.timestamp_ms));
-    let get_marker = |sensor| match store.ledger.get_series(sensor) {
+    let get_marker = |sensor| match store.ledger().get_series(sensor) {
         Some(series) if marks_forks && series.has_forked() => FORK_MARKER,
         _ => UNCERTIFIED,
     };

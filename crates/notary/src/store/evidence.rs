@@ -176,17 +176,35 @@ impl Store {
         signature: &Signature,
         leaves: &[u8],
     ) -> bool {
-        let registry = context.registry;
-        *statement
-            == Statement::from_tree(StatementKind::Testimony, self.cell(), &build_tree(leaves))
-            && self
-                .verifier
-                .verify(
-                    registry,
-                    &statement.digest(&registry.fingerprint()),
-                    signature,
-                )
-                .is_ok()
+        let tree = build_tree(leaves);
+        *statement == Statement::from_tree(StatementKind::Testimony, self.cell(), &tree)
+            && self.verify_signature(context, statement, signature)
+    }
+
+    /// Keeps the `statement` of testimony that a peer holds. Returns false if `signature` is invalid.
+    pub fn import_statement(
+        &mut self,
+        context: &Context<'_>,
+        statement: &Statement,
+        signature: &Signature,
+    ) -> bool {
+        let is_valid = (statement.kind, statement.cell) == (StatementKind::Testimony, self.cell())
+            && self.verify_signature(context, statement, signature);
+        if is_valid {
+            self.statements.insert(statement, signature, false);
+        }
+        is_valid
+    }
+
+    /// Returns true if `signature` is valid for `statement`.
+    pub fn verify_signature(
+        &mut self,
+        context: &Context<'_>,
+        statement: &Statement,
+        signature: &Signature,
+    ) -> bool {
+        let digest = statement.digest(&context.registry.fingerprint());
+        (self.verifier.verify(context.registry, &digest, signature)).is_ok()
     }
 
     /// Records verified testimony, and logs it if it changed a row. Returns false if its signer's

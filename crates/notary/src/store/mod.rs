@@ -9,7 +9,7 @@ mod record_log;
 pub mod replay;
 pub mod seals;
 
-use pastnet_evidence::SignatureVerifier;
+use pastnet_evidence::{Excerpt, SignatureVerifier};
 use pastnet_protocol::CellId;
 use pastnet_storage::{Location, Log, SegmentStore};
 
@@ -18,22 +18,22 @@ pub use self::evidence::build_tree;
 pub use self::evidence_table::EvidenceTable;
 pub use self::record::{LogRecord, push_stored_block};
 use self::record_log::RecordLog;
-use self::seals::SealLog;
+use self::seals::{SealLog, StoredSeal};
 use crate::Result;
 use crate::ledger::Ledger;
 use crate::marks::{MarkStore, SlotMark};
 use crate::replacement::RecentStatements;
 
 pub struct Store {
-    pub ledger: Ledger,
-    pub log: RecordLog,
-    pub segments: SegmentStore,
-    pub seal_log: SealLog,
-    pub evidence: EvidenceTable,
-    pub statements: RecentStatements,
-    pub verifier: SignatureVerifier,
+    ledger: Ledger,
+    log: RecordLog,
+    segments: SegmentStore,
+    seal_log: SealLog,
+    evidence: EvidenceTable,
+    statements: RecentStatements,
+    verifier: SignatureVerifier,
     /// By slot, the first testimony since the start that proves its signer to misbehave.
-    pub false_testimony: [Option<pastnet_evidence::Excerpt>; pastnet_protocol::MAX_SLOTS],
+    false_testimony: [Option<Excerpt>; pastnet_protocol::MAX_SLOTS],
     marks: MarkStore,
     compaction: Compaction,
     is_stale: bool,
@@ -70,6 +70,63 @@ impl Store {
 
     fn cell(&self) -> CellId {
         self.ledger.rules().cell
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The caller logs each change that a replay must repeat.
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        &mut self.ledger
+    }
+
+    /// Like [`Self::ledger_mut`], with the segments for lookups of pruned readings.
+    pub fn split_ledger(&mut self) -> (&mut Ledger, &SegmentStore) {
+        (&mut self.ledger, &self.segments)
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn set_log_compression(&mut self, is_compressing: bool) {
+        self.log.is_compressing = is_compressing;
+    }
+
+    pub fn segments(&self) -> &SegmentStore {
+        &self.segments
+    }
+
+    pub fn evidence(&self) -> &EvidenceTable {
+        &self.evidence
+    }
+
+    pub fn statements(&self) -> &RecentStatements {
+        &self.statements
+    }
+
+    pub fn verifier_mut(&mut self) -> &mut SignatureVerifier {
+        &mut self.verifier
+    }
+
+    /// Checks the next segment, and compares the next directory with the catalog.
+    pub fn scrub_segments(&mut self) -> std::io::Result<()> {
+        self.segments.scrub_next()?;
+        // A stale disk adds a file to the catalog only once it has verified it.
+        if !self.is_stale {
+            self.segments.audit_next_partition()?;
+        }
+        Ok(())
+    }
+
+    pub fn get_false_testimony(&self, slot: u8) -> Option<&Excerpt> {
+        self.false_testimony[usize::from(slot)].as_ref()
+    }
+
+    /// Returns the last seal of certified readings.
+    pub fn last_seal(&self) -> Option<StoredSeal> {
+        self.seal_log.last_seal
     }
 
     pub fn commit_count(&self) -> u64 {

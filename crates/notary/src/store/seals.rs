@@ -67,7 +67,6 @@ pub fn filter_signatures(
     signatures: &[Signature],
 ) -> Vec<Signature> {
     let registry = context.registry;
-    let digest = statement.digest(&registry.fingerprint());
     let mut signed_slots = SlotSet::EMPTY;
     let mut is_counted = |signature: &&Signature| {
         let Some(tenure) = registry.get_signer_tenure(statement.cell, signature, &statement.root)
@@ -79,7 +78,7 @@ pub fn filter_signatures(
             && first_ms.is_none_or(|first_ms| {
                 first_ms >= registry.get_earliest_timestamp_ms(signature.period)
             })
-            && store.verifier.verify(registry, &digest, signature).is_ok();
+            && store.verify_signature(context, statement, signature);
         if is_counted {
             signed_slots.insert(tenure.slot);
         }

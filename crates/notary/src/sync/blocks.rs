@@ -63,7 +63,7 @@ fn store_blocks<'a>(
         _ => usize::from(io.context.quorum().k) + 1,
     };
     let (ledger, mut record, mut rows, mut stored_count) =
-        (&mut io.store.ledger, Vec::new(), Vec::new(), 0);
+        (io.store.ledger_mut(), Vec::new(), Vec::new(), 0);
     for block in blocks.take(MAX_BLOCKS) {
         let Some(block) = block.filter(|block| is_valid_reading(block.reading())) else {
             io.actions.report_invalid(slot);
@@ -131,7 +131,7 @@ impl ReadingSet {
     /// Starts a backfill of all sensors, unless one is running or has just ended.
     pub fn start_backfill(&mut self, io: &SlotIo<'_>, reconciler: &mut Reconciler) {
         if !self.is_running() && io.context.now.monotonic_ms >= self.next_backfill_ms {
-            for group in (0..io.store.ledger.list_series().len()).step_by(GROUP_SENSORS) {
+            for group in (0..io.store.ledger().list_series().len()).step_by(GROUP_SENSORS) {
                 self.cursors.insert(group, group);
                 for slot in io.context.membership.list_peer_slots() {
                     reconciler.add_entry(slot.into(), Entry::new(encode_value(&group), 0));
@@ -143,7 +143,7 @@ impl ReadingSet {
 
 impl ItemSet<SlotIo<'_>> for ReadingSet {
     fn get_limits(&self, io: &SlotIo<'_>) -> Limits {
-        let sensor_count = io.store.ledger.list_series().len().min(GROUP_SENSORS);
+        let sensor_count = io.store.ledger().list_series().len().min(GROUP_SENSORS);
         Limits::new(0, 1, CHUNK_BYTES * sensor_count / GROUP_SENSORS)
     }
 
@@ -153,7 +153,7 @@ impl ItemSet<SlotIo<'_>> for ReadingSet {
 
     fn create_hint(&self, io: &SlotIo<'_>, entry: &Entry, _: u32) -> Vec<u8> {
         let group = decode_value(&entry.id).unwrap_or(0);
-        let (ledger, first_number) = (&io.store.ledger, self.cursors[&group]);
+        let (ledger, first_number) = (&io.store.ledger(), self.cursors[&group]);
         let list_gaps = |series: &Series| {
             let mut previous_end = 0;
             let encode_gap = |(first_index, last_index): (u32, u32)| {
@@ -179,7 +179,7 @@ impl ItemSet<SlotIo<'_>> for ReadingSet {
         let hint = &hint[..hint.len().min(CHUNK_BYTES)];
         let (first_number, gaps): (usize, Vec<Vec<Gap>>) = decode_value(hint).unwrap_or_default();
         let (ledger, recent_ms) = (
-            &io.store.ledger,
+            &io.store.ledger(),
             io.context.now.wall_ms.saturating_sub(WITNESS_AGE_MS),
         );
         let (mut leaves, mut lengths, mut witnesses, mut size_bytes) =
@@ -278,7 +278,7 @@ impl ItemSet<SlotIo<'_>> for ReadingSet {
         if end_number
             >= io
                 .store
-                .ledger
+                .ledger()
                 .list_series()
                 .len()
                 .min(group + GROUP_SENSORS)
@@ -344,7 +344,7 @@ impl ItemSet<SlotIo<'_>> for BlockSet {
         from_key: u64,
         _: Option<Peer>,
     ) -> Result<Vec<(u64, Id)>> {
-        let (context, ledger) = (io.context, &io.store.ledger);
+        let (context, ledger) = (io.context, &io.store.ledger());
         let (recent_ms, cutoff_ms, age_ms): (u64, u64, u64) =
             decode_value(filter).unwrap_or_default();
         let started_s = match context.is_clock_confirmed {
@@ -396,8 +396,8 @@ impl ItemSet<SlotIo<'_>> for BlockSet {
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, id: &[u8]) -> Result<bool> {
-        let Some((id, series)) =
-            decode_value(id).and_then(|id: BlockId| Some((id, io.store.ledger.get_series(id.0)?)))
+        let Some((id, series)) = decode_value(id)
+            .and_then(|id: BlockId| Some((id, io.store.ledger().get_series(id.0)?)))
         else {
             return Ok(false);
         };
@@ -417,7 +417,7 @@ impl ItemSet<SlotIo<'_>> for BlockSet {
 
     /// Returns every block with the reading, whose witnesses may have been dropped since.
     fn read_item(&self, io: &mut SlotIo<'_>, id: &[u8], _: &[u8]) -> Result<Vec<u8>> {
-        let ledger = &io.store.ledger;
+        let ledger = &io.store.ledger();
         let Some((id, series)) =
             decode_value(id).and_then(|id: BlockId| Some((id, ledger.get_series(id.0)?)))
         else {
@@ -477,7 +477,11 @@ impl WindowSet {
             &mut self.budget,
         );
         let (now_ms, transit_ms) = (io.context.now.monotonic_ms, io.context.get_transit_ms());
-        for (range, is_repeated) in io.store.ledger.collect_repairs(now_ms, transit_ms, limits) {
+        for (range, is_repeated) in io
+            .store
+            .ledger_mut()
+            .collect_repairs(now_ms, transit_ms, limits)
+        {
             for peer in peers.iter().take(if is_repeated { usize::MAX } else { 1 }) {
                 reconciler.add_entry(*peer, Entry::require(encode_value(&range), 0));
             }
@@ -494,7 +498,7 @@ impl ItemSet<SlotIo<'_>> for WindowSet {
         let is_awaited = |range: IndexRange| {
             Some(
                 io.store
-                    .ledger
+                    .ledger()
                     .get_series(range.sensor)?
                     .is_awaited(range.last_index),
             )
@@ -507,7 +511,7 @@ impl ItemSet<SlotIo<'_>> for WindowSet {
         if let Some(range) = decode_value::<IndexRange>(&entry.id) {
             for row in io
                 .store
-                .ledger
+                .ledger()
                 .list_window_rows(range)
                 .iter()
                 .take(MAX_FINGERPRINTS)
@@ -528,7 +532,7 @@ impl ItemSet<SlotIo<'_>> for WindowSet {
             return Ok(Vec::new());
         };
         let (ledger, held) = (
-            &io.store.ledger,
+            &io.store.ledger(),
             &held[..held.len().min(2 * MAX_FINGERPRINTS)],
         );
         let blocks = (ledger.list_offers(range).into_iter())

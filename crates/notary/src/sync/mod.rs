@@ -108,7 +108,7 @@ impl Synchronizer {
 
     /// Begins the catch-up of the store, whose log has been replayed.
     pub fn start(&mut self, io: &SlotIo<'_>) {
-        self.testimony.announced_count = io.store.evidence.committed_count();
+        self.testimony.announced_count = io.store.evidence().committed_count();
         (self.readings).start_backfill(io, &mut self.reconcilers[SetKind::Readings as usize]);
     }
 

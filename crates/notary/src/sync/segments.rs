@@ -70,7 +70,7 @@ impl SegmentSet {
             && !io.store.is_stale()
             && (io
                 .store
-                .segments
+                .segments()
                 .list(recent_ms, now.wall_ms, None, 16)?
                 .iter())
             .any(|id| id.is_signed);
@@ -94,14 +94,10 @@ impl SegmentSet {
         if now_ms >= self.scrub_ms {
             self.scrub_ms =
                 now_ms + (context.parameters().seal_interval_ms / 10).min(MAX_SCRUB_INTERVAL_MS);
-            io.store.segments.scrub_next()?;
-            // A stale disk adds a file to the catalog only once it has verified it.
-            if !io.store.is_stale() {
-                io.store.segments.audit_next_partition()?;
-            }
+            io.store.scrub_segments()?;
         }
         let mut repair_ids = match now_ms >= self.repair_ms {
-            true => io.store.segments.list_damaged(),
+            true => io.store.segments().list_damaged(),
             false => Vec::new(),
         };
         if !repair_ids.is_empty() {
@@ -142,7 +138,7 @@ impl SegmentSet {
     /// Records that `peer` lists `id` without a copy. If an honest peer does, the segment exists.
     fn record_loss(&mut self, io: &SlotIo<'_>, peer: Peer, id: SegmentId) -> Result<()> {
         let lost_ids = &mut self.peers[usize::from(peer)].lost_ids;
-        if lost_ids.len() < PAGE_IDS && !io.store.segments.is_in_catalog(&id)? {
+        if lost_ids.len() < PAGE_IDS && !io.store.segments().is_in_catalog(&id)? {
             lost_ids.insert(id);
         }
         let listers = self
@@ -150,7 +146,7 @@ impl SegmentSet {
             .iter()
             .filter(|state| state.lost_ids.contains(&id));
         if listers.count() > io.context.quorum().k.into() {
-            io.store.segments.add_to_catalog(&[id])?;
+            io.store.segments().add_to_catalog(&[id])?;
             self.handle_stored_segment(&id);
         }
         Ok(())
@@ -170,7 +166,7 @@ impl ItemSet<SlotIo<'_>> for SegmentSet {
         from_key: u64,
         peer: Option<Peer>,
     ) -> Result<Vec<(u64, Id)>> {
-        let (segments, from_ms) = (&io.store.segments, decode_value(filter).unwrap_or(0));
+        let (segments, from_ms) = (&io.store.segments(), decode_value(filter).unwrap_or(0));
         let after = from_key.checked_sub(1).map(|first_ms| SegmentId {
             first_ms,
             last_ms: u64::MAX,
@@ -196,7 +192,7 @@ impl ItemSet<SlotIo<'_>> for SegmentSet {
 
     fn read_item(&self, io: &mut SlotIo<'_>, id: &[u8], hint: &[u8]) -> Result<Vec<u8>> {
         let read_chunk = |(id, offset)| {
-            let segments = &io.store.segments;
+            let segments = &io.store.segments();
             if offset == 0 {
                 segments
                     .read_segment(&id, |reader| reader.verify_checksums())

@@ -24,7 +24,7 @@ impl CertificateSet {
     pub fn list_ranges(io: &SlotIo<'_>, progress: &[u8]) -> Vec<SensorRange> {
         let (sensor, from_ms): Cursor = decode_value(progress).unwrap_or_default();
         Vec::from_iter(
-            (io.store.ledger.list_closed_spans(sensor, from_ms)).take(MAX_REQUESTED_RANGES),
+            (io.store.ledger().list_closed_spans(sensor, from_ms)).take(MAX_REQUESTED_RANGES),
         )
     }
 }
@@ -90,7 +90,7 @@ impl ItemSet<SlotIo<'_>> for StatementSet {
         let signer = decode_value(filter).unwrap_or(StationId(0));
         let ids = io
             .store
-            .statements
+            .statements()
             .list_ids(signer)
             .map(|id| (u64::from_be_bytes(id.root_prefix) >> 32, id));
         Ok(Vec::from_iter(
@@ -99,12 +99,12 @@ impl ItemSet<SlotIo<'_>> for StatementSet {
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, id: &[u8]) -> Result<bool> {
-        Ok(decode_value(id).is_some_and(|id| io.store.statements.find_statement(&id).is_none()))
+        Ok(decode_value(id).is_some_and(|id| io.store.statements().find_statement(&id).is_none()))
     }
 
     fn read_item(&self, io: &mut SlotIo<'_>, id: &[u8], _: &[u8]) -> Result<Vec<u8>> {
         let found =
-            decode_value::<EvidenceId>(id).and_then(|id| io.store.statements.find_statement(&id));
+            decode_value::<EvidenceId>(id).and_then(|id| io.store.statements().find_statement(&id));
         Ok(found.as_ref().map(encode_value).unwrap_or_default())
     }
 
@@ -115,14 +115,10 @@ impl ItemSet<SlotIo<'_>> for StatementSet {
         _: &mut Entry,
         item: &[u8],
     ) -> Result<Outcome> {
-        let store = &mut *io.store;
         if let Some((statement, signature)) = decode_value::<(Statement, Signature)>(item)
-            && !(store.statements).import_statement(
-                io.context,
-                &mut store.verifier,
-                &statement,
-                &signature,
-            )
+            && !io
+                .store
+                .import_statement(io.context, &statement, &signature)
         {
             io.actions.report_invalid(peer as u8);
         }

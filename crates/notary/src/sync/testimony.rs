@@ -106,7 +106,7 @@ impl TestimonySet {
         let is_queued = (inventory
             .ids
             .iter()
-            .filter(|id| !io.store.evidence.is_known(id)))
+            .filter(|id| !io.store.evidence().is_known(id)))
         .all(|id| reconciler.add_entry(peer, Entry::require(encode_value(id), due_ms)));
         follower.announced_count = inventory.next;
         match is_queued && inventory.from <= follower.cursor {
@@ -153,7 +153,7 @@ impl ItemSet<SlotIo<'_>> for TestimonySet {
             }
             None => from * u32::from(incarnation == Some(self.incarnation)),
         };
-        let evidence = &io.store.evidence;
+        let evidence = &io.store.evidence();
         let ids = evidence.list_ids(from).filter_map(|(number, id)| {
             let hash = u64::from_le_bytes(id.root_prefix) as u32 ^ id.leaf_index.unwrap_or(0);
             let key = u64::from(evidence.get_time_bucket(number)) << 32 | u64::from(hash);
@@ -163,11 +163,11 @@ impl ItemSet<SlotIo<'_>> for TestimonySet {
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, id: &[u8]) -> Result<bool> {
-        Ok(decode_value(id).is_some_and(|id| !io.store.evidence.is_known(&id)))
+        Ok(decode_value(id).is_some_and(|id| !io.store.evidence().is_known(&id)))
     }
 
     fn read_item(&self, io: &mut SlotIo<'_>, id: &[u8], hint: &[u8]) -> Result<Vec<u8>> {
-        let number = decode_value(id).and_then(|id| io.store.evidence.find_number(&id));
+        let number = decode_value(id).and_then(|id| io.store.evidence().find_number(&id));
         let bytes = number.and_then(|number| io.store.read_evidence(io.actions, number));
         let Some(LogRecord::Evidence(evidence)) = bytes.as_deref().and_then(LogRecord::decode)
         else {
@@ -207,9 +207,9 @@ impl ItemSet<SlotIo<'_>> for TestimonySet {
                 signature,
                 compact_leaves,
             }) => {
-                store.ledger.unpack_compact_leaves(compact_leaves);
+                store.ledger_mut().unpack_compact_leaves(compact_leaves);
                 // After a failure `leaves` does not match the root.
-                store.ledger.rebuild_leaves(compact_leaves, &mut leaves);
+                store.ledger().rebuild_leaves(compact_leaves, &mut leaves);
                 let evidence = Evidence::Whole {
                     statement,
                     signature,
@@ -224,7 +224,7 @@ impl ItemSet<SlotIo<'_>> for TestimonySet {
             }
         };
         let id = evidence.get_id();
-        if decode_value::<EvidenceId>(&entry.id) != Some(id) || store.evidence.is_known(&id) {
+        if decode_value::<EvidenceId>(&entry.id) != Some(id) || store.evidence().is_known(&id) {
             return Ok(Outcome::Finished);
         }
         if !store.verify_evidence(context, &evidence) {
@@ -240,7 +240,7 @@ impl ItemSet<SlotIo<'_>> for TestimonySet {
         (self.signatures).extend(evidence.get_parts().map(|(_, signature)| signature.clone()));
         // Only a certificate justifies an excerpt beyond its signer's quota.
         let has_capacity = (store.get_attester(context, &evidence))
-            .is_some_and(|attester| store.ledger.has_testimony_capacity(&attester));
+            .is_some_and(|attester| store.ledger().has_testimony_capacity(&attester));
         if !(has_capacity && store.store_evidence(context, evidence, resolved)?) {
             return Ok(Outcome::Postponed);
         }
