@@ -14,8 +14,6 @@ use crate::reader::{MAX_EVIDENCE_RESPONSES, estimate_transfer_ms, get_remainder,
 
 /// For this long, a slot that failed or was overtaken as a source of evidence is asked last.
 const AVOIDANCE_MS: u64 = 60_000;
-/// A range that starts longer ago and has an end is history, whose evidence yields to other traffic.
-const RECENT_MS: u64 = 300_000;
 /// The most ranges in one request, so that several slots share a large fetch.
 const MAX_REQUESTED_RANGES: usize = 256;
 
@@ -146,12 +144,11 @@ impl CellFollower {
             };
             own.requested_at_ms = own.requested_at_ms.saturating_sub(margin_ms);
             let is_due = |open: &&mut OpenRange| {
-                let SensorRange { from_ms, to_ms, .. } = open.range;
                 open.undelivered_slots & !open.asked_slots & bit != 0
                     && open.needs_evidence(&proof)
                     && open.needs_evidence(&own)
                     && open.hedge_at_ms <= now_ms
-                    && is_recent == (to_ms == u64::MAX || from_ms + RECENT_MS > proof.as_of_ms)
+                    && is_recent != open.range.is_history(proof.as_of_ms)
             };
             let selected = (self.ranges.0.values_mut())
                 .filter_map(|ranges| ranges.iter_mut().rfind(is_due))

@@ -48,6 +48,12 @@ impl SensorRange {
         (self.from_ms..self.to_ms).contains(&timestamp_ms)
     }
 
+    /// Returns whether the range has an end and starts over 5 minutes before `now_ms`. Stations and
+    /// followers serve such a range after the others.
+    pub fn is_history(&self, now_ms: u64) -> bool {
+        self.to_ms < u64::MAX && self.from_ms < now_ms.saturating_sub(300_000)
+    }
+
     /// Returns whether the range includes all of `other`.
     pub fn covers(&self, other: &Self) -> bool {
         self.sensor == other.sensor && self.from_ms <= other.from_ms && other.to_ms <= self.to_ms

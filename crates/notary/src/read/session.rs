@@ -23,10 +23,10 @@ const SESSION_TIMEOUT_MS: u64 = 120_000;
 /// A listing ends after about this many unsealed readings, or this many sealed leaves.
 const MAX_LISTED_READINGS: usize = 256;
 const MAX_LISTED_SEALS: usize = 8;
-/// The leaves of uncertified seals after which the scan of one range ends.
-const MAX_UNSIGNED_BYTES: usize = 64 << 10;
-/// One update extends the coverage of bounded ranges by about this many bytes of listings, so that a
-/// long history does not delay the ranges that end at `u64::MAX`.
+/// The size of [`StoredLeaves`] after which the scan of one range ends.
+const MAX_STORED_BYTES: usize = 64 << 10;
+/// One update extends the coverage of history by about this many bytes of listings, so that it does
+/// not delay the recent ranges.
 const MAX_GROWTH_BYTES: usize = 64 << 10;
 /// The leaves of testimony that one update carries. It announces the rest.
 const MAX_TESTIMONY_BYTES: usize = 512 << 10;
@@ -62,6 +62,14 @@ struct StoredLeaves {
 }
 
 impl StoredLeaves {
+    fn get_size_bytes(&self) -> usize {
+        let unsigned_bytes = self
+            .unsigned
+            .iter()
+            .map(|leaf| size_of_val(leaf) + leaf.bytes.len());
+        self.sealed.len() * size_of::<(u64, u64, Hash)>() + unsigned_bytes.sum::<usize>()
+    }
+
     /// Returns the timestamp before which `MAX_LISTED_SEALS` sealed leaves start after `from_ms`.
     fn get_limit_ms(&self, from_ms: u64) -> u64 {
         let starts_ms = self.sealed.iter().map(|(first_ms, ..)| *first_ms);
@@ -77,10 +85,11 @@ struct RangeLister<'a> {
     holdings: &'a Holdings<'a>,
     /// Started on first use, because that lists a directory.
     scan: Option<SegmentScan<'a>>,
+    as_of_ms: u64,
     /// As in [`Session`].
     added_from_ms: u64,
     growth_bytes: usize,
-    /// The size of the listings of the unbounded and of the bounded ranges. Each kind has half the limit.
+    /// The bytes of the recent ranges and of history. Each kind has half of `MAX_SESSION_BYTES`.
     session_bytes: [usize; 2],
 }
 
@@ -89,18 +98,26 @@ impl RangeLister<'_> {
     /// covers nothing, as it would have no summary.
     fn list_range(&mut self, range: &mut MirroredRange<StoredLeaves>) -> (u64, Listing) {
         let (previous, mut limit) = (range.get_covered_range(), range.requested);
-        let is_bounded = limit.to_ms < u64::MAX;
-        if is_bounded && self.growth_bytes > MAX_GROWTH_BYTES {
+        let is_history = limit.is_history(self.as_of_ms);
+        if is_history && self.growth_bytes > MAX_GROWTH_BYTES {
             limit.to_ms = previous.to_ms;
         }
         let prefix = self.list_prefix(limit, &mut range.state).ok().flatten();
-        let used_bytes = &mut self.session_bytes[usize::from(is_bounded)];
+        let used_bytes = &mut self.session_bytes[usize::from(is_history)];
         let max_bytes = MAX_SESSION_BYTES / 2 - MAX_SESSION_RANGES * size_of_val(&limit.sensor);
-        let (until_ms, listing) = prefix
-            .filter(|(_, listing)| *used_bytes + listing.get_size_bytes() <= max_bytes)
+        let stored_bytes = range.state.get_size_bytes();
+        let size_bytes = stored_bytes
+            + prefix
+                .as_ref()
+                .map_or(0, |(_, listing)| listing.get_size_bytes());
+        let is_admitted = *used_bytes + size_bytes <= max_bytes;
+        match is_admitted {
+            true => *used_bytes += size_bytes,
+            false => range.state = StoredLeaves::default(),
+        }
+        let (until_ms, listing) = (prefix.filter(|_| is_admitted))
             .unwrap_or_else(|| (limit.from_ms, Listing::new_empty(limit.sensor)));
-        *used_bytes += listing.get_size_bytes();
-        if is_bounded && until_ms > previous.to_ms {
+        if is_history && until_ms > previous.to_ms {
             self.growth_bytes += listing.get_size_bytes();
         }
         (until_ms, listing)
@@ -145,16 +162,15 @@ impl RangeLister<'_> {
         if stored.until_ms >= range.to_ms {
             return Ok(());
         }
-        let unsigned_bytes: usize = stored.unsigned.iter().map(|leaf| leaf.bytes.len()).sum();
         let is_full = stored.get_limit_ms(range.from_ms) < stored.until_ms
-            || unsigned_bytes > MAX_UNSIGNED_BYTES;
-        let segments = &self.holdings.store.segments();
+            || stored.get_size_bytes() > MAX_STORED_BYTES;
+        let segments = self.holdings.store.segments();
         let scan = match &mut self.scan {
             Some(scan) => scan,
             empty => empty.insert(segments.begin_scan(SUMMARY_BUDGET_BYTES)?),
         };
-        let is_bounded = range.to_ms < u64::MAX;
-        if is_full && stored.until_ms > range.from_ms || is_bounded && scan.is_exhausted() {
+        let is_history = range.is_history(self.as_of_ms);
+        if is_full && stored.until_ms > range.from_ms || is_history && scan.is_exhausted() {
             return Ok(());
         }
         let page = scan.find_leaves(range.sensor, stored.until_ms, range.to_ms)?;
@@ -203,6 +219,7 @@ impl Sessions {
         let mut lister = RangeLister {
             holdings,
             scan: None,
+            as_of_ms: context.get_as_of_ms(),
             added_from_ms: std::mem::replace(&mut session.added_from_ms, u64::MAX),
             growth_bytes: 0,
             session_bytes: [0; 2],

@@ -12,6 +12,7 @@ mod negative_acks;
 mod overload;
 mod redundancy;
 mod replacement;
+mod sessions;
 mod verdicts;
 
 use std::cell::RefCell;

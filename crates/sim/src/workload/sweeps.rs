@@ -18,6 +18,9 @@ use crate::history::Event;
 /// The poll interval after the workload has ended, if the scenario's is longer.
 pub const SETTLE_INTERVAL_MS: u64 = 12_000;
 
+/// The latest closed readings that the sweeps of all cells keep, in about 700 MB.
+const MAX_CLOSED_READINGS: usize = 2_000_000;
+
 /// The production follower, with the scenario's interval.
 pub struct Sweeps {
     pub follower: CellFollower,
@@ -59,7 +62,7 @@ impl Sweeps {
             };
             for range in std::mem::take(&mut update.ranges) {
                 record_range(context, &update, &range, now_ms);
-                self.store_closed_readings(range);
+                self.store_closed_readings(context, range);
             }
             if self.record_count != update.registry.len()
                 && update.unacknowledged_sensors.is_empty()
@@ -72,13 +75,16 @@ impl Sweeps {
         }
     }
 
-    fn store_closed_readings(&mut self, update: RangeUpdate) {
+    fn store_closed_readings(&mut self, context: &RunContext, update: RangeUpdate) {
         let closed = self.closed_readings.entry(update.range.sensor).or_default();
         for reading in update.readings.into_iter().filter(Reading::is_certified) {
             match (update.open_ranges.iter()).any(|range| range.contains(reading.timestamp_ms)) {
                 true => closed.remove(&reading.index),
                 false => closed.insert(reading.index, reading),
             };
+        }
+        while closed.len() > MAX_CLOSED_READINGS / context.topology.sensors.len() {
+            closed.pop_first();
         }
     }
 
