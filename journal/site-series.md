@@ -48,3 +48,4 @@ made a whole archive unusable after a replacement in a cell's last hour, so only
 `tests/gateway/test_outputs.py` compares all outputs after random histories. Its first run found the change feed keeping a row under its old site
 after a correction. A difference between `total` and the API that looked like the new as-of limit was the replica keeping an `unverifiable`
 verdict that the stations had since raised.
+With the new replica and feed, 12 seeds and 20 rounds of 700 to 1,600 rows showed no difference.
