@@ -24,6 +24,8 @@ from exhibit_registry import Registry, Timeliness
 
 FORKED = (1 << 32) - 1
 MAX_LISTING_EXCESS_S = 10
+MAX_TESTIMONY_LEAF_BYTES = 16 << 10
+END_OF_TIMESTAMPS_MS = 10_000 << 32
 
 
 class Excerpt(NamedTuple):
@@ -32,6 +34,7 @@ class Excerpt(NamedTuple):
     leaf_hash: bytes
     entries: dict[Reading, int]
     signatures: list[Json]
+    is_storable: bool  # Whether a notary would store it as testimony.
 
 
 class Proof(NamedTuple):
@@ -119,7 +122,11 @@ class Page(Quorum):
         entries = parse_leaf(leaf, self.sensor)
         require(len({item.number for item in entries}) == len(entries), "a leaf repeats an index")
         require(select_least(entries.values()) >= 2, "a signed reading has no receive time")
-        return Excerpt(kind == 1, root, hash_parts(b"\0", leaf), entries, signatures)
+        is_storable = len(leaf) <= MAX_TESTIMONY_LEAF_BYTES and all(
+            item.timestamp_ms < END_OF_TIMESTAMPS_MS and parse_values(item.payload) is not None
+            for item in entries
+        )
+        return Excerpt(kind == 1, root, hash_parts(b"\0", leaf), entries, signatures, is_storable)
 
 
 class Listing(NamedTuple):
@@ -162,6 +169,8 @@ class Evaluation:
         tenures = registry.compute_tenures(self.page.sensor >> 20)
         testimony: dict[Reading, list[tuple[int, int, bool]]] = defaultdict(list)
         for excerpt in self.page.excerpts:
+            if self.version > 2 and not (excerpt.is_seal or excerpt.is_storable):
+                continue
             signers = [
                 (tenure, signature["period"], registry.is_declared(signature))
                 for signature in excerpt.signatures

@@ -1,6 +1,8 @@
 //! Signed statements (testimony and seals) and one sensor's part of them.
 
-use pastnet_protocol::{CellId, SensorId, StationId, get_clock_error_ms};
+use pastnet_protocol::{
+    CellId, MAX_TIMESTAMP_MS, Payload, ReadingRef, SensorId, StationId, get_clock_error_ms,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::hash::hash_parts;
@@ -13,6 +15,15 @@ use crate::{
 const IMPOSSIBLE_TIME_MARGIN_MS: u64 = 30_000;
 /// The most signatures that an excerpt may carry: two holders of each slot.
 const MAX_SIGNATURE_COUNT: usize = 2 * pastnet_protocol::MAX_SLOTS;
+
+/// The longest leaf of a testimony, which bounds the evidence for one reading.
+pub const MAX_TESTIMONY_LEAF_BYTES: usize = 16 << 10;
+
+/// Returns whether a frame could have carried `reading`.
+#[inline]
+pub fn is_valid_reading(reading: ReadingRef<'_>) -> bool {
+    reading.timestamp_ms <= MAX_TIMESTAMP_MS && Payload::decode(reading.payload).is_ok()
+}
 
 /// What a signer of a [`Statement`] asserts about its readings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -29,7 +29,10 @@ pub use evaluate::{
     Evaluation, Reading, SlotListing, UnstableReading, evaluate_sensor, evaluate_sensor_with_facts,
     reevaluate_sensor,
 };
-pub use excerpt::{Excerpt, Statement, StatementKind, has_impossible_time};
+pub use excerpt::{
+    Excerpt, MAX_TESTIMONY_LEAF_BYTES, Statement, StatementKind, has_impossible_time,
+    is_valid_reading,
+};
 pub use hash::{Hash, RootFingerprint};
 pub use leaf::{
     LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, get_leaf_sensor,

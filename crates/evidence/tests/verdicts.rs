@@ -185,6 +185,21 @@ fn certificate_that_fewer_than_q_slots_list_is_written_back() {
 }
 
 #[test]
+fn testimony_that_notaries_refuse_completes_no_certificate() {
+    let mut invalid = create_readings(0..2);
+    invalid[1].payload = vec![0xff];
+    for padded in [invalid, create_readings(0..4000)] {
+        let mut testimony = TEST_CELL.sign_testimony(0..4, &padded[..1]);
+        testimony.extend(TEST_CELL.sign_testimony([4], &padded));
+        let mut listed = vec![create_uncertified(); 6];
+        listed[4] = padded[..1].to_vec();
+        let evaluation = evaluate_listed(&TEST_CELL, &listed, &testimony);
+        assert!(evaluation.has_quorum && evaluation.unstable_readings.is_empty());
+        assert_eq!(evaluation.undelivered_slots, [4]);
+    }
+}
+
+#[test]
 fn listing_that_is_not_delivered_adds_no_reading() {
     let mut listed = vec![receive_after(5); 7];
     listed[0] = receive_after(4);

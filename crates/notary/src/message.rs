@@ -3,9 +3,7 @@
 //! Fields described as packed are lists in the format of [`crate::packed`].
 
 use pastnet_evidence::{Excerpt, Signature, Statement};
-use pastnet_protocol::{
-    CellId, LinkTag, MAX_TIMESTAMP_MS, Payload, ReadingRef, SensorId, StationId, TrafficClass,
-};
+use pastnet_protocol::{CellId, LinkTag, SensorId, StationId, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 pub use crate::alarm::{AlarmMessage, Suspicion};
@@ -300,11 +298,6 @@ impl EvidenceId {
             leaf_index,
         }
     }
-}
-
-/// Returns true if a frame could have carried `reading`.
-pub(crate) fn is_valid_reading(reading: ReadingRef<'_>) -> bool {
-    reading.timestamp_ms <= MAX_TIMESTAMP_MS && Payload::decode(reading.payload).is_ok()
 }
 
 /// Returns `version`, then `value` in postcard encoding.

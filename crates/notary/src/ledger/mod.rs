@@ -30,7 +30,7 @@ pub(crate) use self::series::prefetch::RowAccess;
 pub use self::series::repair::IndexRange;
 pub(crate) use self::series::repair::RepairBudget;
 pub(crate) use self::series::resolved::{
-    MAX_TESTIMONY_BYTES, MAX_TESTIMONY_LEAF_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,
+    MAX_TESTIMONY_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,
 };
 pub(crate) use self::series::suspects::{PROOF_BITS, SuspectReading, SuspectWindow};
 pub(crate) use self::series::testimony::Attester;

@@ -32,8 +32,7 @@ pub fn store_certificate_page(
 }
 
 /// Stores those of `excerpts` that form certificates, and commits. Returns false if there are
-/// excerpts and none is valid testimony of this cell. A captured signer can make an excerpt that
-/// a reader accepts and a notary does not, so an invalid one must not void the others.
+/// excerpts and none is valid testimony of this cell. An invalid excerpt does not void the others.
 pub fn store_certificates(
     context: &Context<'_>,
     store: &mut Store,

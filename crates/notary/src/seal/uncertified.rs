@@ -8,13 +8,12 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-use pastnet_evidence::{LeafRef, UNCERTIFIED};
+use pastnet_evidence::{LeafRef, UNCERTIFIED, is_valid_reading};
 use pastnet_storage::{Segment, SegmentStore};
 
 use super::selection::{Leaves, get_selection_delay_ms};
 use crate::context::Context;
 use crate::ledger::{FORK_MARKER, Ledger, encode_uncertified_leaves};
-use crate::message::is_valid_reading;
 use crate::store::Store;
 
 /// The canonical size of an uncertified seal. Each slot can get one signed per seal interval.

@@ -1,8 +1,8 @@
 //! Verifies testimony, applies it to the ledger and logs it.
 
 use pastnet_evidence::{
-    Excerpt, LeafRef, MerkleTree, Registry, Signature, Statement, StatementKind,
-    has_impossible_time, hash_leaf,
+    Excerpt, LeafRef, MAX_TESTIMONY_LEAF_BYTES, MerkleTree, Registry, Signature, Statement,
+    StatementKind, has_impossible_time, hash_leaf, is_valid_reading,
 };
 use pastnet_protocol::SensorId;
 use pastnet_storage::Location;
@@ -11,10 +11,8 @@ use super::Store;
 use crate::Result;
 use crate::context::{Actions, Context};
 use crate::ledger::{
-    Arrival, Attester, MAX_TESTIMONY_BYTES, MAX_TESTIMONY_LEAF_BYTES, MAX_TESTIMONY_READINGS,
-    ResolvedLeaves,
+    Arrival, Attester, MAX_TESTIMONY_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,
 };
-use crate::message::is_valid_reading;
 use crate::message::{Evidence, EvidenceId};
 use crate::packed::iterate_items;
 use crate::store::LogRecord;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use pastnet_evidence::is_valid_reading;
 use pastnet_evidence::read::LeafColumns;
 use pastnet_evidence::{LeafRef, LeafWriter, UNCERTIFIED, push_varint};
 use pastnet_protocol::SensorId;
@@ -13,7 +14,7 @@ use super::message::{CHUNK_BYTES, compute_digest};
 use super::reconciler::{Entry, Id, ItemSet, Limits, Outcome, PAGE_IDS, Peer, Reconciler};
 use crate::Result;
 use crate::ledger::{Admission, IndexRange, RepairBudget, Row, Series, Source};
-use crate::message::{Block, decode_value, encode_value, is_valid_reading};
+use crate::message::{Block, decode_value, encode_value};
 use crate::packed::{compress, decompress, iterate_items, push_item};
 use crate::store::{LogRecord, push_stored_block};
 

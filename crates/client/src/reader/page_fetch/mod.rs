@@ -424,7 +424,7 @@ impl PageFetch {
     }
 
     /// Returns whether the page has no quorum unless its write-back succeeds. Slots may refuse a
-    /// certificate that none of them lists, if a captured signer has made a part of it invalid.
+    /// certificate that none of them lists, if one of its signers is revoked.
     fn is_write_back_required(&self) -> bool {
         (self.evaluation.as_ref()).is_some_and(|evaluation| evaluation.unaware_slots != 0)
             || (self.list_awaited_readings()).any(|(_, unstable)| unstable.listing_slots != 0)

@@ -1,6 +1,6 @@
 //! Testimony leaves that were encoded from the ledger's own rows, and so need no parsing or lookup.
 
-use pastnet_evidence::LeafWriter;
+use pastnet_evidence::{LeafWriter, MAX_TESTIMONY_LEAF_BYTES};
 use pastnet_protocol::MAX_PAYLOAD_BYTES;
 
 use super::Series;
@@ -8,8 +8,6 @@ use crate::packed::push_item;
 
 /// The most readings under one signature.
 pub const MAX_TESTIMONY_READINGS: usize = 65_536;
-/// The longest leaf of a testimony, which bounds the evidence for one reading.
-pub const MAX_TESTIMONY_LEAF_BYTES: usize = 16 << 10;
 /// The longest packed list of a testimony's leaves.
 pub const MAX_TESTIMONY_BYTES: usize = 2 << 20;
 const MAX_ENTRY_BYTES: usize = MAX_PAYLOAD_BYTES + 32;
