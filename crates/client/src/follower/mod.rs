@@ -185,6 +185,9 @@ impl CellFollower {
     pub fn open_range(&mut self, range: SensorRange) {
         if range.sensor.cell() == self.cell {
             self.ranges.open_range(range);
+            for slot in &mut self.slots {
+                slot.session.is_poll_incomplete = true;
+            }
         }
     }
 
@@ -360,6 +363,7 @@ impl CellFollower {
             requested_numbers,
         };
         slot.session.next_sequence = poll.sequence.wrapping_add(1);
+        slot.session.is_poll_incomplete = ranges.len() == MAX_SESSION_RANGES;
         slot.session.poll = Some((poll.clone(), self.now_ms));
         self.send_request(slot_index, &Request::Poll(poll), Pending::Poll);
     }
@@ -410,6 +414,9 @@ impl CellFollower {
             self.now_ms,
             max_age_ms,
         )?;
+        if slot.session.is_poll_incomplete {
+            (self.ranges.iter_mut()).for_each(|open| open.is_changed = true);
+        }
         for range in decoded.changed_ranges {
             (self.ranges.list_overlapping(range)).for_each(|open| open.is_changed = true);
         }

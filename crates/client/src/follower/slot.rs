@@ -30,6 +30,8 @@ pub(super) struct Session {
     pub announcements: VecDeque<Announcement>,
     /// The pending poll, and when it was sent.
     pub poll: Option<(SummaryPoll, u64)>,
+    /// Whether that poll may lack an open range, which `mirror` then stops covering without a change.
+    pub is_poll_incomplete: bool,
 }
 
 pub(super) struct Slot {
