@@ -141,3 +141,51 @@ These two changes had no second reader.
 - The gateway test compares every column with `query` except `received_at`, whose presence it checks. Waiting for equality timed out: the replica keeps a time that
   later testimony has lowered by a second. The replica's own test already made that exception, and `api.md` now states it.
 - The node fuzzer waits up to 10 s of simulated time for an ack, instead of 1.1 s, because a sensor's first retransmission comes after 4 s.
+
+# Restored tests, and the rules without vetoes
+
+**Problem.** A comparison of 928b440 with 3d5b9ac found limits that had been loosened after a failure, and exemptions under which a history
+with 75 of 90 readings never verified passed. No known failure ran in CI. A model instance that wrote no product code restored them, and
+wrote the rules for the new verdicts from the invariants before it read their implementation.
+
+| Restored | Outcome |
+|---|---|
+| `pending,no_quorum` | A violation in every complete answer. A failed read is one too while a quorum of stations has had no fault, or 60 s after the last one. Both edits of the history are tests of both checkers |
+| `is_sealed` | Subtracts no count of contested readings |
+| A cell must declare a fork; a verified row must not become `retired`; a cell's declaration must not lapse | Added. The third failed at once, in seeds that replace every station in turn |
+| `radio-captured-relays` at 99%, `radio-airtime`, `narrow-links.sh` and the loaded seeds at 99.9% | Restored |
+| The default batch window | `slow-relays-defaults.toml`, a second negative ack test, and half of the node fuzzer's inputs |
+| A clock offset of years | Hits exactly one station again in odd seeds |
+| The second checker on scenario histories | It found at once that `certificate-after-expiry.toml`, which passed the first, turned a verified row `pending` |
+
+One build now holds all mutations, selected by an environment variable. A build for each took 45 s or more. A mutation counts as caught
+only by a seed that passes without it.
+
+## Wrong guesses in the new rules
+
+Each was corrected before it landed, except the last two, which a second reader checked.
+
+| Guess | What showed it wrong |
+|---|---|
+| A reading that any answer showed with a certificate must get a verdict | Only a captured station held the last signature. The rule needs the certificate in the final answer too |
+| Every update of the follower without a proof is a failure | It reports rows before it can claim completeness. Its errors are now events of their own |
+| Only faults of a station make it catch up | A declaration of its peers does too |
+| The first whole frame with a block bounds its receipt | Frames also arrive as fragments. The bound ends for a sensor at its first fragment |
+| A wiped station catches up in 30 s | On satellite links it did not, so the next wipe exceeded the fault budget. Wipes are 60 s apart |
+| Successive replacements end within the usual settling time | One waits ten minutes, as specified, for a sensor that has used its last index |
+
+## Changes by the authors
+
+Each was read by that model instance, and accepted.
+
+| Change | Why it is as strict |
+|---|---|
+| The tests of vetoes in `evidence/tests/verdicts.rs`, `sealing/verdicts.rs` and `client/tests/reader.rs` | Each became its specified opposite. The test with `> 0` contested readings now needs all seven slots fully sealed |
+| The quota test signs times within an hour of its key period | Earlier ones are raised to that bound, and would not change the ledger |
+| `retire` waits for the cell's attestation | The least attested time excuses `retired` and the greatest demands it; no time before the submission counts |
+| The secret scanner skips witnesses of zeros | They mark a deferred witness |
+| `radio-airtime.toml` names its window of 5; `radio-airtime-default.toml` allows 40 B | The first keeps its workload and limits, and the second has the specified limit |
+| The default window changed the workload of the regression scenarios, and two passed for that reason | Those that came from seeds now run the firmware of 0.2.0 |
+| The ledger keeps 5 rows at the edge of a seal, not 2 | A double window needs them; the count is still exact |
+| The sensor's tests run in both ack modes; the negative ack test names the samples that must be acked | Stricter. The latency limits are at or below the former ones |
+| The gateway's `received_at` is compared by value | Restored. Only the comparison that fails at once leaves it out, because later testimony may lower it between two reads |

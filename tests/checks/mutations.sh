@@ -15,7 +15,7 @@ declare -A expected_rules
 
 # Arguments: NAME RULES FILE SED_SCRIPT. In the script, IS_MUTATED stands for a Rust expression that is true under NAME.
 add_mutation() {
-    local condition="({ extern crate std; static IS_SET: std::sync::LazyLock<bool> = std::sync::LazyLock::new(\
+    local condition="bool::from({ extern crate std; static IS_SET: std::sync::LazyLock<bool> = std::sync::LazyLock::new(\
         || std::env::var(\"MUTATION\").as_deref() == Ok(\"$1\")); *IS_SET })"
     sed -E --in-place=.original "${4//IS_MUTATED/$condition}" "$3"
     if cmp --silent "$3" "$3.original"; then
