@@ -130,7 +130,7 @@ impl CellReaders {
         readers
             .actions
             .push(start_ms + phase_ms, Action::StartSweeps);
-        readers.actions.push(start_ms + phase_ms, Action::Finish);
+        (readers.actions).push(readers.context.timeline.end_ms, Action::Finish);
         readers.schedule_point_query(start_ms);
         for (due_ms, submission) in create_submissions(&readers.context, cell, operator_key)? {
             readers.actions.push(due_ms, Action::Submit(submission));
@@ -198,10 +198,7 @@ impl CellReaders {
                 .all(|sensor| recorder.is_settled(&sensor.name))
         };
         let may_finish = self.may_finish.load(Ordering::Acquire) && self.open_submission_count == 0;
-        let mut interval_ms = scenario.queries.sweep_interval.ms;
-        if now_ms >= timeline.end_ms {
-            interval_ms = interval_ms.min(SETTLE_INTERVAL_MS);
-        }
+        let mut interval_ms = scenario.queries.sweep_interval.ms.min(SETTLE_INTERVAL_MS);
         if is_reading || self.unfinished.is_empty() {
             interval_ms = interval_ms.min(RETRY_DELAY_MS);
         } else if now_ms >= timeline.deadline_ms || (may_finish && is_settled()) {

@@ -73,8 +73,16 @@ impl Generator {
                 );
             }
             _ => {
-                let attack = Attack::Fork;
-                self.add_sensor_fault((at_ms, Some(STEP_MS)), sensor, FaultKind::Steal { attack });
+                let offset = Offset {
+                    ms: self.random.random_range(-30_000..30_000),
+                };
+                let kind = match self.random.random() {
+                    true => FaultKind::Steal {
+                        attack: Attack::Fork,
+                    },
+                    false => FaultKind::Clone { offset },
+                };
+                self.add_sensor_fault((at_ms, Some(STEP_MS)), sensor, kind);
                 end_ms = end_ms.max(at_ms + STEP_MS);
             }
         }
