@@ -71,7 +71,7 @@ add_mutation drop-uncertified-seal Durability crates/notary/src/store/seals.rs \
 add_mutation replica-skips-mac replica crates/gateway/src/replica/database.rs \
     's/(self\.compute_mac\(.*\) == \*mac)$/(IS_MUTATED || \1)/'
 add_mutation replica-ignores-records replica crates/gateway/src/replica/basis.rs \
-    's/(fn find_first_difference_ms\(.*\{)$/\1 if IS_MUTATED { return None; }/'
+    's/^( +let mut basis = self\.clone\(\);)$/\1 if IS_MUTATED { return basis; }/'
 
 cargo build --quiet --profile simulation --package pastnet-sim
 run_replica_tests
