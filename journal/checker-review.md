@@ -189,3 +189,5 @@ Each was read by that model instance, and accepted.
 | The ledger keeps 5 rows at the edge of a seal, not 2 | A double window needs them; the count is still exact |
 | The sensor's tests run in both ack modes; the negative ack test names the samples that must be acked | Stricter. The latency limits are at or below the former ones |
 | The gateway's `received_at` is compared by value | Restored. Only the comparison that fails at once leaves it out, because later testimony may lower it between two reads |
+| The tests of catch-up and of forged offers follow the single exchange of sets | A resumed download still repeats only the lost chunk. Forged items now answer real requests, and the tests assert that they were consumed |
+| The test of spooled frames became one of deferred frames | So did the mechanism; its counts are exact |
