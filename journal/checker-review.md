@@ -159,7 +159,8 @@ wrote the rules for the new verdicts from the invariants before it read their im
 | The second checker on scenario histories | It found at once that `certificate-after-expiry.toml`, which passed the first, turned a verified row `pending` |
 
 One build now holds all mutations, selected by an environment variable. A build for each took 45 s or more. A mutation counts as caught
-only by a seed that passes without it.
+only by a seed that passes without it. Two first attempts survived: skipping the operator's fetch of a cell's records, which its
+registry refresh repeats, and a mutation of the replica that only tests with a cluster reach.
 
 ## Wrong guesses in the new rules
 
@@ -191,3 +192,4 @@ Each was read by that model instance, and accepted.
 | The gateway's `received_at` is compared by value | Restored. Only the comparison that fails at once leaves it out, because later testimony may lower it between two reads |
 | The tests of catch-up and of forged offers follow the single exchange of sets | A resumed download still repeats only the lost chunk. Forged items now answer real requests, and the tests assert that they were consumed |
 | The test of spooled frames became one of deferred frames | So did the mechanism; its counts are exact |
+| A total of an exhibit fell by 1,800 m3, and two devices' gaps are tested with parallel meters | Specified: a value is not held past a compromise, and overlapping meters need a declared relation. The figures are exact |

@@ -64,8 +64,8 @@ add_mutation never-declare-a-fork MissedAlarm crates/notary/src/alarm/mod.rs \
     's/(fn assemble_record\(.*\{)$/\1 if IS_MUTATED { return None; }/'
 add_mutation replace-without-statements Stability crates/admin/src/replacement/collection.rs \
     's/^ +(history\.add_statements\(.*;)$/if !IS_MUTATED { \1 }/'
-add_mutation replace-without-cell-records 'Taint|Stability' crates/admin/src/replacement/collection.rs \
-    's/^ +(fetch_cell_records\(.*;)$/if !IS_MUTATED { \1 }/'
+add_mutation replace-without-cell-records 'Taint|Stability' crates/deployment/src/succession.rs \
+    's/(let listed_records = endorsed)\./\1.filter(|_| !IS_MUTATED)./'
 add_mutation drop-uncertified-seal Durability crates/notary/src/store/seals.rs \
     's/^( +let attached = attach_testimony\(.*;)$/if IS_MUTATED \&\& !id.is_signed { apply_leaves(context, store, false, leaves); checkpoint::prune(context, store, actions)?; return Ok(()); } \1/'
 add_mutation replica-skips-mac replica crates/gateway/src/replica/database.rs \
