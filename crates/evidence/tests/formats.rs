@@ -190,8 +190,8 @@ fn message_with_another_version_or_trailing_bytes_is_rejected() {
         Ok(Request::Status)
     );
     assert!(matches!(
-        Request::decode(&[3, 0]),
-        Err(Error::UnsupportedVersion { version: 3, .. })
+        Request::decode(&[255, 0]),
+        Err(Error::UnsupportedVersion { version: 255, .. })
     ));
     assert!(Request::decode(&[Request::Status.encode(), vec![0]].concat()).is_err());
     assert!(Request::decode(&[]).is_err());

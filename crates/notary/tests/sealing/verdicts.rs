@@ -240,6 +240,25 @@ fn certificate_that_arrives_after_the_retention_is_listed_across_a_restart() {
 }
 
 #[test]
+fn earlier_certificate_is_kept_after_the_retention_only_if_it_changes_a_verdict() {
+    let mut cell = TestCell::start(Parameters {
+        witness_retention_ms: 12 * INTERVAL_MS,
+        ..*start_cell().provisioned.registry.parameters()
+    });
+    cell.run_for(3 * INTERVAL_MS);
+    assert_all_sealed(&mut cell, 0..STATION_COUNT);
+    let sealed_s = cell.read_segments(0, true)[&(SENSOR, 0)][0];
+    let write_back = create_twin_write_back(&cell, &cell, &cell.list_segments(0)[..1], &[-1; 5]);
+    cell.run_for(KEY_PERIOD_MS);
+    send_to_all(&mut cell, &write_back);
+    assert_eq!(get_first_listed_s(&mut cell, 0), None);
+    declare_sensor(&mut cell, sealed_s);
+    send_to_all(&mut cell, &write_back);
+    wipe_each_disk(&mut cell);
+    assert_eq!(get_first_listed_s(&mut cell, 0), Some(sealed_s - 1));
+}
+
+#[test]
 fn earlier_of_two_certificates_on_both_sides_of_a_declaration_is_sealed() {
     let (twin, ids) = create_sealed_cell();
     let twin_times = twin.read_segments(0, true);

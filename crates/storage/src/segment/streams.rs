@@ -172,7 +172,7 @@ impl Streams {
             structure: ByteReader::new(&self.structure),
             tokens: ByteReader::new(&self.tokens),
             bits: &self.bits,
-            bit_position: 0,
+            bit_index: 0,
         }
     }
 }
@@ -182,7 +182,7 @@ pub(super) struct StreamReader<'a> {
     structure: ByteReader<'a>,
     tokens: ByteReader<'a>,
     bits: &'a [u8],
-    bit_position: usize,
+    bit_index: usize,
 }
 
 impl StreamReader<'_> {
@@ -225,11 +225,11 @@ impl StreamReader<'_> {
             let leading_bits = u32::from(token) - (bit_count << (TOKEN_BITS - 1));
             let word = self
                 .bits
-                .get(self.bit_position / 8..)
+                .get(self.bit_index / 8..)
                 .and_then(<[u8]>::first_chunk);
             let word = u128::from_le_bytes(*word.ok_or(Error::Truncated)?);
-            let low_bits = (word >> (self.bit_position % 8)) as u64 & ((1 << bit_count) - 1);
-            self.bit_position += bit_count as usize;
+            let low_bits = (word >> (self.bit_index % 8)) as u64 & ((1 << bit_count) - 1);
+            self.bit_index += bit_count as usize;
             residuals.push(u64::from(leading_bits) << bit_count | low_bits);
         }
         Ok(residuals)
