@@ -54,6 +54,14 @@ An expired vouch closed its index in a range that no peer copied. Comparing thos
 and marking them in uncertified seals needs a new format. Neither is necessary: timestamps do not decrease with the index, so one expired
 reading with the testimony of `k + 1` slots closes all lower indices. Each sensor keeps its last one, which the existing exchange copies.
 
+## Wrong guesses
+
+- **That only vetoes refuse a write-back.** Notaries also refuse testimony with an oversized leaf or an invalid reading, which readers counted.
+  A captured slot could complete a certificate with it, and the page then had no quorum. The verdict function now ignores that testimony too.
+- **That a timely certificate which no slot lists can be left to the stations.** A captured slot can give its testimony to one follower only,
+  which then showed `pending` for good (2 of the first 700 seeds of one run). Readers write it back once it is overdue.
+- **That the one-hour bound could apply to all testimony.** Release 0.2 signed stored vouches after any outage, so it starts with the migration record.
+
 ## Not solved
 
 Timeliness is not monotone when the delivery limit is raised: a receipt before the new record is late, and one after it is timely. Either
