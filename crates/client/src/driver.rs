@@ -19,7 +19,7 @@ pub(crate) struct Driver<O> {
     pub(crate) client: Client,
     pub(crate) operation: O,
     started_at: Instant,
-    requests: JoinSet<Completion>,
+    pub(crate) requests: JoinSet<Completion>,
 }
 
 impl<O: Operation + Send + 'static> Driver<O> {

@@ -51,5 +51,6 @@ pub use signer::Signer;
 pub use signing_history::{SigningHistory, get_exposure_limit, list_station_cells};
 pub use verdict::{ReadingFacts, Verdict, VerdictContext};
 pub use verified_excerpt::{
-    VerifiedExcerpt, verify_excerpts, verify_whole_statement, verify_whole_testimony,
+    ExcerptRef, TestimonyLeaf, VerifiedExcerpt, VerifiedTestimony, verify_excerpts,
+    verify_whole_statement,
 };

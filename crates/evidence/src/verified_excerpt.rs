@@ -3,13 +3,14 @@
 
 use std::collections::HashMap;
 use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
 
 use pastnet_protocol::CellId;
 use rayon::prelude::*;
 
 use crate::{
-    Excerpt, Hash, LeafRef, MerkleTree, Registry, Result, Signature, SignatureVerifier, Statement,
-    StatementKind, hash_leaf,
+    Error, Excerpt, Hash, LeafRef, MerkleTree, Registry, Result, Signature, SignatureVerifier,
+    Statement, StatementKind, hash_leaf,
 };
 
 /// Leaves of fewer bytes in total are parsed and hashed on the calling thread.
@@ -107,45 +108,153 @@ pub fn verify_excerpts(
         .collect()
 }
 
-/// Checks the testimony of `cell` of which `leaves` are all the leaves, and returns its tree and the
-/// excerpts of the valid leaves. These have neither inclusion proofs nor key proofs.
-pub fn verify_whole_testimony(
-    registry: &Registry,
-    verifier: &mut SignatureVerifier,
-    cell: CellId,
-    signature: &Signature,
-    leaves: Vec<Vec<u8>>,
-) -> Result<(MerkleTree, Vec<VerifiedExcerpt>)> {
-    let tree = MerkleTree::from_leaf_hashes(leaves.iter().map(|leaf| hash_leaf(leaf)).collect());
-    let statement = Statement::from_tree(StatementKind::Testimony, cell, &tree);
-    verifier.verify(
-        registry,
-        &statement.digest(&registry.fingerprint()),
-        signature,
-    )?;
-    let is_valid = |leaf: &[u8]| {
-        LeafRef::parse(leaf).is_ok_and(|leaf| leaf.sensor().cell() == cell && leaf.is_certifiable())
-    };
-    let create_excerpt =
-        |((leaf_index, leaf), leaf_hash): ((u32, Vec<u8>), &Hash)| VerifiedExcerpt {
-            excerpt: Excerpt {
-                statement,
-                signatures: vec![Signature {
-                    key_proof: Vec::new(),
-                    ..*signature
-                }],
+/// A whole testimony with a valid signature. It takes little more memory than its leaves.
+#[derive(Debug)]
+pub struct VerifiedTestimony {
+    statement: Statement,
+    signature: Signature,
+    leaves: Vec<u8>,
+    /// The start of each leaf in `leaves`, and the end of the last.
+    offsets: Vec<u32>,
+    tree: OnceLock<MerkleTree>,
+}
+
+impl VerifiedTestimony {
+    /// Checks the testimony of `cell` of which `leaves` are all the leaves.
+    pub fn new(
+        registry: &Registry,
+        verifier: &mut SignatureVerifier,
+        cell: CellId,
+        signature: Signature,
+        leaves: &[Vec<u8>],
+    ) -> Result<Self> {
+        let tree =
+            MerkleTree::from_leaf_hashes(leaves.iter().map(|leaf| hash_leaf(leaf)).collect());
+        let statement = Statement::from_tree(StatementKind::Testimony, cell, &tree);
+        verifier.verify(
+            registry,
+            &statement.digest(&registry.fingerprint()),
+            &signature,
+        )?;
+        let mut offsets = Vec::with_capacity(leaves.len() + 1);
+        offsets.push(0);
+        for leaf in leaves {
+            let end = u32::try_from(offsets[offsets.len() - 1] as usize + leaf.len());
+            offsets.push(end.map_err(|_| Error::malformed("testimony", "it exceeds 4 GiB"))?);
+        }
+        Ok(Self {
+            statement,
+            signature,
+            leaves: leaves.concat(),
+            offsets,
+            tree: OnceLock::new(),
+        })
+    }
+
+    pub fn get_statement(&self) -> &Statement {
+        &self.statement
+    }
+
+    pub fn get_signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn get_leaf(&self, leaf_index: u32) -> &[u8] {
+        let index = leaf_index as usize;
+        &self.leaves[self.offsets[index] as usize..self.offsets[index + 1] as usize]
+    }
+}
+
+/// A valid leaf of a [`VerifiedTestimony`].
+#[derive(Clone, Debug)]
+pub struct TestimonyLeaf {
+    testimony: Arc<VerifiedTestimony>,
+    leaf_index: u32,
+}
+
+impl TestimonyLeaf {
+    /// Iterates over the valid leaves of `testimony`.
+    pub fn list_all(testimony: &Arc<VerifiedTestimony>) -> impl Iterator<Item = Self> {
+        (0..testimony.statement.leaf_count)
+            .filter(|leaf_index| {
+                is_valid_leaf(testimony.statement.cell, testimony.get_leaf(*leaf_index))
+            })
+            .map(|leaf_index| Self {
+                testimony: testimony.clone(),
                 leaf_index,
-                leaf,
-                proof: Vec::new(),
-            },
-            leaf_hash: *leaf_hash,
+            })
+    }
+
+    pub fn get_testimony(&self) -> &Arc<VerifiedTestimony> {
+        &self.testimony
+    }
+
+    /// Returns the leaf with its inclusion proof, and without a key proof.
+    pub fn extract_excerpt(&self) -> VerifiedExcerpt {
+        let (testimony, leaf_index) = (&*self.testimony, self.leaf_index);
+        let hash_leaves = || {
+            (0..testimony.statement.leaf_count).map(|index| hash_leaf(testimony.get_leaf(index)))
         };
-    let leaves = (0..).zip(leaves).zip(tree.get_leaf_hashes());
-    let excerpts = leaves
-        .filter(|((_, leaf), _)| is_valid(leaf))
-        .map(create_excerpt)
-        .collect();
-    Ok((tree, excerpts))
+        let tree =
+            (testimony.tree).get_or_init(|| MerkleTree::from_leaf_hashes(hash_leaves().collect()));
+        let excerpt = Excerpt {
+            statement: testimony.statement,
+            signatures: vec![Signature {
+                key_proof: Vec::new(),
+                ..testimony.signature
+            }],
+            leaf_index,
+            leaf: testimony.get_leaf(leaf_index).to_vec(),
+            proof: tree.prove(leaf_index as usize),
+        };
+        VerifiedExcerpt {
+            excerpt,
+            leaf_hash: tree.get_leaf_hashes()[leaf_index as usize],
+        }
+    }
+}
+
+/// What the verdict function needs of a [`VerifiedExcerpt`] or a [`TestimonyLeaf`].
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub struct ExcerptRef<'a> {
+    pub statement: &'a Statement,
+    pub signatures: &'a [Signature],
+    pub leaf: &'a [u8],
+    /// The hash by which listings name the leaf, if it is a seal's.
+    pub sealed_hash: Option<&'a Hash>,
+}
+
+impl<'a> From<&'a VerifiedExcerpt> for ExcerptRef<'a> {
+    fn from(excerpt: &'a VerifiedExcerpt) -> Self {
+        Self {
+            statement: &excerpt.statement,
+            signatures: &excerpt.signatures,
+            leaf: &excerpt.leaf,
+            sealed_hash: (excerpt.statement.kind == StatementKind::Seal)
+                .then_some(&excerpt.leaf_hash),
+        }
+    }
+}
+
+impl<'a> From<&'a TestimonyLeaf> for ExcerptRef<'a> {
+    fn from(
+        TestimonyLeaf {
+            testimony,
+            leaf_index,
+        }: &'a TestimonyLeaf,
+    ) -> Self {
+        Self {
+            statement: &testimony.statement,
+            signatures: std::slice::from_ref(&testimony.signature),
+            leaf: testimony.get_leaf(*leaf_index),
+            sealed_hash: None,
+        }
+    }
+}
+
+fn is_valid_leaf(cell: CellId, leaf: &[u8]) -> bool {
+    LeafRef::parse(leaf).is_ok_and(|leaf| leaf.sensor().cell() == cell && leaf.is_certifiable())
 }
 
 /// Checks the statement of one kind and cell of which `leaves` are all the leaves, and returns their
@@ -167,25 +276,21 @@ pub fn verify_whole_statement(
         )?;
         signature.key_proof = Vec::new();
     }
-    let is_valid = |leaf: &[u8]| {
-        LeafRef::parse(leaf).is_ok_and(|leaf| leaf.sensor().cell() == cell && leaf.is_certifiable())
-    };
     let leaves = (0..).zip(leaves).zip(tree.get_leaf_hashes());
-    let excerpts =
-        leaves
-            .filter(|((_, leaf), _)| is_valid(leaf))
-            .map(|((leaf_index, leaf), leaf_hash)| {
-                let excerpt = Excerpt {
-                    statement,
-                    signatures: signatures.clone(),
-                    leaf_index,
-                    leaf,
-                    proof: Vec::new(),
-                };
-                VerifiedExcerpt {
-                    excerpt,
-                    leaf_hash: *leaf_hash,
-                }
-            });
+    let excerpts = leaves
+        .filter(|((_, leaf), _)| is_valid_leaf(cell, leaf))
+        .map(|((leaf_index, leaf), leaf_hash)| {
+            let excerpt = Excerpt {
+                statement,
+                signatures: signatures.clone(),
+                leaf_index,
+                leaf,
+                proof: Vec::new(),
+            };
+            VerifiedExcerpt {
+                excerpt,
+                leaf_hash: *leaf_hash,
+            }
+        });
     Ok(excerpts.collect())
 }

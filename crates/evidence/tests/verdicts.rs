@@ -352,7 +352,12 @@ fn merged_facts_give_the_verdict_under_later_records() {
             excerpts.to_vec(),
         );
         let excerpts = Vec::from_iter(results.iter().map(|result| result.as_ref().unwrap()));
-        let mut evaluation = evaluate_sensor_with_facts(&cell.registry, ALL_TIME, &[], &excerpts);
+        let mut evaluation = evaluate_sensor_with_facts(
+            &cell.registry,
+            ALL_TIME,
+            &[],
+            &Vec::from_iter(excerpts.iter().map(|excerpt| (*excerpt).into())),
+        );
         *evaluation.readings.remove(0).facts.unwrap()
     };
     let (sealed, certified) = (collect_facts(&seals), collect_facts(&testimony));

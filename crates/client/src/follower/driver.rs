@@ -51,8 +51,10 @@ impl FollowerDriver {
             let event = driver.wait_for_event().await;
             let now_ms = driver.get_time_ms();
             match event {
-                Some((id, response)) => {
-                    (driver.operation).handle_response(now_ms, id, response.as_deref())
+                // An evaluation before the last slots of a round would have to be repeated.
+                Some(first) => {
+                    let others = std::iter::from_fn(|| driver.requests.try_join_next()?.ok());
+                    (driver.operation).handle_responses(now_ms, [first].into_iter().chain(others));
                 }
                 None => driver.operation.handle_timeout(now_ms),
             }

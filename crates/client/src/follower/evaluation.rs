@@ -96,6 +96,11 @@ impl Evaluator<'_> {
             self.narrowed_sensors.push(range.sensor);
         }
         if is_reported && !has_changed && parts == [range] {
+            let uncertified = open
+                .readings
+                .iter_mut()
+                .filter(|reading| !reading.is_certified());
+            uncertified.for_each(|reading| reading.facts = None);
             return index + 1;
         }
         let part_count = parts.len();
@@ -107,6 +112,7 @@ impl Evaluator<'_> {
             proof: open.proof,
         });
         ranges.splice(index..=index, narrowed);
+        ranges.shrink_to_fit();
         index + part_count
     }
 
@@ -284,7 +290,24 @@ impl Evaluator<'_> {
             .map(|reading| reading.timestamp_ms.saturating_add(retention_ms))
             .filter(|expiry_ms| *expiry_ms >= prefix.evaluation.as_of_ms);
         open.expiry_ms = expiries_ms.min().unwrap_or(u64::MAX);
-        std::mem::replace(&mut open.readings, readings) != open.readings
+        // Under the same records, the other facts of an uncertified reading do not change its row.
+        let is_same = |(new, old): (&Reading, &Reading)| match new.is_certified() {
+            true => new == old,
+            false => {
+                !has_new_records
+                    && (new.as_reading_ref(), new.verdict, new.is_omitted, None)
+                        == (
+                            old.as_reading_ref(),
+                            old.verdict,
+                            old.is_omitted,
+                            old.received_at_s,
+                        )
+            }
+        };
+        let has_changed = readings.len() != open.readings.len()
+            || !readings.iter().zip(&open.readings).all(is_same);
+        open.readings = readings;
+        has_changed
     }
 
     /// Returns whether `reading` is final, and missing testimony is unlikely to lower its `received_at`.

@@ -42,6 +42,7 @@ const RETRY_INTERVAL_MS: u64 = 1000;
 const MAX_LAGGING_INTERVAL_MS: u64 = 12_000;
 /// A slot that was first to deliver another slot's testimony is asked to push it for this long.
 const FORWARDING_MS: u64 = 30_000;
+const RELEASE_INTERVAL_ROUNDS: u64 = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FollowerOptions {
@@ -201,6 +202,33 @@ impl CellFollower {
         self.updates.pop_front()
     }
 
+    /// Like [`Operation::handle_response`] for each of `responses`, with one evaluation after the last.
+    pub fn handle_responses(
+        &mut self,
+        now_ms: u64,
+        responses: impl IntoIterator<Item = (u64, Option<impl AsRef<[u8]>>)>,
+    ) {
+        self.now_ms = now_ms;
+        let mut has_outcome = false;
+        for (request_id, response) in responses {
+            if let Some((slot_index, generation, pending)) = self.requests.remove(request_id)
+                && (self.slots.get(slot_index)).is_some_and(|slot| slot.generation == generation)
+            {
+                self.handle_outcome(
+                    slot_index,
+                    pending,
+                    decode_outcome(response.as_ref().map(AsRef::as_ref)),
+                );
+                self.update_members();
+                has_outcome = true;
+            }
+        }
+        if has_outcome {
+            self.evaluate_ranges();
+        }
+        self.handle_timeout(now_ms);
+    }
+
     fn get_next_round_ms(&self) -> u64 {
         let has_quorum =
             (self.proof).is_some_and(|proof| proof.requested_at_ms >= self.round_started_ms);
@@ -284,6 +312,9 @@ impl CellFollower {
             self.ranges.split_stale_tails(self.now_ms, wall_ms);
         }
         self.ranges.iter_mut().for_each(|open| open.asked_slots = 0);
+        if self.round.is_multiple_of(RELEASE_INTERVAL_ROUNDS) {
+            self.pool.release_testimony();
+        }
     }
 
     /// Returns the ranges of the next poll: none before the stations' time is known, and of more
@@ -537,15 +568,7 @@ impl CellFollower {
 
 impl Operation for CellFollower {
     fn handle_response(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
-        self.now_ms = now_ms;
-        if let Some((slot_index, generation, pending)) = self.requests.remove(request_id)
-            && (self.slots.get(slot_index)).is_some_and(|slot| slot.generation == generation)
-        {
-            self.handle_outcome(slot_index, pending, decode_outcome(response));
-            self.update_members();
-            self.evaluate_ranges();
-        }
-        self.handle_timeout(now_ms);
+        self.handle_responses(now_ms, [(request_id, response)]);
     }
 
     fn handle_timeout(&mut self, now_ms: u64) {

@@ -1,15 +1,16 @@
 //! The verified evidence of a follower's open ranges.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pastnet_evidence::read::{SensorRange, TestimonyId, WholeTestimony};
 use pastnet_evidence::{
-    Excerpt, MerkleTree, Registry, Signature, SignatureVerifier, StatementKind, VerifiedExcerpt,
-    verify_excerpts, verify_whole_testimony,
+    Excerpt, ExcerptRef, Registry, SignatureVerifier, StatementKind, TestimonyLeaf,
+    VerifiedExcerpt, VerifiedTestimony, get_leaf_sensor, list_leaf_entries, verify_excerpts,
 };
 use pastnet_protocol::{CellId, SensorId, StationId};
+
+use smallvec::SmallVec;
 
 use super::ranges::OpenRanges;
 
@@ -19,22 +20,73 @@ const MAX_SIGNER_LEAVES: usize = 384;
 const MAX_SIGNER_READINGS: usize = 4096;
 const MAX_KNOWN_IDS: usize = 8192;
 
+/// A testimony is released once the pool needs less than this fraction of its leaves.
+const RELEASE_FRACTION: usize = 16;
+
+enum Evidence {
+    Leaf(TestimonyLeaf),
+    /// An excerpt, and the key proof if its signature lacks that.
+    Excerpt(Box<(VerifiedExcerpt, Option<Arc<[u8]>>)>),
+}
+
 struct PooledExcerpt {
-    excerpt: VerifiedExcerpt,
-    timestamps_ms: RangeInclusive<u64>,
-    reading_count: usize,
-    /// What an excerpt of whole testimony lacks for a write-back.
-    statement: Option<Arc<(MerkleTree, Signature)>>,
+    evidence: Evidence,
+    first_ms: u64,
+    last_ms: u64,
+    reading_count: u32,
+    /// The kind of the statement and its first signer.
+    source: (StatementKind, StationId),
+}
+
+impl Evidence {
+    fn as_excerpt_ref(&self) -> ExcerptRef<'_> {
+        match self {
+            Self::Leaf(leaf) => leaf.into(),
+            Self::Excerpt(excerpt) => (&excerpt.0).into(),
+        }
+    }
 }
 
 impl PooledExcerpt {
-    fn is_overlapping(&self, range: &SensorRange) -> bool {
-        *self.timestamps_ms.start() < range.to_ms && range.from_ms <= *self.timestamps_ms.end()
+    /// Returns the sensor of `evidence` with its entry.
+    fn new(evidence: Evidence) -> Option<(SensorId, Self)> {
+        let excerpt = evidence.as_excerpt_ref();
+        let (mut first_ms, mut last_ms, mut reading_count) = (u64::MAX, 0, 0);
+        for (reading, _) in list_leaf_entries(excerpt.leaf) {
+            first_ms = first_ms.min(reading.timestamp_ms);
+            last_ms = last_ms.max(reading.timestamp_ms);
+            reading_count += 1;
+        }
+        let (sensor, source) = (
+            get_leaf_sensor(excerpt.leaf)?,
+            (excerpt.statement.kind, excerpt.signatures[0].station),
+        );
+        Some((
+            sensor,
+            Self {
+                evidence,
+                first_ms,
+                last_ms,
+                reading_count,
+                source,
+            },
+        ))
     }
 
-    fn get_source(&self) -> (StatementKind, StationId) {
-        let excerpt = &self.excerpt;
-        (excerpt.statement.kind, excerpt.signatures[0].station)
+    fn is_overlapping(&self, range: &SensorRange) -> bool {
+        self.first_ms < range.to_ms && range.from_ms <= self.last_ms
+    }
+
+    fn is_same(&self, other: &Self) -> bool {
+        (self.source, self.first_ms, self.last_ms) == (other.source, other.first_ms, other.last_ms)
+            && {
+                let [own, other] = [self, other].map(|pooled| pooled.evidence.as_excerpt_ref());
+                let get_signer =
+                    |signature: &pastnet_evidence::Signature| (signature.station, signature.period);
+                (own.statement, own.leaf) == (other.statement, other.leaf)
+                    && (own.signatures.iter().map(get_signer))
+                        .eq(other.signatures.iter().map(get_signer))
+            }
     }
 }
 
@@ -62,12 +114,14 @@ impl Pool {
         if registry.get_tenure(cell, signature.station).is_none() {
             return false;
         }
-        let Ok((tree, excerpts)) =
-            verify_whole_testimony(registry, verifier, cell, &signature, leaves)
+        let Ok(testimony) = VerifiedTestimony::new(registry, verifier, cell, signature, &leaves)
         else {
             return false;
         };
-        let id = TestimonyId::new(signature.station, &tree.root());
+        let id = TestimonyId::new(
+            testimony.get_signature().station,
+            &testimony.get_statement().root,
+        );
         if !self.known_ids.insert(id) {
             return false;
         }
@@ -75,10 +129,11 @@ impl Pool {
         if self.known_order.len() > MAX_KNOWN_IDS {
             (self.known_order.pop_front()).map(|oldest| self.known_ids.remove(&oldest));
         }
-        let statement = Arc::new((tree, signature));
-        for excerpt in excerpts {
-            self.evict_excerpts(ranges, &excerpt);
-            self.insert_excerpt(ranges, excerpt, Some(statement.clone()));
+        for leaf in TestimonyLeaf::list_all(&Arc::new(testimony)) {
+            if let Some((sensor, added)) = PooledExcerpt::new(Evidence::Leaf(leaf)) {
+                self.evict_excerpts(ranges, sensor, &added);
+                self.insert_excerpt(ranges, sensor, added);
+            }
         }
         true
     }
@@ -92,66 +147,50 @@ impl Pool {
         excerpts: Vec<Excerpt>,
     ) {
         let results = verify_excerpts(registry, verifier, excerpts);
-        let excerpts: Vec<VerifiedExcerpt> = results.into_iter().flatten().collect();
-        (excerpts.iter()).for_each(|excerpt| self.evict_excerpts(ranges, excerpt));
-        for excerpt in excerpts {
-            self.insert_excerpt(ranges, excerpt, None);
+        let create_entry =
+            |excerpt| PooledExcerpt::new(Evidence::Excerpt(Box::new((excerpt, None))));
+        let excerpts = Vec::from_iter(results.into_iter().flatten().filter_map(create_entry));
+        (excerpts.iter()).for_each(|(sensor, added)| self.evict_excerpts(ranges, *sensor, added));
+        for (sensor, added) in excerpts {
+            self.insert_excerpt(ranges, sensor, added);
         }
     }
 
     /// Removes the oldest excerpts that exceed the limits of the sensor and signer of `added`.
-    fn evict_excerpts(&mut self, ranges: &OpenRanges, added: &VerifiedExcerpt) {
-        let Some((sensor, excerpts)) =
-            (added.get_sensor()).and_then(|sensor| Some((sensor, self.excerpts.get_mut(&sensor)?)))
-        else {
+    fn evict_excerpts(&mut self, ranges: &OpenRanges, sensor: SensorId, added: &PooledExcerpt) {
+        let (Some(excerpts), source) = (self.excerpts.get_mut(&sensor), added.source) else {
             return;
         };
-        let source = (added.statement.kind, added.signatures[0].station);
         let (mut leaf_count, mut reading_count) = (0, 0);
-        for pooled in (excerpts.iter()).filter(|pooled| pooled.get_source() == source) {
-            (leaf_count, reading_count) = (leaf_count + 1, reading_count + pooled.reading_count);
+        for pooled in (excerpts.iter()).filter(|pooled| pooled.source == source) {
+            (leaf_count, reading_count) = (
+                leaf_count + 1,
+                reading_count + pooled.reading_count as usize,
+            );
         }
         if leaf_count <= MAX_SIGNER_LEAVES && reading_count <= MAX_SIGNER_READINGS {
             return;
         }
         let range_count = ranges.get_sensor_ranges(sensor).len();
         excerpts.retain(|pooled| {
-            let is_evicted = pooled.get_source() == source
+            let is_evicted = pooled.source == source
                 && (leaf_count > range_count * MAX_SIGNER_LEAVES
                     || reading_count > range_count * MAX_SIGNER_READINGS);
             if is_evicted {
-                (leaf_count, reading_count) =
-                    (leaf_count - 1, reading_count - pooled.reading_count);
+                (leaf_count, reading_count) = (
+                    leaf_count - 1,
+                    reading_count - pooled.reading_count as usize,
+                );
             }
             !is_evicted
         });
     }
 
-    fn insert_excerpt(
-        &mut self,
-        ranges: &mut OpenRanges,
-        excerpt: VerifiedExcerpt,
-        statement: Option<Arc<(MerkleTree, Signature)>>,
-    ) {
-        let Some(sensor) = excerpt.get_sensor() else {
-            return;
-        };
-        let (mut first_ms, mut last_ms, mut reading_count) = (u64::MAX, 0, 0);
-        for (reading, _) in excerpt.list_readings() {
-            first_ms = first_ms.min(reading.timestamp_ms);
-            last_ms = last_ms.max(reading.timestamp_ms);
-            reading_count += 1;
-        }
-        let added = PooledExcerpt {
-            excerpt,
-            timestamps_ms: first_ms..=last_ms,
-            reading_count,
-            statement,
-        };
+    fn insert_excerpt(&mut self, ranges: &mut OpenRanges, sensor: SensorId, added: PooledExcerpt) {
         // A fetched excerpt outside the ranges refutes a reading in one.
         let mut is_needed = false;
         for open in ranges.get_sensor_ranges_mut(sensor) {
-            if added.is_overlapping(&open.range) || added.statement.is_none() {
+            if added.is_overlapping(&open.range) || matches!(added.evidence, Evidence::Excerpt(_)) {
                 is_needed = true;
                 open.is_changed |= open.undelivered_slots != 0;
             }
@@ -159,18 +198,11 @@ impl Pool {
         if !is_needed {
             return;
         }
-        let list_signers = |excerpt: &'_ VerifiedExcerpt| -> Vec<_> {
-            let signatures = excerpt.signatures.iter();
-            (signatures.map(|signature| (signature.station, signature.period))).collect()
-        };
-        let is_same = |pooled: &PooledExcerpt| {
-            pooled.get_source() == added.get_source()
-                && pooled.excerpt.get_leaf_hash() == added.excerpt.get_leaf_hash()
-                && pooled.excerpt.statement == added.excerpt.statement
-                && list_signers(&pooled.excerpt) == list_signers(&added.excerpt)
-        };
         let excerpts = self.excerpts.entry(sensor).or_default();
-        if !excerpts.iter().any(is_same) {
+        if !excerpts.iter().any(|pooled| pooled.is_same(&added)) {
+            if excerpts.len() == excerpts.capacity() {
+                excerpts.reserve_exact(excerpts.len() / 8 + 4);
+            }
             excerpts.push(added);
         }
     }
@@ -180,22 +212,48 @@ impl Pool {
         excerpts.filter(move |pooled| pooled.is_overlapping(&range))
     }
 
-    pub fn list_excerpts(&self, range: SensorRange) -> Vec<&VerifiedExcerpt> {
-        (self.list_overlapping(range).map(|pooled| &pooled.excerpt)).collect()
+    pub fn list_excerpts(&self, range: SensorRange) -> SmallVec<[ExcerptRef<'_>; 32]> {
+        (self
+            .list_overlapping(range)
+            .map(|pooled| pooled.evidence.as_excerpt_ref()))
+        .collect()
     }
 
     /// Iterates over the testimony for `range`, with the proofs that a station needs to store it.
     pub fn list_write_back_excerpts(&self, range: SensorRange) -> impl Iterator<Item = Excerpt> {
         let testimony = (self.list_overlapping(range))
-            .filter(|pooled| pooled.excerpt.statement.kind == StatementKind::Testimony);
+            .filter(|pooled| pooled.source.0 == StatementKind::Testimony);
         testimony.map(|pooled| {
-            let mut excerpt = Excerpt::clone(&pooled.excerpt);
-            if let Some((tree, signature)) = pooled.statement.as_deref() {
-                excerpt.proof = tree.prove(excerpt.leaf_index as usize);
-                excerpt.signatures = vec![signature.clone()];
-            }
+            let (mut excerpt, key_proof) = match &pooled.evidence {
+                Evidence::Leaf(leaf) => (
+                    leaf.extract_excerpt().into_inner(),
+                    Some(&leaf.get_testimony().get_signature().key_proof[..]),
+                ),
+                Evidence::Excerpt(excerpt) => (Excerpt::clone(&excerpt.0), excerpt.1.as_deref()),
+            };
+            excerpt.signatures[0]
+                .key_proof
+                .extend(key_proof.unwrap_or_default());
             excerpt
         })
+    }
+
+    /// Copies the last needed leaves out of their testimony, which a hole would otherwise keep whole.
+    pub fn release_testimony(&mut self) {
+        let mut key_proofs = BTreeMap::<_, Arc<[u8]>>::new();
+        for pooled in self.excerpts.values_mut().flatten() {
+            if let Evidence::Leaf(leaf) = &pooled.evidence
+                && let testimony = leaf.get_testimony()
+                && Arc::strong_count(testimony) * RELEASE_FRACTION
+                    < testimony.get_statement().leaf_count as usize
+            {
+                let signature = testimony.get_signature();
+                let key_proof = (key_proofs.entry((signature.station, signature.period)))
+                    .or_insert_with(|| signature.key_proof[..].into());
+                pooled.evidence =
+                    Evidence::Excerpt(Box::new((leaf.extract_excerpt(), Some(key_proof.clone()))));
+            }
+        }
     }
 
     /// Removes the excerpts of `sensor` that overlap no open range.
@@ -203,7 +261,7 @@ impl Pool {
         let ranges = ranges.get_sensor_ranges(sensor);
         if let Some(excerpts) = self.excerpts.get_mut(&sensor) {
             excerpts.retain(|pooled| ranges.iter().any(|open| pooled.is_overlapping(&open.range)));
-            excerpts.shrink_to(2 * excerpts.len() + 16);
+            excerpts.shrink_to(excerpts.len() + 12);
         }
     }
 }

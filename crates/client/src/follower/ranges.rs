@@ -38,7 +38,7 @@ pub(super) struct AwaitedCertificates {
 #[derive(Clone)]
 pub(super) struct OpenRange {
     pub range: SensorRange,
-    /// The readings of the latest evaluation.
+    /// The readings of the latest evaluation. Between evaluations only the certified ones have facts.
     pub readings: Vec<Reading>,
     /// The length of the registry at that evaluation.
     pub record_count: usize,
@@ -163,7 +163,8 @@ impl OpenRange {
     /// Returns the state of `part`, which lies within this range.
     pub fn narrow_range(&self, part: SensorRange) -> Self {
         let readings = (self.readings.iter()).filter(|reading| part.contains(reading.timestamp_ms));
-        let readings: Vec<Reading> = readings.cloned().collect();
+        let mut readings: Vec<Reading> = readings.map(retain_reading).collect();
+        readings.shrink_to_fit();
         let is_awaited = |awaited: &&AwaitedCertificates| {
             awaited.unstable.from_ms < part.to_ms && part.from_ms < awaited.unstable.to_ms
         };
@@ -177,6 +178,16 @@ impl OpenRange {
                 .map(|awaited| awaited.clone().into()),
             ..*self
         }
+    }
+}
+
+/// Returns what an [`OpenRange`] keeps of `reading`.
+fn retain_reading(reading: &Reading) -> Reading {
+    let facts = reading.facts.as_ref().filter(|_| reading.is_certified());
+    Reading {
+        payload: reading.payload.clone(),
+        facts: facts.cloned(),
+        ..*reading
     }
 }
 

@@ -1,5 +1,6 @@
 //! Merges listings, testimony and seals into one sequence that is sorted by reading.
 
+use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::ops::Range;
 
@@ -10,8 +11,8 @@ use super::SlotListing;
 use crate::read::{FORKED, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
-    Hash, LeafIterator, LeafRef, MAX_TESTIMONY_LEAF_BYTES, Proof, ReceiveTime, Registry, Signature,
-    SignedTime, StatementKind, UNCERTIFIED, VerifiedExcerpt, is_valid_reading,
+    ExcerptRef, Hash, LeafRef, MAX_TESTIMONY_LEAF_BYTES, Proof, ReceiveTime, Registry, Signature,
+    SignedTime, StatementKind, UNCERTIFIED, get_leaf_sensor, is_valid_reading, list_leaf_entries,
 };
 
 /// A signature that counts for its statement.
@@ -49,9 +50,8 @@ impl CountedSigner {
 /// Where claims come from, with the registry's rules already applied to the signatures.
 #[derive(Debug)]
 pub(super) enum Source {
-    Listing {
-        slot: u8,
-    },
+    /// The equal unsealed readings of the listings of the slots in a bitmap.
+    Listing { listing_slots: u16 },
     Testimony {
         excerpt_index: usize,
         signer: CountedSigner,
@@ -73,6 +73,18 @@ pub(super) struct Claim<'a> {
     pub reading: ReadingRef<'a>,
     pub received_s: u32,
     source_index: u32,
+    /// In the first claim of a reading, the time of its certificate.
+    certified_s: Option<u32>,
+}
+
+impl Claim<'_> {
+    /// Compares the readings. A call of `memcmp` for each short payload would take most of the time.
+    #[inline]
+    fn compare_readings(&self, other: &Self) -> Ordering {
+        let (own, other) = (self.reading, other.reading);
+        ((own.index, own.timestamp_ms).cmp(&(other.index, other.timestamp_ms)))
+            .then_with(|| own.payload.iter().cmp(other.payload))
+    }
 }
 
 /// All claims about one sensor's readings.
@@ -89,7 +101,7 @@ pub(super) struct Claims<'a> {
 /// Returns what `excerpt` counts as under `registry`, or `None` if it counts for nothing.
 fn classify_excerpt(
     registry: &Registry,
-    excerpt: &VerifiedExcerpt,
+    excerpt: &ExcerptRef<'_>,
     excerpt_index: usize,
     listing_slots: &HashMap<Hash, u16>,
 ) -> Option<Source> {
@@ -120,7 +132,7 @@ fn classify_excerpt(
         excerpt_index,
         signers: excerpt.signatures.iter().filter_map(count_signer).collect(),
         valid_from_ms: get_nth_smallest(earliest_by_slot.into_iter().flatten(), quorum_size)?,
-        listing_slots: (listing_slots.get(excerpt.get_leaf_hash()).copied()).unwrap_or(0),
+        listing_slots: (listing_slots.get(excerpt.sealed_hash?).copied()).unwrap_or(0),
     })
 }
 
@@ -129,77 +141,101 @@ impl<'a> Claims<'a> {
         registry: &Registry,
         range: SensorRange,
         listings: &[SlotListing<'a>],
-        excerpts: &[&'a VerifiedExcerpt],
+        excerpts: &[ExcerptRef<'a>],
     ) -> Self {
         let quorum = registry.parameters().quorum;
-        let mut leaves: Vec<(Source, LeafIterator<'a>)> = Vec::new();
+        let mut leaves: Vec<(Source, &'a [u8])> =
+            Vec::with_capacity(listings.len() + excerpts.len());
         let mut listing_slots = HashMap::new();
-        let mut slot_listings: Vec<SlotListing<'a>> = Vec::new();
+        let mut slot_listings: Vec<SlotListing<'a>> = Vec::with_capacity(listings.len());
         for listed in listings {
-            let is_new_slot = usize::from(listed.slot) < quorum.slot_count()
-                && slot_listings
+            let unsealed = listed.listing.unsealed.as_slice();
+            if usize::from(listed.slot) >= quorum.slot_count()
+                || slot_listings
                     .iter()
-                    .all(|earlier| earlier.slot != listed.slot);
-            if is_new_slot
-                && let Ok(leaf) = LeafRef::parse(&listed.listing.unsealed)
-                && leaf.sensor() == range.sensor
+                    .any(|earlier| earlier.slot == listed.slot)
             {
-                slot_listings.push(*listed);
-                leaves.push((Source::Listing { slot: listed.slot }, leaf.iter()));
-                for hash in &listed.listing.sealed {
-                    *listing_slots.entry(*hash).or_default() |= 1 << listed.slot;
-                }
+                continue;
+            } else if let Some((Source::Listing { listing_slots }, _)) =
+                leaves.iter_mut().find(|(_, leaf)| *leaf == unsealed)
+            {
+                *listing_slots |= 1 << listed.slot;
+            } else if LeafRef::parse(unsealed).is_ok_and(|leaf| leaf.sensor() == range.sensor) {
+                leaves.push((
+                    Source::Listing {
+                        listing_slots: 1 << listed.slot,
+                    },
+                    unsealed,
+                ));
+            } else {
+                continue;
+            }
+            slot_listings.push(*listed);
+            for hash in &listed.listing.sealed {
+                *listing_slots.entry(*hash).or_default() |= 1 << listed.slot;
             }
         }
         for (excerpt_index, excerpt) in excerpts.iter().enumerate() {
-            if excerpt.get_sensor() == Some(range.sensor)
+            if get_leaf_sensor(excerpt.leaf) == Some(range.sensor)
                 && let Some(source) =
                     classify_excerpt(registry, excerpt, excerpt_index, &listing_slots)
             {
-                leaves.push((source, excerpt.list_readings()));
+                leaves.push((source, excerpt.leaf));
             }
         }
         // Consecutive seals then form one ascending run, which the sort below only has to scan.
-        leaves.sort_by_cached_key(|(_, readings)| {
-            readings.clone().next().map(|(reading, _)| reading.index)
-        });
+        if excerpts.iter().any(|excerpt| excerpt.sealed_hash.is_some()) {
+            leaves.sort_by_cached_key(|(_, leaf)| {
+                list_leaf_entries(leaf)
+                    .next()
+                    .map(|(reading, _)| reading.index)
+            });
+        }
         let mut sources = Vec::with_capacity(leaves.len());
-        let (mut claims, mut forked_slots) = (Vec::new(), 0);
-        for (source_index, (source, readings)) in (0..).zip(leaves) {
-            for (reading, mut received_s) in readings {
-                if let (FORKED, Source::Listing { slot }) = (received_s, &source) {
-                    forked_slots |= 1 << slot;
+        let (mut claims, mut forked_slots) = (Vec::with_capacity(4 * leaves.len()), 0);
+        for (source_index, (source, leaf)) in (0..).zip(leaves) {
+            for (reading, mut received_s) in list_leaf_entries(leaf) {
+                if let (FORKED, Source::Listing { listing_slots }) = (received_s, &source) {
+                    forked_slots |= listing_slots;
                     received_s = UNCERTIFIED;
                 }
                 claims.push(Claim {
                     reading,
                     received_s,
                     source_index,
+                    certified_s: None,
                 });
             }
             sources.push(source);
         }
-        claims.sort_by_key(|claim| {
-            (
-                claim.reading.index,
-                claim.reading.timestamp_ms,
-                claim.reading.payload,
-            )
-        });
-        Self {
+        // Each index nearly always has one reading, so the second sort has nothing to do.
+        claims.sort_by_key(|claim| claim.reading.index);
+        claims.sort_by(Claim::compare_readings);
+        let mut collected = Self {
             quorum,
             listings: slot_listings,
             forked_slots,
             sources,
-            claims,
+            claims: Vec::new(),
+        };
+        for group in claims.chunk_by_mut(|first, second| first.compare_readings(second).is_eq()) {
+            if group.len() >= quorum.size() {
+                let time =
+                    ReceiveTime::from_signed_times(quorum, collected.list_testimony(group), |_| {
+                        false
+                    });
+                group[0].certified_s = time.map(|time| time.signed_s);
+            }
         }
+        collected.claims = claims;
+        collected
     }
 
     /// Iterates over the readings in ascending order, each as the non-empty group of its claims.
     #[inline]
     pub fn list_groups(&self) -> impl Iterator<Item = &[Claim<'a>]> {
         self.claims
-            .chunk_by(|first, second| first.reading == second.reading)
+            .chunk_by(|first, second| first.compare_readings(second).is_eq())
     }
 
     #[inline]
@@ -210,12 +246,17 @@ impl<'a> Claims<'a> {
     /// Iterates over the slots that list the reading of `group`, each with its `received_s`.
     #[inline]
     pub fn list_listed(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
-        group
-            .iter()
-            .filter_map(|claim| match self.get_source(claim) {
-                Source::Listing { slot } => Some((*slot, claim.received_s)),
-                _ => None,
+        group.iter().flat_map(|claim| {
+            let mut slots = match self.get_source(claim) {
+                Source::Listing { listing_slots } => *listing_slots,
+                _ => 0,
+            };
+            std::iter::from_fn(move || {
+                let slot = (slots != 0).then_some(slots.trailing_zeros() as u8)?;
+                slots &= slots - 1;
+                Some((slot, claim.received_s))
             })
+        })
     }
 
     /// Iterates over the claims in `group` of the seals that count for its reading.
@@ -255,25 +296,17 @@ impl<'a> Claims<'a> {
             .min()
     }
 
-    #[inline]
-    fn get_certified_s(&self, group: &[Claim<'_>]) -> Option<u32> {
-        let testimony = (group.len() >= self.quorum.size()).then(|| self.list_testimony(group))?;
-        Some(ReceiveTime::from_signed_times(self.quorum, testimony, |_| false)?.signed_s)
-    }
-
     /// Returns the least time of the seals and the certificate of the reading of `group`.
     #[inline]
     pub fn get_proven_s(&self, group: &[Claim<'_>]) -> Option<u32> {
-        get_earlier(self.get_sealed_s(group), self.get_certified_s(group))
+        get_earlier(self.get_sealed_s(group), group[0].certified_s)
     }
 
     /// Returns the latest time that a seal or `k + 1` slots of the certificate state for the reading of `group`, or 0.
     /// No certificate from this testimony has a later one.
     pub fn get_latest_s(&self, group: &[Claim<'_>]) -> u32 {
         let mut by_slot = [0; MAX_SLOTS];
-        let certificate = self
-            .get_certified_s(group)
-            .map(|_| self.list_testimony(group));
+        let certificate = group[0].certified_s.map(|_| self.list_testimony(group));
         for signed in certificate.into_iter().flatten() {
             let latest_s = &mut by_slot[usize::from(signed.slot)];
             *latest_s = signed.received_s.max(*latest_s);
@@ -296,7 +329,7 @@ impl<'a> Claims<'a> {
                     .collect(),
             )
         });
-        let certificate = self.get_certified_s(group).map(|_| {
+        let certificate = group[0].certified_s.map(|_| {
             let mut signed_times: SmallVec<[SignedTime; 7]> = self.list_testimony(group).collect();
             signed_times.sort_unstable();
             signed_times.dedup_by(|later, earlier| {

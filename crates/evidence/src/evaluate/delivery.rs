@@ -7,7 +7,7 @@ use pastnet_protocol::{MAX_SLOTS, ReadingRef};
 
 use super::claims::Claims;
 use crate::read::SensorRange;
-use crate::{VerifiedExcerpt, is_certified};
+use crate::{ExcerptRef, is_certified};
 
 /// How far a listed time may follow those of the evidence. It keeps a captured slot from raising
 /// `received_at`, and spares the reader a fetch from each honest slot that holds other testimony.
@@ -17,10 +17,10 @@ const MAX_LISTING_EXCESS_S: u32 = 10;
 pub(super) fn find_undelivered_slots(
     claims: &Claims<'_>,
     range: SensorRange,
-    excerpts: &[&VerifiedExcerpt],
+    excerpts: &[ExcerptRef<'_>],
 ) -> BTreeMap<u8, u64> {
     let seal_hashes: HashSet<_> = (claims.list_seal_indices())
-        .map(|excerpt_index| excerpts[excerpt_index].get_leaf_hash())
+        .filter_map(|excerpt_index| excerpts[excerpt_index].sealed_hash)
         .collect();
     let mut slots: BTreeMap<u8, u64> = (claims.listings.iter())
         .filter(|listed| !(listed.listing.sealed.iter()).all(|hash| seal_hashes.contains(hash)))

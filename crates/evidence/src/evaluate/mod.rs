@@ -14,8 +14,8 @@ use smallvec::SmallVec;
 use crate::read::{Listing, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
-    ReadingFacts, Registry, Timeliness, Verdict, VerdictContext, VerifiedExcerpt, WITNESS_MISMATCH,
-    is_certified,
+    ExcerptRef, ReadingFacts, Registry, Timeliness, Verdict, VerdictContext, VerifiedExcerpt,
+    WITNESS_MISMATCH, is_certified,
 };
 use claims::{Claim, Claims, Source};
 use conflicts::{OrderedReading, find_conflicts};
@@ -129,6 +129,7 @@ pub fn evaluate_sensor(
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
+    let excerpts = &Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
     let claims = Claims::collect(registry, range, listings, excerpts);
     let undelivered = find_undelivered_slots(&claims, range, excerpts);
     Evaluator::new(registry, range, &claims, undelivered).evaluate(false)
@@ -139,7 +140,7 @@ pub fn evaluate_sensor_with_facts(
     registry: &Registry,
     range: SensorRange,
     listings: &[SlotListing<'_>],
-    excerpts: &[&VerifiedExcerpt],
+    excerpts: &[ExcerptRef<'_>],
 ) -> Evaluation {
     let claims = Claims::collect(registry, range, listings, excerpts);
     let undelivered = find_undelivered_slots(&claims, range, excerpts);
@@ -154,6 +155,7 @@ pub fn reevaluate_sensor(
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
+    let excerpts = &Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
     let claims = Claims::collect(registry, range, listings, excerpts);
     Evaluator::new(registry, range, &claims, BTreeMap::new()).evaluate(false)
 }
@@ -293,8 +295,9 @@ impl<'a> Evaluator<'a> {
         let slots = group
             .iter()
             .fold(0, |slots, claim| match *claims.get_source(claim) {
-                Source::Listing { slot } => slots | 1 << slot,
-                Source::Seal { listing_slots, .. } => slots | listing_slots,
+                Source::Listing { listing_slots } | Source::Seal { listing_slots, .. } => {
+                    slots | listing_slots
+                }
                 Source::Testimony { .. } => slots,
             });
         let listers = (claims.listings.iter()).filter(|listed| slots >> listed.slot & 1 == 1);

@@ -168,9 +168,23 @@ impl<T: Default> SummaryMirror<T> {
 
     /// Returns the last range of `sensor` that starts at or before `timestamp_ms`.
     pub fn find_range(&self, sensor: SensorId, timestamp_ms: u64) -> Option<&MirroredRange<T>> {
-        let end_index = self.ranges.partition_point(|range| {
+        let is_before = |range: &MirroredRange<T>| {
             (range.requested.sensor, range.requested.from_ms) <= (sensor, timestamp_ms)
-        });
+        };
+        // Most sensors have one range, so the search starts near its result and touches little memory.
+        let last_number = u64::from(self.ranges.last()?.requested.sensor.number());
+        let guess = u64::from(sensor.number()).min(last_number) * self.ranges.len() as u64
+            / (last_number + 1);
+        let (mut start, mut end) = (guess as usize, guess as usize + 1);
+        while start > 0 && !is_before(&self.ranges[start])
+            || self.ranges.get(end).is_some_and(is_before)
+        {
+            (start, end) = (
+                start.saturating_sub(end - start),
+                (2 * end - start).min(self.ranges.len()),
+            );
+        }
+        let end_index = start + self.ranges[start..end].partition_point(is_before);
         (self.ranges[..end_index].last()).filter(|range| range.requested.sensor == sensor)
     }
 

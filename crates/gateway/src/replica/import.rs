@@ -142,8 +142,12 @@ impl Import {
                 create_range(sensor, &(0..u64::MAX)),
                 VerdictContext::new(registry, sensor, 0),
             );
-            let evaluation =
-                evaluate_sensor_with_facts(registry, range, &[], &Vec::from_iter(&excerpts));
+            let evaluation = evaluate_sensor_with_facts(
+                registry,
+                range,
+                &[],
+                &Vec::from_iter(excerpts.iter().map(Into::into)),
+            );
             let previous = std::mem::take(end);
             let facts = evaluation
                 .readings
