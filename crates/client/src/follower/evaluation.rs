@@ -20,6 +20,9 @@ const SEAL_WEIGHT: usize = 8;
 const BYTES_PER_READING: usize = 16;
 /// For this long after its receipt, a reading stays open while more testimony can lower `received_at`.
 const SETTLING_MS: u64 = 60_000;
+/// See [`get_fork_delay_ms`]. The first covers the time until the cell declares a fork.
+const DECLARED_DELAY_MS: u64 = 120_000;
+const CLONED_DELAY_MS: u64 = 3_600_000;
 
 pub(super) struct Evaluator<'a> {
     pub registry: &'a Registry,
@@ -86,7 +89,14 @@ impl Evaluator<'_> {
         ];
         let open = &mut ranges[index];
         let has_changed = self.apply_evaluation(open, prefix);
-        let parts = open.list_open_parts(has_neighbors, |reading| self.is_anchor(reading));
+        let closable_ms = self
+            .as_of_ms
+            .saturating_sub(get_fork_delay_ms(self.registry, range.sensor));
+        let is_closable =
+            |reading: &Reading| closable_ms == self.as_of_ms || reading.timestamp_ms < closable_ms;
+        let parts = open.list_open_parts(has_neighbors, |reading| {
+            is_closable(reading) && self.is_anchor(reading)
+        });
         let is_reported = std::mem::replace(&mut open.is_reported, true);
         self.has_progress |= match is_whole {
             true => !is_reported,
@@ -290,11 +300,16 @@ impl Evaluator<'_> {
             .map(|reading| reading.timestamp_ms.saturating_add(retention_ms))
             .filter(|expiry_ms| *expiry_ms >= prefix.evaluation.as_of_ms);
         open.expiry_ms = expiries_ms.min().unwrap_or(u64::MAX);
-        // Under the same records, the other facts of an uncertified reading do not change its row.
+        // The other facts of an uncertified reading change its row only through a declaration.
+        let sensor = open.range.sensor;
+        let needs_facts = has_new_records
+            && (!self.registry.list_sensor_declarations(sensor).is_empty()
+                || (self.registry.list_tenures(sensor.cell()).iter())
+                    .any(|tenure| self.registry.get_capture_period(tenure.station).is_some()));
         let is_same = |(new, old): (&Reading, &Reading)| match new.is_certified() {
             true => new == old,
             false => {
-                !has_new_records
+                !needs_facts
                     && (new.as_reading_ref(), new.verdict, new.is_omitted, None)
                         == (
                             old.as_reading_ref(),
@@ -327,6 +342,16 @@ impl Evaluator<'_> {
         reading.is_final()
             && (u64::from(received_s) * 1000 + SETTLING_MS < self.as_of_ms
                 || facts.proven_s == Some(received_s) && facts.proofs.iter().any(is_settled))
+    }
+}
+
+/// Returns for how long the ranges of `sensor` stay open for the readings that lose a fork. Those get no
+/// certificate, and are still acked and shown. The original sensor can deliver them after an outage.
+fn get_fork_delay_ms(registry: &Registry, sensor: SensorId) -> u64 {
+    match registry.get_compromise_time_ms(sensor) {
+        None => 0,
+        Some(_) if registry.find_cell_declaration(sensor).is_none() => DECLARED_DELAY_MS,
+        Some(_) => CLONED_DELAY_MS,
     }
 }
 

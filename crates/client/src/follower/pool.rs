@@ -10,8 +10,6 @@ use pastnet_evidence::{
 };
 use pastnet_protocol::{CellId, SensorId, StationId};
 
-use smallvec::SmallVec;
-
 use super::ranges::OpenRanges;
 
 /// These bound what one signer can make the pool hold for each open range. Evicted evidence is
@@ -212,11 +210,11 @@ impl Pool {
         excerpts.filter(move |pooled| pooled.is_overlapping(&range))
     }
 
-    pub fn list_excerpts(&self, range: SensorRange) -> SmallVec<[ExcerptRef<'_>; 32]> {
-        (self
-            .list_overlapping(range)
-            .map(|pooled| pooled.evidence.as_excerpt_ref()))
-        .collect()
+    pub fn list_excerpts(&self, range: SensorRange) -> Vec<ExcerptRef<'_>> {
+        let mut excerpts = Vec::with_capacity(32);
+        excerpts
+            .extend((self.list_overlapping(range)).map(|pooled| pooled.evidence.as_excerpt_ref()));
+        excerpts
     }
 
     /// Iterates over the testimony for `range`, with the proofs that a station needs to store it.
@@ -261,7 +259,7 @@ impl Pool {
         let ranges = ranges.get_sensor_ranges(sensor);
         if let Some(excerpts) = self.excerpts.get_mut(&sensor) {
             excerpts.retain(|pooled| ranges.iter().any(|open| pooled.is_overlapping(&open.range)));
-            excerpts.shrink_to(excerpts.len() + 12);
+            excerpts.shrink_to(excerpts.len() + 6);
         }
     }
 }

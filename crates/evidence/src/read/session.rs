@@ -229,6 +229,10 @@ impl<T: Default> SummaryMirror<T> {
             hash: None,
             state: T::default(),
         };
+        // Doubling would waste much, since a reader holds one mirror for each slot.
+        self.ranges
+            .shrink_to((self.ranges.len() + changes.added.len()) * 9 / 8);
+        self.ranges.reserve_exact(changes.added.len());
         self.ranges.extend(changes.added.iter().map(create_range));
         if !changes.added.is_empty() {
             self.ranges.sort_by_key(|range| range.requested);

@@ -28,6 +28,8 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_EXTRA_POLL_LATENCY: Duration = Duration::from_millis(100);
 const EXTRA_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const EXTRA_POLL_BURST: u32 = 16;
+/// How long before the time of a declaration a fork may have begun.
+pub(super) const FORK_MARGIN_MS: u64 = 3_600_000;
 /// Bounds the time for which one transaction keeps requests from the database.
 const MAX_SERIES_PER_TRANSACTION: usize = 128;
 
@@ -253,6 +255,12 @@ impl Cell {
                 // A recovery can lose readings that the replica has.
                 if std::mem::replace(&mut series.recovery_count, recovery_count) != recovery_count {
                     state.reopen_range(sensor, 0..u64::MAX, &Content::Unknown);
+                    self.poll_request.notify_one();
+                }
+                // Readings that lost the fork may have arrived after their ranges closed.
+                if let Some((_, proof)) = registry.find_cell_declaration(sensor) {
+                    let from_ms = proof.claim.at_ms.saturating_sub(FORK_MARGIN_MS);
+                    state.reopen_range(sensor, from_ms..u64::MAX, &Content::Reopened);
                     self.poll_request.notify_one();
                 }
                 state.edit_series(sensor);

@@ -21,6 +21,9 @@ const DAY_MS: u64 = 24 * HOUR_MS;
 /// The lengths of the intervals that have rollups, descending. They are aligned to the Unix epoch.
 pub const ROLLUP_LENGTHS_MS: [u64; 2] = [DAY_MS, HOUR_MS];
 
+/// A smaller hour does not repay the time of its compression.
+const MIN_COMPRESSED_BYTES: usize = 256;
+
 /// The parts of a range that have been read. The first source of a part counts.
 pub struct Coverage {
     pub range_ms: Range<u64>,
@@ -192,10 +195,12 @@ impl<'a> History<'a> {
         }
         for (hour, runs) in hours {
             rollups.extend(self.compute_rollup(hour, &runs));
+            let is_large =
+                runs.iter().map(Run::get_size_bytes).sum::<usize>() >= MIN_COMPRESSED_BYTES;
             let is_ended = runs
                 .iter()
                 .any(|run| run.range_ms.end.is_multiple_of(HOUR_MS));
-            let bytes = is_ended
+            let bytes = (is_large && is_ended)
                 .then(|| compress(&postcard::to_stdvec(&runs).ok()?))
                 .flatten();
             let entry = bytes.map_or(Hour::Plain(runs), Hour::Compressed);

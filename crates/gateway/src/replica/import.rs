@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use super::cell::Cell;
+use super::cell::{Cell, FORK_MARGIN_MS};
 use super::create_range;
 use super::database::Entry;
 use super::series::Content;
@@ -149,6 +149,9 @@ impl Import {
                 &Vec::from_iter(excerpts.iter().map(Into::into)),
             );
             let previous = std::mem::take(end);
+            // Seals lack the readings that lost a fork, which a declared sensor shows.
+            let compromise_ms = registry.get_compromise_time_ms(sensor).unwrap_or(u64::MAX);
+            let limit_ms = self.to_ms.min(compromise_ms.saturating_sub(FORK_MARGIN_MS));
             let facts = evaluation
                 .readings
                 .iter()
@@ -166,7 +169,7 @@ impl Import {
                     Some(from_ms) if previous.readings.first() == Some(first) => from_ms,
                     _ => first.timestamp_ms + 1,
                 };
-                cell.close_awaited_ranges(sensor, &context, from_ms..to_ms.min(self.to_ms), chain);
+                cell.close_awaited_ranges(sensor, &context, from_ms..to_ms.min(limit_ms), chain);
                 let last = chain.iter().filter(|facts| facts.timestamp_ms == to_ms);
                 *end = ChainEnd {
                     from_ms: (from_ms <= to_ms).then_some(to_ms),

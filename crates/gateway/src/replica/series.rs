@@ -58,6 +58,9 @@ pub struct Series {
     /// The closed ranges that are not in the history yet. A later one replaces what it overlaps.
     #[serde(skip)]
     pub unstored: Vec<Run>,
+    /// Whether the follower has delivered every open range. The change feed asks that of every sensor.
+    #[serde(skip)]
+    is_followed: bool,
     /// Whether the cell has scheduled the series for storing.
     #[serde(skip)]
     pub is_scheduled: bool,
@@ -117,6 +120,7 @@ impl Series {
             max_delay_ms: 0,
             first_uncertified_ms: u64::MAX,
             unstored: Vec::new(),
+            is_followed: false,
             is_scheduled: false,
             found_latest: None,
         }
@@ -124,11 +128,12 @@ impl Series {
 
     /// Iterates over the open ranges that the follower has yet to deliver.
     pub fn list_awaited_ranges(&self) -> impl Iterator<Item = &Range<u64>> {
-        (self
-            .open_ranges
-            .iter()
-            .filter(|open| open.get_run().is_none()))
-        .map(|open| &open.range_ms)
+        let open_ranges = if self.is_followed {
+            &[]
+        } else {
+            &self.open_ranges[..]
+        };
+        (open_ranges.iter().filter(|open| open.get_run().is_none())).map(|open| &open.range_ms)
     }
 
     fn log_change(&mut self, now_ms: u64, range_ms: Range<u64>, has_removal: bool) {
@@ -185,6 +190,7 @@ impl Series {
         .map(|open| open.narrow(range_ms.end..open.range_ms.end));
         (self.open_ranges).splice(start..end, before.into_iter().chain(inserted).chain(after));
         self.open_ranges.shrink_to_fit();
+        self.is_followed = self.open_ranges.iter().all(|open| open.get_run().is_some());
     }
 
     /// Opens the closed parts of `range_ms`, and returns them.
@@ -292,6 +298,7 @@ impl Series {
             if from_ms.is_multiple_of(HOUR_MS) && next_hour > from_ms / HOUR_MS + MAX_EMPTY_HOURS {
                 let to_ms = next_hour * HOUR_MS;
                 (self.unstored).retain(|run| !is_overlapping(&run.range_ms, &(from_ms..to_ms)));
+                self.empty_ranges_ms.reserve_exact(1);
                 self.empty_ranges_ms
                     .push(std::mem::replace(&mut from_ms, to_ms)..to_ms);
                 continue;

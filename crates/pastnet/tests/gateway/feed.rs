@@ -271,3 +271,55 @@ fn a_cell_without_a_quorum_is_named_and_catches_up() {
     });
     assert_eq!(copy.received_row_count, expected.len());
 }
+
+#[test]
+fn a_copy_keeps_the_readings_that_lose_a_fork_when_the_replica_is_rebuilt() {
+    let (cluster, mut copy) = (start_basin(), FeedCopy::default());
+    cluster.run_fleet("1s");
+    let stolen = cluster.get_path("stolen");
+    std::fs::create_dir(&stolen).unwrap();
+    let mut copy_command = std::process::Command::new("cp");
+    copy_command.current_dir(cluster.get_path("deployment"));
+    let copy_command = copy_command
+        .args(["-a", "deployment.toml", "registry", "sensors"])
+        .arg(&stolen);
+    assert!(copy_command.status().unwrap().success());
+    let _fleet = cluster.spawn_fleet("5s");
+    // Synthetic values depend only on the index, so the copy must not keep the pace of the original.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    let _thief = cluster.spawn_command(&[
+        "sensor",
+        "--deployment",
+        "stolen",
+        "--id",
+        "sensor-0",
+        "--duration",
+        "4s",
+    ]);
+    wait_until("the cell declares the sensor", || {
+        fetch_ok(&cluster, "/metrics")
+            .body
+            .contains("unreviewed_sensors{cell=\"0\"} 1")
+    });
+    let mut wait_for_copy = || {
+        wait_for("the copy to have the rows of the clone", || {
+            let (mut expected, mut actual) =
+                (query_all_rows(&cluster, &[])?, copy.update(&cluster)?);
+            [&mut expected, &mut actual]
+                .into_iter()
+                .for_each(|rows| rows.sort_by_key(Value::to_string));
+            let has_fork = expected
+                .iter()
+                .any(|row| row["sensor"] == "sensor-0" && row["value"].is_null());
+            has_fork
+                .then_some(())
+                .ok_or("query has no row of the clone")?;
+            compare_rows("changes", &actual, &expected)
+        });
+    };
+    wait_for_copy();
+    stop_gateway(&cluster, Signal::KILL);
+    std::fs::remove_dir_all(cluster.get_path("deployment/gateway/replica")).unwrap();
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    wait_for_copy();
+}
