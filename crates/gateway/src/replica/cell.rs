@@ -28,6 +28,8 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_EXTRA_POLL_LATENCY: Duration = Duration::from_millis(100);
 const EXTRA_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const EXTRA_POLL_BURST: u32 = 16;
+/// The follower rounds its times down to this.
+const CLOCK_RESOLUTION: Duration = Duration::from_millis(1);
 /// How long before the time of a declaration a fork may have begun.
 pub(super) const FORK_MARGIN_MS: u64 = 3_600_000;
 /// Bounds the time for which one transaction keeps requests from the database.
@@ -191,7 +193,10 @@ impl Cell {
         }
         self.poll_request.notify_one();
         let is_done = |status: &PollStatus| {
-            status.has_failed || status.proof.is_some_and(|proof| proof.requested_at >= now)
+            status.has_failed
+                || status
+                    .proof
+                    .is_some_and(|proof| proof.requested_at + CLOCK_RESOLUTION >= now)
         };
         drop(timeout(5 * MAX_EXTRA_POLL_LATENCY, status.wait_for(is_done)).await);
     }

@@ -281,7 +281,7 @@ fn a_copy_keeps_the_readings_that_lose_a_fork_when_the_replica_is_rebuilt() {
     let mut copy_command = std::process::Command::new("cp");
     copy_command.current_dir(cluster.get_path("deployment"));
     let copy_command = copy_command
-        .args(["-a", "deployment.toml", "registry", "sensors"])
+        .args(["-a", "deployment.toml", "registry", "coverage", "sensors"])
         .arg(&stolen);
     assert!(copy_command.status().unwrap().success());
     let _fleet = cluster.spawn_fleet("5s");
