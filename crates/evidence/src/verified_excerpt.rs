@@ -9,8 +9,9 @@ use pastnet_protocol::CellId;
 use rayon::prelude::*;
 
 use crate::{
-    Error, Excerpt, Hash, LeafRef, MerkleTree, Registry, Result, Signature, SignatureVerifier,
-    Statement, StatementKind, hash_leaf,
+    Error, Excerpt, Hash, LeafRef, MAX_TESTIMONY_LEAF_BYTES, MerkleTree, Registry, Result,
+    Signature, SignatureVerifier, Statement, StatementKind, hash_leaf, is_valid_reading,
+    list_leaf_entries,
 };
 
 /// Leaves of fewer bytes in total are parsed and hashed on the calling thread.
@@ -165,7 +166,7 @@ impl VerifiedTestimony {
     }
 }
 
-/// A valid leaf of a [`VerifiedTestimony`].
+/// A valid and storable leaf of a [`VerifiedTestimony`].
 #[derive(Clone, Debug)]
 pub struct TestimonyLeaf {
     testimony: Arc<VerifiedTestimony>,
@@ -177,7 +178,8 @@ impl TestimonyLeaf {
     pub fn list_all(testimony: &Arc<VerifiedTestimony>) -> impl Iterator<Item = Self> {
         (0..testimony.statement.leaf_count)
             .filter(|leaf_index| {
-                is_valid_leaf(testimony.statement.cell, testimony.get_leaf(*leaf_index))
+                let leaf = testimony.get_leaf(*leaf_index);
+                is_valid_leaf(testimony.statement.cell, leaf) && is_storable_leaf(leaf)
             })
             .map(|leaf_index| Self {
                 testimony: testimony.clone(),
@@ -223,6 +225,8 @@ pub struct ExcerptRef<'a> {
     pub leaf: &'a [u8],
     /// The hash by which listings name the leaf, if it is a seal's.
     pub sealed_hash: Option<&'a Hash>,
+    /// Whether it is testimony that notaries accept. Any other could not be written back.
+    pub is_storable: bool,
 }
 
 impl<'a> From<&'a VerifiedExcerpt> for ExcerptRef<'a> {
@@ -231,6 +235,8 @@ impl<'a> From<&'a VerifiedExcerpt> for ExcerptRef<'a> {
             statement: &excerpt.statement,
             signatures: &excerpt.signatures,
             leaf: &excerpt.leaf,
+            is_storable: excerpt.statement.kind == StatementKind::Testimony
+                && is_storable_leaf(&excerpt.leaf),
             sealed_hash: (excerpt.statement.kind == StatementKind::Seal)
                 .then_some(&excerpt.leaf_hash),
         }
@@ -249,8 +255,14 @@ impl<'a> From<&'a TestimonyLeaf> for ExcerptRef<'a> {
             signatures: std::slice::from_ref(&testimony.signature),
             leaf: testimony.get_leaf(*leaf_index),
             sealed_hash: None,
+            is_storable: true,
         }
     }
+}
+
+fn is_storable_leaf(leaf: &[u8]) -> bool {
+    leaf.len() <= MAX_TESTIMONY_LEAF_BYTES
+        && list_leaf_entries(leaf).all(|(reading, _)| is_valid_reading(reading))
 }
 
 fn is_valid_leaf(cell: CellId, leaf: &[u8]) -> bool {

@@ -11,8 +11,8 @@ use super::SlotListing;
 use crate::read::{FORKED, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
-    ExcerptRef, Hash, LeafRef, MAX_TESTIMONY_LEAF_BYTES, Proof, ReceiveTime, Registry, Signature,
-    SignedTime, StatementKind, UNCERTIFIED, get_leaf_sensor, is_valid_reading, list_leaf_entries,
+    ExcerptRef, Hash, LeafRef, Proof, ReceiveTime, Registry, Signature, SignedTime, StatementKind,
+    UNCERTIFIED, get_leaf_sensor, list_leaf_entries,
 };
 
 /// A signature that counts for its statement.
@@ -107,12 +107,7 @@ fn classify_excerpt(
 ) -> Option<Source> {
     let (cell, root) = (excerpt.statement.cell, &excerpt.statement.root);
     if excerpt.statement.kind == StatementKind::Testimony {
-        // Notaries refuse any other, so it could not be written back.
-        let is_storable = excerpt.leaf.len() <= MAX_TESTIMONY_LEAF_BYTES
-            && excerpt
-                .list_readings()
-                .all(|(reading, _)| is_valid_reading(reading));
-        let signature = excerpt.signatures.first().filter(|_| is_storable)?;
+        let signature = excerpt.signatures.first().filter(|_| excerpt.is_storable)?;
         let scope = registry.get_testimony_scope(cell, signature, root)?;
         return Some(Source::Testimony {
             excerpt_index,
