@@ -62,6 +62,10 @@ Searching only the blocks of each five origins would count few guesses, but a th
 My first thief sent each block through three random origins, and two runs stayed slow: the cell had never stored some of its blocks.
 
 A clone that starts at indices which are already sealed still needs a window that lies wholly after the fork, because the common prefix has left memory.
+In 7 seeds each that took 29 to 43 s with windows of 3, and 60 to 83 s with windows of 5, which misses the limit. Reading the prefix from the seals
+would let junk cause disk reads, for a clone whose readings are all refuted anyway. Not built.
+
+A random seed found one more gap. A jammed sensor defers every other witness, and a slot that had vouched for the clone never checked the original's double window.
 
 ## Calling a station misbehaving
 

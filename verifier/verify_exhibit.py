@@ -335,6 +335,8 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
                 print(f"Notice: {change}")
             else:
                 warnings.add(change)
+    if newer.has_unattested_activation():
+        print("Notice: the time of an activation rests on an operator key alone")
     exhibit.verify_manifest()
     for site in arguments.site:
         exhibit.check_site(newer, site, max(complete_times.values()))

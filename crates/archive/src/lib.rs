@@ -37,6 +37,17 @@ pub struct Archive {
     root: RootFingerprint,
 }
 
+/// The name of a cell's record includes its endorsers, since a later copy can replace a void one.
+fn format_record_name(record: &pastnet_evidence::Record) -> String {
+    let endorsers =
+        (record.get_endorsements().iter()).map(|signature| format!("-{}", signature.station.0));
+    format!(
+        "{}{}.record",
+        hex::encode(record.id()),
+        String::from_iter(endorsers)
+    )
+}
+
 impl Archive {
     /// Opens the archive of the deployment `root` at `location`: an existing directory, or
     /// `s3://BUCKET/PREFIX` with the endpoint and credentials in the `AWS_*` environment variables.
@@ -56,7 +67,7 @@ impl Archive {
             .into_iter()
             .collect();
         let mut missing: Vec<_> = (registry.list_records())
-            .map(|record| (format!("{}.record", hex::encode(record.id())), record))
+            .map(|record| (format_record_name(record), record))
             .filter(|(name, _)| !stored.contains(name))
             .collect();
         // Root-signed records go first, so that an interrupted copy has no record without its signer.

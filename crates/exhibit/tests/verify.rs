@@ -520,3 +520,15 @@ fn token_proves_a_time_only_for_its_digest_and_a_trusted_root() {
         (0, 2, None)
     );
 }
+
+#[test]
+fn earlier_exhibit_names_the_activations_that_rest_on_the_operator_key() {
+    let golden = Path::new(cases::GOLDEN_DIRECTORY);
+    let root = fs::read_to_string(golden.join("root.txt")).unwrap();
+    let findings = verify_exhibit(
+        &golden.join("v2.zip"),
+        root.trim().parse().unwrap(),
+        VerifyOptions::default(),
+    );
+    assert_eq!(findings.unwrap().unattested_activations.len(), 3);
+}

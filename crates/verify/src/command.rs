@@ -127,7 +127,15 @@ fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
     let text = if is_json {
         serde_json::to_string_pretty(findings)?
     } else if objections.is_empty() {
-        let notices = (findings.total_changes.iter()).map(|change| format!(" Notice: {change}."));
+        let dating = (!findings.unattested_activations.is_empty()).then(|| {
+            "the date of an amendment, retirement or delivery limit rests on an operator key alone; check it with --records of a migrated deployment".to_owned()
+        });
+        let notices = (findings
+            .total_changes
+            .iter()
+            .map(ToString::to_string)
+            .chain(dating))
+        .map(|notice| format!(" Notice: {notice}."));
         format!(
             "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above. The exhibit proves nothing about other sensors or times.{}",
             String::from_iter(notices)

@@ -173,6 +173,9 @@ impl Exhibit {
             findings.totals.push(totals);
         }
         let newer_registry = newer_registry.unwrap_or(registry);
+        findings.unattested_activations = (newer_registry.list_unattested_activations())
+            .map(|record| hex::encode(record.id()))
+            .collect();
         findings.amendments = (findings.sensors.iter())
             .flat_map(|sensor| list_label_changes(sensor, registry, newer_registry))
             .collect();

@@ -70,6 +70,8 @@ pub struct Findings {
     pub sensors: Vec<SensorFindings>,
     pub totals: Vec<SiteTotals>,
     pub total_changes: Vec<TotalChange>,
+    /// The ids of the activations whose time no cell attests and no migration lists.
+    pub unattested_activations: Vec<String>,
     /// The causes of `completeness_warnings` that hold without newer records.
     #[serde(skip)]
     pub(crate) incompleteness: BTreeSet<Incompleteness>,
@@ -166,6 +168,7 @@ impl<'a> FindingsBuilder<'a> {
             amendments: Vec::new(),
             totals: Vec::new(),
             total_changes: Vec::new(),
+            unattested_activations: Vec::new(),
             incompleteness: BTreeSet::new(),
         };
         let sensors = ranges
