@@ -83,7 +83,7 @@ impl Content {
         };
         let values = self.body.encode_entries()?;
         let entries: Vec<String> = values.iter().enumerate().map(add_salt).collect();
-        let entries = entries.iter().map(|entry| Entry::Disclosed(entry));
+        let entries = entries.iter().map(|entry| EntryText::Disclosed(entry));
         Ok(ContentText {
             skeleton,
             entries: entries.collect(),
@@ -94,13 +94,13 @@ impl Content {
 
 /// One entry as it stands in the text.
 #[derive(Clone, Copy)]
-pub(super) enum Entry<'a> {
+pub(super) enum EntryText<'a> {
     /// A JSON object whose first member is its salt.
     Disclosed(&'a str),
     Withheld(Hash),
 }
 
-impl<'a> Entry<'a> {
+impl<'a> EntryText<'a> {
     fn parse(text: &'a str) -> Self {
         let digest = text
             .strip_prefix(DIGEST_PREFIX)
@@ -127,7 +127,7 @@ impl<'a> Entry<'a> {
 /// The content, split into the parts that the record's id covers.
 pub(super) struct ContentText<'a> {
     skeleton: String,
-    pub entries: Vec<Entry<'a>>,
+    pub entries: Vec<EntryText<'a>>,
 }
 
 impl<'a> ContentText<'a> {
@@ -136,7 +136,10 @@ impl<'a> ContentText<'a> {
         match parts.and_then(|(head, tail)| Some((head, tail.strip_suffix(ENTRIES_SUFFIX)?))) {
             Some((head, entries)) => Self {
                 skeleton: format!("{head}{ENTRIES_SUFFIX}"),
-                entries: entries.split(ENTRY_SEPARATOR).map(Entry::parse).collect(),
+                entries: entries
+                    .split(ENTRY_SEPARATOR)
+                    .map(EntryText::parse)
+                    .collect(),
             },
             None => Self {
                 skeleton: text.to_owned(),
@@ -154,8 +157,8 @@ impl<'a> ContentText<'a> {
         for (index, entry) in self.entries.into_iter().enumerate() {
             text.push_str(if index == 0 { "\t" } else { ENTRY_SEPARATOR });
             match entry {
-                Entry::Disclosed(entry) => text.push_str(entry),
-                Entry::Withheld(digest) => {
+                EntryText::Disclosed(entry) => text.push_str(entry),
+                EntryText::Withheld(digest) => {
                     text.extend([DIGEST_PREFIX, &hex::encode(digest), DIGEST_SUFFIX])
                 }
             }

@@ -6,7 +6,7 @@ use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Serialize};
 use serde_json::{Error, Result};
 
-use super::content::Entry;
+use super::content::EntryText;
 use super::{Device, RecordBody, Station, Subject};
 
 /// Whom an entry describes.
@@ -33,12 +33,12 @@ fn encode_values<T: Serialize>(values: impl IntoIterator<Item = T>) -> Result<Ve
     entries.map(|entry| serde_json::to_string(&entry)).collect()
 }
 
-pub(super) fn decode_value<T: DeserializeOwned>(entry: &Entry<'_>) -> Result<Option<T>> {
+pub(super) fn decode_value<T: DeserializeOwned>(entry: &EntryText<'_>) -> Result<Option<T>> {
     let decode = |text| serde_json::from_str::<ValueEntry<T>>(text).map(|entry| entry.value);
     entry.get_text().map(decode).transpose()
 }
 
-fn require_entry_count(entries: &[Entry<'_>], expected: usize) -> Result<()> {
+fn require_entry_count(entries: &[EntryText<'_>], expected: usize) -> Result<()> {
     match entries.len() {
         actual if actual == expected => Ok(()),
         actual => Err(Error::custom(format!(
@@ -49,7 +49,7 @@ fn require_entry_count(entries: &[Entry<'_>], expected: usize) -> Result<()> {
 
 /// Sets each of `fields` to its entry, if that is disclosed.
 fn decode_fields<'a, T: DeserializeOwned + 'a>(
-    entries: &[Entry<'_>],
+    entries: &[EntryText<'_>],
     fields: impl IntoIterator<Item = &'a mut T, IntoIter: ExactSizeIterator>,
 ) -> Result<()> {
     let fields = fields.into_iter();
@@ -85,7 +85,7 @@ impl RecordBody {
     }
 
     /// Completes a body that was parsed from a header.
-    pub(super) fn decode_entries(&mut self, entries: &[Entry<'_>]) -> Result<()> {
+    pub(super) fn decode_entries(&mut self, entries: &[EntryText<'_>]) -> Result<()> {
         match self {
             Self::Sensors(batch) => batch.decode_entries(entries),
             Self::Stations(stations) => {

@@ -38,7 +38,7 @@ pub use time_confirmation::TimeConfirmation;
 use crate::hash::hash_parts;
 use crate::signature::is_ed25519_valid;
 use crate::{Error, Hash, Result, RootFingerprint, Signature};
-use content::{Content, ContentText, Entry, FORMAT};
+use content::{Content, ContentText, EntryText, FORMAT};
 
 /// The longest content that a record may have.
 pub const MAX_RECORD_BYTES: usize = 3 << 20;
@@ -198,7 +198,7 @@ impl Record {
         let mut text = ContentText::split(self.get_content());
         for (index, entry) in text.entries.iter_mut().enumerate() {
             if is_withheld(index) {
-                *entry = Entry::Withheld(entry.compute_digest());
+                *entry = EntryText::Withheld(entry.compute_digest());
             }
         }
         Self::from_parts(*self.get_signer(), *self.get_signature(), text.join())

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use pastnet_protocol::{MAX_WINDOW_LENGTH, SensorId};
 use serde::{Deserialize, Serialize};
 
-use super::content::Entry;
+use super::content::EntryText;
 use super::entries::decode_value;
 use super::{Attributes, Coordinates};
 
@@ -146,7 +146,7 @@ impl SensorBatch {
     }
 
     /// Sets `sensors`. Equal variable lists share one allocation.
-    pub(super) fn decode_entries(&mut self, entries: &[Entry<'_>]) -> serde_json::Result<()> {
+    pub(super) fn decode_entries(&mut self, entries: &[EntryText<'_>]) -> serde_json::Result<()> {
         let mut variable_lists = HashSet::<Arc<[Variable]>>::new();
         let mut decode_sensor = |encoded: EncodedSensor| {
             let (

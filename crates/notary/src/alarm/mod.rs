@@ -247,42 +247,28 @@ impl Case {
 
 #[cfg(test)]
 mod tests {
-    use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestCell};
-    use pastnet_protocol::StationId;
+    use pastnet_deployment::{DeploymentSpec, provision};
+    use pastnet_evidence::{Declaration, RecordBody, Subject};
 
     use super::*;
-    use crate::context::Membership;
     use crate::message::PeerMessage;
-    use crate::{Now, Tuning};
+    use crate::test_support::{CELL, Environment, START_MS};
 
     /// Runs seven slots for 20 s, of which `observer_count` observe a fork, and returns the first record.
-    fn run_alarms(cell: &TestCell, observer_count: usize) -> Option<Record> {
-        let (tuning, mut verifier) = (Tuning::default(), SignatureVerifier::default());
-        let mut slots: [Alarms; 7] = Default::default();
-        let create_context = |slot: usize, elapsed_ms| Context {
-            now: Now {
-                monotonic_ms: elapsed_ms,
-                wall_ms: START_MS + elapsed_ms,
-            },
-            tuning: &tuning,
-            registry: &cell.registry,
-            membership: Membership::new(&cell.registry, CELL, StationId(slot as u16)).unwrap(),
-            signer: &cell.signers[slot],
-            trusted_time_ms: START_MS,
-            is_clock_plausible: true,
-            is_clock_confirmed: true,
-            is_caught_up: true,
-            live_slots: (0..7).collect(),
-            delays: Default::default(),
-        };
+    fn run_alarms(environments: &[Environment], observer_count: usize) -> Option<Record> {
+        let (mut slots, mut verifier) = (<[Alarms; 7]>::default(), SignatureVerifier::default());
         for (elapsed_ms, slot) in (0..140).map(|step| (step as u64 / 7 * 1000, step % 7)) {
-            let context = create_context(slot, elapsed_ms);
+            let context = environments[slot].create_context(elapsed_ms);
             let mut actions = Actions::new(context.membership);
-            let observation = ((SENSOR, CompromiseCause::Fork), (7, START_MS));
+            let observation = (
+                (SensorId::new(CELL, 0), CompromiseCause::Fork),
+                (7, START_MS),
+            );
             let observations = Vec::from_iter((slot < observer_count).then_some(observation));
-            let mut records = slots[slot].run_maintenance(&context, &mut actions, observations);
-            if !records.is_empty() {
-                return records.pop();
+            if let Some(record) =
+                (slots[slot].run_maintenance(&context, &mut actions, observations)).pop()
+            {
+                return Some(record);
             }
             for (station, bytes) in std::mem::take(&mut actions.messages) {
                 let Some(PeerMessage::Cell {
@@ -292,8 +278,9 @@ mod tests {
                 else {
                     panic!("an alarm sent another message");
                 };
-                let context = create_context(station.0.into(), elapsed_ms);
-                slots[usize::from(station.0)].handle_message(
+                let peer = usize::from(context.membership.find_slot(station).unwrap());
+                let context = environments[peer].create_context(elapsed_ms);
+                slots[peer].handle_message(
                     &context,
                     &mut verifier,
                     &mut actions,
@@ -307,12 +294,35 @@ mod tests {
 
     #[test]
     fn declaration_needs_the_findings_of_more_than_k_undeclared_slots() {
-        let mut cell = TestCell::new(0);
-        assert_eq!(run_alarms(&cell, 2), None);
-        let record = run_alarms(&cell, 3).unwrap();
+        let provisioned =
+            provision(&DeploymentSpec::generate(7, 1), &mut rand::rng(), START_MS).unwrap();
+        let mut environments =
+            Vec::from_iter((0..7).map(|slot| Environment::open(&provisioned, slot).0));
+        assert_eq!(run_alarms(&environments, 2), None);
+        let record = run_alarms(&environments, 3).unwrap();
         assert!(record.get_issued_at_ms() > START_MS);
-        cell.registry.clone().insert_all(vec![record]).unwrap();
-        cell.declare_stations(0..1, START_MS, None);
-        assert_eq!(run_alarms(&cell, 3), None);
+        provisioned
+            .registry
+            .clone()
+            .insert_all(vec![record])
+            .unwrap();
+
+        let station = environments[0].membership.get_own_station();
+        let body = RecordBody::Declaration(Declaration {
+            subject: Subject::Station {
+                station,
+                last_proven_period: None,
+            },
+            at_ms: 0,
+            reason: String::new(),
+        });
+        let record =
+            (provisioned.root_key).sign_record(&provisioned.registry.fingerprint(), START_MS, body);
+        for environment in &mut environments {
+            environment
+                .registry
+                .insert_valid(vec![record.clone().unwrap()]);
+        }
+        assert_eq!(run_alarms(&environments, 3), None);
     }
 }

@@ -15,12 +15,12 @@ const PAGE_BYTES: usize = 64 << 10;
 const ENTRY_BYTES: usize = 104;
 
 /// The statements of one signer from `min(from_period, latest period)` on.
-struct Selection {
+struct SignedStatements {
     from_period: u32,
     statements: BTreeMap<StatementCursor, (Statement, Signature)>,
 }
 
-impl Selection {
+impl SignedStatements {
     /// Returns 0 while no signature is known, since the latest one can be of any age.
     fn get_first_period(&self) -> u32 {
         let latest = self.statements.values().next();
@@ -71,16 +71,16 @@ pub fn list_statements(
     segments: &SegmentStore,
     query: &StatementQuery,
 ) -> io::Result<Response> {
-    let mut selection = Selection {
+    let mut signed = SignedStatements {
         from_period: query.from_period,
         statements: BTreeMap::new(),
     };
     for (statement, signature) in store.statements().list_statements(query.signer) {
-        selection.add_statement(statement, signature);
+        signed.add_statement(statement, signature);
     }
-    selection.add_seals(context, segments, query)?;
-    let first_period = selection.get_first_period();
-    let mut remaining = (selection.statements.into_iter())
+    signed.add_seals(context, segments, query)?;
+    let first_period = signed.get_first_period();
+    let mut remaining = (signed.statements.into_iter())
         .filter(|(cursor, entry)| entry.1.period >= first_period && Some(*cursor) > query.after)
         .map(|(_, entry)| entry);
     let (mut statements, mut size_bytes) = (Vec::<(Statement, Signature)>::new(), 0);
