@@ -218,7 +218,9 @@ impl Store {
         let Some(attester) = self.get_attester(context, &evidence) else {
             return Ok(true);
         };
-        if let known @ None = &mut self.false_testimony[usize::from(attester.slot)] {
+        if let Some(slot) = context.membership.find_slot(id.signer)
+            && let known @ None = &mut self.false_testimony[usize::from(slot)]
+        {
             *known = evidence.find_false_testimony(context.registry);
         }
         if matches!(evidence, Evidence::Whole { .. })
