@@ -51,6 +51,10 @@ impl BacklogWindow {
         self.limit_bytes.saturating_sub(self.pending_bytes)
     }
 
+    pub fn is_exceeded_by(&self, byte_count: usize) -> bool {
+        self.pending_bytes >= self.limit_bytes + byte_count
+    }
+
     /// Records that `byte_count` pending bytes were answered after `delay_ms`. The limit approaches
     /// the one at which answers take `target_ms`.
     pub fn record_answer(&mut self, byte_count: usize, delay_ms: u64, target_ms: u64) {

@@ -188,7 +188,8 @@ pub struct ClockEcho {
     pub hold_ms: u64,
 }
 
-/// Ids of the testimony that a notary stored under the numbers from `from` to before `next`.
+/// Ids of the testimony that a notary stored under the numbers from `from` to before `next`, and
+/// perhaps of later testimony.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     /// Changes whenever the notary restarts, which renumbers its testimony.

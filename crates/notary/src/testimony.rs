@@ -78,6 +78,13 @@ impl Testifier {
             .fold(self.testimony_ms, u64::min)
     }
 
+    /// Returns how much longer than usual testimony may wait for its blocks.
+    pub fn get_backlog_wait_ms(&self, now_ms: u64) -> u64 {
+        let is_recent =
+            (self.backlog_ms).is_some_and(|time_ms| now_ms < time_ms + BACKLOG_PAUSE_MS);
+        MAX_BACKLOG_WAIT_MS * u64::from(is_recent)
+    }
+
     pub fn schedule_vouching(&mut self, monotonic_ms: u64) {
         self.vouching_ms.get_or_insert(monotonic_ms);
     }
@@ -111,13 +118,7 @@ impl Testifier {
             if self.accept_compact(context, store, &deferred.testimony)? {
                 continue;
             }
-            let backlog_end_ms = (self.backlog_ms).map_or(0, |time_ms| time_ms + BACKLOG_PAUSE_MS);
-            if now_ms
-                >= backlog_end_ms.clamp(
-                    deferred.deadline_ms,
-                    deferred.deadline_ms + MAX_BACKLOG_WAIT_MS,
-                )
-            {
+            if now_ms >= deferred.deadline_ms + self.get_backlog_wait_ms(now_ms) {
                 missing.push((deferred.slot, deferred.testimony.get_id()));
             } else {
                 deferred.retry_ms = now_ms + REBUILD_RETRY_MS;

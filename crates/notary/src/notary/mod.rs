@@ -635,7 +635,7 @@ impl Notary {
         for slot in self.membership.list_peer_slots() {
             self.send_heartbeat(shared, slot, needs_reply);
         }
-        self.sync.testimony.announced_count = self.store.evidence().committed_count();
+        self.sync.testimony.record_broadcast(self.store.evidence());
     }
 
     fn handle_heartbeat(
@@ -654,8 +654,9 @@ impl Notary {
         }
         let is_intact = heartbeat.is_intact && heartbeat.tenure_count >= self.view.tenures.len();
         let context = &self.create_context(shared);
+        let wait_ms = self.testifier.get_backlog_wait_ms(shared.now.monotonic_ms);
         let io = &SlotIo::new(context, &mut self.store, &mut self.actions);
-        (self.sync).handle_heartbeat(io, slot, is_intact, &heartbeat.inventory);
+        (self.sync).handle_heartbeat(io, slot, is_intact, (&heartbeat.inventory, wait_ms));
         self.advance_sync(shared)
     }
 }

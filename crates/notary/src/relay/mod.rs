@@ -173,7 +173,9 @@ impl Relay {
             self.status.invalid_frames += 1;
             return;
         };
+        // No relay is on standby for a backlog: the one with capacity forwards it.
         if frame.mode() != FrameMode::Unicast
+            && !(frame.requests_ack() && is_backlog(&frame, shared.now.wall_ms))
             && self.broadcasts.take_frame(shared, address, origin, &frame)
         {
             self.status.forwarded_frames += 1;
@@ -313,7 +315,9 @@ impl Relay {
                 self.pending_bytes -= frame.len();
                 match (outcome, mode) {
                     (Outcome::Answered(reply), _) if reply.len() <= MAX_REPLY_BYTES => {
-                        self.broadcasts.set_standby(sensor, false);
+                        if pending.backlog_bytes == 0 {
+                            self.broadcasts.set_standby(sensor, false);
+                        }
                         if pending.is_answered_elsewhere && address.ip() == FORWARDER_IP {
                             let key = (pending.sent_ms + RECEIVE_DELAYS_MS[0], sensor);
                             self.deferred_replies
@@ -328,7 +332,9 @@ impl Relay {
                         }
                     }
                     // Every relay forwards a retry, so its duplicates say nothing about turns.
-                    (Outcome::Duplicate, FrameMode::Request(request)) if !request.is_retry => {
+                    (Outcome::Duplicate, FrameMode::Request(request))
+                        if !request.is_retry && pending.backlog_bytes == 0 =>
+                    {
                         self.broadcasts.set_standby(sensor, true);
                     }
                     _ => {}

@@ -3,18 +3,21 @@
 use crate::backlog::BacklogWindow;
 
 /// The queueing delay, at the relay and at the origin, at which frames are to be answered.
-const TARGET_DELAY_MS: u64 = 1500;
-/// The pause after a frame was deferred or lost.
-const PAUSE_MS: u64 = 700;
+const TARGET_DELAY_MS: u64 = 4000;
+/// The pause after a frame was deferred or lost. It doubles if that recurs within twice its
+/// length, and is halved otherwise.
+const MIN_PAUSE_MS: u64 = 700;
+const MAX_PAUSE_MS: u64 = 8000;
 /// A frame from the radio gets its sensor an ack and makes spooled frames redundant. So the spool
 /// waits this long after each, but sends at least once per [`MAX_SPOOL_INTERVAL_MS`].
-const LIVE_PRIORITY_MS: u64 = 3000;
-const MAX_SPOOL_INTERVAL_MS: u64 = 20_000;
+const LIVE_PRIORITY_MS: u64 = 10_000;
+const MAX_SPOOL_INTERVAL_MS: u64 = 90_000;
 
 #[derive(Default)]
 pub struct BacklogPacer {
     pub window: BacklogWindow,
     min_delay_ms: Option<u64>,
+    pause_ms: u64,
     resume_ms: u64,
     /// When a frame from the radio last found no capacity, and when the spool last had a quota.
     contended_ms: Option<u64>,
@@ -52,6 +55,13 @@ impl BacklogPacer {
 
     pub fn record_failure(&mut self, byte_count: usize, now_ms: u64) {
         self.window.record_failure(byte_count);
-        self.resume_ms = now_ms + PAUSE_MS;
+        if now_ms >= self.resume_ms {
+            let pause_ms = match now_ms < self.resume_ms + 2 * self.pause_ms {
+                true => 2 * self.pause_ms,
+                false => self.pause_ms / 2,
+            };
+            self.pause_ms = pause_ms.clamp(MIN_PAUSE_MS, MAX_PAUSE_MS);
+            self.resume_ms = now_ms + self.pause_ms;
+        }
     }
 }

@@ -3,17 +3,18 @@
 use std::collections::VecDeque;
 
 use pastnet_protocol::{
-    Frame, FrameMode, LinkTag, MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share,
-    StationId, encode_ack, encode_gap_report,
+    Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES,
+    MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, StationId, encode_ack,
+    encode_gap_report,
 };
 use smallvec::SmallVec;
 
-use super::MIN_CHALLENGE;
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_hole};
 use super::intake::{Intake, Sighting, send_gap_report, send_hint};
 use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
+use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
 use crate::backlog::{BACKLOG_FRAME_BYTES, BacklogWindow, compress_backlog};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
@@ -32,8 +33,10 @@ const MAX_STRAGGLER_WAIT_MS: u64 = 5000;
 const MAX_RETRANSMISSION_QUEUE_BYTES: usize = 4096;
 /// Longer than the round trip to any peer whose clock can agree.
 const BATCH_TIMEOUT_MS: u64 = 2 * MAX_CLOCK_OFFSET_MS + 5000;
-/// The queueing delay at which a backlog's batches are to be answered.
-const BACKLOG_DELAY_MS: u64 = 1200;
+/// The time beyond a round trip within which a backlog's batches are to be answered.
+const BACKLOG_DELAY_MS: u64 = 2500;
+/// No sensor waits for a spooled frame, so those may exceed the window and keep the uplink busy.
+const SPOOL_QUEUE_BYTES: usize = 3600;
 /// An origin that is slower than its peers divides the batch window by at most this.
 const MAX_WINDOW_DIVISOR: u64 = 8;
 /// The batch window in a busy cell, whose sensors expect the round trip of early batches.
@@ -91,6 +94,18 @@ struct Batch {
     requests: Vec<Option<Request>>,
     /// Each responding slot's share per request.
     responses: Vec<(u8, Vec<Option<Share>>)>,
+    /// This slot stores a backlog's batch only as the last of a quorum. Otherwise its testimony
+    /// would overtake the blocks, and the peers would have to fetch it in full.
+    own_message: Option<Vec<u8>>,
+    /// Where to report that a quorum has stored all spooled frames, and how many slots have.
+    spool_routes: Vec<Route>,
+    spool_store_count: usize,
+}
+
+impl Batch {
+    fn is_answered(&self) -> bool {
+        self.spool_routes.is_empty() && self.requests.iter().all(Option::is_none)
+    }
 }
 
 /// A notary has one for fresh frames, with even batch numbers, and one for backlogs, with odd ones.
@@ -98,6 +113,7 @@ pub struct Origin {
     frames: Vec<u8>,
     frame_count: usize,
     requests: Vec<Option<Request>>,
+    spool_routes: Vec<Route>,
     intake: Intake,
     gap_reporter: GapReporter,
     flush_ms: u64,
@@ -128,6 +144,7 @@ impl Origin {
             frames: Vec::new(),
             frame_count: 0,
             requests: Vec::new(),
+            spool_routes: Vec::new(),
             intake: Intake::default(),
             gap_reporter: GapReporter::default(),
             flush_ms: u64::MAX,
@@ -192,7 +209,7 @@ impl Origin {
 
     fn finish_batch(&mut self, context: &Context<'_>, batch_index: usize) {
         if let Some(batch) = self.batches[batch_index].take() {
-            if batch.requests.iter().any(Option::is_some) {
+            if !batch.is_answered() {
                 self.failed_s = (context.now.wall_ms / 1000) as u32;
             }
             if self.is_backlog() && batch.responses.len() < context.quorum().size() {
@@ -238,7 +255,10 @@ impl Origin {
             || (frame.mode() == FrameMode::Unicast
                 && (1..MIN_CHALLENGE).contains(&frame.header().attempt));
         let has_quorum = context.live_slots.len() >= context.quorum().size();
-        if self.is_backlog() && (self.window.get_spare_bytes() == 0 || !has_quorum) {
+        let is_full = self
+            .window
+            .is_exceeded_by(SPOOL_QUEUE_BYTES * usize::from(is_spooled));
+        if self.is_backlog() && (is_full || !has_quorum) {
             return actions.send_to_station(relay, &PeerMessage::Deferred { token });
         }
         if !self.is_backlog() && is_repeated && (self.is_queueing(context) || !has_quorum) {
@@ -249,6 +269,11 @@ impl Origin {
             None => return,
             Some(true) if frame.requests_ack() => {}
             Some(_) => return actions.send_to_station(relay, &PeerMessage::Rejected { token }),
+        }
+        let mut buffer = [0; MAX_FRAME_BYTES];
+        if is_spooled && let Some(frame) = &remove_request(input.ledger, frame, &mut buffer) {
+            self.spool_routes.push(route);
+            return self.add_frame(input, actions, frame);
         }
         let now_ms = input.context.now.monotonic_ms;
         if frame.mode() != FrameMode::Unicast && !is_spooled {
@@ -282,6 +307,10 @@ impl Origin {
         link_tags: &[LinkTag],
     ) {
         let now_ms = input.context.now.monotonic_ms;
+        // Blocks that only this slot holds would later spoil the short form of its testimony.
+        if input.context.live_slots.len() == 1 {
+            return;
+        }
         self.intake.handle_announcements(now_ms, relay, link_tags);
         let frames = expand_frames(frames, Receiver::Origin).unwrap_or_default();
         for frame in iterate_items(&frames).filter_map(|bytes| Frame::parse(bytes).ok()) {
@@ -454,6 +483,8 @@ impl Origin {
         let Some(Some(batch)) = self.batches.get_mut(batch_index) else {
             return;
         };
+        let spool_refusal = refused.strip_suffix(&[SPOOL_REFUSAL]);
+        let refused = spool_refusal.unwrap_or(refused);
         let (shares, remainder) = shares.as_chunks::<SHARE_BYTES>();
         let is_valid = remainder.is_empty() && shares.len() + refused.len() == batch.requests.len();
         if !is_valid
@@ -472,6 +503,17 @@ impl Origin {
             }
         });
         batch.responses.push((slot, by_request.collect()));
+        if let Some(bytes) =
+            (batch.own_message).take_if(|_| batch.responses.len() + 1 >= context.quorum().size())
+        {
+            actions.send_encoded(context.membership.slot, bytes);
+        }
+        batch.spool_store_count += usize::from(spool_refusal.is_none());
+        if batch.spool_store_count >= context.quorum().size() {
+            for Route { relay, token, .. } in batch.spool_routes.drain(..) {
+                actions.send_to_station(relay, &PeerMessage::Duplicate { token });
+            }
+        }
         if batch.responses.len() == context.quorum().size() {
             let now_ms = context.now.monotonic_ms;
             let delay_ms = (now_ms - batch.sent_ms).max(context.delays.max_round_trip_ms);
@@ -480,7 +522,8 @@ impl Origin {
             let (byte_count, delay_ms) = (batch.frames.len(), now_ms - batch.sent_ms);
             self.congestion.record_answer(byte_count, delay_ms, now_ms);
             if self.is_backlog() {
-                let target_ms = context.delays.min_round_trip_ms * 5 / 4 + BACKLOG_DELAY_MS;
+                let target_ms =
+                    context.delays.round_trip_ms.min(BACKLOG_DELAY_MS) + BACKLOG_DELAY_MS;
                 self.window.record_answer(byte_count, delay_ms, target_ms);
             }
         }
@@ -523,7 +566,10 @@ impl Origin {
             },
         });
         actions.broadcast(message.clone());
-        actions.send(context.membership.slot, message);
+        let mut own_message = Some(actions.encode_message(message));
+        if let Some(bytes) = own_message.take_if(|_| !self.is_backlog()) {
+            actions.send_encoded(context.membership.slot, bytes);
+        }
         self.batches.push_back(Some(Batch {
             sent_ms: now.monotonic_ms,
             straggler_deadline_ms: u64::MAX,
@@ -531,6 +577,9 @@ impl Origin {
             frames,
             requests,
             responses: Vec::new(),
+            own_message,
+            spool_routes: std::mem::take(&mut self.spool_routes),
+            spool_store_count: 0,
         }));
     }
 
@@ -551,7 +600,7 @@ impl Origin {
             (frames.filter(Frame::requests_ack).zip(&mut batch.requests)).enumerate()
         {
             let Some(Request {
-                route: Route { relay, token, lane },
+                route: Route { relay, token, .. },
                 gap_index,
             }) = *request
             else {
@@ -576,7 +625,7 @@ impl Origin {
             if shares.len() >= quorum_size {
                 let mut ack = [0; MAX_REPLY_BYTES];
                 let length = encode_ack(&frame, batch.stated_time_ms, &shares, &mut ack);
-                let ack = &ack[..if lane == Lane::Spool { 0 } else { length }];
+                let ack = &ack[..length];
                 actions.send_to_station(relay, &PeerMessage::Saved { token, ack });
                 self.acked_frames += 1;
                 *request = None;
@@ -586,7 +635,7 @@ impl Origin {
                 *request = None;
             }
         }
-        if has_all_responses || batch.requests.iter().all(Option::is_none) {
+        if has_all_responses || batch.is_answered() {
             self.finish_batch(context, batch_index);
         }
     }
@@ -597,6 +646,28 @@ fn get_relay_rank(frame: &Frame<'_>, relay: StationId) -> u32 {
     let [first, second] =
         [frame.link_tag(), u32::from(relay.0).to_le_bytes()].map(u32::from_le_bytes);
     (first ^ second.wrapping_mul(0x85EB_CA6B)).wrapping_mul(0x9E37_79B9)
+}
+
+/// Returns the blocks of `frame` as a streamed frame, which is shorter in a list and needs no shares.
+fn remove_request<'a>(
+    ledger: &Ledger,
+    frame: &Frame<'_>,
+    buffer: &'a mut [u8; MAX_FRAME_BYTES],
+) -> Option<Frame<'a>> {
+    let series = ledger.get_series(frame.sensor())?;
+    let header = FrameHeader {
+        sensor: frame.sensor(),
+        origin: frame.origin(),
+        key_epoch: frame.key_epoch(),
+        mode: FrameMode::Streamed(GapCheck(0)),
+        ..FrameHeader::default()
+    };
+    let (mut writer, mut fits) = (FrameWriter::new(buffer, header), true);
+    frame
+        .decode_blocks(&series.layout(), |block| fits &= writer.push(block))
+        .ok()?;
+    let length = writer.finish(series.link_key()).length;
+    Frame::parse(&buffer[..length]).ok().filter(|_| fits)
 }
 
 /// Returns true if saving `frame` would add nothing: each block is certified, or this origin has put

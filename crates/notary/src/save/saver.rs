@@ -7,10 +7,10 @@ use pastnet_protocol::{
 };
 use pastnet_storage::SegmentStore;
 
-use super::MIN_CHALLENGE;
 use super::pacing::Pacing;
 use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
+use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
 use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Source};
@@ -114,13 +114,14 @@ impl Saver {
             Vec::with_capacity(frames.len()),
             Vec::with_capacity(parsed.len()),
         );
-        let (mut request_count, mut ranges) = (0, Vec::new());
+        let (mut request_count, mut ranges, mut has_refused_spooled) = (0, Vec::new(), false);
         for (frame_index, frame) in parsed.iter().copied().enumerate() {
             store.ledger().prefetch_ahead(frame_index, get_access);
             let request_index = frame
                 .is_none_or(|frame| frame.requests_ack())
                 .then_some(request_count);
             request_count += u16::from(request_index.is_some());
+            let is_spooled = batch.is_backlog() && request_index.is_none();
             let admission = frame.as_ref().map_or(Admission::Refused, |frame| {
                 let (ledger, segments) = store.split_ledger();
                 self.admit_frame(ledger, segments, frame, arrival)
@@ -131,11 +132,15 @@ impl Saver {
             let Some((series, frame)) = accepted else {
                 self.refused_frames += 1;
                 refused.extend(request_index);
+                has_refused_spooled |= is_spooled;
                 continue;
             };
             if admission == Admission::Stored {
                 push_item(&mut stored_frames, frame.as_bytes());
                 window_lengths.push(series.layout().window_length);
+            }
+            if is_spooled {
+                continue;
             }
             self.rekeys.record_frame(&frame, context.now);
             self.streamed_blocks.record_frame(&frame, &series.layout());
@@ -159,6 +164,7 @@ impl Saver {
                 frames: &stored_frames,
             });
         }
+        refused.extend(has_refused_spooled.then_some(SPOOL_REFUSAL));
         let shares = Self::create_shares(store.ledger(), &confirmed, &ranges, stated_time_ms);
         let message = actions.encode_message(CellMessage::Shares {
             batch: batch.number,
@@ -169,8 +175,8 @@ impl Saver {
         if store.log().uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES {
             store.commit()?;
         }
-        if confirmed.is_empty() {
-            // An answer without shares promises nothing. It only paces the origin.
+        if confirmed.is_empty() && !batch.is_backlog() {
+            // Such an answer promises nothing. It only paces the origin.
             actions.send_encoded(origin, message);
             actions.schedule_commit(context.parameters().testimony_interval_ms);
         } else {

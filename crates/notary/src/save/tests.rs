@@ -14,19 +14,12 @@ use crate::packed::push_item;
 use crate::store::Store;
 use crate::test_support::{CELL, Environment, START_MS, get_now};
 
-const ROUTE: Route = Route {
-    relay: StationId(0),
-    token: 0,
-    lane: Lane::Spool,
-};
-
 /// The slot that `frame` addresses.
 struct TestSlot {
     environment: Environment,
     store: Store,
     actions: Actions,
     origin: Origin,
-    is_backlog: bool,
     saver: Saver,
     frame: Vec<u8>,
 }
@@ -68,7 +61,6 @@ impl TestSlot {
             environment,
             store,
             origin: Origin::new(0),
-            is_backlog: false,
             saver: Saver::default(),
             frame: buffer[..length].to_vec(),
         }
@@ -103,8 +95,8 @@ impl TestSlot {
         self.actions.messages.drain(..).map(count_shares).collect()
     }
 
-    /// Gives the origin `count` spooled copies of the frame.
-    fn forward_spooled_frames(&mut self, elapsed_ms: u64, count: usize) {
+    /// Gives the origin `count` copies of the frame.
+    fn forward_frames(&mut self, elapsed_ms: u64, count: usize, lane: Lane) {
         let input = FrameInput {
             context: &self.environment.create_context(elapsed_ms),
             ledger: self.store.ledger(),
@@ -114,7 +106,12 @@ impl TestSlot {
         };
         let frame = Frame::parse(&self.frame).unwrap();
         for _ in 0..count {
-            (self.origin).handle_forward(&input, &mut self.actions, ROUTE, &frame);
+            (self.origin).handle_forward(
+                &input,
+                &mut self.actions,
+                Route::new(StationId(0), 0, lane),
+                &frame,
+            );
         }
     }
 
@@ -131,8 +128,7 @@ impl TestSlot {
     fn answer_batch(&mut self, elapsed_ms: u64, slot: u8, frame_count: usize) {
         let context = &self.environment.create_context(elapsed_ms);
         let shares = vec![slot; frame_count * SHARE_BYTES];
-        let number = u16::from(self.is_backlog);
-        (self.origin).handle_shares(context, &mut self.actions, slot, number, &[], &shares);
+        (self.origin).handle_shares(context, &mut self.actions, slot, 0, &[], &shares);
     }
 }
 
@@ -175,7 +171,7 @@ fn stated_time_limits_are_narrower_for_a_challenge() {
 #[test]
 fn origin_acks_at_a_quorum_of_distinct_slots_however_late() {
     let mut slot = TestSlot::new(false);
-    slot.forward_spooled_frames(0, 1);
+    slot.forward_frames(0, 1, Lane::Fresh);
     let sent_ms = slot.flush_batch();
     for responder in [0, 1, 2, 3, 3] {
         slot.answer_batch(sent_ms, responder, 1);
@@ -191,31 +187,40 @@ fn origin_acks_at_a_quorum_of_distinct_slots_however_late() {
 }
 
 #[test]
-fn frames_of_a_backlog_are_deferred_until_a_quorum_has_answered_the_window() {
+fn spooled_frames_are_deferred_beyond_the_window_and_settled_once_a_quorum_has_stored_them() {
     let mut slot = TestSlot::new(false);
-    (slot.origin, slot.is_backlog) = (Origin::new(1), true);
-    let count_deferred = |slot: &mut TestSlot, elapsed_ms, frame_count| {
-        slot.forward_spooled_frames(elapsed_ms, frame_count);
-        let is_deferral = |bytes: &[u8]| {
-            matches!(
-                PeerMessage::decode(bytes),
-                Some(PeerMessage::Deferred { .. })
-            )
-        };
-        (slot.actions.messages.drain(..))
-            .filter(|(_, bytes)| is_deferral(bytes))
-            .count()
+    slot.origin = Origin::new(1);
+    let take_counts = |actions: &mut Actions| {
+        let mut counts = [0; 3];
+        for (_, bytes) in actions.messages.drain(..) {
+            counts[match PeerMessage::decode(&bytes).unwrap() {
+                PeerMessage::Deferred { .. } => 0,
+                PeerMessage::Duplicate { .. } => 1,
+                _ => 2,
+            }] += 1;
+        }
+        counts
     };
-    let frame_count = 2400_usize.div_ceil(slot.frame.len() + 1);
-    assert_eq!(count_deferred(&mut slot, 0, frame_count + 3), 3);
-    let sent_ms = slot.flush_batch();
-    (0..4).for_each(|responder| slot.answer_batch(sent_ms + 300, responder, frame_count));
-    assert_eq!(count_deferred(&mut slot, sent_ms + 300, 1), 1);
-    slot.answer_batch(sent_ms + 300, 4, frame_count);
-    assert_eq!(
-        count_deferred(&mut slot, sent_ms + 300, 3 * frame_count),
-        frame_count
-    );
+    slot.forward_frames(0, 1000, Lane::Spool);
+    let [deferred_count, ..] = take_counts(&mut slot.actions);
+    assert!((1..900).contains(&deferred_count), "{deferred_count}");
+    let context = &slot.environment.create_context(1000);
+    slot.origin.handle_timeout(context, &mut slot.actions);
+    assert_eq!(take_counts(&mut slot.actions), [0, 0, 6]);
+    // The fourth answer makes the origin store its own copy, and the third slot refuses a frame.
+    let expected_counts = [
+        [0; 3],
+        [0; 3],
+        [0; 3],
+        [0, 0, 1],
+        [0; 3],
+        [0, 1000 - deferred_count, 0],
+    ];
+    for (expected, responder) in expected_counts.into_iter().zip(0..) {
+        let refused = Vec::from_iter((responder == 2).then_some(SPOOL_REFUSAL));
+        (slot.origin).handle_shares(context, &mut slot.actions, responder, 1, &refused, &[]);
+        assert_eq!(take_counts(&mut slot.actions), expected);
+    }
 }
 
 #[test]

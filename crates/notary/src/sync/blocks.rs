@@ -1,6 +1,6 @@
 //! Three ways to copy candidate blocks: in bulk, by comparison, and for failing windows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::is_valid_reading;
 use pastnet_evidence::read::LeafColumns;
@@ -356,7 +356,8 @@ impl ItemSet<SlotIo<'_>> for BlockSet {
             }
             false => u64::MAX,
         };
-        let mut ids = Vec::new();
+        // Variants can have equal ids, which must not count towards the end of a page.
+        let mut ids = BTreeSet::new();
         for (prefix, series) in [0, VOLATILE_KEY].into_iter().flat_map(|prefix| {
             ledger
                 .list_series()
@@ -389,11 +390,11 @@ impl ItemSet<SlotIo<'_>> for BlockSet {
                     false => prefix != 0 && u64::from(row.stored_s) <= started_s,
                 };
                 if is_listed && key >= from_key {
-                    ids.push((key, encode_value(&get_block_id(&block))));
+                    ids.insert((key, encode_value(&get_block_id(&block))));
                 }
             }
         }
-        Ok(ids)
+        Ok(Vec::from_iter(ids))
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, id: &[u8]) -> Result<bool> {

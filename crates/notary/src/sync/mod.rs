@@ -27,7 +27,7 @@ pub use self::testimony::FetchedEvidence;
 use self::testimony::TestimonySet;
 use crate::Result;
 use crate::context::{Actions, Context};
-use crate::message::{CellMessage, EvidenceId, Inventory, encode_value};
+use crate::message::{CellMessage, EvidenceId, Inventory, decode_value, encode_value};
 use crate::slots::SlotSet;
 use crate::store::Store;
 
@@ -108,7 +108,7 @@ impl Synchronizer {
 
     /// Begins the catch-up of the store, whose log has been replayed.
     pub fn start(&mut self, io: &SlotIo<'_>) {
-        self.testimony.announced_count = io.store.evidence().committed_count();
+        self.testimony.skip_announcements(io.store.evidence());
         (self.readings).start_backfill(io, &mut self.reconcilers[SetKind::Readings as usize]);
     }
 
@@ -116,12 +116,13 @@ impl Synchronizer {
         self.readings.stored_count + self.blocks.stored_count + self.windows.stored_count
     }
 
+    /// The announced testimony waits `wait_ms` longer than usual for its copy from the signer.
     pub fn handle_heartbeat(
         &mut self,
         io: &SlotIo<'_>,
         slot: u8,
         is_intact: bool,
-        inventory: &Inventory,
+        (inventory, wait_ms): (&Inventory, u64),
     ) {
         // A notary that was closed has dropped the requests that arrived meanwhile.
         if self.testimony.get_incarnation(slot.into()) != Some(inventory.incarnation) {
@@ -130,7 +131,7 @@ impl Synchronizer {
         self.reachable_slots.insert(slot);
         (self.catch_up).set_intact(slot, is_intact, io.context.now.monotonic_ms);
         let reconciler = &mut self.reconcilers[SetKind::Testimony as usize];
-        (self.testimony).handle_inventory(io, reconciler, slot.into(), inventory);
+        (self.testimony).handle_inventory(io, reconciler, slot.into(), (inventory, wait_ms));
     }
 
     /// Fails the requests to `slot`. It gets no further one before its next heartbeat.
@@ -215,10 +216,12 @@ impl Synchronizer {
             self.catch_up.rebuild.advance(context, io.store)?;
         }
         let [readings, testimony, ..] = &mut self.reconcilers;
+        let is_whole =
+            |id: &[u8]| decode_value::<EvidenceId>(id).is_some_and(|id| id.leaf_index.is_none());
         let has_backlog = |slot: &u8| {
             (testimony
                 .list_entries((*slot).into())
-                .filter(|entry| entry.is_required))
+                .filter(|entry| entry.is_required && is_whole(&entry.id)))
             .nth(BACKFILL_TESTIMONY_COUNT)
             .is_some()
         };

@@ -86,7 +86,7 @@ pub trait ItemSet<Io> {
     fn get_limits(&self, io: &Io) -> Limits;
 
     /// Returns the ids that `filter` selects from `from_key` on, each after its key. It may end with
-    /// any key after more than [`PAGE_IDS`] ids. `peer` is `None` if they answer a peer's request.
+    /// any key after more than [`PAGE_IDS`] distinct ids. `peer` is `None` if they answer a peer's request.
     fn list_ids(
         &mut self,
         _io: &Io,

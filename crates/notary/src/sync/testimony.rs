@@ -15,6 +15,11 @@ use crate::message::{Evidence, EvidenceId, Inventory, decode_value, encode_value
 use crate::store::{EvidenceTable, LogRecord};
 
 const MAX_ANNOUNCED_IDS: usize = 4096;
+/// A reader writes back an excerpt for each sensor of a testimony that is merely late here, and
+/// heartbeats do not yield to other traffic. So a heartbeat announces few excerpts, and more only if
+/// their whole testimony has not arrived within [`EXCERPT_DELAY_HEARTBEATS`]. The others wait.
+const MAX_ANNOUNCED_EXCERPTS: [usize; 2] = [16, 128];
+const EXCERPT_DELAY_HEARTBEATS: usize = 4;
 /// The least time between two passes with one peer, once this notary has caught up.
 const PASS_INTERVAL_MS: u64 = 2000;
 
@@ -46,7 +51,9 @@ struct Follower {
 pub struct TestimonySet {
     incarnation: u32,
     /// The number of the first testimony that no broadcast heartbeat has listed.
-    pub announced_count: u32,
+    announced_count: u32,
+    /// The count of the stored testimony at each of the last broadcasts, oldest first.
+    stored_counts: [u32; EXCERPT_DELAY_HEARTBEATS],
     pub fetched_count: u64,
     /// Those of the fetched testimony, which the owner takes.
     pub signatures: Vec<Signature>,
@@ -63,21 +70,40 @@ impl TestimonySet {
 
     /// Returns the inventory for a heartbeat. If it would be too long, it leaves a gap.
     pub fn list_announcements(&self, evidence: &EvidenceTable) -> Inventory {
-        let (next, mut ids) = (
-            evidence.committed_count(),
-            evidence.list_ids(self.announced_count),
-        );
-        let listed = ids
-            .by_ref()
-            .take(MAX_ANNOUNCED_IDS)
-            .map(|(_, id)| id)
-            .collect();
+        let (mut ids, mut next, mut excerpt_count) = (Vec::new(), evidence.committed_count(), 0);
+        for (number, id) in list_useful_ids(evidence, self.announced_count) {
+            excerpt_count += usize::from(id.leaf_index.is_some());
+            let max_count = MAX_ANNOUNCED_EXCERPTS[usize::from(number < self.stored_counts[0])];
+            if id.leaf_index.is_some() && excerpt_count > max_count {
+                next = next.min(number);
+            } else if number < next || number >= self.stored_counts[EXCERPT_DELAY_HEARTBEATS - 1] {
+                ids.push(id);
+            }
+        }
+        let from = if ids.len() > MAX_ANNOUNCED_IDS {
+            next
+        } else {
+            self.announced_count
+        };
+        ids.truncate(MAX_ANNOUNCED_IDS);
         Inventory {
             incarnation: self.incarnation,
-            from: ids.next().map_or(self.announced_count, |_| next),
+            from,
             next,
-            ids: listed,
+            ids,
         }
+    }
+
+    /// Records that all peers were sent [`Self::list_announcements`].
+    pub fn record_broadcast(&mut self, evidence: &EvidenceTable) {
+        self.announced_count = self.list_announcements(evidence).next;
+        self.stored_counts.rotate_left(1);
+        self.stored_counts[EXCERPT_DELAY_HEARTBEATS - 1] = evidence.committed_count();
+    }
+
+    /// Leaves the testimony that was replayed from the log to the peers' passes.
+    pub fn skip_announcements(&mut self, evidence: &EvidenceTable) {
+        self.announced_count = evidence.committed_count();
     }
 
     pub fn get_incarnation(&self, peer: Peer) -> Option<u32> {
@@ -94,15 +120,17 @@ impl TestimonySet {
         io: &SlotIo<'_>,
         reconciler: &mut Reconciler,
         peer: Peer,
-        inventory: &Inventory,
+        (inventory, wait_ms): (&Inventory, u64),
     ) {
         let follower = &mut self.followers[usize::from(peer)];
         if follower.incarnation.replace(inventory.incarnation) != Some(inventory.incarnation) {
-            follower.cursor = 0;
+            (follower.cursor, follower.needs_pass) = (0, true);
             reconciler.remove_peer(peer);
         }
         // New testimony is usually on its way from its signer.
-        let due_ms = io.context.now.monotonic_ms + io.get_fetch_delay_ms();
+        let due_ms = io.context.now.monotonic_ms
+            + io.get_fetch_delay_ms()
+            + wait_ms * u64::from(io.context.is_caught_up);
         let is_queued = (inventory
             .ids
             .iter()
@@ -126,6 +154,19 @@ impl TestimonySet {
             follower.next_pass_ms = now_ms + PASS_INTERVAL_MS * u64::from(io.context.is_caught_up);
         }
     }
+}
+
+/// Iterates over the testimony from the number `from` on, except the excerpts of a stored whole.
+fn list_useful_ids(evidence: &EvidenceTable, from: u32) -> impl Iterator<Item = (u32, EvidenceId)> {
+    evidence.list_ids(from).filter(|(_, id)| {
+        id.leaf_index.is_none()
+            || evidence
+                .find_number(&EvidenceId {
+                    leaf_index: None,
+                    ..*id
+                })
+                .is_none()
+    })
 }
 
 impl ItemSet<SlotIo<'_>> for TestimonySet {
@@ -153,8 +194,8 @@ impl ItemSet<SlotIo<'_>> for TestimonySet {
             }
             None => from * u32::from(incarnation == Some(self.incarnation)),
         };
-        let evidence = &io.store.evidence();
-        let ids = evidence.list_ids(from).filter_map(|(number, id)| {
+        let evidence = io.store.evidence();
+        let ids = list_useful_ids(evidence, from).filter_map(|(number, id)| {
             let hash = u64::from_le_bytes(id.root_prefix) as u32 ^ id.leaf_index.unwrap_or(0);
             let key = u64::from(evidence.get_time_bucket(number)) << 32 | u64::from(hash);
             (key >= from_key).then(|| (key, encode_value(&id)))
