@@ -75,7 +75,10 @@ impl Sensor {
         let free_bytes = capacity.saturating_sub(used_bytes);
         let free_count = self.count_fitting_blocks(free_bytes);
         let is_jam = outage_ms <= JAM_MS && free_bytes > capacity / JAM_RESERVE_DIVISOR;
-        let reserved_count = remaining_ms.div_ceil(THINNED_INTERVAL_MS.max(period_ms)) + 1;
+        // Blocks that defer their witnesses are so small that a few unforeseen bytes displace one.
+        let spare_count = 1 + u64::from(self.buffer.back.is_deferring) * 2;
+        let reserved_count =
+            remaining_ms.div_ceil(THINNED_INTERVAL_MS.max(period_ms)) + spare_count;
         if is_jam || free_count > reserved_count {
             return SampleRate::Full;
         }

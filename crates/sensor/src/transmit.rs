@@ -19,6 +19,8 @@ use crate::stream::MIN_FRAME_INTERVAL_MS;
 const REPEAT_DELAY_MS: u32 = 1_250;
 /// An older block is part of the backlog, which yields to fresh blocks at the sensor and at the stations.
 const MAX_FRESH_AGE_MS: u64 = 40_000;
+/// Closing blocks are sent this long after the last streamed sample.
+const MAX_CLOSING_DELAY_MS: u64 = 10_000;
 /// A retransmission with more blocks behind it is part of a burst.
 const MAX_REGULAR_BLOCKS: u32 = 4;
 
@@ -166,14 +168,15 @@ impl Sensor {
             && self.clock.is_known
             && !self.is_ack_urgent;
         let entry = (may_wait.then(|| self.iter_buffer())?)
-            .find(|entry| entry.index == self.unsent_index)
-            .filter(|entry| entry.interval_ms < MIN_FRAME_INTERVAL_MS)?;
-        let start_ms = match self.is_closing {
-            true if self.get_streamed_count() == 0 => return None,
-            true => entry.timestamp_ms - entry.interval_ms,
-            false => entry.timestamp_ms,
+            .find(|entry| entry.index == self.unsent_index)?;
+        let time_ms = match self.is_closing {
+            // Sensors that close together then keep the phases of their samples.
+            true => (self.get_streamed_count() > 0)
+                .then(|| entry.timestamp_ms - entry.interval_ms + MAX_CLOSING_DELAY_MS),
+            false => (entry.interval_ms < MIN_FRAME_INTERVAL_MS)
+                .then_some(entry.timestamp_ms + MIN_FRAME_INTERVAL_MS),
         };
-        Some(self.clock.to_local_time(start_ms + MIN_FRAME_INTERVAL_MS))
+        Some(self.clock.to_local_time(time_ms?))
     }
 
     /// The first range after a restart is shorter, by an amount that depends on the sensor. Sensors

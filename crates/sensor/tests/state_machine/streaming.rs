@@ -137,7 +137,11 @@ fn an_ack_over_another_witness_in_the_range_saves_nothing() {
     harness.run_for(50_000);
     harness.loss = 1.0;
     harness.sensor.close_windows(harness.get_now());
-    harness.run_for(0);
+    harness.is_sampling = false;
+    let frame_count = harness.frames.len();
+    while harness.frames.len() == frame_count {
+        harness.run_for(100);
+    }
     let request = harness.frames.last().unwrap().clone();
     assert!(
         Frame::parse(&request)
