@@ -105,6 +105,7 @@ class SensorHistory:
     repeated: set[Reading] = field(default_factory=set)
     # The indices that the sensor removed from a full buffer, and the readings per witness window.
     evicted_indices: set[int] = field(default_factory=set)
+    deferred_indices: set[int] = field(default_factory=set)
     window_length: int = 1
     declarations: list[Declaration] = field(default_factory=list)
     service_ends: list[Declaration] = field(default_factory=list)
@@ -193,6 +194,8 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
             sensor.theft = sensor.theft or (at_ms, event["last_sample_ms"])
         elif kind == "thief_exited":
             history.sensors[event["sensor"]].thief_exit_ms = at_ms
+        elif kind == "deferred":
+            history.sensors[event["sensor"]].deferred_indices.add(event["index"])
         elif kind == "evicted":
             history.sensors[event["sensor"]].evicted_indices.add(event["index"])
         elif kind == "sensor":

@@ -27,6 +27,14 @@ RECEIPT_SLACK_MS = CLOCK_TOLERANCE_MS + 1_000
 PROVISIONAL_REASONS = ("late", "retired", "expired", "received_after_compromise")
 
 
+def list_window_indices(index: int, sensor: SensorHistory) -> range:
+    """Returns the indices that share a window with `index`. A deferred block joins two windows."""
+    length = sensor.window_length
+    deferred = sensor.deferred_indices.intersection(range(index - length, index + length))
+    first_index = min([index, *deferred]) - length + 1
+    return range(first_index, max([index - 1, *deferred]) + length + 1)
+
+
 @dataclass
 class Report:
     """`counts` says how often each rule had something to check."""
@@ -417,9 +425,7 @@ class Checker:
                     continue
                 index = reading.sensor_index
                 is_delivered = reading in sensor.acked or index in sensor.evicted_indices
-                is_near_loss = any(
-                    abs(other - index) < sensor.window_length for other in lost_indices
-                )
+                is_near_loss = not lost_indices.isdisjoint(list_window_indices(index, sensor))
                 is_near_loss = is_near_loss or self.has_unusable_window(reading, sensor)
                 if not is_delivered or not (reading in decided or is_near_loss):
                     self.add_violation("liveness", answer, f"{reading} is pending or unacked")
@@ -431,11 +437,8 @@ class Checker:
     def has_unusable_window(self, reading: Reading, sensor: SensorHistory) -> bool:
         """Returns whether a window of `reading` began before the first reading or a rekey after a
         recovery, or stayed open for the whole retention."""
-        times_ms = [
-            taken_ms
-            for other, taken_ms in sensor.taken.items()
-            if abs(other.sensor_index - reading.sensor_index) < sensor.window_length
-        ]
+        indices = list_window_indices(reading.sensor_index, sensor)
+        times_ms = [ms for other, ms in sensor.taken.items() if other.sensor_index in indices]
         first_index = min(sensor.taken).sensor_index
         return (
             0 < first_index > reading.sensor_index - sensor.window_length + 1

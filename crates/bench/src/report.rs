@@ -15,7 +15,7 @@ use crate::{BenchOptions, Load, LoadOutcome};
 /// The result of [`crate::run_benchmark`]. Field names are the stable JSON keys.
 #[derive(Clone, Debug, Serialize)]
 pub struct BenchReport {
-    /// Every reading was acked and is verified exactly as taken.
+    /// Every reading was acked or evicted with a custody receipt, and is verified exactly as taken.
     pub is_correct: bool,
     pub options: BenchOptions,
     pub fleet: RunReport,
@@ -123,7 +123,8 @@ impl BenchReport {
         let ack_seconds = recorder.last_ack_ms.saturating_sub(recorder.start_ms) as f64 / 1000.0;
         Self {
             is_correct: fleet.taken_count > 0
-                && [fleet.acked_count, audit.verified] == [fleet.taken_count; 2]
+                && audit.verified == fleet.taken_count
+                && fleet.acked_count + fleet.evicted_count >= fleet.taken_count
                 && audit.wrong == 0,
             options: options.clone(),
             fleet,

@@ -68,7 +68,7 @@ pub(crate) struct Entry<'a> {
     first_byte: u8,
     payload_tail: &'a [u8],
     witnesses: &'a [u8],
-    is_deferred: bool,
+    pub is_deferred: bool,
 }
 
 impl<'a> Entry<'a> {

@@ -262,6 +262,11 @@ impl Sensor {
         layout.read_witness(&accumulators[usize::from(slot) * length..][..length])
     }
 
+    /// Whether the buffered block at `index` defers its witnesses.
+    pub fn is_deferred(&self, index: u32) -> bool {
+        (self.iter_buffer()).any(|entry| entry.index == index && entry.is_deferred)
+    }
+
     /// Calls `use_block` for each buffered block, oldest first.
     pub fn for_each_buffered_block(&self, mut use_block: impl FnMut(BlockRef<'_>)) {
         let mut scratch = [0; MAX_PAYLOAD_BYTES];

@@ -56,6 +56,12 @@ pub enum Event {
         index: u32,
         at_ms: u64,
     },
+    /// A sensor deferred the witnesses of the block at `index`, which starts double windows.
+    Deferred {
+        sensor: String,
+        index: u32,
+        at_ms: u64,
+    },
     /// A sensor applied a rekey message.
     Rekeyed { sensor: String, at_ms: u64 },
     /// A sensor stopped for good without closing its windows.
@@ -306,6 +312,7 @@ impl Event {
             | Self::SweepTraffic { at_ms, .. }
             | Self::Skipped { at_ms, .. }
             | Self::Evicted { at_ms, .. }
+            | Self::Deferred { at_ms, .. }
             | Self::Rekeyed { at_ms, .. }
             | Self::Destroyed { at_ms, .. }
             | Self::Stolen { at_ms, .. }

@@ -15,7 +15,7 @@ use crate::arguments::{parse_duration, parse_duration_ms};
 
 /// Measure a temporary deployment of real station processes, and check every reading
 ///
-/// Fails unless every reading was acked and is verified exactly as its sensor took it.
+/// Fails unless every reading was acked or handed to a relay, and is verified exactly as taken.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

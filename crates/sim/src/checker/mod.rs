@@ -113,6 +113,7 @@ impl Checker {
             } => self.get_log(sensor)?.record_certificate(*index, *at_ms),
             Event::SweepTraffic { bytes, .. } => self.query_counts.sweep_bytes += bytes,
             Event::Skipped { sensor, at_ms } => self.get_log(sensor)?.skipped_ms.push(*at_ms),
+            Event::Deferred { sensor, index, .. } => self.get_log(sensor)?.record_deferral(*index),
             Event::Evicted { sensor, index, .. } => self.get_log(sensor)?.record_eviction(*index),
             Event::Rekeyed { sensor, .. } => self.get_log(sensor)?.has_stale_keys = false,
             Event::Destroyed { sensor, .. } => self.get_log(sensor)?.is_destroyed = true,

@@ -61,6 +61,7 @@ pub(super) struct TakenReading {
     pub seen_ms: u64,
     /// Whether the sensor removed the reading from a full buffer.
     is_evicted: bool,
+    is_deferred: bool,
     /// Whether the final query returned the reading.
     pub is_stored: bool,
     /// Whether a sweep returned the reading with a verdict other than `pending`.
@@ -177,6 +178,7 @@ impl SensorLog {
             certified_ms: u64::MAX,
             seen_ms: u64::MAX,
             is_evicted: false,
+            is_deferred: false,
             is_stored: false,
             has_verdict: false,
         });
@@ -196,6 +198,12 @@ impl SensorLog {
             self.rekeyed_ms = self.rekeyed_ms.map(|time_ms| time_ms.min(at_ms));
         }
         Ok(())
+    }
+
+    pub fn record_deferral(&mut self, index: u32) {
+        if let Some(position) = self.find_taken(index) {
+            self.taken[position].is_deferred = true;
+        }
     }
 
     /// Records an eviction, unless the sensor holds too few later readings to have a full buffer.
@@ -270,10 +278,19 @@ impl SensorLog {
     /// recovery, too few notaries remain for the windows that a sensor opened with its previous keys.
     /// A window that spans `witness_retention` loses its first blocks to expiry.
     pub fn may_lack_verdict(&self, position: usize) -> bool {
-        let reach = self.facts.window_length.saturating_sub(1);
-        let last_needed = position + reach as usize;
-        let neighbours =
-            position.saturating_sub(reach as usize)..self.taken.len().min(last_needed + 1);
+        let reach = self.facts.window_length.saturating_sub(1) as usize;
+        // A deferred block joins the window that it ends and the next one.
+        let deferred = (position.saturating_sub(reach + 1)..=position + reach).filter(|other| {
+            self.taken
+                .get(*other)
+                .is_some_and(|taken| taken.is_deferred)
+        });
+        let first_position = deferred
+            .clone()
+            .fold(position, usize::min)
+            .saturating_sub(reach);
+        let last_needed = deferred.map(|other| other + 1).fold(position, usize::max) + reach;
+        let neighbours = first_position..self.taken.len().min(last_needed + 1);
         let is_silenced = self.is_destroyed || self.facts.is_isolated;
         let is_truncated = (is_silenced || self.theft.is_some()) && last_needed >= self.taken.len();
         let has_hole =
@@ -286,8 +303,8 @@ impl SensorLog {
                         .is_some_and(|theft| acked_ms >= theft.at_ms),
                     None => is_silenced || self.theft.is_some() || self.taken[neighbour].is_evicted,
                 });
-        let lacks_predecessors = position < reach as usize && self.taken[0].key.index > 0;
-        let first_needed = &self.taken[position.saturating_sub(reach as usize)];
+        let lacks_predecessors = position < reach && self.taken[0].key.index > 0;
+        let first_needed = &self.taken[first_position];
         let has_lost_notaries = self
             .rekeyed_ms
             .is_some_and(|time_ms| first_needed.taken_ms <= time_ms);

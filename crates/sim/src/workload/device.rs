@@ -272,7 +272,14 @@ impl Device {
             self.flash = save_state(sensor);
             for reading in self.unpersisted.drain(..) {
                 self.last_timestamp_ms = reading.timestamp_ms;
-                environment.recorder.record_event(Event::Taken(reading));
+                let deferral = sensor.is_deferred(reading.index).then(|| Event::Deferred {
+                    sensor: reading.sensor.clone(),
+                    index: reading.index,
+                    at_ms: now_ms,
+                });
+                for event in [Event::Taken(reading)].into_iter().chain(deferral) {
+                    environment.recorder.record_event(event);
+                }
             }
         }
     }
