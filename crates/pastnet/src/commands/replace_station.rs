@@ -8,6 +8,7 @@ use pastnet_admin::{NewStation, ReplacementOptions, Session};
 use pastnet_deployment::Deployment;
 use pastnet_deployment::import::parse_hosts;
 
+use super::retire::OVERLAY_REMINDER;
 use crate::arguments::{DeploymentArgument, parse_duration, parse_reason};
 use crate::confirmation::require_confirmation;
 
@@ -66,7 +67,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let name = session.replace_station(&new_station, &arguments.reason, options)?;
     eprintln!(
-        "Station {} is retired. If its successor is for another host, run `pastnet export-station`.",
+        "Station {} is retired. If its successor is for another host, run `pastnet export-station`. {OVERLAY_REMINDER}",
         new_station.retired_name
     );
     println!("{name}");

@@ -13,6 +13,8 @@ use crate::arguments::{DeploymentArgument, parse_reason};
 use crate::confirmation::require_confirmation;
 use crate::declaration::describe_names;
 
+pub const OVERLAY_REMINDER: &str =
+    "If it was on a WireGuard overlay, run `generate_overlay.py` without it and restart the hubs.";
 const EXAMPLES: &str = "\
 Examples:
   pastnet retire --sensor sensor-7 --reason 'The diversion was closed'
@@ -71,6 +73,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             "{} had already been retired.",
             devices.len() - records.len()
         );
+    }
+    if !arguments.station.is_empty() {
+        eprintln!("{OVERLAY_REMINDER}");
     }
     records
         .iter()
