@@ -235,3 +235,13 @@ fn a_declaration_by_the_cell_counts_once_it_is_written_back() {
     }
     assert!(cell.count_holders(&declaration) >= 5);
 }
+
+#[test]
+fn a_flood_of_invented_rows_is_left_out_while_the_other_slots_suffice() {
+    let mut cell = MockCell::new(0);
+    let mut replica = Replica::new(&mut cell);
+    replica.close_history(&mut cell);
+    cell.set_behavior(0, Behavior::InventedRows);
+    replica.close_history(&mut cell);
+    assert_eq!(replica.list_verdicts(), [Verdict::Verified; 10]);
+}

@@ -121,6 +121,11 @@ pub struct VerifiedTestimony {
 }
 
 impl VerifiedTestimony {
+    /// Returns the memory of the leaves and of their Merkle tree.
+    pub fn get_size_bytes(&self) -> usize {
+        self.leaves.len() + self.offsets.len() * (size_of::<u32>() + 2 * size_of::<Hash>())
+    }
+
     /// Checks the testimony of `cell` of which `leaves` are all the leaves.
     pub fn new(
         registry: &Registry,

@@ -18,6 +18,10 @@ use crate::reader::is_awaited;
 /// The weight of a sealed leaf, and the bytes of a listing that count as one reading.
 const SEAL_WEIGHT: usize = 8;
 const BYTES_PER_READING: usize = 16;
+/// A listing is an outlier if it has this many bytes more than twice the `(k + 1)`-th longest. It is
+/// evaluated only if the others do not suffice, so one captured slot cannot fill the follower with rows.
+const OUTLIER_MARGIN_BYTES: usize = 256;
+const MAX_PREFIX_LAG_MS: u64 = 15_000;
 /// For this long after its receipt, a reading stays open while more testimony can lower `received_at`.
 const SETTLING_MS: u64 = 60_000;
 /// See [`get_fork_delay_ms`]. The first covers the time until the cell declares a fork.
@@ -28,7 +32,8 @@ pub(super) struct Evaluator<'a> {
     pub registry: &'a Registry,
     pub slots: &'a [Slot],
     pub pool: &'a Pool,
-    /// That of the cell's latest proof.
+    /// Those of the cell's latest proof.
+    pub requested_at_ms: u64,
     pub as_of_ms: u64,
     pub updates: Vec<RangeUpdate>,
     /// The sensors of which a span has closed.
@@ -42,6 +47,8 @@ struct Prefix {
     to_ms: u64,
     evaluation: Evaluation,
     counted_slots: u16,
+    /// Whether their proof is over `MAX_PREFIX_LAG_MS` older than the cell's.
+    is_stale: bool,
     weight: usize,
 }
 
@@ -148,18 +155,29 @@ impl Evaluator<'_> {
     }
 
     /// Returns the evaluation with a quorum that has the most final readings. A listing that covers
-    /// less than `q` others do matters only if one of those does not count or omits a certificate.
+    /// less than `q` others do, or is an outlier, matters only if one of those does not count or omits a certificate.
     fn evaluate_best_prefix(&self, open: &mut OpenRange) -> Option<Prefix> {
         let (range, quorum) = (open.range, self.registry.parameters().quorum);
         let get_listing = |slot| Some((Slot::get_listing(slot, range)?, slot));
         let mut covering: SmallVec<[_; MAX_SLOTS]> =
             self.slots.iter().filter_map(get_listing).collect();
-        covering.sort_by_key(|((to_ms, _), _)| Reverse(*to_ms));
+        let mut sizes: SmallVec<[usize; MAX_SLOTS]> = (covering
+            .iter()
+            .map(|((_, listing), _)| listing.unsealed.len()))
+        .collect();
+        sizes.sort_unstable();
+        let max_bytes = OUTLIER_MARGIN_BYTES + 2 * sizes.into_iter().nth_back(quorum.k.into())?;
+        covering.sort_by_key(|((to_ms, listing), _)| {
+            (listing.unsealed.len() > max_bytes, Reverse(*to_ms))
+        });
         let listings: SmallVec<[_; MAX_SLOTS]> = (covering
             .iter()
             .map(|((_, listing), slot)| slot.attribute_listing(listing)))
         .collect();
-        let get_end_ms = |index: usize| covering.get(index).map(|((to_ms, _), _)| *to_ms);
+        let get_rank = |index: usize| {
+            let ((to_ms, listing), _) = covering.get(index)?;
+            Some((*to_ms, listing.unsealed.len() > max_bytes))
+        };
         let count_final = |evaluation: &Evaluation| {
             (evaluation
                 .readings
@@ -182,24 +200,29 @@ impl Evaluator<'_> {
         });
         let mut best: Option<Prefix> = None;
         for index in quorum.size() - 1..covering.len() {
-            let Some(to_ms) =
-                get_end_ms(index).filter(|to_ms| Some(*to_ms) != get_end_ms(index + 1))
-            else {
+            if get_rank(index) == get_rank(index + 1) {
                 continue;
-            };
+            }
+            let to_ms = (covering[..=index].iter().map(|((to_ms, _), _)| *to_ms)).min()?;
             let listings = &listings[..=index];
             let prefix = SensorRange { to_ms, ..range };
             let evaluation = evaluate_sensor_with_facts(self.registry, prefix, listings, &excerpts);
             let listed_slots = to_bitmap(listings.iter().map(|listed| listed.slot));
             let undelivered_slots = to_bitmap(evaluation.undelivered_slots.iter().copied());
             open.undelivered_slots |= undelivered_slots;
-            let is_better =
-                |best: &Prefix| count_final(&evaluation) > count_final(&best.evaluation);
             // Summaries older than the view's proof may lack readings that it vouches for.
             let counted_slots = listed_slots & !undelivered_slots;
-            let is_current = combine_proofs(self.registry, self.slots, counted_slots)
-                .is_some_and(|proof| proof.requested_at_ms >= open.get_latest_request_ms());
-            if !is_current || !best.as_ref().is_none_or(is_better) {
+            let Some(proof) = combine_proofs(self.registry, self.slots, counted_slots)
+                .filter(|proof| proof.requested_at_ms >= open.get_latest_request_ms())
+            else {
+                continue;
+            };
+            let is_stale = proof.requested_at_ms + MAX_PREFIX_LAG_MS < self.requested_at_ms;
+            let is_better = |best: &Prefix| {
+                (!is_stale, count_final(&evaluation))
+                    > (!best.is_stale, count_final(&best.evaluation))
+            };
+            if !best.as_ref().is_none_or(is_better) {
                 continue;
             }
             let weigh_listing = |listed: &SlotListing<'_>| {
@@ -214,9 +237,10 @@ impl Evaluator<'_> {
                 to_ms,
                 evaluation,
                 counted_slots,
+                is_stale,
                 weight: weights[weights.len() - 1 - usize::from(quorum.k)],
             });
-            if is_stable {
+            if is_stable && !is_stale {
                 break;
             }
         }

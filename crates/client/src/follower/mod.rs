@@ -337,6 +337,7 @@ impl CellFollower {
         let Some(proof) = combine_proofs(registry, &self.slots, u16::MAX) else {
             return;
         };
+        let latest = self.proof.unwrap_or(proof);
         let previous = self
             .proof
             .filter(|previous| previous.requested_at_ms >= proof.requested_at_ms);
@@ -356,6 +357,7 @@ impl CellFollower {
             registry,
             slots: &self.slots,
             pool: &self.pool,
+            requested_at_ms: proof.requested_at_ms,
             as_of_ms: proof.as_of_ms,
             updates: Vec::new(),
             narrowed_sensors: Vec::new(),
@@ -364,7 +366,7 @@ impl CellFollower {
         for (sensor, ranges) in &mut self.ranges.0 {
             for open in ranges.iter_mut() {
                 open.is_changed |= open.expiry_ms < proof.as_of_ms
-                    || is_new && (open.counted_slots == 0 || open.awaited.is_some());
+                    || is_new && (open.counted_slots == 0 || open.is_lagging(&latest));
             }
             if self.unacknowledged_sensors.binary_search(sensor).is_err() {
                 evaluator.evaluate_sensor(ranges, |open| is_new || open.is_lagging(&proof));

@@ -16,6 +16,9 @@ use super::ranges::OpenRanges;
 /// fetched again if a listing needs it.
 const MAX_SIGNER_LEAVES: usize = 384;
 const MAX_SIGNER_READINGS: usize = 4096;
+/// The memory that one signer's testimony, or its seals, may take: a base, and a part for each sensor.
+const SOURCE_BASE_BYTES: usize = 32 << 20;
+const SOURCE_SENSOR_BYTES: usize = 128 << 10;
 const MAX_KNOWN_IDS: usize = 8192;
 
 /// A testimony is released once the pool needs less than this fraction of its leaves.
@@ -37,6 +40,19 @@ struct PooledExcerpt {
 }
 
 impl Evidence {
+    /// Returns the memory of an excerpt, or a leaf's share of that of its testimony.
+    fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Leaf(leaf) => {
+                let testimony = leaf.get_testimony();
+                testimony
+                    .get_size_bytes()
+                    .div_ceil(Arc::strong_count(testimony))
+            }
+            Self::Excerpt(excerpt) => crate::reader::get_size_bytes(&excerpt.0),
+        }
+    }
+
     fn as_excerpt_ref(&self) -> ExcerptRef<'_> {
         match self {
             Self::Leaf(leaf) => leaf.into(),
@@ -91,6 +107,8 @@ impl PooledExcerpt {
 #[derive(Default)]
 pub(super) struct Pool {
     excerpts: BTreeMap<SensorId, Vec<PooledExcerpt>>,
+    /// An upper bound of the memory of each [`PooledExcerpt::source`].
+    source_bytes: BTreeMap<(StatementKind, StationId), usize>,
     /// The whole testimony that has been received, and the same oldest first.
     known_ids: HashSet<TestimonyId>,
     known_order: VecDeque<TestimonyId>,
@@ -127,6 +145,11 @@ impl Pool {
         if self.known_order.len() > MAX_KNOWN_IDS {
             (self.known_order.pop_front()).map(|oldest| self.known_ids.remove(&oldest));
         }
+        self.charge_source(
+            ranges,
+            (StatementKind::Testimony, id.signer),
+            testimony.get_size_bytes(),
+        );
         for leaf in TestimonyLeaf::list_all(&Arc::new(testimony)) {
             if let Some((sensor, added)) = PooledExcerpt::new(Evidence::Leaf(leaf)) {
                 self.evict_excerpts(ranges, sensor, &added);
@@ -148,10 +171,39 @@ impl Pool {
         let create_entry =
             |excerpt| PooledExcerpt::new(Evidence::Excerpt(Box::new((excerpt, None))));
         let excerpts = Vec::from_iter(results.into_iter().flatten().filter_map(create_entry));
-        (excerpts.iter()).for_each(|(sensor, added)| self.evict_excerpts(ranges, *sensor, added));
+        let mut added_bytes = BTreeMap::new();
+        for (sensor, added) in &excerpts {
+            self.evict_excerpts(ranges, *sensor, added);
+            *added_bytes.entry(added.source).or_default() += added.evidence.get_size_bytes();
+        }
+        for (source, size_bytes) in added_bytes {
+            self.charge_source(ranges, source, size_bytes);
+        }
         for (sensor, added) in excerpts {
             self.insert_excerpt(ranges, sensor, added);
         }
+    }
+
+    /// Accounts for `added_bytes` that are about to be inserted. When the estimate exceeds the limit,
+    /// the evidence of `source` is measured, and removed if it takes over half of the limit.
+    fn charge_source(
+        &mut self,
+        ranges: &OpenRanges,
+        source: (StatementKind, StationId),
+        added_bytes: usize,
+    ) {
+        let max_bytes = SOURCE_BASE_BYTES + SOURCE_SENSOR_BYTES * ranges.0.len();
+        let size_bytes = self.source_bytes.entry(source).or_default();
+        if *size_bytes > max_bytes {
+            let own = (self.excerpts.values().flatten()).filter(|pooled| pooled.source == source);
+            *size_bytes = own.map(|pooled| pooled.evidence.get_size_bytes()).sum();
+            if *size_bytes > max_bytes / 2 {
+                *size_bytes = 0;
+                (self.excerpts.values_mut())
+                    .for_each(|excerpts| excerpts.retain(|pooled| pooled.source != source));
+            }
+        }
+        *size_bytes += added_bytes;
     }
 
     /// Removes the oldest excerpts that exceed the limits of the sensor and signer of `added`.
@@ -261,5 +313,40 @@ impl Pool {
             excerpts.retain(|pooled| ranges.iter().any(|open| pooled.is_overlapping(&open.range)));
             excerpts.shrink_to(excerpts.len() + 6);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{CELL, SENSOR, TestCell, TestReading, encode_leaf};
+    use pastnet_evidence::{MerkleTree, Statement, hash_leaf};
+
+    use super::*;
+
+    #[test]
+    fn padded_testimony_of_one_signer_stays_within_its_limit() {
+        let (cell, mut pool, mut ranges) =
+            (TestCell::new(1), Pool::default(), OpenRanges::default());
+        ranges.open_tail(SENSOR);
+        let padding = [(0, 0)].into_iter().chain((1..60).map(|index| (1, index)));
+        for (station, index) in padding {
+            let leaves = vec![
+                encode_leaf(SENSOR, &[TestReading::new(index)]),
+                vec![0; 1 << 20],
+            ];
+            let tree =
+                MerkleTree::from_leaf_hashes(leaves.iter().map(|leaf| hash_leaf(leaf)).collect());
+            let statement = Statement::from_tree(StatementKind::Testimony, CELL, &tree);
+            let signature =
+                cell.signers[station].sign(&statement.digest(&cell.registry.fingerprint()));
+            let (verifier, testimony) = (
+                &mut SignatureVerifier::default(),
+                WholeTestimony { signature, leaves },
+            );
+            assert!(pool.add_testimony((&cell.registry, CELL), verifier, &mut ranges, testimony));
+        }
+        let excerpts = &pool.excerpts[&SENSOR];
+        assert_eq!(excerpts[0].source.1, StationId(0));
+        assert!((2..=34).contains(&excerpts.len()), "{}", excerpts.len());
     }
 }

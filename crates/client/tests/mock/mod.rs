@@ -34,6 +34,8 @@ pub enum Behavior {
     PhantomSeal,
     /// Lists a certificate that does not exist.
     PhantomCertificate,
+    /// Lists a thousand uncertified readings that do not exist.
+    InventedRows,
     /// Lists a record that does not exist.
     PhantomRecord,
     /// Answers everything but requests for evidence.
@@ -364,6 +366,13 @@ impl MockCell {
             .for_each(|reading| reading.received_s = UNCERTIFIED);
         match station.behavior {
             Behavior::Omit => (unsealed, sealed) = Default::default(),
+            Behavior::InventedRows => {
+                let invent_reading = |index| {
+                    TestReading::at_time(index, range.from_ms.max(START_MS))
+                        .with_received_s(UNCERTIFIED)
+                };
+                unsealed.extend((1_000_000..1_001_000).map(invent_reading))
+            }
             Behavior::PhantomSeal => sealed.push([9; 32]),
             Behavior::PhantomCertificate => {
                 unsealed.push(TestReading::at_time(999_999, range.from_ms).with_received_s(5))
