@@ -1,0 +1,70 @@
+# One incremental read protocol
+
+## Problem
+
+In `basin-field` 99.9% of the readings were certified within 60 s, and 97% were seen. There were two read protocols. The scenarios' sweeps
+repeated one-off queries, at 765 B per reading. The gateway mirrored listings, at 45 B, but took all testimony from one source, fell back on
+one-off queries whenever a span was troubled for three polls, and never ran in the simulator. One captured station cut its feed to 4%.
+
+The roofline is the value, about 1 B after differencing, in each of seven listings, about 2 bits for each receive time in seven listings
+and seven testimonies, and a signature for each poll and testimony: about 15 B per reading at a poll interval of 2 s.
+
+## Design
+
+A session is the one-off summary as a difference: the same listing function, Merkle digest, evidence requests and write-back.
+
+| Question | Rejected | Chosen, and why |
+|---|---|---|
+| Who sends testimony | One source: any listing that is ahead of it does not count, and a captured source stalls the cell until it is replaced. Every slot sends all: seven times the bytes and log reads (estimate) | Each slot its own, with 7-byte announcements of the rest. A follower with `q` honest slots then needs no timeout |
+| Testimony that its signer withholds | Excerpts for the affected ranges: at least 6 KB a request, mostly key proofs | One more poll of a slot that announced it, which then forwards that signer for 30 s |
+| Bounds of a range | Timestamp and index, as the gateway had: a second kind of listing, which must not share the summary's digest | Time only, including the certified reading at each end. The state is a list of time ranges |
+| What the slot signs | The chain of differences: cheaper, but a divergence goes unnoticed | The digest of the whole summary. SHA-256 is under 5% of a station's profile, testimony included |
+| Later evidence for closed spans | A journal of changes at each slot, which a restart loses | A reading whose verdict evidence can improve keeps its range open |
+| A certificate that too few slots list | Reporting it as pending breaks finality; waiting for it never ends, as each poll has new ones | The range is complete as of the previous poll, once that poll's certificates are stable |
+| Encoding | `LeafColumns` for each change: no state, so each sensor costs its index and timestamp again, about 120 B per reading (estimate) | An edit script against the mirrored leaf, in the same columns and compressor |
+
+The compressor is DEFLATE, because segments already store it and the verifier is pure Rust. Its state is now reused. `LeafColumns` stays
+as the stateless layout, for evidence, one-off summaries and repair: segments store it, so its format is fixed.
+
+## Measurements
+
+The share seen within 60 s in the simulator, with each file's sweep interval. A dash is a run that was not made.
+
+| Scenario | Release 0.2.0 | Follower, window of 5, seed 0 | Follower, window of 3 | Its B per reading |
+|---|---|---|---|---|
+| `field-hostile-cells` | 45% | 99.27% | 99.86 to 99.98%, five seeds | 69 to 99 |
+| `one-injector` | 77% | 99.26% | 100%, five seeds | 50 to 67 |
+| `many-readers` | 6% | - | 100% and at least 2,204 point queries, five seeds | 27 to 32 |
+| `seal-hour-satellite` | 93% | - | 100%, seed 0 | 28 |
+| `declarations-under-load` | 76%; taint after 270 s | - | 99.999%; taint after 12.7 s, seed 0 | 47 |
+| `basin-field`, polled as by the gateway | - | - | 99.998%; p99 29.4 s, seed 0 | 47 |
+
+Both follower columns also have the fix of junk repair and the uplink scheduler, so neither is the follower's gain alone. Its own figure is
+the gap between certified and seen: 1.8 s at the basin's p99 with polls every 2 s, and 5 to 7 s with polls every 5 s, which is the interval
+and a round trip. The worst seed of `field-hostile-cells` misses 99.9% because only 99.91% are certified in time.
+
+On real processes, one cell on loopback with polls every 2 s (one run each): 28 B per reading, and the stations use 1.34 times the CPU of a run
+without a reader, which is 2.2 ms a poll. The profile of that is flat: 5% for walking the rows of 933 sensors, mostly cache misses, then
+hashing, allocation and the socket. Reaching 1.2 needs a change counter in each series, so that a poll skips the unchanged four fifths.
+
+## Wrong guesses
+
+- **Stale listings need no care.** A slot's listing of a range that had since narrowed named readings whose evidence was pruned, so it
+  never counted, and the follower asked every slot in turn. Narrowing the listing, and asking a slot that does not deliver last, took
+  `field-hostile-cells` from 158 to 89 B per reading. Most of the rest is the injected rows, which every slot lists.
+- **A newer evaluation is a better one.** It could rest on summaries older than the range's proof, and lack an acked reading.
+- **The ends of a range refute everything.** That holds only if they are certified. A range that was split by time needs the readings outside it.
+- **A part of a split range gets a change of its own.** A silent sensor's never did, and its last reading was not reported.
+- **Small ranges can always merge.** Eight seals of one reading each are a full listing, so one range was split and merged without end.
+- **Every certificate can be written back.** A captured signer can make an excerpt that only readers accept, so a read must not fail for a
+  certificate that no slot lists.
+- **A count of leaves bounds memory.** One needed leaf pinned a whole padded testimony, and a listing of any length became rows. Each signer
+  now has a byte limit, and a listing far longer than the others is used only if they do not suffice.
+
+The random schedules found the second to the fifth within a few thousand seeds. They had never run the gateway's follower.
+
+## Open
+
+A certified reading that is `unverifiable` keeps its range open for good, so a retired sensor that keeps sending uses up the 4 MiB of a session
+that history may take. Ranges beyond that are reported as lagging. One-off reads keep their own page logic in the client, since an exhibit
+needs the same `q` summaries for all sensors of a page.
