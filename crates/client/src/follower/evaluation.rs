@@ -323,7 +323,11 @@ impl Evaluator<'_> {
         let expiries_ms = (readings.iter().filter(|reading| !reading.is_certified()))
             .map(|reading| reading.timestamp_ms.saturating_add(retention_ms))
             .filter(|expiry_ms| *expiry_ms >= prefix.evaluation.as_of_ms);
-        open.expiry_ms = expiries_ms.min().unwrap_or(u64::MAX);
+        // A certificate that no slot lists becomes overdue without any change of the listings.
+        let is_unlisted =
+            |reading: &Reading| reading.is_certified() && reading.verdict.is_pending();
+        let unlisted_ms = readings.iter().any(is_unlisted).then_some(self.as_of_ms);
+        open.expiry_ms = expiries_ms.chain(unlisted_ms).min().unwrap_or(u64::MAX);
         // The other facts of an uncertified reading change its row only through a declaration.
         let sensor = open.range.sensor;
         let needs_facts = has_new_records

@@ -55,7 +55,7 @@ pub(super) struct OpenRange {
     /// About the number of readings. At most `k` slots cannot raise it.
     pub weight: usize,
     pub awaited: Option<Box<AwaitedCertificates>>,
-    /// The `as_of_ms` after which a pending reading has expired.
+    /// The `as_of_ms` after which time alone can change the evaluation of a pending reading.
     pub expiry_ms: u64,
     /// The bitmap of the slots that have been asked for the evidence in this round.
     pub asked_slots: u16,
