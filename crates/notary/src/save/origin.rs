@@ -386,7 +386,7 @@ impl Origin {
     }
 
     /// Returns the route that gets no ack, of `route` and that of the frame's earlier copy, or `None`
-    /// if the frame must be saved again for `route`. The first copy wins, but a retry goes to a
+    /// if the frame must be saved again for `route`. The first copy wins, but a retry or a backlog goes to a
     /// pseudorandom relay, so that the fastest cannot withhold every ack.
     fn choose_duplicate(
         &mut self,
@@ -395,7 +395,7 @@ impl Origin {
         sighting: Sighting,
         route: Route,
     ) -> Option<Route> {
-        if !frame.ack_request().is_retry
+        if !(frame.ack_request().is_retry || self.is_backlog())
             || get_relay_rank(frame, route.relay) >= get_relay_rank(frame, sighting.relay)
         {
             return Some(route);

@@ -283,3 +283,30 @@ fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_lo
     assert_eq!(deliver(75, 0), Some(74));
     assert_eq!((76..100).map(|index| deliver(index, 0)).last(), Some(None));
 }
+
+#[test]
+fn first_relay_cannot_keep_the_ack_of_a_backlog_to_itself() {
+    let mut slot = TestSlot::new(false);
+    slot.origin = Origin::new(1);
+    let input = FrameInput {
+        context: &slot.environment.create_context(0),
+        ledger: slot.store.ledger(),
+        rekeys: &slot.saver.rekeys,
+        streamed_blocks: &slot.saver.streamed_blocks,
+        is_busy: false,
+    };
+    let frame = Frame::parse(&slot.frame).unwrap();
+    assert!(!frame.ack_request().is_retry);
+    for relay in (0..1000).map(StationId) {
+        let route = Route::new(relay, 0, Lane::Backlog);
+        (slot.origin).handle_forward(&input, &mut slot.actions, route, &frame);
+    }
+    let is_first_displaced = slot.actions.messages.iter().any(|(relay, bytes)| {
+        relay.0 == 0
+            && matches!(
+                PeerMessage::decode(bytes),
+                Some(PeerMessage::Duplicate { .. })
+            )
+    });
+    assert!(is_first_displaced);
+}
