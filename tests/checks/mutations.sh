@@ -56,7 +56,7 @@ add_mutation keep-sensor-key SensorForwardSecurity crates/sensor/src/sampling.rs
     's/(fn erase_time_keys\(.*\{)$/\1 if IS_MUTATED { return; }/'
 add_mutation keep-station-key StationForwardSecurity crates/notary/src/keys.rs \
     's/replace_secret_file\(SIGNER_FILE,/replace_secret_file(\&if IS_MUTATED { format!("signer-{period}") } else { SIGNER_FILE.into() },/'
-add_mutation ignore-declaration Taint crates/evidence/src/registry/declarations.rs \
+add_mutation ignore-declaration Taint crates/evidence/src/registry/sensors.rs \
     's/(fn get_compromise_time_ms\(.*\{)$/\1 if IS_MUTATED { return None; }/'
 add_mutation skip-catch-up 'Durability|Stability|Ordering|Taint' crates/notary/src/notary/mod.rs \
     's/(fn is_caught_up\(.*\{)$/\1 if IS_MUTATED { return true; }/'

@@ -373,7 +373,7 @@ class Checker:
             row = rows.get(reading)
             if (
                 row
-                and row.reason == "notaries_compromised"
+                and row.reason in ("notaries_compromised", "received_after_compromise")
                 and self.is_cell_declared(answer, sensor)
             ):
                 continue

@@ -217,6 +217,7 @@ impl Checker {
     pub fn is_settled(&self, sensor: &str) -> bool {
         self.sensors.get(sensor).is_none_or(|log| {
             log.unsettled.is_empty()
+                && !log.awaits_alarm(self.last_event_ms)
                 && (0..log.taken.len()).rev().all(|position| {
                     log.taken[position].has_verdict || log.may_lack_verdict(position)
                 })

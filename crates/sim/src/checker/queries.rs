@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::declarations::{CompromiseBounds, Declarations, ServiceEnd};
 use super::report::{QueryCounts, Violations};
-use super::sensor_log::{ReadingKey, SensorLog, TakenReading, VerifiedReading};
+use super::sensor_log::{MAX_ALARM_DELAY_MS, ReadingKey, SensorLog, TakenReading, VerifiedReading};
 use super::stability::RecordSet;
 use crate::history::{Query, Row, Rule, Setup, Verdict};
 
@@ -506,6 +506,12 @@ impl QueryCheck<'_> {
                     Verdict::Verified | Verdict::Tainted => continue,
                     // `check_unverifiable_row` tests that more than `k` stations are declared.
                     Verdict::Unverifiable if row.reason == "notaries_compromised" => continue,
+                    // The receive time is then that of the first undeclared signer.
+                    Verdict::Unverifiable
+                        if self.is_cell_declared && row.reason == "received_after_compromise" =>
+                    {
+                        continue;
+                    }
                     // The compromise time is not after the second that was shown as `received_at`.
                     Verdict::Pending | Verdict::Unverifiable
                         if (row.verdict == Verdict::Pending
@@ -570,7 +576,7 @@ impl QueryCheck<'_> {
             return;
         }
         let is_refuted = |taken: &TakenReading| {
-            taken.acked_ms.is_some()
+            (taken.acked_ms).is_some_and(|time_ms| time_ms + MAX_ALARM_DELAY_MS < self.query.at_ms)
                 && find_row(rows, taken.key).is_some_and(|row| row.reason == "conflict")
         };
         let mut runs = (self.log.taken).windows(2 * self.log.facts.window_length as usize);

@@ -12,6 +12,9 @@ use crate::history::{Query, Reading, Row, SensorFacts, Values, Verdict};
 /// The number of readings that a sensor buffers at least, whatever its channels and window length.
 const MIN_BUFFERED_READINGS: usize = 12;
 
+/// A cell declares a sensor at most this long after it has stored both sides of a fork.
+pub(super) const MAX_ALARM_DELAY_MS: u64 = 60_000;
+
 /// The identity of a reading within its sensor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ReadingKey {
@@ -312,6 +315,17 @@ impl SensorLog {
         let outlasts_retention =
             last_taken.taken_ms.saturating_sub(first_needed.taken_ms) >= self.witness_retention_ms;
         is_truncated || has_hole || lacks_predecessors || has_lost_notaries || outlasts_retention
+    }
+
+    /// Returns whether the cell may still be about to declare the sensor at `now_ms`.
+    pub fn awaits_alarm(&self, now_ms: u64) -> bool {
+        let is_recent = |acked_ms| now_ms <= acked_ms + MAX_ALARM_DELAY_MS;
+        self.theft.is_some()
+            && !self.is_declared
+            && self
+                .taken
+                .iter()
+                .any(|taken| taken.acked_ms.is_some_and(is_recent))
     }
 
     /// Iterates over the intervals between the timestamps of consecutive readings.
