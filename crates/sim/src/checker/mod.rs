@@ -219,7 +219,8 @@ impl Checker {
             log.unsettled.is_empty()
                 && !log.awaits_alarm(self.last_event_ms)
                 && (0..log.taken.len()).rev().all(|position| {
-                    log.taken[position].has_verdict || log.may_lack_verdict(position)
+                    log.taken[position].has_verdict
+                        || log.may_lack_verdict(position, self.last_event_ms)
                 })
         })
     }

@@ -547,7 +547,7 @@ impl QueryCheck<'_> {
                 .is_none_or(|seen_ms| *seen_ms >= self.query.started_ms)
                 && (self.log.find_taken(key.index))
                     .filter(|offset| self.log.taken[*offset].key == *key)
-                    .is_none_or(|offset| self.log.may_lack_verdict(offset));
+                    .is_none_or(|offset| self.log.may_lack_verdict(offset, self.query.started_ms));
             if row.verdict == Verdict::Pending && !is_excused {
                 let problem = format!(
                     "is still pending ({}), received_at {:?}",
@@ -559,7 +559,7 @@ impl QueryCheck<'_> {
         for offset in 0..self.log.taken.len() {
             let key = self.log.taken[offset].key;
             let problem = match find_row(rows, key).map(|row| row.verdict) {
-                _ if self.log.may_lack_verdict(offset) => continue,
+                _ if self.log.may_lack_verdict(offset, self.query.started_ms) => continue,
                 None => "was never saved",
                 Some(Verdict::Pending) => continue,
                 Some(_) if self.log.taken[offset].has_verdict || !self.log.is_swept => continue,

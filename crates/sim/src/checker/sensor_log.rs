@@ -274,13 +274,13 @@ impl SensorLog {
     }
 
     /// Returns whether a window of the reading at `position` may stay incomplete through no fault of
-    /// the stations.
+    /// the stations, given the acks until `now_ms`.
     ///
     /// An evicted block without an ack may never arrive. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
     /// series that starts above index 0 has incomplete first windows, and a thief can fork windows. After a
     /// recovery, too few notaries remain for the windows that a sensor opened with its previous keys.
     /// A window that spans `witness_retention` loses its first blocks to expiry.
-    pub fn may_lack_verdict(&self, position: usize) -> bool {
+    pub fn may_lack_verdict(&self, position: usize, now_ms: u64) -> bool {
         let reach = self.facts.window_length.saturating_sub(1) as usize;
         // A deferred block joins the window that it ends and the next one.
         let deferred = (position.saturating_sub(reach + 1)..=position + reach).filter(|other| {
@@ -296,16 +296,18 @@ impl SensorLog {
         let neighbours = first_position..self.taken.len().min(last_needed + 1);
         let is_silenced = self.is_destroyed || self.facts.is_isolated;
         let is_truncated = (is_silenced || self.theft.is_some()) && last_needed >= self.taken.len();
-        let has_hole =
-            neighbours
-                .into_iter()
-                .any(|neighbour| match self.taken[neighbour].acked_ms {
-                    Some(acked_ms) => self
-                        .theft
-                        .as_ref()
-                        .is_some_and(|theft| acked_ms >= theft.at_ms),
-                    None => is_silenced || self.theft.is_some() || self.taken[neighbour].is_evicted,
-                });
+        let has_hole = neighbours.into_iter().any(|neighbour| {
+            match self.taken[neighbour]
+                .acked_ms
+                .filter(|acked_ms| *acked_ms <= now_ms)
+            {
+                Some(acked_ms) => self
+                    .theft
+                    .as_ref()
+                    .is_some_and(|theft| acked_ms >= theft.at_ms),
+                None => is_silenced || self.theft.is_some() || self.taken[neighbour].is_evicted,
+            }
+        });
         let lacks_predecessors = position < reach && self.taken[0].key.index > 0;
         let first_needed = &self.taken[first_position];
         let has_lost_notaries = self
