@@ -193,3 +193,13 @@ Each was read by that model instance, and accepted.
 | The tests of catch-up and of forged offers follow the single exchange of sets | A resumed download still repeats only the lost chunk. Forged items now answer real requests, and the tests assert that they were consumed |
 | The test of spooled frames became one of deferred frames | So did the mechanism; its counts are exact |
 | A total of an exhibit fell by 1,800 m3, and two devices' gaps are tested with parallel meters | Specified: a value is not held past a compromise, and overlapping meters need a declared relation. The figures are exact |
+| The checkers take the real windows of readings near a deferred block | Only those readings depend on more blocks, as with any window of that length |
+| `bench` accepts a verified reading that was evicted with a custody receipt | Every reading must still be verified exactly as taken |
+
+Three more corrections of the new rules came from 24,000 seeds, and had a second reader.
+
+| Correction | Reason |
+|---|---|
+| A run lasts 60 s beyond a stolen sensor's last ack, unless it is declared | `missed_alarm` had fired 2 s after the fork was stored |
+| A final query is judged by the acks before its start | An isolated sensor gained a relay through a replacement, and its ack arrived during that query |
+| With more than `k` declared stations, `verified` may become `received_after_compromise` | I6 excepts that case, and the former rule accepted the same change as `tainted`. No other reason is accepted |
