@@ -256,7 +256,11 @@ impl Cell {
                 (loaded.remove(&sensor))
                     .unwrap_or_else(|| Series::new(basis.clone(), recovery_count))
             });
-            if let Some(from_ms) = series.set_basis(now_ms, basis) {
+            if let Some(from_ms) = series.set_basis(
+                now_ms,
+                basis,
+                !registry.list_sensor_declarations(sensor).is_empty(),
+            ) {
                 // A recovery can lose readings that the replica has.
                 if std::mem::replace(&mut series.recovery_count, recovery_count) != recovery_count {
                     state.reopen_range(sensor, 0..u64::MAX, &Content::Unknown);
@@ -265,7 +269,11 @@ impl Cell {
                 // Readings that lost the fork may have arrived after their ranges closed.
                 if let Some((_, proof)) = registry.find_cell_declaration(sensor) {
                     let from_ms = proof.claim.at_ms.saturating_sub(FORK_MARGIN_MS);
-                    state.reopen_range(sensor, from_ms..u64::MAX, &Content::Reopened);
+                    state.reopen_range(
+                        sensor,
+                        from_ms..u64::MAX,
+                        &Content::Reopened(Instant::now()),
+                    );
                     self.poll_request.notify_one();
                 }
                 state.edit_series(sensor);

@@ -11,6 +11,7 @@ use pastnet_evidence::{Reading, ReadingFacts, Verdict, VerdictContext};
 use pastnet_protocol::Payload;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
 use super::change_history::{ChangeHistory, ChangedRange};
@@ -27,8 +28,8 @@ pub enum Content {
     #[default]
     Unknown,
     /// The range was closed, and new records let further evidence change a verdict in it. The closed
-    /// readings still apply.
-    Reopened,
+    /// readings still apply. It has the time of that.
+    Reopened(Instant),
     Followed(Run),
 }
 
@@ -151,11 +152,12 @@ impl Series {
 
     /// Changes the basis, and logs the rows that may differ under it. If it is new, returns the
     /// timestamp from which closed readings may.
-    pub fn set_basis(&mut self, now_ms: u64, basis: Basis) -> Option<u64> {
+    pub fn set_basis(&mut self, now_ms: u64, basis: Basis, has_declarations: bool) -> Option<u64> {
         let difference_ms = self.basis.find_first_difference_ms(&basis)?;
         self.basis = basis;
         let from_ms = match difference_ms {
             UNCERTIFIED_MS => u64::MAX,
+            _ if !has_declarations => difference_ms.saturating_sub(self.max_delay_ms),
             _ => (difference_ms.saturating_sub(self.max_delay_ms)).min(self.first_uncertified_ms),
         };
         let open_ranges = self
@@ -251,7 +253,7 @@ impl Series {
         }
         let mut closed_from_ms = range_ms.start;
         for open_ms in open_ranges_ms.iter().chain([&(range_ms.end..range_ms.end)]) {
-            self.close_range(closed_from_ms..open_ms.start, readings);
+            self.close_range(context, closed_from_ms..open_ms.start, readings);
             closed_from_ms = open_ms.end;
         }
         let open_ranges = open_ranges_ms.iter().map(|range_ms| OpenRange {
@@ -261,13 +263,31 @@ impl Series {
         self.replace_open_ranges(range_ms, open_ranges);
     }
 
-    fn close_range(&mut self, range_ms: Range<u64>, readings: &[&ReadingFacts]) {
+    fn close_range(
+        &mut self,
+        context: &VerdictContext,
+        range_ms: Range<u64>,
+        readings: &[&ReadingFacts],
+    ) {
         if range_ms.is_empty() {
             return;
         }
         let mut readings = Vec::from_iter(
             (readings.iter().copied()).filter(|facts| range_ms.contains(&facts.timestamp_ms)),
         );
+        // One captured station can invent any number of omitted rows. A clone has about one per reading.
+        let mut allowance = readings
+            .iter()
+            .filter(|facts| facts.proven_s.is_some())
+            .count()
+            + 1;
+        readings.retain(|facts| {
+            let is_omitted = facts.proven_s.is_none() && context.evaluate(facts).is_omitted;
+            let remaining = allowance.checked_sub(is_omitted.into());
+            remaining
+                .inspect(|remaining| allowance = *remaining)
+                .is_some()
+        });
         readings.sort_by_key(|facts| facts.timestamp_ms);
         for facts in &readings {
             match get_latest_time_ms(facts) {
@@ -439,6 +459,36 @@ pub mod tests {
         assert_eq!(coverage.list_gaps(), []);
         facts.sort_by_key(|facts| facts.index);
         facts.iter().map(|facts| context.evaluate(facts)).collect()
+    }
+
+    #[test]
+    fn a_closed_range_keeps_few_invented_rows() {
+        let context = VerdictContext::new(&TestCell::new(1).registry, SENSOR, START_MS);
+        let invent_facts = |index| ReadingFacts {
+            is_refuted: true,
+            ..create_facts(index, START_MS, 1)
+        };
+        let facts = Vec::from_iter(
+            (1..1000)
+                .map(invent_facts)
+                .chain([create_facts(0, START_MS, 2)]),
+        );
+        let mut series = Series::new(Basis::default(), 0);
+        series.apply_update(
+            (START_MS, &context),
+            &(START_MS..START_MS + 1),
+            &Vec::from_iter(&facts),
+            &[],
+        );
+        let verdicts = Vec::from_iter(
+            list_readings(&series, &context)
+                .iter()
+                .map(|reading| reading.verdict),
+        );
+        assert_eq!(
+            verdicts,
+            [Verdict::Verified, Verdict::Conflict, Verdict::Conflict]
+        );
     }
 
     proptest! {

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pastnet_client::rows::intersect_ranges;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry, Verdict, VerdictContext};
 use pastnet_protocol::SensorId;
 use rangemap::RangeSet;
+use tokio::time::Instant;
 
 use super::basis::Basis;
 use super::history::{Coverage, History, load_hours};
@@ -16,6 +18,9 @@ use super::series::{Content, has_verified_row, is_overlapping, needs_reopening};
 use super::{Cell, Proof};
 use crate::attestation::Attestation;
 use crate::statistics::Statistics;
+
+/// A reopened range that the follower has not delivered for this long is no longer served as `pending`.
+const MAX_REOPENED_AGE: Duration = Duration::from_secs(30);
 
 /// One cell under the registry as it was after `proof`.
 pub struct Snapshot<'a> {
@@ -88,6 +93,7 @@ impl Snapshot<'_> {
                 ..loaded
             };
         };
+        let mut overdue_ms = Vec::new();
         let is_acknowledged = !state.unacknowledged_sensors.contains(&sensor);
         for open in (series.open_ranges.iter())
             .filter(|open| is_overlapping(&open.range_ms, &(range.from_ms..range.to_ms)))
@@ -96,7 +102,10 @@ impl Snapshot<'_> {
                 Content::Followed(run) => (loaded.readings)
                     .extend(coverage.add_run(run).map(|facts| context.evaluate(&facts))),
                 Content::Unknown => loaded.unknown_ms.extend(coverage.add_range(&open.range_ms)),
-                Content::Reopened => {}
+                Content::Reopened(since) if since.elapsed() < MAX_REOPENED_AGE => {}
+                Content::Reopened(_) => {
+                    overdue_ms.push(intersect_ranges(&open.range_ms, &coverage.range_ms))
+                }
             }
         }
         for (range_ms, proof) in state.lagging.get(&sensor).into_iter().flatten() {
@@ -145,7 +154,11 @@ impl Snapshot<'_> {
             for readings in loaded.readings.split(|reading| !is_reopened(reading)) {
                 let times_ms = readings.iter().map(|reading| reading.timestamp_ms);
                 if let Some((first_ms, last_ms)) = times_ms.clone().min().zip(times_ms.max()) {
-                    state.reopen_range(sensor, first_ms..last_ms + 1, &Content::Reopened);
+                    state.reopen_range(
+                        sensor,
+                        first_ms..last_ms + 1,
+                        &Content::Reopened(Instant::now()),
+                    );
                     // The rows are `pending` on purpose, so they need no read from the stations.
                     loaded.expired_ms.remove(first_ms..last_ms + 1);
                     loaded.has_reopened_part = true;
@@ -159,6 +172,7 @@ impl Snapshot<'_> {
                 self.cell.poll_request.notify_one();
             }
         }
+        loaded.expired_ms.extend(overdue_ms);
         for reading in &mut loaded.readings {
             if self.proof.is_none() {
                 reading.verdict = Verdict::NoQuorum;
