@@ -105,7 +105,7 @@ def measure_clients(url: str, duration_s: int) -> None:
         return send_query
 
     steps = [create_step(Client(url)) for _ in range(CLIENT_COUNT)]
-    # The first requests after an idle period wait for polls of their own.
+    # The first requests wait for polls of their own.
     run_threads(10, steps, 0.25)
     latencies_s.clear()
     names = "pastnet_reader_sent_bytes_total", "pastnet_slot_certified_readings_total"
@@ -131,7 +131,7 @@ def measure_feed(url: str, duration_s: int) -> None:
     query_times_s: dict[tuple[str, int], float] = {}
     feed_times_s: dict[tuple[str, int], float] = {}
     client, start = Client(url), format_time(time.time() - 30)
-    cursor = client.fetch_json(f"/api/v1/changes?from={start}")["cursor"]
+    parameters = f"from={start}"
 
     def poll_query() -> None:
         started_s = time.monotonic()
@@ -140,9 +140,9 @@ def measure_feed(url: str, duration_s: int) -> None:
                 query_times_s.setdefault((fields[1], int(fields[2])), started_s)
 
     def poll_feed() -> None:
-        nonlocal cursor
-        changes = client.fetch_json(f"/api/v1/changes?cursor={cursor}")
-        cursor = changes["cursor"]
+        nonlocal parameters
+        changes = client.fetch_json(f"/api/v1/changes?{parameters}")
+        parameters = f"cursor={changes['cursor']}"
         for row in changes["rows"]:
             if row["verdict"] == "verified" and row["sensor"] in watched:
                 feed_times_s.setdefault((row["sensor"], row["index"]), time.monotonic())
