@@ -1,0 +1,74 @@
+# The replica stores facts, and each sensor keeps its own changes
+
+This replaces the stored verdicts and the change log of [the first replica](replica.md).
+
+## Problem
+
+- One injecting station cut the feed to 3.4% in its cell and 3.8% in every other. A feed request awaited every cell and read from the stations.
+- A stored verdict was valid only under its records, so a declaration made the gateway read the sensor's history again.
+- The feed called a wrong copy complete in four ways. All had one cause: the change log and the state that it described were separate
+  entries, and the state was what is in force, which two records can restore.
+
+## The change feed
+
+| Option | Outcome |
+|---|---|
+| Keep the log of each cell, and commit it with the series | Either 40,000 series are written at each poll, or the feed lags by 5 minutes. A restored log still needs a second check. Not built |
+| The earliest changed timestamp of each sensor since a time | One filled hole resends everything after it. Not built |
+| Six ranges for each sensor, merged by age, in the sensor's own entry | Chosen |
+
+A merged range alone would resend days to a client that was away for an hour. Each range therefore also keeps its greatest delay from
+timestamp to logging, and a cursor of any age repeats about that much. The log's times are not before the stations' clocks, so the cursor of
+another gateway needs no shared state: its as-of time, less a minute, is a time in this log. A restart is the same case.
+
+Upserts cannot express a row that vanishes, leaves a selection or is renamed, so responses have `removed`. Listing every range there would
+have cost each live row a delete, so only those with a possible removal are listed.
+
+The gateway no longer polls more rarely when nobody asks. The first request after a pause had to wait for every cell, which contradicts
+their isolation. The cost is five times the polls of an unused gateway.
+
+## Facts
+
+A reading with seven signed times is about 200 bytes in memory. With times relative to its timestamp, the evidence mostly repeats the previous
+reading's, and only differing bytes are kept. Two days of 2,000 sensors at 10 s, from seals, take 2.7 bytes a reading. Compressing every
+hour was a mistake: for 7.2 million hours of one reading each, the import took 562 CPU-seconds, with the compressor's reset at the top of
+the profile. Hours below 256 bytes are now left as they are; that case was not measured again.
+
+## The cost of following
+
+All runs are of real processes on a machine with a load average of 60 to 180, with one client of the basin feed, and sensors at 10 s.
+One run each.
+
+| Version | Sensors | Cores | Resident memory |
+|---|---|---|---|
+| 0.2.0, which fell behind | 400,000 | 2.3 to 3.1 | 4.1 GB |
+| The first follower of the client | 56,000 | 0.76 to 0.86 | 840 MB |
+| Testimony shared by its leaves; equal listings parsed once; a certificate's time computed once; one evaluation for the answers that have arrived; a search from the expected index; facts kept only for certified readings | 56,000 | 0.39 to 0.43 | 520 MB |
+| Exact capacities of the mirrors and the pool | 56,000 | 0.31 to 0.37 | 490 MB |
+| The same | 28,000 | 0.19 to 0.24 | 251 MB |
+| The same with 4 worker threads instead of 32, before the exact capacities | 56,000 | 0.39 | 470 MB |
+| The same with `MIMALLOC_PURGE_DELAY=0` | 28,000 | 0.27 | 199 MB |
+
+The six changes of the third row were built together, because a build took five minutes; their separate gains are unknown. That is about 60 µs a reading and
+8.5 KB a sensor. For 400,000 sensors it extrapolates to 2.4 cores and 3.4 GB, which **misses the floor of 2 GB**. That size was not run.
+
+By the sizes of the types, a sensor needs 1.3 KB in the seven mirrors, 1.1 KB of testimony, 1 KB in the follower's range, 1.1 KB in its series
+and 0.9 KB in the registry and the catalog. The allocator holds the rest for the updates and responses of the last second. One listing for
+all slots that agree, and readings packed as in the replica, would save about 2 KB. The profile is flat: SHA-256 has 10%, mostly for the
+Merkle tree of each slot's summary at each poll, allocation 9%, and the rest is cache misses in passes over all sensors.
+
+## Mistakes
+
+- The import dropped the old rule that a sensor with uncertified rows is read from the stations, because refuted rows are omitted anyway. Those
+  of a declared sensor are not, and the original's acked readings can be the ones that lose the fork. The promise check found it.
+- The first version stored every row that a captured station had invented in a closing range.
+- A hole kept each testimony around it alive, with all its leaves and its tree.
+- A request waited the full 500 ms for its own poll, because the follower's clock rounds down and the poll seemed older than the request.
+  `latest` took 0.5 s for 2,000 sensors as for 10,000, which gave it away.
+- Reopening a reading only when a request met it showed `pending` to the first client after a declaration. The gateway now looks at once.
+
+## Still open
+
+- Junk makes the follower deliver a whole open range again: 10 times the readings in a cell with an injecting station.
+- Holes and unverifiable readings stay open, and in memory, for ever.
+- A row without a certificate that arrives in a closed range reaches the feed only within the margins for declared sensors.
