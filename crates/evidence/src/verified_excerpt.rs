@@ -31,6 +31,12 @@ impl VerifiedExcerpt {
         &self.leaf_hash
     }
 
+    /// Drops the inclusion proof and the key proofs, which the verdict function does not need.
+    pub fn remove_proofs(&mut self) {
+        self.excerpt.proof = Vec::new();
+        (self.excerpt.signatures.iter_mut()).for_each(|signature| signature.key_proof = Vec::new());
+    }
+
     /// Returns the excerpt.
     pub fn into_inner(self) -> Excerpt {
         self.excerpt

@@ -168,8 +168,13 @@ impl Pool {
         excerpts: Vec<Excerpt>,
     ) {
         let results = verify_excerpts(registry, verifier, excerpts);
-        let create_entry =
-            |excerpt| PooledExcerpt::new(Evidence::Excerpt(Box::new((excerpt, None))));
+        let create_entry = |mut excerpt: VerifiedExcerpt| {
+            // Only testimony is written back, and the key proofs of a seal take 5 KB for each sensor.
+            if excerpt.statement.kind == StatementKind::Seal {
+                excerpt.remove_proofs();
+            }
+            PooledExcerpt::new(Evidence::Excerpt(Box::new((excerpt, None))))
+        };
         let excerpts = Vec::from_iter(results.into_iter().flatten().filter_map(create_entry));
         let mut added_bytes = BTreeMap::new();
         for (sensor, added) in &excerpts {
