@@ -119,7 +119,7 @@ fn two_processes_cannot_run_one_sensor() {
 }
 
 #[test]
-fn readings_taken_without_stations_are_delivered_by_the_next_run() {
+fn a_run_without_stations_takes_no_reading_and_names_the_cause() {
     let cluster = Cluster::initialize(7, 3, FAST_SAMPLING);
     let error = cluster.run_failing(&[
         "fleet",
@@ -130,16 +130,17 @@ fn readings_taken_without_stations_are_delivered_by_the_next_run() {
         "--history",
         "history.jsonl",
     ]);
-    assert!(error.contains("3 of 3 sensors"), "{error}");
-    assert!(cluster.read_history().acked.is_empty());
+    assert!(
+        error.contains("3 of 3 sensors got no ack that proves the time"),
+        "{error}"
+    );
+    assert!(cluster.read_history().taken.is_empty());
     cluster.start_stations();
-    cluster.run_fleet("0s");
+    cluster.run_fleet("2s");
     let history = cluster.read_history();
     assert!(!history.taken.is_empty() && history.acked.iter().eq(history.taken.keys()));
-    // No cell had proved the time of these readings.
     let rows = cluster.run_ok(&["query", "--all"]);
-    let unknown_count = rows.matches(",unverifiable,clock_unknown,").count();
-    assert_eq!(unknown_count, history.taken.len(), "{rows}");
+    assert!(!rows.contains("clock_unknown"), "{rows}");
 }
 
 #[test]

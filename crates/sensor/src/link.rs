@@ -208,6 +208,11 @@ impl Link {
         }
     }
 
+    /// Whether so many backlog frames have failed that their relay may be withholding the replies.
+    pub fn is_backlog_failing(&self) -> bool {
+        self.backlog_failure_count >= RANDOM_LOSS_FAILURES
+    }
+
     pub fn has_backlog_capacity(&self) -> bool {
         let attempts = self.attempts.iter();
         let is_backlog = |attempt: &&Attempt| attempt.kind == AttemptKind::Backlog;

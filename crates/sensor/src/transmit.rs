@@ -325,7 +325,8 @@ impl Sensor {
             key_epoch: self.rekey_chain.key_epoch,
             mode: FrameMode::Request(AckRequest {
                 range,
-                is_retry: self.link.is_retrying(),
+                is_retry: self.link.is_retrying()
+                    || (selection.is_backlog && self.link.is_backlog_failing()),
                 needs_fragments: self.can_reassemble(),
             }),
         };

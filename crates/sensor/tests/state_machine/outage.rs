@@ -1,6 +1,6 @@
 //! The outage buffer and custody receipts.
 
-use pastnet_protocol::{Quorum, lora};
+use pastnet_protocol::{Frame, Quorum, lora};
 use pastnet_sensor::SensorConfig;
 
 use super::harness::{Harness, create_config, create_streaming_config};
@@ -165,6 +165,15 @@ fn fresh_samples_overtake_a_backlog_that_the_stations_only_spool() {
         assert!(harness.acked.contains(index) && !harness.cell.blocks[index].is_deferred());
     }
     assert!(harness.frames.len() - frame_count <= 30 + 2 * 7);
+    let is_retry = |bytes: &Vec<u8>| Frame::parse(bytes).unwrap().ack_request().is_retry;
+    let retry_count = harness.frames[frame_count..]
+        .iter()
+        .filter(|bytes| is_retry(bytes))
+        .count();
+    assert!(
+        (1..=2 * 7).contains(&retry_count),
+        "other relays must get a backlog without acks"
+    );
     harness.cell.spools_backlog = false;
     harness.assert_all_verified();
 }
