@@ -1,6 +1,7 @@
 """The promises of README.md, docs/threat-model.md and docs/querying.md as rules over a history."""
 
 import math
+from bisect import bisect_left, insort
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -51,6 +52,16 @@ class Verification(NamedTuple):
     safe_ms: float
 
 
+def get_timestamp_ms(reading: Reading) -> int:
+    return reading.timestamp_ms
+
+
+def select_range(readings: list[Reading], answer: Answer) -> list[Reading]:
+    """Returns those of the `readings`, ascending by timestamp, in the range of `answer`."""
+    start = bisect_left(readings, answer.from_ms, key=get_timestamp_ms)
+    return readings[start : bisect_left(readings, answer.to_ms, key=get_timestamp_ms)]
+
+
 def is_contradiction(reading: Reading, other: Reading) -> bool:
     """Returns whether the readings share an index, or their timestamps decrease with it."""
     first, second = sorted((reading, other))
@@ -93,6 +104,9 @@ class Checker:
         self.verified: dict[str, dict[Reading, list[Verification]]] = defaultdict(dict)
         # When a complete answer first showed a reading as certified but pending.
         self.unsettled: dict[tuple[str, Reading], int] = {}
+        # Per sensor, ascending by timestamp.
+        self.acked_readings: dict[str, list[Reading]] = {}
+        self.verified_readings: dict[str, list[Reading]] = defaultdict(list)
         self.finished_sensors: set[str] = set()
         # Per sensor, set of records and reading: the first final verdict, and its answer's end.
         self.verdicts: dict[tuple[str, tuple[int, ...]], dict[Reading, tuple[str, int]]] = (
@@ -138,6 +152,8 @@ class Checker:
         for row in answer.rows:
             if row.verdict == "verified":
                 safe_ms = min(answer.end_ms + 1, compromise_ms)
+                if row.reading not in verified:
+                    insort(self.verified_readings[answer.sensor], row.reading, key=get_timestamp_ms)
                 reports = verified.setdefault(row.reading, [])
                 received_at_ms = row.received_at_ms or 0
                 if reports:
@@ -354,17 +370,20 @@ class Checker:
         # A forgery can differ from a certified reading only in its clock error.
         rows = {row.reading: row for row in answer.rows}
         rows.update((row.reading, row) for row in answer.rows if row.received_at_ms)
-        from_ms, to_ms, start_ms = answer.from_ms, answer.to_ms, answer.start_ms
+        start_ms = answer.start_ms
         durability_count = conflict_count = stability_count = 0
-        for reading, acked_ms in sensor.acked.items():
-            if acked_ms < start_ms and from_ms <= reading.timestamp_ms < to_ms:
+        if answer.sensor not in self.acked_readings:
+            self.acked_readings[answer.sensor] = sorted(sensor.acked, key=get_timestamp_ms)
+        for reading in select_range(self.acked_readings[answer.sensor], answer):
+            if (acked_ms := sensor.acked[reading]) < start_ms:
                 durability_count += 1
                 if reading in rows:
                     conflict_count += rows[reading].reason == "conflict"
                 elif not (may_omit_forks and is_forked(reading, sensor)):
                     self.add_violation("durability", answer, f"no {reading}, acked at {acked_ms}")
-        for reading, reports in self.verified[answer.sensor].items():
-            if reports[0].end_ms >= start_ms or not from_ms <= reading.timestamp_ms < to_ms:
+        for reading in select_range(self.verified_readings[answer.sensor], answer):
+            reports = self.verified[answer.sensor][reading]
+            if reports[0].end_ms >= start_ms:
                 continue
             verified_ms, received_at_ms, safe_ms = next(
                 report for report in reversed(reports) if report.end_ms < start_ms

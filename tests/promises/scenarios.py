@@ -1,6 +1,7 @@
 """Simulates scenarios, and checks each history with both checkers and the expected failures."""
 
 import argparse
+import gc
 import json
 import os
 import subprocess
@@ -19,6 +20,8 @@ EXPECTED_FAILURES_PATH = Path(__file__).parent.parent / "expected-failures.toml"
 
 def list_failures(binary: str, path: Path) -> tuple[list[str], float]:
     """Returns each failure of the scenario at `path` as `KEY: detail`, and the duration in s."""
+    # The history holds millions of tuples and no garbage cycles.
+    gc.disable()
     start_s = time.monotonic()
     with tempfile.NamedTemporaryFile(suffix=".jsonl") as history_file:
         result = subprocess.run(
@@ -52,7 +55,7 @@ def main() -> int:
     arguments = parser.parse_args()
     entries = tomllib.loads(EXPECTED_FAILURES_PATH.read_text())
     failed_names, passed_names = [], []
-    with ProcessPoolExecutor(arguments.jobs) as pool:
+    with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as pool:
         names = {
             pool.submit(list_failures, arguments.binary, path): path.stem
             for path in sorted(arguments.paths, key=count_sensors, reverse=True)
