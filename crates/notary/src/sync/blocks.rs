@@ -397,6 +397,21 @@ impl ItemSet<SlotIo<'_>> for BlockSet {
         Ok(Vec::from_iter(ids))
     }
 
+    /// Testimony covers an index whose blocks are all certified, with those before them.
+    fn is_offered(&self, io: &SlotIo<'_>, id: &[u8]) -> bool {
+        let is_covered = |(sensor, index, ..): BlockId| {
+            let view = io
+                .store
+                .ledger()
+                .get_series(sensor)?
+                .view_indices(index, index);
+            let is_redundant =
+                |row: &Row| view.is_block_redundant(row.reading(), io.context.quorum());
+            Some(view.get_index_rows(index).iter().all(is_redundant))
+        };
+        decode_value(id).and_then(is_covered) != Some(true)
+    }
+
     fn is_needed(&self, io: &SlotIo<'_>, id: &[u8]) -> Result<bool> {
         let Some((id, series)) = decode_value(id)
             .and_then(|id: BlockId| Some((id, io.store.ledger().get_series(id.0)?)))

@@ -97,6 +97,11 @@ pub trait ItemSet<Io> {
         Ok(Vec::new())
     }
 
+    /// Returns false for an id that counts in digests, but whose item no peer needs.
+    fn is_offered(&self, _io: &Io, _id: &[u8]) -> bool {
+        true
+    }
+
     fn is_needed(&self, io: &Io, id: &[u8]) -> Result<bool>;
 
     /// Returns what the peer needs to know to leave out the parts that are held.
@@ -386,7 +391,9 @@ impl Reconciler {
                 buckets,
             } => {
                 let (ids, last_key) = cut_page(set.list_ids(io, filter, *from_key, None)?);
-                list_differences(&ids, (*from_key, last_key), buckets)
+                list_differences(&ids, (*from_key, last_key), buckets, |id| {
+                    set.is_offered(io, id)
+                })
             }
             SyncBody::Get(_) => {
                 let mut items = Vec::new();
@@ -569,6 +576,7 @@ fn list_differences(
     mut ids: &[(u64, Id)],
     (from_key, last_key): (u64, u64),
     buckets: &[(u64, Digest)],
+    is_offered: impl Fn(&[u8]) -> bool,
 ) -> SyncBody {
     let (mut list, mut next_key) = (Vec::new(), Some(from_key));
     'buckets: for (distance, digest) in buckets {
@@ -585,7 +593,8 @@ fn list_differences(
                     next_key = Some(key_ids[0].0);
                     break 'buckets;
                 }
-                key_ids.iter().for_each(|(_, id)| push_item(&mut list, id));
+                (key_ids.iter().filter(|(_, id)| is_offered(id)))
+                    .for_each(|(_, id)| push_item(&mut list, id));
             }
         }
     }
