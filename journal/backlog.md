@@ -26,8 +26,8 @@ form of a whole testimony.
 
 ## Result and roofline
 
-New readings are timely again within 30 s of the outage's end, and at once after `overload-narrow`, which skips about 130 samples instead of 6,860. The backlogs miss their floors:
-14 minutes against 10, and 246 to 284 s against 240.
+New readings are timely again within 30 s of the outage's end, and within 60 s of the end of `overload-narrow`, which skips 40 to 125 samples instead of 6,860. The backlogs miss their floors:
+14 minutes against 10, and 284 to 360 s on three seeds against 240.
 
 Seven narrow links carry 13.4 MB a minute. Fresh readings take about 4.5 MB, half of it packet headers, because a sensor with a backlog asks for an ack with every frame. A block with a
 window of 3 has 23 bytes and makes seven hops, and its testimony and its follower add about 80 bytes. So 252,000 readings need at least 7 minutes. The rest goes to point queries, to the second and third
