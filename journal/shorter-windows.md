@@ -82,3 +82,18 @@ Readings per station CPU-second, relative to release 0.1.0 in alternating runs, 
 
 The rest of a batch had waited for the 1 s window, beyond the sensors' timeout of 500 ms. `bench` had reported half its rate because it
 divided by the time until the quiet sensors' closing acks. The remaining profile is flat: no function has over 6%.
+
+The floor of 0.9 is missed. In the last comparison, without link-time optimization, 0.1.0 gave 52,500 (46,500 to 54,300), and this release:
+
+| Options | Readings per station CPU-second |
+|---|---|
+| None; two runs | 44,900 and 45,500 |
+| `--max-unacked 100000` | 52,800 |
+| `--start-at-once=false` | 43,400 |
+| `--window-length 3` | 34,100 |
+| `--relays 3` | 29,900 |
+| 100 readings per frame; two runs, against 123,200 (110,000 to 127,800) | 100,300 and 104,200 |
+
+An overloaded `bench` had left 298 readings unverified. Its ack p99 of 62 s exceeded the 60 s for which it waited for the closing blocks, which
+is the likely cause but was not reproduced. It now waits 10 minutes. At 100,000 readings/s on four cores all 947,828 readings then verified;
+at 400,000 the command did not end within its limit of 200 s, and that was not explained.
