@@ -47,6 +47,22 @@ On real processes, one cell on loopback with polls every 2 s (one run each): 28 
 without a reader, which is 2.2 ms a poll. The profile of that is flat: 5% for walking the rows of 933 sensors, mostly cache misses, then
 hashing, allocation and the socket. Reaching 1.2 needs a change counter in each series, so that a poll skips the unchanged four fifths.
 
+## Saturated links
+
+In `burst-crash-narrow` saves fill the uplinks, a poll takes 10 to 25 s, and nearly all readings are certified in time. The share seen, in percent:
+
+| Change while a quorum takes about 3 s or more | Seeds 0, 1, 2, 4 |
+|---|---|
+| None | 87, 81, 75, 92 |
+| No excerpts from a slot with announcements (at any latency), and 16 ranges a request | 87, 81, 88, 75 |
+| A lease of six latencies | 87, 81, 85, 100 |
+| Every slot pushes all testimony | 91, 86, 73, 100 |
+| The last two (chosen) | 98, 100, 93, 100 |
+| The last two, and 16 ranges a request | 98, 100, 100, 82 |
+
+The runs are chaotic, and the floor of 99% is still missed. A poll waits behind the follower's own requests for excerpts, in one traffic
+class, and one expired proof costs a whole round. The next step is to send those excerpts in a lower class.
+
 ## Wrong guesses
 
 - **Stale listings need no care.** A slot's listing of a range that had since narrowed named readings whose evidence was pruned, so it

@@ -14,6 +14,12 @@ const MIN_ROUND_INTERVAL_MS: u64 = 20;
 const RETRY_INTERVAL_MS: u64 = 1000;
 /// The longest interval between rounds while a range lags.
 const MAX_LAGGING_INTERVAL_MS: u64 = 12_000;
+/// Above this latency of a quorum the links are probably saturated, and the next round can take several
+/// times as long. The lease is then this multiple of the latency, since an expired proof wastes a round.
+const CONGESTED_LATENCY_MS: u64 = 2500;
+const CONGESTED_LEASE_FACTOR: u64 = 6;
+/// Above this latency each slot pushes all testimony, because asking for it would cost another round.
+const PUSH_ALL_LATENCY_MS: u64 = 3000;
 /// The rounds between two calls of `Pool::release_testimony`.
 const RELEASE_INTERVAL_ROUNDS: u64 = 32;
 
@@ -130,6 +136,14 @@ impl CellFollower {
             0 => 0,
             lease_ms => (lease_ms + self.latency_ms / 2).min(MAX_LEASE_MS),
         };
+        let lease_ms = match self.latency_ms > CONGESTED_LATENCY_MS {
+            true => (CONGESTED_LEASE_FACTOR * self.latency_ms)
+                .max(lease_ms)
+                .min(MAX_LEASE_MS),
+            false => lease_ms,
+        };
+        let pushes_all = pushed_slots != 0 && self.latency_ms > PUSH_ALL_LATENCY_MS;
+        let pushed_slots = if pushes_all { u16::MAX } else { pushed_slots };
         let poll = SummaryPoll {
             cell: self.cell,
             session_id: slot.session_id,
