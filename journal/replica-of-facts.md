@@ -27,6 +27,9 @@ have cost each live row a delete, so only those with a possible removal are list
 The gateway no longer polls more rarely when nobody asks. The first request after a pause had to wait for every cell, which contradicts
 their isolation. The cost is five times the polls of an unused gateway.
 
+With one injecting station on narrow links, two runs of 22,000 readings a cell gave 99.991 to 100% within 60 s in its cell, with a p99 of 31 to
+35 s, and 100% and 29 s in the other. The stations' repair and the read protocol changed too, so this is not the feed's gain alone.
+
 ## Facts
 
 A reading with seven signed times is about 200 bytes in memory. With times relative to its timestamp, the evidence mostly repeats the previous
@@ -49,8 +52,12 @@ One run each.
 | The same with 4 worker threads instead of 32, before the exact capacities | 56,000 | 0.39 | 470 MB |
 | The same with `MIMALLOC_PURGE_DELAY=0` | 28,000 | 0.27 | 199 MB |
 
+A run of 10 minutes with 28,000 sensors shows what the short ones hide: 330 MB and 0.24 cores after 5 minutes, and 450 MB after the first
+seal. The pool kept the key proofs of each sensor's sealed leaf, 5 KB, and now drops them.
+
 The six changes of the third row were built together, because a build took five minutes; their separate gains are unknown. That is about 60 µs a reading and
-8.5 KB a sensor. For 400,000 sensors it extrapolates to 2.4 cores and 3.4 GB, which **misses the floor of 2 GB**. That size was not run.
+8.5 KB a sensor. For 400,000 sensors the short runs extrapolate to 2.4 cores and 3.4 GB, and the long one, whose fixed costs then count 14 times,
+to 3.3 cores and 5 GB or more. That **misses the floor of 2 GB**, and leaves that of 2.5 cores unproven. That size was not run.
 
 By the sizes of the types, a sensor needs 1.3 KB in the seven mirrors, 1.1 KB of testimony, 1 KB in the follower's range, 1.1 KB in its series
 and 0.9 KB in the registry and the catalog. The allocator holds the rest for the updates and responses of the last second. One listing for
