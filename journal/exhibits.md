@@ -87,3 +87,18 @@ the checkpoints' 1,000 listings.
 A signature whose `R` is the identity passes OpenSSL and fails `verify_strict`; Rust's `lines()` accepted a manifest with CRLF. Looking for the same kind
 found repeated JSON keys and non-canonical base64, which only Python accepted. Listed cases cannot cover the verdict function's combinations, so 24 exhibits
 of random evidence are now compared too. On their first run, 6 of them failed on a rule that had changed in Rust only.
+
+## A season in release 0.2
+
+The data of `benchmarks/season.sh 183`: 20 sites of one cell of 1,010 sensors over six months at 10 s, with gaps, a replacement and a declaration.
+That is 31 million rows in 3.3 GB, with 0.9 GB of evidence from the stations or 2.2 GB from the archive. All 140 monthly totals equal those of
+`benchmarks/check_totals.py`. One run each, on a shared 32-core virtual machine, and on an idle one with 8 cores.
+
+| Command | From local stations | From a local archive | The same two on 8 cores |
+|---|---|---|---|
+| `total` | 8.3 s, 34 CPU-s, 207 MB | 8.2 s, 61 CPU-s, 448 MB | 13.7 s; 12.8 s |
+| `exhibit` | 31 s, 47 CPU-s, 394 MB | 26 s, 85 CPU-s, 368 MB | 47 s; 44 s |
+| `verify` | 7.1 s, 26 CPU-s, 372 MB | 7.9 s, 40 CPU-s, 132 MB | 8.1 s; 11.0 s |
+
+Memory grows with the number of gaps, not of readings. Sites in different cells share
+no signatures, and cost more.

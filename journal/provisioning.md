@@ -37,3 +37,13 @@ each batch of stations gets a random address in 127.0.0.0/8 with fixed ports. Th
 127.0.0.1, which proxy exclusions and browsers know, so its port is leased by a symbolic link to the
 deployment; the lease ends when that directory is removed. Systems with only 127.0.0.1 lease all
 ports that way. That path has a unit test but has not run on macOS.
+
+## Provisioning and replacement times before release 0.3
+
+All on one 32-core AMD EPYC virtual machine that other work was loading at the same time.
+
+| Task | Result | Method |
+|---|---|---|
+| `init`, 300 stations and a 40,000-row table | 1.2 to 1.5 s | Three runs, release build |
+| `init --stations 1000 --sensors 1000000` | 6.7 to 8.5 s, 1.05 GB of memory, 1.1 GB on disk | Three runs, release build |
+| Replacing all 7 stations of a cell in turn | 5 s for the first and 112 to 115 s for each later one, nearly all of it waiting. All 80,636 readings were acked and verified, and no verified row changed | One run, development build: 950 sensors at 10 s, 2% radio loss, `--seal-interval 1m`; two stations killed first and one declared; `query --all` compared after each step and with the fleet's history |

@@ -40,3 +40,24 @@ proposals. Overlap costs only space, so there are no locks.
   survived. `recover-cell` now reads them from the archive.
 - Copying archived files into data directories was the first plan for `restore`. It needs shell access and stopped stations, and
   races with catch-up. Seals authenticate themselves, so running stations take them from any reader.
+
+## Memory and restart time before release 0.3
+
+`benchmarks/sealing.sh` runs one cell at 950 readings/s for 66 seal intervals of 5 s. These are one station's peaks.
+
+| Seals so far | 21 | 32 | 43 | 54 | 65 |
+|---|---|---|---|---|---|
+| Resident MB, all notaries up | 23.7 | 23.8 | 23.8 | 24.3 | 24.3 |
+| Unsealed MB on disk | 4.4 | 4.4 | 4.0 | 4.1 | 4.4 |
+| Resident MB, one notary absent | 24.0 | 24.0 | 23.8 | 23.6 | 23.7 |
+| Unsealed MB on disk | 3.5 | 3.6 | 3.7 | 3.6 | 3.6 |
+
+`benchmarks/history.sh DAYS` measures a generated history, here on an idle 32-core AMD EPYC machine, three times each.
+
+| History | Restart of all seven stations | A station's peak memory while serving an exhibit |
+|---|---|---|
+| One year | 0.30 to 0.33 s | 22 to 24 MB |
+| Ten years | 0.34 s | 23 to 24 MB |
+
+The history is written by the production encoder, signing keys and store on a virtual clock, without running the save and seal
+protocols. Each segment has 1,000 leaves, of which four have 360 readings and the others one.

@@ -38,3 +38,20 @@ readable in ten years, which favours zstd's RFC and fuzzing record.
 An index file would need crash consistency, and would grow with the history. File names hold the time range and the root instead,
 in one directory for each pair of 12.4-day buckets of the first and last timestamp. A late reading then moves its segment to another
 directory, and widens no other lookup. Stored leaf hashes would make summaries cheaper, but cost 0.09 bytes a reading.
+
+## The size of each series
+
+Bytes per reading, by the method in [docs/storage.md](../docs/storage.md#sealed-size).
+
+| Source | Columns |
+|---|---|
+| Logan River, Tony Grove 2020 (PyHydroQC) | `temp` 0.55; `cond` 0.80; `ph` 0.44; `do` 0.60; `turb` 1.45; `stage` 0.94 |
+| HOBO stream logger, Charlies Creek (ContDataQC) | `Abs Pres, psi` 1.02; `Water Temp, °C` 0.47; `Abs Pres Barom., psi` 1.11; `Sensor Depth, feet` 0.84; `Air Temp, °C` 0.69 |
+| HOBO U23 (National Park Service) | `Temp, °F` 0.52; `RH, %` 0.98; `DewPt, °F` 1.20 |
+| TEROS 12 soil probes, GCW TR 432 (COMPASS) | `TerosB(1,1)` 1.11; `TerosB(1,2)` 0.29; `TerosB(1,3)` 1.36; `TerosB(2,1)` 1.13; `TerosB(2,2)` 0.32; `TerosB(2,3)` 1.14; `TerosB(3,1)` 1.21; `TerosB(3,2)` 0.31; `TerosB(3,3)` 1.44; `TerosB(4,1)` 1.13; `TerosB(4,2)` 0.33; `TerosB(4,3)` 1.13; `TerosB(5,1)` 1.08; `TerosB(5,2)` 0.25; `TerosB(5,3)` 1.26; `TerosB(6,1)` 1.29; `TerosB(6,2)` 0.25; `TerosB(6,3)` 1.22 |
+| TEROS 12, GCW W 431 (COMPASS), 88% missing | `TerosC(2,1)` 0.34 |
+| USGS gauge 03287500 (in `samples/`) | `01_00010` 0.28; `02_00060` 0.53; `07_00065` 0.53; `22_00045` 0.23 |
+
+The median of these 37 series is **0.84**, and a segment that mixes them all takes 0.86. At that size a station with one slot of 950
+sensors stores 2.6 GB a year, or **26 GB in ten years**. Encoding and hashing take about 60 ns a reading and decoding 22 ns, on one
+AMD EPYC core.
