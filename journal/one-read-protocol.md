@@ -57,11 +57,11 @@ In `burst-crash-narrow` saves fill the uplinks, a poll takes 10 to 25 s, and nea
 | No excerpts from a slot with announcements (at any latency), and 16 ranges a request | 87, 81, 88, 75 |
 | A lease of six latencies | 87, 81, 85, 100 |
 | Every slot pushes all testimony | 91, 86, 73, 100 |
-| The last two (chosen) | 98, 100, 93, 100 |
+| The last two | 98, 100, 93, 100 |
 | The last two, and 16 ranges a request | 98, 100, 100, 82 |
+| The last two, and excerpts in the class of one-off reads, so that polls do not queue behind them (chosen) | 99.98, 100, 92, 99.94 |
 
-The runs are chaotic, and the floor of 99% is still missed. A poll waits behind the follower's own requests for excerpts, in one traffic
-class, and one expired proof costs a whole round. The next step is to send those excerpts in a lower class.
+The runs are chaotic. Seed 3 passes, and seed 2 still misses the floor of 99%; its cause has not been traced.
 
 ## Wrong guesses
 

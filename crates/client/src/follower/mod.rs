@@ -222,8 +222,11 @@ impl CellFollower {
 
     fn send_request(&mut self, slot_index: usize, request: &Request, pending: Pending) {
         let slot = &self.slots[slot_index];
-        let is_history = matches!(&pending, Pending::Evidence(request) if !request.is_recent);
-        self.requests.is_follower = !is_history;
+        // Polls would queue behind excerpts of the same priority.
+        let is_congested = self.latency_ms > rounds::CONGESTED_LATENCY_MS;
+        let is_deferred =
+            matches!(&pending, Pending::Evidence(request) if !request.is_recent || is_congested);
+        self.requests.is_follower = !is_deferred;
         (self.requests).send(
             slot.station,
             request,

@@ -16,7 +16,7 @@ const RETRY_INTERVAL_MS: u64 = 1000;
 const MAX_LAGGING_INTERVAL_MS: u64 = 12_000;
 /// Above this latency of a quorum the links are probably saturated, and the next round can take several
 /// times as long. The lease is then this multiple of the latency, since an expired proof wastes a round.
-const CONGESTED_LATENCY_MS: u64 = 2500;
+pub(super) const CONGESTED_LATENCY_MS: u64 = 2500;
 const CONGESTED_LEASE_FACTOR: u64 = 6;
 /// Above this latency each slot pushes all testimony, because asking for it would cost another round.
 const PUSH_ALL_LATENCY_MS: u64 = 3000;
