@@ -65,7 +65,8 @@ A clone that starts at indices which are already sealed still needs a window tha
 In 7 seeds each that took 29 to 43 s with windows of 3, and 60 to 83 s with windows of 5, which misses the limit. Reading the prefix from the seals
 would let junk cause disk reads, for a clone whose readings are all refuted anyway. Not built.
 
-A random seed found one more gap. A jammed sensor defers every other witness, and a slot that had vouched for the clone never checked the original's double window.
+Random seeds found two more gaps. A jammed sensor defers every other witness, and a slot that had vouched for the clone never checked the original's double window.
+And a clone that sends through every origin at once filled each origin's own candidate for the index, so no slot held a whole window of the original. A slot now keeps two of its own.
 
 ## Calling a station misbehaving
 

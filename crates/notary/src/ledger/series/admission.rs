@@ -110,7 +110,8 @@ fn check_blocks(
             true => &[],
             false => series.get_rows(block.index, block.index),
         };
-        let has_capacity = has_index_capacity(index_rows, block.source, max_per_index);
+        let has_capacity =
+            has_index_capacity(index_rows, block.source, (max_per_index, state.rules.slot));
         match index_rows.iter().find(|row| is_same_block(row, block)) {
             Some(row) if !(has_capacity && is_upgrade(row, block)) => {}
             None if !has_capacity => return Admission::Refused,
@@ -146,7 +147,7 @@ fn store_alternative(
             let has_capacity = has_index_capacity(
                 &series.rows[row_offsets.clone()],
                 block.source,
-                max_per_index,
+                (max_per_index, state.rules.slot),
             );
             let same_block = row_offsets
                 .into_iter()
@@ -189,8 +190,15 @@ fn find_gap(series: &mut Series, blocks: &[Row]) -> Option<usize> {
         .then_some(row_offset)
 }
 
-fn has_index_capacity(index_rows: &[Row], source: Source, max_per_index: usize) -> bool {
-    index_rows.iter().filter(|row| row.source == source).count() < max_per_index
+/// `own_slot` has checked its blocks' link tags, so a second one is the other branch of a fork. Its
+/// peers may store that block, and without it no slot might hold a whole window of the branch.
+fn has_index_capacity(
+    index_rows: &[Row],
+    source: Source,
+    (max_per_index, own_slot): (usize, u8),
+) -> bool {
+    let count = index_rows.iter().filter(|row| row.source == source).count();
+    count < max_per_index.saturating_add((source == Source::Origin(own_slot)).into())
 }
 
 /// Returns true if `row` holds all that `block` does. A reading without witnesses matches any.
