@@ -23,3 +23,14 @@ A set could end its list after a page of ids, and the reconciler removed duplica
 complete. A review found it; the set now counts distinct ids.
 
 The code shrank far less than expected, from 3,100 to 2,600 lines without tests: most of it was what each set stores and checks, not how it is compared.
+
+## Catch-up in the simulator
+
+One cell of 933 sensors at 10 s, on the `narrow` profile: 256 kbit/s uplinks, 200 ms round trip and 1% loss. Each row is one run of
+`simulate --file scenarios/catch-up.toml --log pastnet_notary::sync=info` with that outage; the station logs both figures.
+[performance.md](../docs/performance.md) has the times of real processes.
+
+| Outage | Caught up after | Messages received |
+|---|---|---|
+| 60 s | 3.9 s | 145 KB |
+| 60 s, and six minutes of data erased | 11.9 s | 405 KB |
