@@ -19,8 +19,8 @@ use pastnet_evidence::{
 };
 use pastnet_notary::Input;
 use pastnet_notary::message::{
-    Block, CellMessage, Evidence, FetchedEvidence, MESSAGE_VERSION, PeerMessage,
-    SealMessage, SetKind, encode_blocks, encode_value,
+    Block, CellMessage, Evidence, FetchedEvidence, MESSAGE_VERSION, PeerMessage, SealMessage,
+    SetKind, encode_blocks, encode_value,
 };
 use pastnet_notary::packed::push_item;
 use pastnet_protocol::{
@@ -295,7 +295,10 @@ impl Fixture {
             (self.cell).announce_testimony(CAPTURED, target, vec![evidence.get_id()]);
         }
         self.cell.run_for(2000);
-        self.answer_requests(SetKind::Testimony, &encode_value(&FetchedEvidence::Full(evidence)));
+        self.answer_requests(
+            SetKind::Testimony,
+            &encode_value(&FetchedEvidence::Full(evidence)),
+        );
         self.cell.stations[CAPTURED].node = node;
     }
 
