@@ -20,14 +20,18 @@ deployment = { stations = 7 }
 sensors = [{ count = 2, sample_period = "1s" }]
 "#;
 
-/// Returns the scenarios in `directory`, each with its file's stem.
+/// Returns the scenarios in `directory`, each with its file's stem. Those with over 100 sensors are
+/// only validated; `tests/checks/scenarios.sh` runs them.
 fn load_scenarios(directory: &str) -> Vec<(String, Scenario)> {
     let entries = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(directory)).unwrap();
-    let scenarios = Vec::from_iter(entries.map(|entry| {
+    let mut scenarios = Vec::from_iter(entries.map(|entry| {
         let path = entry.unwrap().path();
         let name = path.file_stem().unwrap().display().to_string();
         (name, Scenario::load(&path).unwrap())
     }));
+    scenarios.retain(|(_, scenario)| {
+        (scenario.sensors.iter().map(|class| class.count)).sum::<usize>() <= 100
+    });
     assert!(!scenarios.is_empty(), "{directory} is empty");
     scenarios
 }
@@ -83,14 +87,9 @@ fn regression_scenarios_keep_every_promise() {
     assert_all_pass(load_scenarios("tests/regressions"));
 }
 
-/// `tests/checks/scenarios.sh` runs the larger ones.
 #[test]
 fn shipped_scenarios_are_valid_and_the_small_ones_pass() {
-    let mut scenarios = load_scenarios("../../scenarios");
-    scenarios.retain(|(_, scenario)| {
-        (scenario.sensors.iter().map(|class| class.count)).sum::<usize>() <= 100
-    });
-    assert_all_pass(scenarios);
+    assert_all_pass(load_scenarios("../../scenarios"));
 }
 
 #[test]
