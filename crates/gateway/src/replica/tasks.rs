@@ -74,7 +74,8 @@ pub async fn follow_cell(cell: Arc<Cell>, archive: Option<Archive>, imports: Arc
             }),
             Err(error) => {
                 tracing::debug!(cell = cell.id.0, "{error}");
-                cell.status.send_modify(|status| status.has_failed = true);
+                // `up` starts the gateway with the stations, so its first rounds normally fail.
+                (cell.status).send_modify(|status| status.has_failed = status.proof.is_some());
             }
         }
     }
