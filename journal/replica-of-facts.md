@@ -53,7 +53,7 @@ One run each.
 | The same with `MIMALLOC_PURGE_DELAY=0` | 28,000 | 0.27 | 199 MB |
 
 A run of 10 minutes with 28,000 sensors shows what the short ones hide: 330 MB and 0.24 cores after 5 minutes, and 450 MB after the first
-seal. The pool kept the key proofs of each sensor's sealed leaf, 5 KB, and now drops them.
+seal. The pool kept the key proofs of each sensor's sealed leaf, 5 KB. Dropping them gained almost nothing (432 MB), so the cause is elsewhere.
 
 The six changes of the third row were built together, because a build took five minutes; their separate gains are unknown. That is about 60 µs a reading and
 8.5 KB a sensor. For 400,000 sensors the short runs extrapolate to 2.4 cores and 3.4 GB, and the long one, whose fixed costs then count 14 times,
