@@ -37,7 +37,7 @@ pub struct InventoryArguments {
     /// Time between a sensor's readings, unless its row gives one
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration_ms)]
     sample_period: u64,
-    /// Readings under one witness, 1 to 7 [default: the most that verify within 40 s]
+    /// Readings under one witness, 1 to 7 [default: those of 20 s, such as 3 at a period of 10s]
     #[arg(long, value_name = "N")]
     window_length: Option<u8>,
     /// Number of nearest stations that a sensor hears, unless its row lists them
