@@ -103,3 +103,25 @@ Of the 44, no failure was a forged reading that verified, or a lost one. They we
 | A reading stays `pending`; a loaded cell verifies under 95% in time; refuted rows in the default output | Open |
 
 **Wrong guess** for the stalled seals: that two slots refused each other before asking for the missing certificates. Asking first changed nothing.
+
+# Seeds without vetoes, with the follower as the reader
+
+The schedules gained followers, clones, and cells whose disks or stations are lost in turn. The rules are those of `checker-review.md`.
+
+| Commit | Seeds | Failed | Causes |
+|---|---|---|---|
+| 6280811 | 0 to 19,999 | 239 | 218 in the new follower and reader; 20 from a schedule beyond the fault budget; 1 fork with deferred witnesses that was never declared |
+| 964c2e7 | 100,000 to 123,999 | 40 | 20 successors that inherited a proof of misbehaviour; 14 timely certificates that the follower never wrote back; 5 wrong rules; 1 starved sensor |
+| 01d76ff | 0 to 99,999 | 26 | Listed in `docs/scenarios.md`; 314 simulated days and 17 million honest readings |
+
+The follower's first defects were of one kind: it kept a newer proof beside rows from an evaluation that did not deserve it. That made a
+verified row `pending` after any new record, and once omitted an acked reading for 2 ms. Another never reported a sensor's last reading.
+No rule saw that until the sweeps had to show every verdict of the final query.
+
+The last 26 were sorted by their histories, and not traced into the code, so their causes in `tests/expected-failures.toml` are symptoms.
+The five with a retired sensor look like a fault of the measure: `retired` is the right verdict, and it counts as lost yield. They were
+left failing, because excluding those readings would have been a new exemption without a second reader.
+
+**One seed says little about a small scenario.** `radio-captured-relays` has five sensors, so one delayed repair costs 4%. It passed at
+964c2e7, and at 01d76ff fails with seed 0 and passes with seeds 1 to 4. `lora-long-range` began to fail between the same commits, which
+changed how relays forward a backlog. Which commit did it is not known.
