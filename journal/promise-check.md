@@ -313,6 +313,49 @@ The run on one machine was also repeated there: no violation in 6.8 million rows
 **1.4% of the third run's readings are `clock_unknown` for good.** All 40,000 sensors restarted at once, on slow links, shortly before two partitions. That breaks no
 promise, but a sensor that cannot obtain the time takes readings that never verify.
 
+## Repeat for release 0.3.0
+
+A model instance that wrote none of the system read the protocol changes since 0.2.0, listed the promises again, and found those that a
+client can observe covered by the rules above. It then made one run of each kind with the release binary of `d8fd474`, on a shared machine at a load
+average of up to about 150. No rule was changed and no run repeated.
+
+- `record.py`, with its defaults and pinned to 8 cores: 300 stations and 40,000 sensors for 240 s. It had 210 faults in cells, 2 blackouts,
+  2 replacements, a killed fleet, and a corrupted and a restored replica.
+- Hostile: `basin-everything.toml`, simulated with 300 stations and a fifth of the sensors, since the whole took 22 minutes. The whole had run on
+  the earlier `6c1ef35`: 966,380 readings, 5,954,260 rows and no violation. Both also passed the scenario's own checker.
+
+| Promise | Evidence | `record.py` | Hostile |
+|---|---|---|---|
+| An acked reading survives | Readings acked; lookups of them | 833,929; 4,127,269 | 192,586; 603,994 |
+| A verified reading is authentic, and in order | Rows; readings ever verified | 4,298,414; 820,652 | 1,620,184; 196,706 |
+| Stolen keys rewrite nothing | Forged readings; of those, verified while undeclared | 1,524; 269 | 6,832; 4,234 |
+| A declaration taints from T on | Declarations; tainted rows | 93; 52,485 | 112; 77,987 |
+| A verified reading stays verified | Lookups of verified readings | 3,266,616 | 459,963 |
+| A cell declares a clone, and no other sensor | Declarations by a cell | 50 | 6 |
+| No verdict or ack without a quorum | Answers without one; readings taken without one | 5,455; 74,109 | 193; not tracked |
+| Deadlines apply from their attested time | Finally `late`; `retired` | 7,629; 233 | none |
+| The replica and the feed miss nothing | Requests for `readings`, about half of them with `all_rows`; current copies of the feed; summaries | 1,881; 27; 40,000 | none |
+| An exhibit verifies, also under the last records | Exhibits | 42 | none |
+| | Violations | 0 | 0 |
+
+All 47 mutations were detected in both records. Not checked: tamper declarations, LoRa, limited links, SensorThings, Parquet and bounded memory.
+The runs do not reach the rare failures that `tests/expected-failures.toml` lists, in some of which a verified row is `pending` in one answer.
+
+The scenario reports a `taint seen after` of "never" for 7 of the 106 sensors that it declares. For six, the declaration was withdrawn before a
+covered reading had arrived, or before the next query. The seventh took no reading after T.
+
+### Findings of the review
+
+All come from reading the code, and none was reproduced. None gives a wrong `verified`.
+
+| Finding | State |
+|---|---|
+| A catch-up could omit acked blocks: a page of block ids ended by a count that included duplicates, and then looked complete | Fixed in `1a8bfcb` |
+| One captured slot could exhaust a follower's memory with padded testimony, which a single needed leaf kept whole | Fixed in `ce59a1a` |
+| One captured slot could list 8 MiB of invented rows in each poll, and the replica stored them for good | Narrowed in `ce59a1a` and `655f16a`. Such a listing is still evaluated if the other slots do not suffice, and a declared sensor's rows are then all stored |
+| A reopened range that did not fit in a session stayed `pending` in the API | Fixed in `655f16a` |
+| Certified `unverifiable` readings never close their range, so a follower's memory grows with them | Open; [replica.md](../docs/replica.md) states the cost |
+
 ## As a new user
 
 From a fresh clone, with a prebuilt binary: the demo, the README's commands, spreadsheets, and some 45 typical mistakes. These
