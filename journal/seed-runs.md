@@ -123,5 +123,5 @@ The five with a retired sensor look like a fault of the measure: `retired` is th
 left failing, because excluding those readings would have been a new exemption without a second reader.
 
 **One seed says little about a small scenario.** `radio-captured-relays` has five sensors, so one delayed repair costs 4%. It passed at
-964c2e7, and at 01d76ff fails with seed 0 and passes with seeds 1 to 4. `lora-long-range` began to fail between the same commits, which
-changed how relays forward a backlog. Which commit did it is not known.
+964c2e7, and at 01d76ff fails with seed 0 and passes with seeds 1 to 4. `lora-long-range` began to fail between the same commits, so I
+suspected their change to how relays forward a backlog. That was wrong: an earlier build also fails one seed of five, only another one.
