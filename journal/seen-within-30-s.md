@@ -1,0 +1,39 @@
+# What users see, against the goals of release 0.3.0
+
+[docs/performance.md](../docs/performance.md) and [docs/scenarios.md](../docs/scenarios.md#results) have the figures. The runs on separate machines
+are of d25e760, and the simulated ones of 01d76ff. [one-read-protocol.md](one-read-protocol.md), [shorter-windows.md](shorter-windows.md),
+[junk-and-repair.md](junk-and-repair.md), [uplink-scheduler.md](uplink-scheduler.md) and [backlog.md](backlog.md) have each change's gain.
+
+| Figure | 0.2.0 | Floor | Outcome |
+|---|---|---|---|
+| `basin-field` seen within 60 s; p99 | 97.2%; 84 s | 99.9%; 45 s | Met, also on separate machines with a power loss. The p99 through the gateway, 30 to 31 s, misses its target of 30 |
+| The same with the sensors of 0.2.0 | 97.2% | 99.8% | Met |
+| `field-42`, `steady-satellite-acks`, `one-injector`, `seal-hour-satellite`, `many-readers`, `declarations-under-load`, `captured-relays-100` | 6 to 99% | 99 to 99.9% | Met |
+| `field-hostile-cells`; `burst-crash-narrow` | 45%; 33% | 99.9%; 99% | **Missed**, each on one seed of five |
+| The feed with one injecting station | 3.4% | 99.9% | Met |
+| After 45 minutes without a backhaul: timely again; backlog | 38 min; 51 min | 1 min; 10 min | **Missed**: the first on two seeds of five, the second on all |
+| Bytes per reading for a follower | 765 | 60 | Met in the basin; **missed** in cells with a hostile member |
+| The gateway at 40,000 readings/s | 5.2 cores; 4 GB | 2.5; 2 GB | Not run. The figures at 12,500 readings/s make a **miss** likely |
+| 1,000 stations and a million sensors | | 99.9% | Met |
+| Saturation, against 0.1.0 | 0.29; 0.82 | 0.9 | **Missed**: 0.86; 0.83 |
+
+## The first run with a million sensors missed
+
+At 76b7981, seven gateways saw every reading in time and the eighth 98.8%, which made 99.85%. That gateway served two cells with an injecting
+station, and had received 12 million rows for each against 1.2 million for a healthy cell: junk makes the follower deliver whole open
+ranges again. That remains. The second run followed 49015d0, which halved the follower's work, and ce59a1a, which limits invented rows. Their
+shares of the gain were not separated, and the machines were others.
+
+## Regressions
+
+- Backhaul bytes per reading in `measure.py --outage` rose from 240, 254 and 317 to 354, 389 and 421. A window of 3 has 7.5 more bytes of
+  witnesses on each of seven hops, which would be about 50 of them. The rest is not traced.
+- The ack p99 on satellite in that run rose from 6 to 7 s to 12 s. Not traced.
+- `bench --rate 400000` used to end with 298 readings unverified. It now does not end within 8 minutes. Two samples 8 s apart showed the
+  uncertified readings falling and the spools constant, so the lane for backlogs may give spools no turn while sensors retransmit.
+- `radio-captured-relays` passed at 964c2e7 and gives 96% with seed 0 now: one sensor gets no ack for 200 s. Seeds 1 to 4 pass.
+
+## `status` on satellite links
+
+In the first basin run `status` called 25 healthy stations unknown. A handshake and a report need more than its 3 s there, so the timeout is 10 s,
+and 6 s in the gateway.
