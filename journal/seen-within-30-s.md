@@ -37,3 +37,17 @@ shares of the gain were not separated, and the machines were others.
 
 In the first basin run `status` called 25 healthy stations unknown. A handshake and a report need more than its 3 s there, so the timeout is 10 s,
 and 6 s in the gateway.
+
+## Against the first working version
+
+`pastnet bench --stations 300 --duration 40s`, three alternating runs on 32 cores. All six were correct and had 100% within 60 s.
+
+| Figure | b8416a0 | 01dee56 |
+|---|---|---|
+| Verification median; p99, s | 20.2-20.7; 35.2-37.3 | 14.4-14.6; 35.2-35.5 |
+| Ack p99, s | 0.17-0.20 | 1.06 |
+| Readings per CPU-second | 815-910 | 2,481-2,937 |
+| Backhaul bytes per reading | 803-811 | 449-450 |
+| Peak memory of a station, MB | 16 | 23 |
+
+The workloads differ: 01dee56 acked 197,000 readings in a run of 90 s, and b8416a0 160,000 in 63 s.
