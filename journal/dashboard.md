@@ -22,3 +22,12 @@ The map's identifiers and positions are sent only when the registry changes.
 `pending` had been darkened for contrast and then looked like `tainted`; it is amber again, with dark text. A reading without a quorum
 said "signed by 0 of the 7 notaries", which reads as a finding. Cells were named `cell-0` in one place and `cell 0` in another, so the
 causes had no links.
+
+## Release 0.3.0
+
+A late plot could still show `verified` after its cell had lost the quorum, a basin of silent sensors was green, and a declared clone had
+no warning. 4cc70b3 fixed those within the model above, and generates the API's types. No alternative was measured.
+[site-series.md](site-series.md) has the decisions on units, renames and moves.
+
+A one-off script checked the page with 40,000 sensors and with a year of history, at desktop and phone sizes, and axe found nothing. CI
+does not repeat that scale. The year's plot took 13 to 19 s on a heavily loaded machine.
