@@ -14,7 +14,7 @@ pub use crate::seal::SealMessage;
 pub use crate::sync::{FetchedEvidence, SetKind, SyncBody, SyncMessage, encode_blocks};
 
 /// The version of the backhaul messages.
-pub const MESSAGE_VERSION: u8 = 2;
+pub const MESSAGE_VERSION: u8 = 3;
 /// The first byte of a message has the traffic class from this bit upwards, and the version below.
 const CLASS_SHIFT: u32 = 5;
 

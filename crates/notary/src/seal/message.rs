@@ -1,7 +1,7 @@
 //! The messages of the seal protocol.
 
-use pastnet_evidence::read::{SegmentId, SensorRange};
-use pastnet_evidence::{Excerpt, Hash, Signature, Statement};
+use pastnet_evidence::read::{EvidenceBundle, SegmentId, SensorRange};
+use pastnet_evidence::{Hash, Signature, Statement};
 use pastnet_protocol::TrafficClass;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub enum SealMessage {
     /// Asks a proposer for the certificates of proposed readings.
     GetCertificates { ranges: Vec<SensorRange> },
     /// Testimony that answers [`Self::GetCertificates`], possibly for its first ranges only.
-    Certificates { excerpts: Vec<Excerpt> },
+    Certificates { testimony: EvidenceBundle },
     /// The sender has stored a new seal.
     Announce { id: SegmentId },
     /// Like [`Self::Propose`], for a receiver that builds the leaves from its own certificates.

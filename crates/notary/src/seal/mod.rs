@@ -25,7 +25,7 @@ use self::schedule::Schedule;
 use self::selection::is_enough_covered;
 use crate::Result;
 use crate::context::{Actions, Context};
-use crate::read::collect_certificates;
+use crate::read::{collect_certificates, store_certificate_page};
 use crate::store::{Store, seals};
 
 /// The turns for which a proposal is kept.
@@ -33,6 +33,8 @@ const PROPOSAL_LIFETIME_TURNS: u64 = 4;
 const MAX_EARLY_SIGNATURES_PER_SLOT: usize = 8;
 /// The requests for certificates or leaves of one peer that get their content in a second.
 const MAX_ANSWERS_PER_SECOND: usize = 16;
+/// The memory to which the certificates of one answer may expand.
+const MAX_ANSWER_BYTES: usize = 16 << 20;
 
 /// The sealing state of one notary slot. None of it outlives a restart.
 pub struct Sealer {
@@ -117,9 +119,22 @@ impl Sealer {
                 self.answer_request(context, store, actions, slot, message);
                 return Ok(());
             }
-            SealMessage::Certificates { .. } | SealMessage::Leaves { .. } => {
+            SealMessage::Certificates { testimony } => {
+                let state = &mut self.slots[usize::from(slot)];
+                let Some(count) = state.limits.certificate_request_count.checked_sub(1) else {
+                    return Ok(());
+                };
+                state.limits.certificate_request_count = count;
+                let excerpts = testimony.select_excerpts(MAX_ANSWER_BYTES, |_| true);
+                let is_new = store_certificate_page(context, store, actions, slot, excerpts)?;
+                if let Some(proposal) = &mut state.proposal {
+                    proposal.handle_certificates(is_new);
+                }
+                return self.check_proposal(context, store, actions, slot);
+            }
+            SealMessage::Leaves { segment } => {
                 if let Some(proposal) = &mut self.slots[usize::from(slot)].proposal {
-                    proposal.handle_answer(context, store, actions, slot, message)?;
+                    proposal.handle_leaves(&segment);
                 }
                 return self.check_proposal(context, store, actions, slot);
             }
@@ -172,11 +187,13 @@ impl Sealer {
             }
             SealMessage::GetCertificates { ranges } if is_allowed && own_proposal.is_some() => {
                 SealMessage::Certificates {
-                    excerpts: collect_certificates(context, store, actions, &ranges).0,
+                    testimony: collect_certificates(context, store, actions, &ranges)
+                        .0
+                        .into(),
                 }
             }
             _ => SealMessage::Certificates {
-                excerpts: Vec::new(),
+                testimony: Default::default(),
             },
         };
         actions.send_seal(slot, answer);

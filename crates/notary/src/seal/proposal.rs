@@ -9,7 +9,6 @@ use super::selection::{Leaves, compare_leaves, is_enough_covered, is_near_limit}
 use super::{SealMessage, uncertified};
 use crate::Result;
 use crate::context::{Actions, Context};
-use crate::read::store_certificate_page;
 use crate::store::{Store, seals};
 
 /// A compressed size that only a proposal cut to the file size limit is likely to reach.
@@ -22,6 +21,9 @@ pub struct ProposerLimits {
     pub decode_after_ms: u64,
     /// The last epoch in which this notary signed an uncertified seal of the slot.
     uncertified_epoch: Option<u64>,
+    /// The unanswered requests for certificates. On a slow link an answer outlives its proposal,
+    /// and is stored for the next one.
+    pub certificate_request_count: usize,
 }
 
 pub struct Proposal {
@@ -192,34 +194,24 @@ impl Proposal {
         self.get_leaves().is_some()
     }
 
-    /// Handles the leaves or certificates that the proposer, `slot`, was asked for.
-    pub fn handle_answer(
-        &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
-        slot: u8,
-        answer: SealMessage,
-    ) -> Result<()> {
-        let has_progress = match (answer, &mut self.contents) {
-            _ if !self.is_awaiting_answer => return Ok(()),
-            (SealMessage::Leaves { segment }, Contents::Outline(partial)) => {
-                if !partial.add_leaves(&segment) {
-                    self.contents = Contents::Unavailable;
-                }
-                true
+    /// Handles the leaves that the proposer was asked for.
+    pub fn handle_leaves(&mut self, segment: &[u8]) {
+        if let Contents::Outline(partial) = &mut self.contents
+            && std::mem::take(&mut self.is_awaiting_answer)
+        {
+            if !partial.add_leaves(segment) {
+                self.contents = Contents::Unavailable;
             }
-            (SealMessage::Certificates { excerpts }, Contents::Decoded { .. }) => {
-                store_certificate_page(context, store, actions, slot, excerpts)?
-            }
-            _ => return Ok(()),
-        };
-        self.is_awaiting_answer = false;
-        // Only an answer that added something earns an immediate check, and the next request.
-        if has_progress {
             self.check_ms = self.check_ms.and(Some(0));
         }
-        Ok(())
+    }
+
+    /// Only certificates of which one `is_new` earn an immediate check, and the next request.
+    pub fn handle_certificates(&mut self, is_new: bool) {
+        if self.get_leaves().is_some() {
+            self.is_awaiting_answer = false;
+            self.check_ms = self.check_ms.map(|check_ms| check_ms * u64::from(!is_new));
+        }
     }
 
     /// Signs the proposal if its check is due and it passes.
@@ -299,6 +291,7 @@ impl Proposal {
             if context.now.monotonic_ms > self.received_ms
                 && !std::mem::replace(&mut self.is_awaiting_answer, true)
             {
+                limits.certificate_request_count += 1;
                 actions.send_seal(
                     slot,
                     SealMessage::GetCertificates {

@@ -241,3 +241,34 @@ fn signer_of_an_outline_fetches_only_the_leaves_that_it_cannot_build() {
         cell.list_segments(cell.find_holder(1))
     );
 }
+
+#[test]
+fn requested_certificates_are_stored_when_they_arrive_after_their_proposal_has_expired() {
+    use crate::replacement::{create_certificate, is_listed_as_certified};
+    let mut cell = start_cell();
+    cell.is_sampling = false;
+    cell.run_for(3000);
+    let (signer, proposer) = (cell.find_holder(1), cell.find_holder(0));
+    cell.stations[proposer].node = None;
+    let requests = record_messages(&mut cell, |sender, _, message| {
+        let is_request = matches!(
+            message,
+            CellMessage::Seal(SealMessage::GetCertificates { .. })
+        );
+        is_request.then_some(sender)
+    });
+    let certificates = [5000, 6000].map(|index| create_certificate(&cell, index));
+    let segment = Segment::build(CELL, &[&certificates[0][0].leaf]).unwrap();
+    let segment = segment.to_bytes();
+    cell.inject_message(proposer, signer, SealMessage::Propose { segment });
+    cell.run_for(3 * INTERVAL_MS);
+    assert_eq!(requests.take(), [signer]);
+
+    for certificate in certificates {
+        let testimony = certificate.into();
+        cell.inject_message(proposer, signer, SealMessage::Certificates { testimony });
+    }
+    assert!(is_listed_as_certified(&mut cell, signer, 5000));
+    // The second answer had no request.
+    assert!(!is_listed_as_certified(&mut cell, signer, 6000));
+}

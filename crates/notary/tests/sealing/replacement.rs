@@ -103,7 +103,7 @@ pub fn write_back(cell: &mut TestCell, station_index: usize, excerpts: &[Excerpt
     assert_eq!(cell.send_request(station_index, &request), Response::Stored);
 }
 
-fn is_listed_as_certified(cell: &mut TestCell, station_index: usize, index: u32) -> bool {
+pub fn is_listed_as_certified(cell: &mut TestCell, station_index: usize, index: u32) -> bool {
     let listing = cell.list_unsealed(station_index, SENSOR);
     let leaf = LeafRef::parse(&listing).unwrap();
     leaf.iter()
