@@ -167,8 +167,8 @@ pub struct Actions {
     membership: Membership,
     /// Encoded [`PeerMessage`]s with their receivers, which may include this station.
     pub messages: Vec<(StationId, Vec<u8>)>,
-    /// The sender of each malformed or wrongly signed message.
-    pub invalid_slots: Vec<u8>,
+    /// By slot, the malformed or wrongly signed messages since the notary was opened.
+    pub invalid_counts: [u64; MAX_SLOTS],
     /// The peers whose connections are to be closed.
     pub stalled_slots: Vec<u8>,
     /// Each seal that was stored, with the number of certificates that it replaced.
@@ -184,7 +184,7 @@ impl Actions {
         Self {
             membership,
             messages: Vec::new(),
-            invalid_slots: Vec::new(),
+            invalid_counts: [0; MAX_SLOTS],
             stalled_slots: Vec::new(),
             stored_seals: Vec::new(),
             commit_delay_ms: None,
@@ -229,7 +229,7 @@ impl Actions {
     }
 
     pub fn report_invalid(&mut self, slot: u8) {
-        self.invalid_slots.push(slot);
+        self.invalid_counts[usize::from(slot)] += 1;
     }
 
     /// Has the log committed within about `delay_ms`.

@@ -4,7 +4,9 @@
 
 use std::sync::Arc;
 
-use pastnet_evidence::{Record, Signer, decode_records, get_key_period, get_period_start_ms};
+use pastnet_evidence::{
+    Record, Signer, Tenure, decode_records, get_key_period, get_period_start_ms,
+};
 use pastnet_protocol::{CellId, SlotSecret};
 use pastnet_storage::FileSystem;
 use pastnet_storage::key_files::{
@@ -17,18 +19,13 @@ use crate::trusted_time::TrustedTime;
 use crate::{FatalError, Now, Result};
 
 const SLOT_SECRET_VERSION: u8 = 1;
-/// Holds a version byte and the Unix milliseconds that an operator confirmed on the station's host.
 /// An operator's confirmation applies only to a wall clock within this distance of it.
 pub const MAX_CONFIRMATION_OFFSET_MS: u64 = 600_000;
 
 /// Parses a slot secret file: the version byte, then the secret.
 pub fn decode_slot_secret(bytes: &[u8]) -> Option<SlotSecret> {
-    Some(SlotSecret(
-        bytes
-            .strip_prefix(&[SLOT_SECRET_VERSION])?
-            .try_into()
-            .ok()?,
-    ))
+    let secret = bytes.strip_prefix(&[SLOT_SECRET_VERSION])?;
+    secret.try_into().ok().map(SlotSecret)
 }
 
 pub(crate) struct KeyStore {
@@ -66,20 +63,13 @@ impl KeyStore {
     }
 
     /// Returns `None` if the operator has not installed the secret.
-    pub fn read_slot_secret(
-        &self,
-        cell: CellId,
-        slot: u8,
-        generation: u16,
-    ) -> Result<Option<SlotSecret>> {
-        let name = get_slot_file_name(cell, slot, generation);
-        let bytes = self.file_system.read_file(&name)?.map(Zeroizing::new);
-        bytes
-            .map(|bytes| {
-                decode_slot_secret(&bytes)
-                    .ok_or_else(|| create_error(&name, "expected version 1 and 32 bytes"))
-            })
-            .transpose()
+    pub fn read_slot_secret(&self, cell: CellId, tenure: &Tenure) -> Result<Option<SlotSecret>> {
+        let name = get_slot_file_name(cell, tenure.slot, tenure.generation);
+        let Some(bytes) = self.file_system.read_file(&name)?.map(Zeroizing::new) else {
+            return Ok(None);
+        };
+        let secret = decode_slot_secret(&bytes).map(Some);
+        secret.ok_or_else(|| create_error(&name, "expected version 1 and 32 bytes"))
     }
 
     /// Accepts `now` as the true time, because a quorum or an operator has confirmed it.
@@ -109,14 +99,9 @@ impl KeyStore {
         self.evolve_signer(now)
     }
 
-    /// Returns a lower bound on the true time.
-    pub fn get_trusted_time_ms(&self, now: Now) -> u64 {
-        self.trusted_time.get_time_ms(now)
-    }
-
     /// Evolution is irreversible, so it follows the trusted time and never an unconfirmed wall clock.
     fn evolve_signer(&mut self, now: Now) -> Result<()> {
-        let period = get_key_period(self.get_trusted_time_ms(now));
+        let period = get_key_period(self.trusted_time.get_time_ms(now));
         if self.may_evolve && period > self.signer.period() {
             self.signer
                 .evolve_to(period)

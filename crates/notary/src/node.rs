@@ -1,6 +1,6 @@
 //! One station: routes each input to the relay, the registry store or a notary.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pastnet_evidence::read::{Refusal, Request, Response, Selection, StatementQuery, SummaryPoll};
@@ -9,13 +9,14 @@ use pastnet_protocol::{CellId, Frame, StationId};
 use pastnet_storage::FileSystem;
 
 use crate::backlog::expand_backlog;
+use crate::context::Context;
 use crate::frame_list::Receiver;
 use crate::keys::{KeyStore, MAX_CONFIRMATION_OFFSET_MS};
-use crate::message::{PeerMessage, RegistryMessage};
-use crate::notary::Notary;
+use crate::message::{CellMessage, PeerMessage, RegistryMessage};
+use crate::notary::{Notary, refuse_request};
 use crate::packed::iterate_items;
 use crate::read::Leases;
-use crate::registry_store::RegistryStore;
+use crate::registry_store::{RegistryStore, list_station_cells};
 use crate::relay::{Outcome, Relay};
 use crate::save::{Lane, Route};
 use crate::shared::{Outbox, Shared};
@@ -39,6 +40,7 @@ pub struct NodeConfig {
 /// The state machine of an honest station.
 pub struct Node {
     shared: Shared,
+    record_sync: RecordSync,
     relay: Relay,
     leases: Leases,
     notaries: BTreeMap<CellId, Notary>,
@@ -58,23 +60,17 @@ impl Node {
         now: Now,
     ) -> Result<Self> {
         let keys = KeyStore::open(keys, now)?;
-        let registry_store = RegistryStore::open(config.root, &keys, data.clone())?;
-        let (station, tuning) = (config.station, config.tuning);
-        let mut shared = Shared {
+        let shared = Shared {
             now,
-            station,
-            tuning,
+            station: config.station,
+            tuning: config.tuning,
+            registry_store: RegistryStore::open(&config, &keys, data.clone())?,
             data,
             keys,
-            registry_store,
-            record_sync: RecordSync::new(config.seed as u32),
-            outbox: Outbox::new(station),
+            outbox: Outbox::new(config.station),
         };
-        if shared.registry_store.has_lost_records {
-            shared.keys.marks.mark_all_stale(list_own_cells(&shared))?;
-            shared.registry_store.rewrite_log()?;
-        }
         let mut node = Self {
+            record_sync: RecordSync::new(config.seed as u32),
             relay: Relay::open(&shared, (config.seed >> 32) as u16)?,
             leases: Leases::open(&*shared.data, now)?,
             shared,
@@ -91,28 +87,69 @@ impl Node {
     /// Opens, adapts, reopens and closes notaries to match the registry.
     fn update_notaries(&mut self) -> Result<()> {
         self.applied_record_count = self.shared.registry().len();
-        let mut previous = std::mem::take(&mut self.notaries);
-        for cell in list_own_cells(&self.shared) {
-            let mut was_caught_up = false;
-            if let Some(mut notary) = previous.remove(&cell) {
-                if notary.adapt_to_registry(self.shared.registry()) {
-                    self.notaries.insert(cell, notary);
-                    continue;
-                }
-                was_caught_up = notary.is_caught_up();
-                notary.close(&mut self.shared)?;
+        let own_cells = list_station_cells(self.shared.registry(), self.shared.station);
+        for cell in BTreeSet::from_iter(own_cells.iter().chain(self.notaries.keys()).copied()) {
+            if let Some(notary) = self.notaries.get_mut(&cell)
+                && own_cells.contains(&cell)
+                && notary.adapt_to_registry(&self.shared.registry_store)
+            {
+                continue;
             }
+            self.run_notary(cell, |notary, _| notary.close())?;
+            let was_caught_up = (self.notaries.remove(&cell)).is_some_and(|old| old.is_caught_up());
             self.next_incarnation = self.next_incarnation.wrapping_add(1);
-            if let Some(mut notary) = Notary::open(&mut self.shared, cell, self.next_incarnation)? {
+            if let Some(mut notary) = Notary::open(&self.shared, cell, self.next_incarnation)? {
                 if was_caught_up {
                     notary.skip_straggler_wait();
                 }
                 self.notaries.insert(cell, notary);
+                self.run_notary(cell, |_, _| Ok(()))?;
             }
         }
-        previous
-            .into_values()
-            .try_for_each(|notary| notary.close(&mut self.shared))
+        Ok(())
+    }
+
+    /// Runs `handler` on the notary of `cell`, if there is one, and performs its actions.
+    fn run_notary<T>(
+        &mut self,
+        cell: CellId,
+        handler: impl FnOnce(&mut Notary, &Context<'_>) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let (Some(notary), shared) = (self.notaries.get_mut(&cell), &mut self.shared) else {
+            return Ok(None);
+        };
+        let (clock, keys, now) = (&notary.clock, &mut shared.keys, shared.now);
+        if clock.has_quorum(now)
+            && (keys.trusted_time.is_plausible(now) || clock.is_plausible_to_peers(now))
+        {
+            keys.confirm_time(now)?;
+        }
+        let context = &notary.create_context(shared, now);
+        let result = handler(notary, context)?;
+        notary.finish_input(context, &shared.keys.marks)?;
+        for slot in notary.actions.stalled_slots.drain(..) {
+            let station = notary.membership.get_station(slot);
+            (shared.outbox.outputs).push_back(Output::Disconnect { station });
+        }
+        for (station, message) in notary.actions.messages.drain(..) {
+            shared.outbox.send_encoded(station, message);
+        }
+        Ok(Some(result))
+    }
+
+    /// Sends the requests for records that are due, and tells the notaries whose records are held.
+    fn advance_record_sync(&mut self) -> Result<()> {
+        let (now_ms, shared) = (self.shared.now.monotonic_ms, &mut self.shared);
+        (self.record_sync).advance(shared.registry_store.registry(), now_ms, &mut shared.outbox)?;
+        for (&cell, notary) in &mut self.notaries {
+            let membership = notary.membership;
+            notary.sync.informed_slots = (membership.list_peer_slots())
+                .filter(|slot| {
+                    (self.record_sync).is_synchronized(membership.get_station(*slot), cell)
+                })
+                .collect();
+        }
+        Ok(())
     }
 
     fn handle_peer_message(&mut self, peer: StationId, bytes: &[u8]) -> Result<()> {
@@ -159,9 +196,10 @@ impl Node {
                 frames,
                 link_tags,
             }) => {
-                if let Some(notary) = self.notaries.get_mut(&cell) {
-                    notary.handle_heard(shared, peer, frames, link_tags.as_chunks().0)?;
-                }
+                self.run_notary(cell, |notary, context| {
+                    notary.handle_heard(context, peer, frames, link_tags.as_chunks().0);
+                    Ok(())
+                })?;
             }
             Some(PeerMessage::Hint { link_tag, hint }) => {
                 self.relay.handle_hint(shared, peer, link_tag, hint)
@@ -170,36 +208,68 @@ impl Node {
                 self.relay.handle_downlink(shared, peer, token, datagram)
             }
             Some(PeerMessage::Cell { cell, message }) => {
-                if let Some(notary) = self.notaries.get_mut(&cell) {
-                    notary.handle_message(shared, peer, message)?;
-                }
+                self.handle_cell_message(peer, cell, message)?
             }
-            Some(PeerMessage::Registry(RegistryMessage::Digest {
-                digest,
-                needs_reply,
-            })) => {
-                if digest != shared.registry_store.get_digest(Scope::Global) {
-                    (shared.record_sync).record_comparison(peer, &[Scope::Global], false);
-                    shared.advance_record_sync()?;
-                    if needs_reply {
-                        self.send_registry_digest(peer, false);
+            Some(PeerMessage::Registry(message)) => self.handle_registry_message(peer, message)?,
+            None => {
+                for notary in self.notaries.values_mut() {
+                    if let Some(slot) = notary.membership.find_slot(peer) {
+                        notary.actions.report_invalid(slot);
                     }
                 }
             }
-            Some(PeerMessage::Registry(RegistryMessage::Sync(message))) => {
-                let now_ms = shared.now.monotonic_ms;
-                (shared.record_sync).handle_message(
-                    &mut shared.registry_store,
-                    peer,
-                    &message,
-                    now_ms,
-                )?;
-                shared.advance_record_sync()?;
+        }
+        Ok(())
+    }
+
+    fn handle_cell_message(
+        &mut self,
+        peer: StationId,
+        cell: CellId,
+        message: CellMessage<'_>,
+    ) -> Result<()> {
+        let notary = self.notaries.get_mut(&cell);
+        let Some((slot, notary)) =
+            notary.and_then(|notary| Some((notary.membership.find_slot(peer)?, notary)))
+        else {
+            return Ok(());
+        };
+        if let CellMessage::Heartbeat(heartbeat) = &message {
+            (notary.clock).record_sample(slot, &heartbeat.clock, self.shared.now);
+            let digest = self.shared.registry_store.get_cell_digest(cell);
+            let scopes = [Scope::Global, Scope::Cell(cell)];
+            (self.record_sync).record_comparison(
+                peer,
+                &scopes,
+                heartbeat.registry_digest == digest,
+            );
+            self.advance_record_sync()?;
+        }
+        self.run_notary(cell, |notary, context| {
+            notary.handle_message(context, slot, message)
+        })?;
+        Ok(())
+    }
+
+    fn handle_registry_message(&mut self, peer: StationId, message: RegistryMessage) -> Result<()> {
+        let (store, now_ms) = (
+            &mut self.shared.registry_store,
+            self.shared.now.monotonic_ms,
+        );
+        match message {
+            RegistryMessage::Digest { digest, .. } if digest == store.get_digest(Scope::Global) => {
             }
-            None => self
-                .notaries
-                .values_mut()
-                .for_each(|notary| notary.count_invalid_message(peer)),
+            RegistryMessage::Digest { needs_reply, .. } => {
+                (self.record_sync).record_comparison(peer, &[Scope::Global], false);
+                self.advance_record_sync()?;
+                if needs_reply {
+                    self.send_registry_digest(peer, false);
+                }
+            }
+            RegistryMessage::Sync(message) => {
+                (self.record_sync).handle_message(store, peer, &message, now_ms)?;
+                self.advance_record_sync()?;
+            }
         }
         Ok(())
     }
@@ -209,54 +279,45 @@ impl Node {
             (self.shared.outbox).send(route.relay, &PeerMessage::Rejected { token: route.token });
             return Ok(());
         };
-        match self.notaries.get_mut(&frame.sensor().cell()) {
-            Some(notary) => notary.handle_forward(&mut self.shared, route, &frame),
-            None => Ok(()),
-        }
+        self.run_notary(frame.sensor().cell(), |notary, context| {
+            notary.handle_forward(context, route, &frame);
+            Ok(())
+        })?;
+        Ok(())
     }
 
     fn handle_request(&mut self, bytes: &[u8]) -> Result<Response> {
         let request = match Request::decode(bytes) {
             Ok(request) => request,
-            Err(error) => return Ok(Response::Refused(Refusal::Invalid(error.to_string()))),
+            Err(error) => return Ok(refuse_request(error)),
         };
+        let (store, now) = (&mut self.shared.registry_store, self.shared.now);
         let cell = match request {
-            Request::GetRecords { ids } => {
-                return Ok(Response::Records(
-                    self.shared.registry_store.get_records(&ids),
-                ));
-            }
+            Request::GetRecords { ids } => return Ok(Response::Records(store.get_records(&ids))),
             Request::ListRecords { scope } => {
-                return Ok(Response::RecordIds(
-                    self.shared.registry().list_record_ids(scope),
-                ));
+                return Ok(Response::RecordIds(store.registry().list_record_ids(scope)));
             }
             Request::PutRecords { records } => {
-                let rejection = self.shared.registry_store.store_client_records(&records)?;
+                let rejection = store.store_client_records(&records)?;
                 let is_declaration =
                     |record: &Record| matches!(record.get_body(), RecordBody::Declaration(_));
                 if rejection.is_none()
                     && records.iter().any(is_declaration)
-                    && (self.leases)
-                        .has_outdated_lease(self.shared.now, self.shared.registry().len())
+                    && (self.leases).has_outdated_lease(now, store.registry().len())
                 {
                     return Ok(Response::Refused(Refusal::Leased));
                 }
-                return Ok(rejection.map_or(Response::Stored, |reason| {
-                    Response::Refused(Refusal::Invalid(reason))
-                }));
+                return Ok(rejection.map_or(Response::Stored, refuse_request));
             }
             Request::ConfirmTime(confirmation) => return self.confirm_time(&confirmation),
             Request::Summary { .. } | Request::Poll(_)
-                if !self.shared.keys.trusted_time.is_plausible(self.shared.now) =>
+                if !self.shared.keys.trusted_time.is_plausible(now) =>
             {
                 return Ok(Response::Refused(Refusal::ClockUnconfirmed));
             }
             Request::Status => {
-                let status = serde_json::to_string(&self.get_status(self.shared.now));
-                return Ok(Response::Status(
-                    status.expect("the status has only string keys"),
-                ));
+                let status = serde_json::to_string(&self.get_status(now));
+                return Ok(Response::Status(status.expect("all keys are strings")));
             }
             Request::Summary {
                 selection: Selection { cell, .. },
@@ -264,8 +325,8 @@ impl Node {
                 ..
             }
             | Request::Poll(SummaryPoll { cell, lease_ms, .. }) => {
-                let (shared, record_count) = (&self.shared, self.shared.registry().len());
-                (self.leases).grant_lease(&*shared.data, shared.now, record_count, lease_ms)?;
+                let record_count = store.registry().len();
+                (self.leases).grant_lease(&*self.shared.data, now, record_count, lease_ms)?;
                 cell
             }
             Request::Evidence { ref selection } => selection.cell,
@@ -275,55 +336,54 @@ impl Node {
             | Request::PutSegment { cell, .. }
             | Request::GetSegment { cell, .. } => cell,
         };
-        match self.notaries.get_mut(&cell) {
-            Some(notary) => notary.serve_request(&mut self.shared, request),
-            None => Ok(Response::Refused(Refusal::NotMember)),
-        }
+        let response = self.run_notary(cell, |notary, context| {
+            notary.handle_request(context, request)
+        })?;
+        Ok(response.unwrap_or(Response::Refused(Refusal::NotMember)))
     }
 
     fn confirm_time(&mut self, confirmation: &TimeConfirmation) -> Result<Response> {
         let (now, time_ms) = (self.shared.now, confirmation.time_ms);
-        let reason = if !confirmation.is_authorized(self.shared.registry()) {
-            "the confirmation is not signed by a current operator key".to_owned()
-        } else if !self.shared.keys.apply_confirmation(time_ms, now)? {
-            format!(
-                "the station's clock is {} s {} the confirmed time; the limit is {} s",
-                now.wall_ms.abs_diff(time_ms) / 1000,
-                if now.wall_ms > time_ms {
-                    "ahead of"
-                } else {
-                    "behind"
-                },
-                MAX_CONFIRMATION_OFFSET_MS / 1000
-            )
-        } else {
+        if !confirmation.is_authorized(self.shared.registry()) {
+            return Ok(refuse_request(
+                "the confirmation is not signed by a current operator key",
+            ));
+        } else if self.shared.keys.apply_confirmation(time_ms, now)? {
             return Ok(Response::Stored);
-        };
-        Ok(Response::Refused(Refusal::Invalid(reason)))
+        }
+        let direction = ["behind", "ahead of"][usize::from(now.wall_ms > time_ms)];
+        Ok(refuse_request(format!(
+            "the station's clock is {} s {direction} the confirmed time; the limit is {} s",
+            now.wall_ms.abs_diff(time_ms) / 1000,
+            MAX_CONFIRMATION_OFFSET_MS / 1000
+        )))
     }
 
     fn handle_timeout(&mut self) -> Result<()> {
-        let shared = &mut self.shared;
-        self.relay.handle_timeout(shared)?;
-        for notary in self.notaries.values_mut() {
-            notary.handle_timeout(shared)?;
+        let (now, cells) = (
+            self.shared.now,
+            Vec::from_iter(self.notaries.keys().copied()),
+        );
+        self.relay.handle_timeout(&mut self.shared)?;
+        for &cell in &cells {
+            self.run_notary(cell, Notary::handle_timeout)?;
         }
-        if shared.now.monotonic_ms < self.maintenance_ms {
+        if now.monotonic_ms < self.maintenance_ms {
             return Ok(());
         }
-        let cell = self.notaries.keys().next().copied().unwrap_or(CellId(0));
-        self.maintenance_ms = shared.now.monotonic_ms
-            + shared.tuning.compute_task_delay_ms(
-                cell,
-                shared.now.wall_ms,
-                MAINTENANCE_INTERVAL_MS,
-            );
-        shared.keys.run_maintenance(shared.now)?;
-        self.relay.run_maintenance(shared)?;
-        shared.record_sync.run_maintenance(shared.now.monotonic_ms);
-        shared.advance_record_sync()?;
-        for notary in self.notaries.values_mut() {
-            notary.run_maintenance(shared)?;
+        let (cell, tuning) = (
+            cells.first().copied().unwrap_or(CellId(0)),
+            self.shared.tuning,
+        );
+        let delay_ms = tuning.compute_task_delay_ms(cell, now.wall_ms, MAINTENANCE_INTERVAL_MS);
+        self.maintenance_ms = now.monotonic_ms + delay_ms;
+        self.shared.keys.run_maintenance(now)?;
+        self.relay.run_maintenance(&mut self.shared)?;
+        self.record_sync.run_maintenance(now.monotonic_ms);
+        self.advance_record_sync()?;
+        for cell in cells {
+            let records = self.run_notary(cell, Notary::run_maintenance)?;
+            (self.shared.registry_store).store_records(records.unwrap_or_default())?;
         }
         if self.maintenance_count.is_multiple_of(GOSSIP_INTERVAL) {
             self.gossip_registry(self.maintenance_count / GOSSIP_INTERVAL);
@@ -340,10 +400,8 @@ impl Node {
         let members =
             (cells.get(number % cells.len().max(1))).and_then(|cell| registry.get_members(*cell));
         if let Some(members) = members {
-            self.send_registry_digest(
-                members[(round as usize + number) % members.len()].station,
-                true,
-            );
+            let peer = members[(round as usize + number) % members.len()].station;
+            self.send_registry_digest(peer, true);
         }
     }
 
@@ -368,7 +426,7 @@ impl StationLogic for Node {
             }
             Input::Peer { station, message } => self.handle_peer_message(station, message)?,
             Input::Unreachable { station } => {
-                self.shared.record_sync.handle_unreachable(station);
+                self.record_sync.handle_unreachable(station);
                 self.relay
                     .handle_unreachable_origin(&mut self.shared, station);
                 self.notaries
@@ -391,7 +449,10 @@ impl StationLogic for Node {
             self.handle_peer_message(self.shared.station, &message)?;
         }
         if self.shared.registry().len() != self.applied_record_count
-            || self.notaries.values().any(Notary::needs_reopen)
+            || self
+                .notaries
+                .values()
+                .any(|notary| notary.actions.needs_reopen)
         {
             self.update_notaries()?;
         }
@@ -436,17 +497,9 @@ impl StationLogic for Node {
                 && !self.shared.keys.trusted_time.is_plausible(now),
             disk_available_bytes: self.shared.data.get_available_bytes(),
             relay: self.relay.get_status(),
-            slots: self
-                .notaries
-                .values()
-                .map(|notary| notary.get_status(&self.shared, now))
+            slots: (self.notaries.values())
+                .map(|notary| notary.get_status(&notary.create_context(&self.shared, now)))
                 .collect(),
         }
     }
-}
-
-fn list_own_cells(shared: &Shared) -> Vec<CellId> {
-    let mut cells = shared.registry().list_cells();
-    cells.retain(|cell| shared.registry().get_slot(*cell, shared.station).is_some());
-    cells
 }

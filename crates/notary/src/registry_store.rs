@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pastnet_evidence::read::TARGET_RESPONSE_BYTES;
-use pastnet_evidence::{
-    Hash, Record, RecordBody, Registry, RootFingerprint, Scope, decode_records, encode_records,
-};
-use pastnet_protocol::CellId;
+use pastnet_evidence::{Hash, Record, RecordBody, Registry, Scope, decode_records, encode_records};
+use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::key_files::REGISTRY_FILE;
 use pastnet_storage::{FileSystem, Log};
 
 use crate::keys::KeyStore;
 use crate::marks::MarkStore;
-use crate::{FatalError, Result};
+use crate::{FatalError, NodeConfig, Result};
 
 const LOG_DIRECTORY: &str = "registry";
 
@@ -22,24 +20,24 @@ pub(crate) struct RegistryStore {
     log: Log,
     marks: MarkStore,
     digests: BTreeMap<Scope, u64>,
-    /// True if committed records were missing when the log was opened.
-    pub has_lost_records: bool,
 }
 
 impl RegistryStore {
-    pub fn open(root: RootFingerprint, keys: &KeyStore, data: Arc<dyn FileSystem>) -> Result<Self> {
+    /// If the log has lost committed records, marks the station's slots as stale and rewrites it.
+    pub fn open(config: &NodeConfig, keys: &KeyStore, data: Arc<dyn FileSystem>) -> Result<Self> {
         let mut records = keys.read_initial_records()?;
         let mut decode_error = None;
-        let (log, recovery) = Log::open(data, LOG_DIRECTORY, |_, bytes| {
-            match decode_records(bytes) {
-                Ok(decoded) => records.extend(decoded),
-                Err(error) => decode_error = Some(error),
-            }
-        })?;
+        let (mut log, recovery) =
+            Log::open(data, LOG_DIRECTORY, |_, bytes| {
+                match decode_records(bytes) {
+                    Ok(decoded) => records.extend(decoded),
+                    Err(error) => decode_error = Some(error),
+                }
+            })?;
         if let Some(error) = decode_error {
             return Err(FatalError::Format(format!("registry log: {error}")));
         }
-        let mut registry = Registry::new(root);
+        let mut registry = Registry::new(config.root);
         let (_, error) = registry.insert_valid(records);
         if registry.list_cells().is_empty() {
             let reason = error.map_or("it defines no cell".to_owned(), |error| error.to_string());
@@ -48,27 +46,19 @@ impl RegistryStore {
                 reason,
             });
         }
-        let has_lost_records =
-            recovery.is_damaged || log.sequence() < keys.marks.get_registry_sequence();
-        let mut registry_store = Self {
+        if recovery.is_damaged || log.sequence() < keys.marks.get_registry_sequence() {
+            (keys.marks).mark_all_stale(list_station_cells(&registry, config.station))?;
+            let file_number = log.rotate()?;
+            log.append(&encode_records(registry.list_records()));
+            log.remove_files_before(file_number)?;
+            keys.marks.record_registry_commit(log.sequence())?;
+        }
+        Ok(Self {
+            digests: compute_digests(&registry),
             registry,
             log,
             marks: keys.marks.clone(),
-            digests: BTreeMap::new(),
-            has_lost_records,
-        };
-        registry_store.update_digests();
-        Ok(registry_store)
-    }
-
-    /// Replaces a damaged log with the records that survive. Every slot must be marked stale first.
-    pub fn rewrite_log(&mut self) -> Result<()> {
-        let file_number = self.log.rotate()?;
-        self.log
-            .append(&encode_records(self.registry.list_records()));
-        self.log.remove_files_before(file_number)?;
-        self.has_lost_records = false;
-        self.marks.record_registry_commit(self.log.sequence())
+        })
     }
 
     pub fn registry(&self) -> &Registry {
@@ -83,7 +73,7 @@ impl RegistryStore {
             self.log.append(&encode_records(&new_records));
             self.log.commit()?;
             self.marks.record_registry_commit(self.log.sequence())?;
-            self.update_digests();
+            self.digests = compute_digests(&self.registry);
         }
         Ok(error.map(|error| error.to_string()))
     }
@@ -138,14 +128,21 @@ impl RegistryStore {
     pub fn get_digest(&self, scope: Scope) -> u64 {
         self.digests.get(&scope).copied().unwrap_or(0)
     }
+}
 
-    /// Derives all digests again, because a replacement can void the copy of a cell's record.
-    fn update_digests(&mut self) {
-        self.digests.clear();
-        for record in self.registry.list_records() {
-            let id = record.id();
-            *self.digests.entry(record.scope()).or_default() ^=
-                u64::from_le_bytes(std::array::from_fn(|byte_index| id[byte_index]));
-        }
+/// Hashes all records, because a replacement can void the copy of a cell's record.
+fn compute_digests(registry: &Registry) -> BTreeMap<Scope, u64> {
+    let mut digests = BTreeMap::new();
+    for record in registry.list_records() {
+        let prefix = *record.id().first_chunk().expect("a hash has 32 bytes");
+        *digests.entry(record.scope()).or_default() ^= u64::from_le_bytes(prefix);
     }
+    digests
+}
+
+/// Returns the cells in which `station` holds a slot.
+pub fn list_station_cells(registry: &Registry, station: StationId) -> Vec<CellId> {
+    let mut cells = registry.list_cells();
+    cells.retain(|cell| registry.get_slot(*cell, station).is_some());
+    cells
 }

@@ -11,7 +11,6 @@ use pastnet_storage::FileSystem;
 use crate::keys::KeyStore;
 use crate::message::PeerMessage;
 use crate::registry_store::RegistryStore;
-use crate::sync::RecordSync;
 use crate::{Now, Output, Tuning};
 
 pub(crate) struct Shared {
@@ -22,21 +21,12 @@ pub(crate) struct Shared {
     pub data: Arc<dyn FileSystem>,
     pub keys: KeyStore,
     pub registry_store: RegistryStore,
-    pub record_sync: RecordSync,
     pub outbox: Outbox,
 }
 
 impl Shared {
     pub fn registry(&self) -> &Registry {
         self.registry_store.registry()
-    }
-
-    pub fn advance_record_sync(&mut self) -> crate::Result<()> {
-        (self.record_sync).advance(
-            self.registry_store.registry(),
-            self.now.monotonic_ms,
-            &mut self.outbox,
-        )
     }
 }
 

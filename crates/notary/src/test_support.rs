@@ -52,7 +52,8 @@ impl Environment {
             tenure_start_ms: 0,
             packing_age_ms: Tuning::default().packing_age_ms,
         };
-        let secret = keys.read_slot_secret(CELL, slot, 0).unwrap().unwrap();
+        let tenure = registry.get_tenure(CELL, station).unwrap();
+        let secret = keys.read_slot_secret(CELL, tenure).unwrap().unwrap();
         let store = Store::new(
             Ledger::new(rules, secret, &registry),
             Log::open(disk.clone(), "log", |_, _| {}).unwrap().0,

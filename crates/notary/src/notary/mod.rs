@@ -1,12 +1,13 @@
-//! One notary slot of one cell: routes each input to its components, and performs their actions.
+//! One notary slot of one cell: routes each input to its components. [`Notary::finish_input`] must
+//! follow each handler.
 
 mod read;
 
-use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Parameters, Registry, Scope, Tenure};
+use pastnet_evidence::{Parameters, Record, Registry, Tenure};
 use pastnet_protocol::{CellId, Frame, LinkTag, StationId};
 use pastnet_storage::{Log, SegmentStore, get_segment_directory};
 
+pub use self::read::refuse_request;
 use crate::alarm::{Alarms, Detector};
 use crate::backlog::is_backlog;
 use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
@@ -14,7 +15,9 @@ use crate::context::{Actions, Context, Membership};
 use crate::diagnosis::Diagnosis;
 use crate::endorsement::Attester;
 use crate::ledger::{Ledger, Rules};
+use crate::marks::MarkStore;
 use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
+use crate::registry_store::RegistryStore;
 use crate::replacement::RecentStatements;
 use crate::save::{FrameInput, Lane, Origin, Route, Saver};
 use crate::seal::Sealer;
@@ -22,7 +25,7 @@ use crate::shared::Shared;
 use crate::store::{Store, replay};
 use crate::sync::{SlotIo, Synchronizer};
 use crate::testimony::{CompactTestimony, Testifier};
-use crate::{Now, Output, PeerStatus, Result, SlotStatus};
+use crate::{Now, PeerStatus, Result, SlotStatus};
 
 /// For this long a notary that is catching up asks for a heartbeat every second.
 const START_UP_MS: u64 = 30_000;
@@ -54,12 +57,11 @@ impl RegistryView {
 pub(crate) struct Notary {
     pub membership: Membership,
     view: RegistryView,
-    pub store: Store,
+    registry_digest: u64,
+    store: Store,
     pub actions: Actions,
     pub clock: ClockAgreement,
     diagnosis: Diagnosis,
-    /// The monotonic time by which the first heartbeats are overdue.
-    diagnosis_start_ms: u64,
     /// For fresh frames, and for backlogs.
     origins: [Origin; 2],
     saver: Saver,
@@ -69,7 +71,7 @@ pub(crate) struct Notary {
     attester: Attester,
     sessions: crate::read::Sessions,
     sealer: Sealer,
-    sync: Synchronizer,
+    pub sync: Synchronizer,
     /// The monotonic time of the next commit, or `u64::MAX`.
     commit_ms: u64,
     last_commit_ms: u64,
@@ -77,13 +79,11 @@ pub(crate) struct Notary {
     heartbeat_ms: u64,
     /// True if the regular heartbeat waits for a commit, so that it lists all stored testimony.
     is_heartbeat_held: bool,
-    /// Invalid messages by slot.
-    invalid_message_counts: Vec<u64>,
 }
 
 impl Notary {
     /// Replays the slot's log and starts to catch up. Returns `None` if its secret is not installed.
-    pub fn open(shared: &mut Shared, cell: CellId, incarnation: u32) -> Result<Option<Self>> {
+    pub fn open(shared: &Shared, cell: CellId, incarnation: u32) -> Result<Option<Self>> {
         let registry = shared.registry();
         let (Some(tenure), Some(membership)) = (
             registry.get_tenure(cell, shared.station),
@@ -91,10 +91,7 @@ impl Notary {
         ) else {
             return Ok(None);
         };
-        let Some(secret) = shared
-            .keys
-            .read_slot_secret(cell, tenure.slot, tenure.generation)?
-        else {
+        let Some(secret) = shared.keys.read_slot_secret(cell, tenure)? else {
             tracing::error!(
                 cell = cell.0,
                 slot = tenure.slot,
@@ -130,11 +127,11 @@ impl Notary {
         let mut notary = Self {
             membership,
             view: RegistryView::new(registry, cell),
+            registry_digest: 0,
             store: Store::new(ledger, log, segments, statements, shared.keys.marks.clone()),
             actions: Actions::new(membership),
             clock: ClockAgreement::new(*parameters, incarnation),
             diagnosis: Diagnosis::default(),
-            diagnosis_start_ms: shared.now.monotonic_ms + MAX_CLOCK_OFFSET_MS,
             origins: [0, 1].map(|parity| Origin::new((incarnation as u16) << 1 | parity)),
             saver: Saver::default(),
             testifier: Testifier::default(),
@@ -148,27 +145,16 @@ impl Notary {
             last_commit_ms: 0,
             heartbeat_ms: 0,
             is_heartbeat_held: false,
-            invalid_message_counts: vec![0; membership.slot_count()],
         };
-        notary.adapt_to_registry(registry);
+        notary.adapt_to_registry(&shared.registry_store);
         if is_stale {
             notary.store.mark_stale()?;
         }
-        let context = &notary.create_context(shared);
-        replay::restore_state(
-            context,
-            &mut notary.store,
-            &mut notary.actions,
-            &*shared.data,
-            &locations,
-        )?;
-        (notary.sync).start(&SlotIo::new(
-            context,
-            &mut notary.store,
-            &mut notary.actions,
-        ));
-        notary.broadcast_heartbeat(shared, true);
-        notary.perform_actions(shared)?;
+        let context = &notary.create_context(shared, shared.now);
+        let (store, actions) = (&mut notary.store, &mut notary.actions);
+        replay::restore_state(context, store, actions, &*shared.data, &locations)?;
+        notary.sync.start(&SlotIo::new(context, store, actions));
+        notary.broadcast_heartbeat(context, true);
         Ok(Some(notary))
     }
 
@@ -192,22 +178,18 @@ impl Notary {
     }
 
     /// Makes the log durable before the notary is dropped.
-    pub fn close(mut self, shared: &mut Shared) -> Result<()> {
-        self.store.commit()?;
-        self.perform_actions(shared)
+    pub fn close(&mut self) -> Result<()> {
+        self.store.commit()
     }
 
     /// Takes over new sensors and rekey messages. Returns false if the notary must be reopened.
-    pub fn adapt_to_registry(&mut self, registry: &Registry) -> bool {
-        let Membership { cell, slot, .. } = self.membership;
+    pub fn adapt_to_registry(&mut self, registry_store: &RegistryStore) -> bool {
+        let (Membership { cell, slot, .. }, registry) =
+            (self.membership, registry_store.registry());
+        self.registry_digest = registry_store.get_cell_digest(cell);
         self.store.ledger_mut().update_sensors(registry);
         self.saver.rekeys.load(registry, cell, slot);
-        !self.needs_reopen() && self.view == RegistryView::new(registry, cell)
-    }
-
-    /// Returns true after a record of the log proved unreadable.
-    pub fn needs_reopen(&self) -> bool {
-        self.actions.needs_reopen
+        !self.actions.needs_reopen && self.view == RegistryView::new(registry, cell)
     }
 
     /// Returns true if a timer ends the present batch window, and no frame is likely to be sent sooner.
@@ -215,78 +197,34 @@ impl Notary {
         self.origins[0].is_collecting_batch()
     }
 
-    pub fn handle_forward(
-        &mut self,
-        shared: &mut Shared,
-        route: Route,
-        frame: &Frame<'_>,
-    ) -> Result<()> {
-        let context = &self.create_context(shared);
+    pub fn handle_forward(&mut self, context: &Context<'_>, route: Route, frame: &Frame<'_>) {
         if route.lane == Lane::Spool && self.saver.is_frame_sealed(&self.store, frame) {
             let token = route.token;
-            (self.actions).send_to_station(route.relay, &PeerMessage::Duplicate { token });
-            return self.perform_actions(shared);
+            return (self.actions).send_to_station(route.relay, &PeerMessage::Duplicate { token });
         }
-        let is_backlog = route.lane != Lane::Fresh || is_backlog(frame, shared.now.wall_ms);
-        let (ledger, rekeys) = (self.store.ledger(), &self.saver.rekeys);
-        let input = FrameInput {
-            context,
-            ledger,
-            rekeys,
-            streamed_blocks: &self.saver.streamed_blocks,
-            is_busy: self.saver.pacing.is_busy(),
-        };
-        self.origins[usize::from(is_backlog)].handle_forward(
-            &input,
-            &mut self.actions,
-            route,
-            frame,
-        );
-        self.perform_actions(shared)
+        let is_backlog = route.lane != Lane::Fresh || is_backlog(frame, context.now.wall_ms);
+        let input = create_frame_input(context, &self.store, &self.saver);
+        let origin = &mut self.origins[usize::from(is_backlog)];
+        origin.handle_forward(&input, &mut self.actions, route, frame);
     }
 
     pub fn handle_heard(
         &mut self,
-        shared: &mut Shared,
+        context: &Context<'_>,
         relay: StationId,
         frames: &[u8],
         link_tags: &[LinkTag],
-    ) -> Result<()> {
-        let context = &self.create_context(shared);
-        let (ledger, rekeys) = (self.store.ledger(), &self.saver.rekeys);
-        let input = FrameInput {
-            context,
-            ledger,
-            rekeys,
-            streamed_blocks: &self.saver.streamed_blocks,
-            is_busy: self.saver.pacing.is_busy(),
-        };
+    ) {
+        let input = create_frame_input(context, &self.store, &self.saver);
         self.origins[0].handle_heard(&input, &mut self.actions, relay, frames, link_tags);
-        self.perform_actions(shared)
-    }
-
-    /// Answers a reader's request that names this notary's cell.
-    pub fn serve_request(&mut self, shared: &mut Shared, request: Request) -> Result<Response> {
-        self.confirm_clock(shared)?;
-        let response = self.handle_request(shared, request)?;
-        self.perform_actions(shared)?;
-        Ok(response)
     }
 
     pub fn handle_message(
         &mut self,
-        shared: &mut Shared,
-        peer: StationId,
+        context: &Context<'_>,
+        slot: u8,
         message: CellMessage<'_>,
     ) -> Result<()> {
-        let Some(slot) = self.membership.find_slot(peer) else {
-            return Ok(());
-        };
-        if let CellMessage::Heartbeat(heartbeat) = &message {
-            self.clock.record_sample(slot, &heartbeat.clock, shared.now);
-        }
-        self.confirm_clock(shared)?;
-        let context = &self.create_context(shared);
         let (store, actions) = (&mut self.store, &mut self.actions);
         match message {
             CellMessage::Save(batch) => {
@@ -321,7 +259,7 @@ impl Notary {
                 slot,
                 (id, signature),
             ),
-            CellMessage::Heartbeat(heartbeat) => self.handle_heartbeat(shared, slot, heartbeat)?,
+            CellMessage::Heartbeat(heartbeat) => self.handle_heartbeat(context, slot, heartbeat)?,
             CellMessage::Testimony {
                 statement,
                 signature,
@@ -350,18 +288,14 @@ impl Notary {
                     .handle_message(context, store, actions, slot, message)?
             }
             CellMessage::Sync(message) => {
-                (self.sync).handle_message(
-                    &mut SlotIo::new(context, store, actions),
-                    slot,
-                    &message,
-                )?;
+                let io = &mut SlotIo::new(context, store, actions);
+                self.sync.handle_message(io, slot, &message)?;
                 for signature in self.sync.testimony.signatures.drain(..) {
                     self.testifier.record_key_proof(context, &signature);
                 }
-                self.advance_sync(shared)?
             }
         }
-        self.perform_actions(shared)
+        Ok(())
     }
 
     pub fn get_next_timeout(&self) -> u64 {
@@ -373,9 +307,7 @@ impl Notary {
             .min(self.sync.catch_up.rebuild.get_next_timeout())
     }
 
-    pub fn handle_timeout(&mut self, shared: &mut Shared) -> Result<()> {
-        self.confirm_clock(shared)?;
-        let context = &self.create_context(shared);
+    pub fn handle_timeout(&mut self, context: &Context<'_>) -> Result<()> {
         let now_ms = context.now.monotonic_ms;
         let mut missing_testimony = Vec::new();
         if now_ms >= self.commit_ms {
@@ -395,87 +327,36 @@ impl Notary {
         for origin in &mut self.origins {
             origin.handle_timeout(context, &mut self.actions);
         }
-        if !missing_testimony.is_empty() || now_ms >= self.sync.catch_up.rebuild.get_next_timeout()
-        {
-            for (slot, id) in missing_testimony {
-                self.sync.add_missing_testimony(slot, id);
-            }
-            self.advance_sync(shared)?;
-        }
-        self.perform_actions(shared)
+        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+        self.sync.handle_timeout(io, missing_testimony)
     }
 
-    /// Does the work that is not urgent. Runs once a second, after [`Self::handle_timeout`].
-    pub fn run_maintenance(&mut self, shared: &mut Shared) -> Result<()> {
-        let context = &self.create_context(shared);
-        if context.now.monotonic_ms >= self.diagnosis_start_ms {
-            let previous =
-                std::mem::replace(&mut self.diagnosis, Diagnosis::new(context, &self.clock));
-            self.diagnosis.log_changes(&previous, context);
+    /// Does the work that is not urgent, and returns the records to store. Runs once a second,
+    /// after [`Self::handle_timeout`].
+    pub fn run_maintenance(&mut self, context: &Context<'_>) -> Result<Vec<Record>> {
+        let uptime_ms = context.now.monotonic_ms - self.sync.catch_up.started_ms;
+        // Until then the first heartbeats may be on their way.
+        if uptime_ms >= MAX_CLOCK_OFFSET_MS {
+            self.diagnosis.update(context, &self.clock);
         }
-        let is_starting = !context.is_caught_up
-            && context.now.monotonic_ms < self.sync.catch_up.started_ms + START_UP_MS;
-        if is_starting || !context.is_clock_confirmed {
-            self.broadcast_heartbeat(shared, true);
+        if (!context.is_caught_up && uptime_ms < START_UP_MS) || !context.is_clock_confirmed {
+            self.broadcast_heartbeat(context, true);
         }
-        self.saver.run_maintenance(shared.now);
-        (self.sync).run_maintenance(&mut SlotIo::new(
-            context,
-            &mut self.store,
-            &mut self.actions,
-        ))?;
-        self.advance_sync(shared)?;
-        self.testifier.schedule_vouching(shared.now.monotonic_ms);
-        self.sealer
-            .run_maintenance(context, &mut self.store, &mut self.actions)?;
-        let mut records = Vec::from_iter(self.attester.run_maintenance(context, &mut self.actions));
+        self.saver.run_maintenance(context.now);
+        let (store, actions) = (&mut self.store, &mut self.actions);
+        (self.sync).run_maintenance(&mut SlotIo::new(context, store, actions))?;
+        self.testifier.schedule_vouching(context.now.monotonic_ms);
+        self.sealer.run_maintenance(context, store, actions)?;
+        let mut records = Vec::from_iter(self.attester.run_maintenance(context, actions));
         if context.get_signer().is_some() {
-            let stored = self.store.split_ledger();
-            let observations =
-                self.detector
-                    .collect_observations(context, stored, &mut self.actions);
-            records.extend(
-                self.alarms
-                    .run_maintenance(context, &mut self.actions, observations),
-            );
+            let stored = store.split_ledger();
+            let observations = self.detector.collect_observations(context, stored, actions);
+            records.extend(self.alarms.run_maintenance(context, actions, observations));
         }
-        shared.registry_store.store_records(records)?;
-        self.perform_actions(shared)
+        Ok(records)
     }
 
-    fn advance_sync(&mut self, shared: &Shared) -> Result<()> {
-        let context = &self.create_context(shared);
-        for slot in self.membership.list_peer_slots() {
-            if (shared.record_sync)
-                .is_synchronized(self.membership.get_station(slot), self.membership.cell)
-            {
-                self.sync.informed_slots.insert(slot);
-            }
-        }
-        (self.sync).advance(&mut SlotIo::new(
-            context,
-            &mut self.store,
-            &mut self.actions,
-        ))?;
-        if !context.is_caught_up && self.is_caught_up() {
-            self.testifier.schedule_vouching(context.now.monotonic_ms);
-        }
-        Ok(())
-    }
-
-    /// Accepts the wall clock as the true time, and evolves the signing key, if the cell confirms it.
-    fn confirm_clock(&mut self, shared: &mut Shared) -> Result<()> {
-        let (now, keys) = (shared.now, &mut shared.keys);
-        if self.clock.has_quorum(now)
-            && (keys.trusted_time.is_plausible(now) || self.clock.is_plausible_to_peers(now))
-        {
-            keys.confirm_time(now)?;
-        }
-        Ok(())
-    }
-
-    pub fn create_context<'a>(&self, shared: &'a Shared) -> Context<'a> {
-        let now = shared.now;
+    pub fn create_context<'a>(&self, shared: &'a Shared, now: Now) -> Context<'a> {
         let is_clock_plausible = shared.keys.trusted_time.is_plausible(now);
         Context {
             now,
@@ -483,7 +364,7 @@ impl Notary {
             registry: shared.registry(),
             membership: self.membership,
             signer: &shared.keys.signer,
-            trusted_time_ms: shared.keys.get_trusted_time_ms(now),
+            trusted_time_ms: shared.keys.trusted_time.get_time_ms(now),
             is_clock_plausible,
             is_clock_confirmed: is_clock_plausible && self.clock.has_quorum(now),
             is_caught_up: self.is_caught_up(),
@@ -493,11 +374,12 @@ impl Notary {
     }
 
     /// Ends every input. Shares, own testimony and the regular heartbeat leave only from a committed log.
-    fn perform_actions(&mut self, shared: &mut Shared) -> Result<()> {
-        for (id, sealed_count) in std::mem::take(&mut self.actions.stored_seals) {
-            let context = &self.create_context(shared);
-            self.sealer
-                .handle_stored_seal(context, &self.store, &id, sealed_count);
+    pub fn finish_input(&mut self, context: &Context<'_>, marks: &MarkStore) -> Result<()> {
+        if !context.is_caught_up && self.is_caught_up() {
+            self.testifier.schedule_vouching(context.now.monotonic_ms);
+        }
+        for (id, sealed_count) in self.actions.stored_seals.drain(..) {
+            (self.sealer).handle_stored_seal(context, &self.store, &id, sealed_count);
             self.sync.segments.handle_stored_segment(&id);
         }
         let commit_delay_ms = self.actions.commit_delay_ms.take();
@@ -506,61 +388,35 @@ impl Notary {
             self.saver.mark_committed();
             (self.testifier).release_testimony(self.membership.slot, &mut self.actions);
             if std::mem::take(&mut self.is_heartbeat_held) {
-                shared.keys.marks.sync_sequences()?;
-                self.broadcast_heartbeat(shared, false);
+                marks.sync_sequences()?;
+                self.broadcast_heartbeat(context, false);
             }
         } else if let Some(delay_ms) = commit_delay_ms {
-            let earliest_ms = self.last_commit_ms + shared.tuning.commit_interval_ms;
+            let earliest_ms = self.last_commit_ms + context.tuning.commit_interval_ms;
             self.commit_ms =
-                (self.commit_ms).min(earliest_ms.max(shared.now.monotonic_ms + delay_ms));
+                (self.commit_ms).min(earliest_ms.max(context.now.monotonic_ms + delay_ms));
         }
-        self.saver.release_shares(shared.now, &mut self.actions);
-        for slot in self.actions.invalid_slots.drain(..) {
-            self.invalid_message_counts[usize::from(slot)] += 1;
-        }
-        for slot in self.actions.stalled_slots.drain(..) {
-            let station = self.membership.get_station(slot);
-            shared
-                .outbox
-                .outputs
-                .push_back(Output::Disconnect { station });
-        }
-        for (station, message) in self.actions.messages.drain(..) {
-            shared.outbox.send_encoded(station, message);
-        }
+        self.saver.release_shares(context.now, &mut self.actions);
         Ok(())
     }
 
-    /// Counts a message from `peer` that could not be decoded.
-    pub fn count_invalid_message(&mut self, peer: StationId) {
-        if let Some(slot) = self.membership.find_slot(peer) {
-            self.invalid_message_counts[usize::from(slot)] += 1;
-        }
-    }
-
-    pub fn get_status(&self, shared: &Shared, now: Now) -> SlotStatus {
-        let counters = self.store.ledger().counters();
-        let uncertified = self.store.ledger().list_uncertified_timestamps();
-        let (uncertified_readings, oldest_ms) = uncertified
+    pub fn get_status(&self, context: &Context<'_>) -> SlotStatus {
+        let (ledger, now) = (self.store.ledger(), context.now);
+        let (counters, series) = (ledger.counters(), ledger.list_series());
+        let (uncertified_readings, oldest_ms) = (ledger.list_uncertified_timestamps())
             .fold((0, u64::MAX), |(count, oldest_ms), timestamp_ms| {
                 (count + 1, timestamp_ms.min(oldest_ms))
             });
-        let (series, rules) = (
-            self.store.ledger().list_series(),
-            self.store.ledger().rules(),
-        );
-        let refuted_origins = Vec::from_iter(
-            series
-                .iter()
-                .map(|series| series.list_refuted_origins(rules)),
-        );
+        let refuted_origins: Vec<_> = (series.iter())
+            .map(|series| series.list_refuted_origins(ledger.rules()))
+            .collect();
         let peers = self.membership.list_peer_slots().map(|slot| PeerStatus {
             station: self.membership.get_station(slot).0,
             silence_ms: self.clock.get_silence_ms(slot, now),
             round_trip_ms: self.clock.get_round_trip_ms(slot),
             clock_offset_ms: self.clock.get_offset_ms(slot, now),
-            invalid_messages: self.invalid_message_counts[usize::from(slot)],
-            unsupported_candidates: self.store.ledger().count_unsupported(slot),
+            invalid_messages: self.actions.invalid_counts[usize::from(slot)],
+            unsupported_candidates: ledger.count_unsupported(slot),
             false_testimony: self.store.get_false_testimony(slot).cloned(),
             refuted_sensors: (0..)
                 .zip(&refuted_origins)
@@ -573,8 +429,7 @@ impl Notary {
             slot: self.membership.slot,
             is_caught_up: self.is_caught_up(),
             is_disk_intact: !self.store.is_stale(),
-            is_clock_confirmed: shared.keys.trusted_time.is_plausible(now)
-                && self.clock.has_quorum(now),
+            is_clock_confirmed: context.is_clock_confirmed,
             refused_frames: self.origins[0].refused_frames
                 + self.origins[1].refused_frames
                 + self.saver.refused_frames,
@@ -587,14 +442,12 @@ impl Notary {
             certified_readings: counters.certified_readings,
             sealed_readings: counters.sealed_readings,
             skipped_samples: counters.skipped_samples,
-            unsealed_readings: self.store.ledger().certified_count() as u64 + uncertified_readings,
+            unsealed_readings: ledger.certified_count() as u64 + uncertified_readings,
             uncertified_readings,
             oldest_uncertified_ms: (uncertified_readings > 0).then_some(oldest_ms),
             last_seal_ms: self.store.last_seal().map(|seal| seal.stored_ms),
             damaged_segments: self.store.segments().list_damaged().len() as u64,
-            unreviewed_sensors: shared
-                .registry()
-                .count_unreviewed_sensors(self.membership.cell),
+            unreviewed_sensors: (context.registry).count_unreviewed_sensors(self.membership.cell),
             log_bytes: self.store.log().size_bytes(),
             sensors_awaiting_rekey: self.saver.rekeys.count_awaiting_sensors(),
             off_schedule_sensors: (0..)
@@ -603,11 +456,7 @@ impl Notary {
                 .map(|(number, _)| number)
                 .collect(),
             peers: peers.collect(),
-            last_reading_s: self
-                .store
-                .ledger()
-                .list_series()
-                .iter()
+            last_reading_s: (series.iter())
                 .map(|series| (series.find_newest_timestamp_ms() / 1000) as u32)
                 .collect(),
             fetched_testimonies: self.sync.testimony.fetched_count,
@@ -615,48 +464,52 @@ impl Notary {
         }
     }
 
-    fn send_heartbeat(&mut self, shared: &Shared, slot: u8, needs_reply: bool) {
-        let is_plausible = shared.keys.trusted_time.is_plausible(shared.now);
+    fn send_heartbeat(&mut self, context: &Context<'_>, slot: u8, needs_reply: bool) {
         let heartbeat = Heartbeat {
-            clock: self.clock.create_sample(slot, shared.now, is_plausible),
+            clock: (self.clock).create_sample(slot, context.now, context.is_clock_plausible),
             is_intact: !self.store.is_stale(),
             tenure_count: self.view.tenures.len(),
             needs_reply,
-            registry_digest: shared.registry_store.get_cell_digest(self.membership.cell),
-            inventory: self
-                .sync
-                .testimony
-                .list_announcements(self.store.evidence()),
+            registry_digest: self.registry_digest,
+            inventory: (self.sync.testimony).list_announcements(self.store.evidence()),
         };
         self.actions.send(slot, CellMessage::Heartbeat(heartbeat));
     }
 
-    fn broadcast_heartbeat(&mut self, shared: &Shared, needs_reply: bool) {
+    fn broadcast_heartbeat(&mut self, context: &Context<'_>, needs_reply: bool) {
         for slot in self.membership.list_peer_slots() {
-            self.send_heartbeat(shared, slot, needs_reply);
+            self.send_heartbeat(context, slot, needs_reply);
         }
         self.sync.testimony.record_broadcast(self.store.evidence());
     }
 
     fn handle_heartbeat(
         &mut self,
-        shared: &mut Shared,
+        context: &Context<'_>,
         slot: u8,
         heartbeat: Heartbeat,
     ) -> Result<()> {
-        let (cell, peer) = (self.membership.cell, self.membership.get_station(slot));
-        let is_equal = heartbeat.registry_digest == shared.registry_store.get_cell_digest(cell);
-        (shared.record_sync).record_comparison(peer, &[Scope::Global, Scope::Cell(cell)], is_equal);
-        shared.advance_record_sync()?;
         if heartbeat.needs_reply {
             // A peer without an echo has just started, and its clock may have changed.
-            self.send_heartbeat(shared, slot, heartbeat.clock.echo.is_none());
+            self.send_heartbeat(context, slot, heartbeat.clock.echo.is_none());
         }
         let is_intact = heartbeat.is_intact && heartbeat.tenure_count >= self.view.tenures.len();
-        let context = &self.create_context(shared);
-        let wait_ms = self.testifier.get_backlog_wait_ms(shared.now.monotonic_ms);
-        let io = &SlotIo::new(context, &mut self.store, &mut self.actions);
-        (self.sync).handle_heartbeat(io, slot, is_intact, (&heartbeat.inventory, wait_ms));
-        self.advance_sync(shared)
+        let wait_ms = self.testifier.get_backlog_wait_ms(context.now.monotonic_ms);
+        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+        (self.sync).handle_heartbeat(io, slot, is_intact, (&heartbeat.inventory, wait_ms))
+    }
+}
+
+fn create_frame_input<'a>(
+    context: &'a Context<'a>,
+    store: &'a Store,
+    saver: &'a Saver,
+) -> FrameInput<'a> {
+    FrameInput {
+        context,
+        ledger: store.ledger(),
+        rekeys: &saver.rekeys,
+        streamed_blocks: &saver.streamed_blocks,
+        is_busy: saver.pacing.is_busy(),
     }
 }

@@ -177,7 +177,7 @@ fn origin_acks_at_a_quorum_of_distinct_slots_however_late() {
         slot.answer_batch(sent_ms, responder, 1);
     }
     assert_eq!(slot.origin.acked_frames, 0);
-    assert_eq!(slot.actions.invalid_slots, [3]);
+    assert_eq!(slot.actions.invalid_counts[..7], [0, 0, 0, 1, 0, 0, 0]);
 
     let context = &slot.environment.create_context(sent_ms + 16_000);
     slot.origin.handle_timeout(context, &mut slot.actions);

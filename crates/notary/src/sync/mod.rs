@@ -119,11 +119,11 @@ impl Synchronizer {
     /// The announced testimony waits `wait_ms` longer than usual for its copy from the signer.
     pub fn handle_heartbeat(
         &mut self,
-        io: &SlotIo<'_>,
+        io: &mut SlotIo<'_>,
         slot: u8,
         is_intact: bool,
         (inventory, wait_ms): (&Inventory, u64),
-    ) {
+    ) -> Result<()> {
         // A notary that was closed has dropped the requests that arrived meanwhile.
         if self.testimony.get_incarnation(slot.into()) != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
@@ -132,6 +132,7 @@ impl Synchronizer {
         (self.catch_up).set_intact(slot, is_intact, io.context.now.monotonic_ms);
         let reconciler = &mut self.reconcilers[SetKind::Testimony as usize];
         (self.testimony).handle_inventory(io, reconciler, slot.into(), (inventory, wait_ms));
+        self.advance(io)
     }
 
     /// Fails the requests to `slot`. It gets no further one before its next heartbeat.
@@ -140,10 +141,22 @@ impl Synchronizer {
         (self.reconcilers.iter_mut()).for_each(|reconciler| reconciler.fail_requests(slot.into()));
     }
 
-    /// Fetches the testimony `id` from `slot` without waiting for an announcement.
-    pub fn add_missing_testimony(&mut self, slot: u8, id: EvidenceId) {
-        self.reconcilers[SetKind::Testimony as usize]
-            .add_entry(slot.into(), Entry::new(encode_value(&id), 0));
+    /// Continues a rebuild, and fetches each of `missing` from its slot without an announcement.
+    pub fn handle_timeout(
+        &mut self,
+        io: &mut SlotIo<'_>,
+        missing: Vec<(u8, EvidenceId)>,
+    ) -> Result<()> {
+        if missing.is_empty()
+            && io.context.now.monotonic_ms < self.catch_up.rebuild.get_next_timeout()
+        {
+            return Ok(());
+        }
+        for (slot, id) in missing {
+            self.reconcilers[SetKind::Testimony as usize]
+                .add_entry(slot.into(), Entry::new(encode_value(&id), 0));
+        }
+        self.advance(io)
     }
 
     /// `delay_ms` is the further time that the proposal of the seal `id` may need here.
@@ -162,7 +175,6 @@ impl Synchronizer {
             .add_entry(slot.into(), Entry::new(encode_value(&id), due_ms));
     }
 
-    /// [`Self::advance`] must follow.
     pub fn handle_message(
         &mut self,
         io: &mut SlotIo<'_>,
@@ -176,16 +188,14 @@ impl Synchronizer {
         let times = (io.context.now.monotonic_ms, delay_ms);
         match self.get_set(message.set) {
             Some((reconciler, set)) => {
-                reconciler.handle_message((set, io), (slot.into(), message), times)
+                reconciler.handle_message((set, io), (slot.into(), message), times)?
             }
-            None => {
-                io.actions.report_invalid(slot);
-                Ok(())
-            }
+            None => io.actions.report_invalid(slot),
         }
+        self.advance(io)
     }
 
-    /// Runs once a second. [`Self::advance`] must follow.
+    /// Runs once a second.
     pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
         let now_ms = io.context.now.monotonic_ms;
         let stalled =
@@ -203,11 +213,12 @@ impl Synchronizer {
                 peers,
             );
         }
-        (self.segments).run_maintenance(io, &mut self.reconcilers[SetKind::Segments as usize])
+        (self.segments).run_maintenance(io, &mut self.reconcilers[SetKind::Segments as usize])?;
+        self.advance(io)
     }
 
     /// Sends the requests that the last input has made possible, and ends the catch-up when it can.
-    pub fn advance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
+    fn advance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
         let (context, peers) = (io.context, self.list_peers(io));
         // A rebuild verifies seals, so it needs the records of `q - 1` peers.
         if !self.catch_up.is_rebuilt(io.store)
