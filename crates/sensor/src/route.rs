@@ -93,10 +93,11 @@ impl Router {
     /// Records a valid ack from `origin` with the shares of `valid_slots`.
     pub fn record_ack(&mut self, origin: u8, valid_slots: u16, config: &SensorConfig) {
         self.record_success(origin);
-        // The first ack stands for all three, because a sensor that streams gets few.
+        // The first ack stands for all three, because a sensor that streams gets few. Its origin
+        // counts as fast, because a slow one leaves out its own share if it can.
         let slots = valid_slots & !(1 << origin);
         self.recent_slots = match self.recent_slots {
-            [u16::MAX, ..] if !config.emulates_release_0_2 => [slots; 3],
+            [u16::MAX, ..] if !config.emulates_release_0_2 => [slots, valid_slots, valid_slots],
             [first, second, _] => [slots, first, second],
         };
     }

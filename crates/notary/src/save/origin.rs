@@ -29,6 +29,11 @@ const MAX_PENDING_BYTES: usize = 8 << 20;
 /// How long further answers are awaited after the first `q`: one more round trip plus this, and at most.
 const STRAGGLER_MARGIN_MS: u64 = 500;
 const MAX_STRAGGLER_WAIT_MS: u64 = 5000;
+/// A sensor avoids the origins that are absent from its acks, and each further origin in a window costs
+/// a batch. So an ack waits for the slots that are as fast as the first `q`: half their delay within
+/// these bounds, and not beyond [`MAX_SHARE_WAIT_AGE_MS`]. See `journal/backhaul-bytes.md`.
+const SHARE_WAIT_MS: (u64, u64) = (20, 250);
+const MAX_SHARE_WAIT_AGE_MS: u64 = 2000;
 /// Retransmitted frames are dropped while this many bytes queue for the other slots.
 const MAX_RETRANSMISSION_QUEUE_BYTES: usize = 4096;
 /// Longer than the round trip to any peer whose clock can agree.
@@ -88,6 +93,8 @@ struct Batch {
     sent_ms: u64,
     /// When to stop waiting for the slots beyond the first `q` that have answered.
     straggler_deadline_ms: u64,
+    /// The same for an ack that does not need them.
+    share_deadline_ms: u64,
     stated_time_ms: u64,
     frames: Vec<u8>,
     /// One per frame that asks for an ack. `None` once it is answered.
@@ -520,6 +527,9 @@ impl Origin {
             batch.straggler_deadline_ms =
                 now_ms + MAX_STRAGGLER_WAIT_MS.min(delay_ms + STRAGGLER_MARGIN_MS);
             let (byte_count, delay_ms) = (batch.frames.len(), now_ms - batch.sent_ms);
+            let wait_ms = (delay_ms / 2).clamp(SHARE_WAIT_MS.0, SHARE_WAIT_MS.1);
+            batch.share_deadline_ms = batch.share_deadline_ms.min(now_ms + wait_ms);
+            self.review_ms = self.review_ms.min(now_ms + wait_ms);
             self.congestion.record_answer(byte_count, delay_ms, now_ms);
             if self.is_backlog() {
                 let target_ms =
@@ -570,9 +580,11 @@ impl Origin {
         if let Some(bytes) = own_message.take_if(|_| !self.is_backlog()) {
             actions.send_encoded(context.membership.slot, bytes);
         }
+        let is_small = !self.is_backlog() && frames.len() < context.tuning.early_batch_bytes;
         self.batches.push_back(Some(Batch {
             sent_ms: now.monotonic_ms,
             straggler_deadline_ms: u64::MAX,
+            share_deadline_ms: now.monotonic_ms + MAX_SHARE_WAIT_AGE_MS * u64::from(is_small),
             stated_time_ms,
             frames,
             requests,
@@ -593,6 +605,9 @@ impl Origin {
         };
         let responders = batch.responses.iter().map(|(slot, _)| *slot).collect();
         let has_all_responses = (context.live_slots - responders).is_empty();
+        if !has_all_responses && context.now.monotonic_ms < batch.share_deadline_ms {
+            return;
+        }
         let is_wait_over =
             has_all_responses || context.now.monotonic_ms >= batch.straggler_deadline_ms;
         let frames = iterate_items(&batch.frames).filter_map(|bytes| Frame::parse(bytes).ok());
@@ -618,7 +633,9 @@ impl Origin {
                 }
             } else if shares.iter().filter(|share| is_included(share)).count() >= quorum_size {
                 shares.retain(|share| is_included(share));
-                shares.truncate(quorum_size);
+                if shares.len() > quorum_size && get_excess_delay_ms(context) > SHARE_WAIT_MS.1 {
+                    shares.retain(|(slot, _)| *slot != context.membership.slot);
+                }
             } else if !(has_all_responses || is_wait_over && gap_index.is_some()) {
                 continue;
             }
@@ -691,13 +708,16 @@ fn is_frame_redundant(input: &FrameInput<'_>, frame: &Frame<'_>, failed_s: u32) 
     is_redundant && result.is_ok()
 }
 
+/// Returns how much longer this slot's round trip to a quorum is than that of its peers.
+fn get_excess_delay_ms(context: &Context<'_>) -> u64 {
+    (context.delays.round_trip_ms).saturating_sub(context.delays.peer_round_trip_ms)
+}
+
 /// Returns the time from `wall_ms` to the next batch. A frame crosses its origin's link four times, so
 /// an origin that is slower than its peers shortens the window by twice its excess round trip.
 fn compute_flush_delay_ms(context: &Context<'_>, wall_ms: u64) -> u64 {
     let window_ms = context.tuning.batch_window_ms.max(1);
-    let excess_ms =
-        (context.delays.round_trip_ms).saturating_sub(context.delays.peer_round_trip_ms);
-    let remaining_ms = window_ms.saturating_sub(2 * excess_ms).max(1);
+    let remaining_ms = (window_ms.saturating_sub(2 * get_excess_delay_ms(context))).max(1);
     let interval_ms = window_ms.div_ceil((window_ms / remaining_ms).min(MAX_WINDOW_DIVISOR));
     let delay_ms = (context.tuning).compute_window_delay_ms(context.membership.cell, wall_ms);
     (delay_ms - 1) % interval_ms + 1

@@ -187,6 +187,44 @@ fn origin_acks_at_a_quorum_of_distinct_slots_however_late() {
 }
 
 #[test]
+fn ack_names_every_timely_slot_except_a_slow_origin() {
+    // Returns the slots of the ack after answers with `delays_ms`, starting with the origin's own.
+    let get_ack_slots = |delays_ms: &[u64], round_trip_ms| {
+        let mut slot = TestSlot::new(false);
+        slot.forward_frames(0, 1, Lane::Fresh);
+        let (sent_ms, own_slot) = (slot.flush_batch(), slot.environment.membership.slot);
+        for elapsed_ms in 0..1000 {
+            let mut context = slot.environment.create_context(sent_ms + elapsed_ms);
+            context.delays.round_trip_ms = round_trip_ms;
+            if context.now.monotonic_ms >= slot.origin.get_next_timeout() {
+                slot.origin.handle_timeout(&context, &mut slot.actions);
+            }
+            for (_, offset) in (delays_ms.iter().zip(0..)).filter(|(ms, _)| **ms == elapsed_ms) {
+                let (responder, share) = ((own_slot + offset) % 7, [1; SHARE_BYTES]);
+                (slot.origin).handle_shares(&context, &mut slot.actions, responder, 0, &[], &share);
+            }
+            if let Some((_, bytes)) = slot.actions.messages.pop() {
+                let Some(PeerMessage::Saved { ack, .. }) = PeerMessage::decode(&bytes) else {
+                    panic!("expected an ack, got {bytes:?}");
+                };
+                let slots = u16::from_le_bytes([ack[14], ack[15]]);
+                return (elapsed_ms, (slots << 7 | slots) >> own_slot & 0x7f);
+            }
+        }
+        panic!("no ack for the delays {delays_ms:?}");
+    };
+    let similar_delays_ms = [0, 200, 200, 200, 200, 210, 220];
+    assert_eq!(get_ack_slots(&similar_delays_ms, 0), (220, 0b111_1111));
+    assert_eq!(get_ack_slots(&similar_delays_ms, 600), (220, 0b111_1110));
+    let uneven_delays_ms = [0, 200, 200, 200, 200, 210, 900];
+    assert_eq!(get_ack_slots(&uneven_delays_ms, 0), (300, 0b011_1111));
+    assert_eq!(
+        get_ack_slots(&uneven_delays_ms[..5], 600),
+        (300, 0b001_1111)
+    );
+}
+
+#[test]
 fn spooled_frames_are_deferred_beyond_the_window_and_settled_once_a_quorum_has_stored_them() {
     let mut slot = TestSlot::new(false);
     slot.origin = Origin::new(1);
