@@ -1,7 +1,7 @@
 //! One sensor device: the production state machine with a drifting clock, a flash and a power supply.
 
 use anyhow::Result;
-use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, StationId};
+use pastnet_protocol::{Decimal, Frame, MAX_FRAME_BYTES, StationId};
 use pastnet_sensor::{Error, MAX_STATE_BYTES, RequestTimer, Sensor, SensorConfig, TakenReading};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -158,7 +158,7 @@ impl Device {
             return;
         };
         let key_epoch = sensor.key_epoch();
-        sensor.handle_datagram(local_ms, datagram, |index| {
+        let outcome = sensor.handle_datagram(local_ms, datagram, |index| {
             environment.recorder.record_event(Event::Acked {
                 sensor: self.plan.name.clone(),
                 index,
@@ -166,6 +166,7 @@ impl Device {
                 at_ms: now_ms,
             });
         });
+        tracing::trace!(target: "radio", "{} <- {outcome:?}: {:02x?}", self.plan.name, datagram);
         if sensor.key_epoch() > key_epoch {
             environment.recorder.record_event(Event::Rekeyed {
                 sensor: self.plan.name.clone(),
@@ -264,7 +265,9 @@ impl Device {
             if let Some(transmission) = transmission {
                 self.request_timer
                     .record_transmission(&transmission, now_ms);
-                sensor.split_frame(&frame[..transmission.length], |packet| {
+                let frame = &frame[..transmission.length];
+                tracing::trace!(target: "radio", "{} -> {}", self.plan.name, describe_frame(frame));
+                sensor.split_frame(frame, |packet| {
                     environment.frames.push((None, packet.to_vec()))
                 });
                 continue;
@@ -297,6 +300,12 @@ impl Device {
         self.boot_ms
             .saturating_add(u64::try_from(elapsed_ms).unwrap_or(u64::MAX))
     }
+}
+
+fn describe_frame(bytes: &[u8]) -> String {
+    let frame = Frame::parse(bytes).expect("a sensor's frame is well-formed");
+    let (index, link_tag, header) = (frame.first_index(), frame.link_tag(), frame.header());
+    format!("{} bytes from {index:?}, {link_tag:02x?}: {header:?}", bytes.len())
 }
 
 fn get_first_buffered_index(sensor: &Sensor) -> u32 {
