@@ -31,6 +31,8 @@ pub enum PeerMessage<'a> {
     /// report if they lack the frame's range.
     Saved {
         token: u16,
+        /// Several relays may get one `ack`. On LoRa only one per receive window transmits it.
+        window_index: Option<u8>,
         #[serde(with = "serde_bytes")]
         ack: &'a [u8],
     },

@@ -179,9 +179,13 @@ impl Node {
             Some(PeerMessage::Deferred { token }) => {
                 (self.relay).handle_outcome(shared, peer, token, Outcome::Deferred)
             }
-            Some(PeerMessage::Saved { token, ack }) => {
+            Some(PeerMessage::Saved {
+                token,
+                window_index,
+                ack,
+            }) => {
                 self.relay
-                    .handle_outcome(shared, peer, token, Outcome::Answered(ack))
+                    .handle_outcome(shared, peer, token, Outcome::Answered(ack, window_index))
             }
             Some(PeerMessage::Rejected { token }) => {
                 self.relay

@@ -65,8 +65,8 @@ enum Source {
 /// An origin's answer to a forwarded frame.
 #[derive(Clone, Copy)]
 pub(crate) enum Outcome<'a> {
-    /// The cell has answered, with this datagram for the sensor.
-    Answered(&'a [u8]),
+    /// The cell has answered, with the `ack` and the `window_index` of [`PeerMessage::Saved`].
+    Answered(&'a [u8], Option<u8>),
     Rejected,
     Duplicate,
     Deferred,
@@ -78,8 +78,6 @@ struct PendingFrame {
     sent_ms: u64,
     /// Whether `origin` was reported as unreachable after `sent_ms`.
     is_origin_unreachable: bool,
-    /// Whether another relay may have received an answer to this frame.
-    is_answered_elsewhere: bool,
     /// The frame's length if it counts against its destination's [`BacklogPacer`], or else 0.
     backlog_bytes: usize,
     source: Source,
@@ -201,19 +199,7 @@ impl Relay {
                     self.forward_request(shared, address, origin, &frame);
                 }
             }
-            RelayHint::Duplicate => {
-                self.broadcasts.change_turn(origin, link_tag, true);
-                for pending in self
-                    .pending
-                    .iter_mut()
-                    .rev()
-                    .take(MAX_SEARCHED_FRAMES)
-                    .flatten()
-                {
-                    pending.is_answered_elsewhere |= pending.origin == origin
-                        && matches!(&pending.source, Source::Radio { frame, .. } if frame.ends_with(&link_tag));
-                }
-            }
+            RelayHint::Duplicate => self.broadcasts.change_turn(origin, link_tag, true),
             RelayHint::TakeOver => self.broadcasts.change_turn(origin, link_tag, false),
             RelayHint::Reply(reply) => self
                 .broadcasts
@@ -314,16 +300,18 @@ impl Relay {
             } => {
                 self.pending_bytes -= frame.len();
                 match (outcome, mode) {
-                    (Outcome::Answered(reply), _) if reply.len() <= MAX_REPLY_BYTES => {
-                        if pending.backlog_bytes == 0 {
+                    (Outcome::Answered(reply, window_index), _)
+                        if reply.len() <= MAX_REPLY_BYTES =>
+                    {
+                        if pending.backlog_bytes == 0 && window_index == Some(0) {
                             self.broadcasts.set_standby(sensor, false);
                         }
-                        if pending.is_answered_elsewhere && address.ip() == FORWARDER_IP {
+                        if window_index == Some(0) || address.ip() != FORWARDER_IP {
+                            transmit_reply(shared, address, sensor, mode, reply);
+                        } else if window_index == Some(1) {
                             let key = (pending.sent_ms + RECEIVE_DELAYS_MS[0], sensor);
                             self.deferred_replies
                                 .insert(key, (address, mode, reply.to_vec()));
-                        } else {
-                            transmit_reply(shared, address, sensor, mode, reply);
                         }
                     }
                     (Outcome::Deferred, _) => {
@@ -564,7 +552,6 @@ impl Relay {
             destination,
             sent_ms,
             is_origin_unreachable: false,
-            is_answered_elsewhere: false,
             backlog_bytes,
             source,
         }));

@@ -5,6 +5,7 @@ use std::collections::{HashMap, VecDeque};
 
 use pastnet_protocol::{Frame, LinkTag, SensorId, StationId, encode_gap_report};
 
+use super::Route;
 use crate::context::{Actions, Context};
 use crate::message::{PeerMessage, RelayHint};
 
@@ -18,18 +19,26 @@ const MAX_GENERATION_FRAMES: usize = 16_384;
 /// The announcements of one relay that may wait, and of all. Further ones are dropped.
 const MAX_RELAY_ANNOUNCEMENTS: usize = 8_192;
 const MAX_ANNOUNCEMENTS: usize = 65_536;
+/// A deployment lists at most this many audible stations for a sensor.
+const MAX_RECIPIENTS: usize = 8;
 
 /// An authentic frame that was added to a batch.
-#[derive(Clone, Copy)]
-pub struct Sighting {
-    pub arrival_ms: u64,
-    pub sensor: SensorId,
-    pub relay: StationId,
-    /// The frame's batch, and its index among that batch's requests.
-    pub batch: u16,
-    pub request_index: u16,
+struct Sighting {
+    arrival_ms: u64,
+    sensor: SensorId,
+    relay: StationId,
     /// The gap that was reported in answer.
-    pub gap_index: Option<u32>,
+    gap_index: Option<u32>,
+    recipients: Option<Box<Recipients>>,
+}
+
+/// The relays that have forwarded a retry or a backlog frame. Each gets the reply, so that captured
+/// relays cannot withhold it.
+struct Recipients {
+    /// One per relay, and at most [`MAX_RECIPIENTS`].
+    routes: Vec<Route>,
+    /// Empty until the frame is answered.
+    reply: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -43,21 +52,111 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn find_frame(&self, frame: &Frame<'_>) -> Option<Sighting> {
+    fn find_frame(&mut self, frame: &Frame<'_>) -> Option<&mut Sighting> {
         (self.find_link_tag(frame.link_tag())).filter(|sighting| sighting.sensor == frame.sensor())
     }
 
-    fn find_link_tag(&self, link_tag: LinkTag) -> Option<Sighting> {
-        (self.sightings.iter()).find_map(|sightings| sightings.get(&link_tag).copied())
+    fn find_link_tag(&mut self, link_tag: LinkTag) -> Option<&mut Sighting> {
+        (self.sightings.iter_mut()).find_map(|sightings| sightings.get_mut(&link_tag))
     }
 
-    pub fn record_frame(&mut self, now_ms: u64, link_tag: LinkTag, sighting: Sighting) {
+    /// Records the first copy of the authentic `frame`, and the gap that was reported in answer.
+    pub fn record_frame(
+        &mut self,
+        now_ms: u64,
+        relay: StationId,
+        frame: &Frame<'_>,
+        gap_index: Option<u32>,
+    ) {
         if now_ms >= self.generation_end_ms || self.sightings[0].len() >= MAX_GENERATION_FRAMES {
             self.generation_end_ms = now_ms + GENERATION_MS;
             self.sightings.swap(0, 1);
             self.sightings[0].clear();
         }
-        self.sightings[0].insert(link_tag, sighting);
+        let sighting = Sighting {
+            arrival_ms: now_ms,
+            sensor: frame.sensor(),
+            relay,
+            gap_index,
+            recipients: None,
+        };
+        self.sightings[0].insert(frame.link_tag(), sighting);
+    }
+
+    /// Returns true if the streamed `frame` has arrived before, and then puts `relay` on standby
+    /// unless that copy was its own.
+    pub fn handle_streamed_duplicate(
+        &mut self,
+        actions: &mut Actions,
+        relay: StationId,
+        frame: &Frame<'_>,
+    ) -> bool {
+        let first_relay = self.find_frame(frame).map(|sighting| sighting.relay);
+        if first_relay.is_some_and(|first_relay| first_relay != relay) {
+            send_hint(actions, relay, frame.link_tag(), RelayHint::Duplicate);
+        }
+        first_relay.is_some()
+    }
+
+    /// Returns true if `route` has the first copy of the authentic request `frame`, which the caller
+    /// must save. A later copy is answered here or by [`Self::send_reply`].
+    pub fn admit_request(
+        &mut self,
+        now_ms: u64,
+        actions: &mut Actions,
+        route: Route,
+        frame: &Frame<'_>,
+        is_backlog: bool,
+    ) -> bool {
+        let Route { relay, token, .. } = route;
+        let Some(sighting) = self.find_frame(frame) else {
+            self.record_frame(now_ms, relay, frame, None);
+            if (is_backlog || frame.ack_request().is_retry)
+                && let Some(sighting) = self.find_frame(frame)
+            {
+                let (routes, reply) = (vec![route], Vec::new());
+                sighting.recipients = Some(Box::new(Recipients { routes, reply }));
+            }
+            return true;
+        };
+        match sighting.recipients.as_deref_mut() {
+            Some(Recipients { routes, reply })
+                if routes.len() < MAX_RECIPIENTS
+                    && routes.iter().all(|route| route.relay != relay) =>
+            {
+                routes.push(route);
+                if !reply.is_empty() {
+                    let window_index = has_first_rank(frame, routes, relay).then_some(1);
+                    send_saved(actions, route, window_index, reply);
+                }
+            }
+            _ => {
+                send_hint(actions, relay, frame.link_tag(), RelayHint::Duplicate);
+                actions.send_to_station(relay, &PeerMessage::Duplicate { token });
+            }
+        }
+        false
+    }
+
+    /// Sends `reply` to the recipients of `frame`, or else to the `route` of its first copy.
+    pub fn send_reply(
+        &mut self,
+        actions: &mut Actions,
+        route: Route,
+        frame: &Frame<'_>,
+        reply: &[u8],
+    ) {
+        let sighting = self.find_frame(frame);
+        match sighting.and_then(|sighting| sighting.recipients.as_deref_mut()) {
+            Some(recipients) if recipients.reply.is_empty() => {
+                recipients.reply = reply.to_vec();
+                for route in &recipients.routes {
+                    let is_first = has_first_rank(frame, &recipients.routes, route.relay);
+                    send_saved(actions, *route, is_first.then_some(0), reply);
+                }
+            }
+            _ => send_saved(actions, route, Some(0), reply),
+        }
     }
 
     /// Records that `relay` holds the frames with `link_tags`.
@@ -88,7 +187,7 @@ impl Intake {
             *self.announcement_counts.entry(relay).or_default() -= 1;
             match self.find_link_tag(link_tag) {
                 None => send_hint(actions, relay, link_tag, RelayHint::Pull),
-                Some(Sighting {
+                Some(&mut Sighting {
                     sensor,
                     gap_index: Some(index),
                     ..
@@ -109,7 +208,29 @@ impl Intake {
     }
 }
 
-pub fn send_hint(actions: &mut Actions, relay: StationId, link_tag: LinkTag, hint: RelayHint<'_>) {
+/// Returns a number that orders the relays differently for each frame.
+pub fn get_relay_rank(frame: &Frame<'_>, relay: StationId) -> u32 {
+    (u32::from_le_bytes(frame.link_tag()) ^ u32::from(relay.0).wrapping_mul(0x85EB_CA6B))
+        .wrapping_mul(0x9E37_79B9)
+}
+
+fn has_first_rank(frame: &Frame<'_>, routes: &[Route], relay: StationId) -> bool {
+    (routes.iter()).all(|route| get_relay_rank(frame, relay) <= get_relay_rank(frame, route.relay))
+}
+
+fn send_saved(actions: &mut Actions, route: Route, window_index: Option<u8>, ack: &[u8]) {
+    let token = route.token;
+    actions.send_to_station(
+        route.relay,
+        &PeerMessage::Saved {
+            token,
+            window_index,
+            ack,
+        },
+    );
+}
+
+fn send_hint(actions: &mut Actions, relay: StationId, link_tag: LinkTag, hint: RelayHint<'_>) {
     actions.send_to_station(relay, &PeerMessage::Hint { link_tag, hint });
 }
 

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_hole};
-use super::intake::{Intake, Sighting, send_gap_report, send_hint};
+use super::intake::{Intake, get_relay_rank, send_gap_report};
 use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
@@ -20,7 +20,7 @@ use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
 use crate::frame_list::{MAX_LIST_FRAMES, Receiver, compress_frames, expand_frames};
 use crate::ledger::{Ledger, Source};
-use crate::message::{CellMessage, PeerMessage, RelayHint, SaveBatch};
+use crate::message::{CellMessage, PeerMessage, SaveBatch};
 use crate::packed::{iterate_items, push_item};
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
@@ -283,18 +283,12 @@ impl Origin {
             return self.add_frame(input, actions, frame);
         }
         let now_ms = input.context.now.monotonic_ms;
-        if frame.mode() != FrameMode::Unicast && !is_spooled {
-            if let Some(sighting) = self.intake.find_frame(frame) {
-                let duplicate = self.choose_duplicate(now_ms, frame, sighting, route);
-                if duplicate.is_none_or(|duplicate| duplicate.relay != relay) {
-                    // On LoRa a second ack must not take the receive window of the first.
-                    send_hint(actions, relay, frame.link_tag(), RelayHint::Duplicate);
-                }
-                if let Some(Route { relay, token, .. }) = duplicate {
-                    return actions.send_to_station(relay, &PeerMessage::Duplicate { token });
-                }
-            }
-            self.record_sighting(now_ms, relay, frame, None);
+        let is_backlog = self.is_backlog();
+        if frame.mode() != FrameMode::Unicast
+            && !is_spooled
+            && !(self.intake).admit_request(now_ms, actions, route, frame, is_backlog)
+        {
+            return;
         }
         let gap_index = frame.ack_request().range.and_then(|range| {
             find_hole(input.ledger, frame, range.block_count)
@@ -327,10 +321,10 @@ impl Origin {
             if frame.sensor().cell() != input.context.membership.cell {
                 continue;
             }
-            if let Some(sighting) = self.intake.find_frame(&frame) {
-                if sighting.relay != relay {
-                    send_hint(actions, relay, link_tag, RelayHint::Duplicate);
-                }
+            if self
+                .intake
+                .handle_streamed_duplicate(actions, relay, &frame)
+            {
                 continue;
             }
             let is_authentic = self.authenticate_frame(input, &frame) == Some(true);
@@ -351,7 +345,7 @@ impl Origin {
                 send_gap_report(actions, relay, link_tag, frame.sensor(), index);
             }
             if is_authentic {
-                self.record_sighting(now_ms, relay, &frame, gap_index);
+                self.intake.record_frame(now_ms, relay, &frame, gap_index);
                 self.add_frame(input, actions, &frame);
             }
         }
@@ -372,52 +366,6 @@ impl Origin {
         (input.rekeys.has_own_keys(frame)).then(|| {
             frame.origin() == context.membership.slot && frame.verify_link_tag(series.link_key())
         })
-    }
-
-    fn record_sighting(
-        &mut self,
-        now_ms: u64,
-        relay: StationId,
-        frame: &Frame<'_>,
-        gap_index: Option<u32>,
-    ) {
-        let sighting = Sighting {
-            arrival_ms: now_ms,
-            sensor: frame.sensor(),
-            relay,
-            batch: self.get_next_batch_number(),
-            request_index: self.requests.len() as u16,
-            gap_index,
-        };
-        self.intake.record_frame(now_ms, frame.link_tag(), sighting);
-    }
-
-    /// Returns the route that gets no ack, of `route` and that of the frame's earlier copy, or `None`
-    /// if the frame must be saved again for `route`. The first copy wins, but a retry or a backlog goes to a
-    /// pseudorandom relay, so that the fastest cannot withhold every ack.
-    fn choose_duplicate(
-        &mut self,
-        now_ms: u64,
-        frame: &Frame<'_>,
-        sighting: Sighting,
-        route: Route,
-    ) -> Option<Route> {
-        if !(frame.ack_request().is_retry || self.is_backlog())
-            || get_relay_rank(frame, route.relay) >= get_relay_rank(frame, sighting.relay)
-        {
-            return Some(route);
-        }
-        let index = self.find_batch_index(sighting.batch);
-        let requests = match index == self.batches.len() {
-            true => &mut self.requests,
-            false => &mut self.batches.get_mut(index)?.as_mut()?.requests,
-        };
-        let request = requests
-            .get_mut(usize::from(sighting.request_index))?
-            .as_mut()?;
-        let relay = route.relay;
-        (self.intake).record_frame(now_ms, frame.link_tag(), Sighting { relay, ..sighting });
-        Some(std::mem::replace(&mut request.route, route))
     }
 
     fn add_frame(&mut self, input: &FrameInput<'_>, actions: &mut Actions, frame: &Frame<'_>) {
@@ -614,11 +562,7 @@ impl Origin {
         for (request_index, (frame, request)) in
             (frames.filter(Frame::requests_ack).zip(&mut batch.requests)).enumerate()
         {
-            let Some(Request {
-                route: Route { relay, token, .. },
-                gap_index,
-            }) = *request
-            else {
+            let Some(Request { route, gap_index }) = *request else {
                 continue;
             };
             let mut shares: SmallVec<[(u8, Share); MAX_SLOTS]> = batch
@@ -642,13 +586,13 @@ impl Origin {
             if shares.len() >= quorum_size {
                 let mut ack = [0; MAX_REPLY_BYTES];
                 let length = encode_ack(&frame, batch.stated_time_ms, &shares, &mut ack);
-                let ack = &ack[..length];
-                actions.send_to_station(relay, &PeerMessage::Saved { token, ack });
+                self.intake
+                    .send_reply(actions, route, &frame, &ack[..length]);
                 self.acked_frames += 1;
                 *request = None;
             } else if let Some(index) = gap_index {
-                let ack = &encode_gap_report(frame.sensor(), index);
-                actions.send_to_station(relay, &PeerMessage::Saved { token, ack });
+                let report = encode_gap_report(frame.sensor(), index);
+                self.intake.send_reply(actions, route, &frame, &report);
                 *request = None;
             }
         }
@@ -656,13 +600,6 @@ impl Origin {
             self.finish_batch(context, batch_index);
         }
     }
-}
-
-/// Returns a number that orders the relays differently for each frame.
-fn get_relay_rank(frame: &Frame<'_>, relay: StationId) -> u32 {
-    let [first, second] =
-        [frame.link_tag(), u32::from(relay.0).to_le_bytes()].map(u32::from_le_bytes);
-    (first ^ second.wrapping_mul(0x85EB_CA6B)).wrapping_mul(0x9E37_79B9)
 }
 
 /// Returns the blocks of `frame` as a streamed frame, which is shorter in a list and needs no shares.

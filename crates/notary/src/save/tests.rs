@@ -22,6 +22,8 @@ struct TestSlot {
     origin: Origin,
     saver: Saver,
     frame: Vec<u8>,
+    /// The station that forwards `frame`.
+    relay: StationId,
 }
 
 impl TestSlot {
@@ -63,6 +65,7 @@ impl TestSlot {
             origin: Origin::new(0),
             saver: Saver::default(),
             frame: buffer[..length].to_vec(),
+            relay: StationId(0),
         }
     }
 
@@ -109,7 +112,7 @@ impl TestSlot {
             (self.origin).handle_forward(
                 &input,
                 &mut self.actions,
-                Route::new(StationId(0), 0, lane),
+                Route::new(self.relay, 0, lane),
                 &frame,
             );
         }
@@ -323,28 +326,38 @@ fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_lo
 }
 
 #[test]
-fn first_relay_cannot_keep_the_ack_of_a_backlog_to_itself() {
+fn every_relay_of_a_backlog_frame_gets_its_ack_once_from_one_save() {
     let mut slot = TestSlot::new(false);
     slot.origin = Origin::new(1);
-    let input = FrameInput {
-        context: &slot.environment.create_context(0),
-        ledger: slot.store.ledger(),
-        rekeys: &slot.saver.rekeys,
-        streamed_blocks: &slot.saver.streamed_blocks,
-        is_busy: false,
+    let forward_frame = |slot: &mut TestSlot, relay| {
+        slot.relay = StationId(relay);
+        slot.forward_frames(0, 2, Lane::Backlog);
     };
-    let frame = Frame::parse(&slot.frame).unwrap();
-    assert!(!frame.ack_request().is_retry);
-    for relay in (0..1000).map(StationId) {
-        let route = Route::new(relay, 0, Lane::Backlog);
-        (slot.origin).handle_forward(&input, &mut slot.actions, route, &frame);
+    let take_acks = |slot: &mut TestSlot| {
+        let get_ack = |(relay, bytes): (StationId, Vec<u8>)| match PeerMessage::decode(&bytes)? {
+            PeerMessage::Saved { window_index, .. } => Some((relay.0, window_index)),
+            _ => None,
+        };
+        let acks = slot.actions.messages.drain(..).filter_map(get_ack);
+        acks.unzip::<_, _, Vec<_>, Vec<_>>()
+    };
+    (0..3).for_each(|relay| forward_frame(&mut slot, relay));
+    let context = &slot.environment.create_context(1000);
+    slot.origin.handle_timeout(context, &mut slot.actions);
+    for responder in 0..5 {
+        let shares = &[responder; SHARE_BYTES];
+        (slot.origin).handle_shares(context, &mut slot.actions, responder, 1, &[], shares);
     }
-    let is_first_displaced = slot.actions.messages.iter().any(|(relay, bytes)| {
-        relay.0 == 0
-            && matches!(
-                PeerMessage::decode(bytes),
-                Some(PeerMessage::Duplicate { .. })
-            )
-    });
-    assert!(is_first_displaced);
+    let (relays, mut window_indices) = take_acks(&mut slot);
+    window_indices.sort();
+    assert_eq!(
+        (relays, window_indices),
+        (vec![0, 1, 2], vec![None, None, Some(0)])
+    );
+
+    (3..1000).for_each(|relay| forward_frame(&mut slot, relay));
+    let (late_relays, window_indices) = take_acks(&mut slot);
+    assert_eq!(late_relays, [3, 4, 5, 6, 7]);
+    assert!(!window_indices.contains(&Some(0)));
+    assert_eq!(slot.origin.acked_frames, 1);
 }

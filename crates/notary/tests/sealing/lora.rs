@@ -1,6 +1,6 @@
 //! A LoRa channel is shared with other networks, and between the stations that hear a sensor.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use pastnet_notary::{FORWARDER_IP, Input, Now, StationLogic};
 use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
@@ -21,6 +21,41 @@ fn deliver_packet(cell: &mut TestCell, relay: usize, datagram: &[u8]) {
     let source = SocketAddr::new(FORWARDER_IP, 0);
     cell.handle_input(relay, Input::Radio { source, datagram });
     cell.deliver_outputs();
+}
+
+fn create_retry(cell: &TestCell) -> Vec<u8> {
+    let (mut sensor, mut buffer) = (cell.sensors[0].clone(), [0; MAX_FRAME_BYTES]);
+    sensor.take_reading(cell.now_ms, &[None]).unwrap();
+    let transmit_retry = |now_ms| {
+        sensor.handle_timeout(now_ms);
+        sensor.skip_persist();
+        let length = sensor.poll_transmit(now_ms, &mut buffer)?.length;
+        let frame = Frame::parse(&buffer[..length]).unwrap();
+        frame
+            .ack_request()
+            .is_retry
+            .then(|| frame.as_bytes().to_vec())
+    };
+    (cell.now_ms..cell.now_ms + 60_000)
+        .find_map(transmit_retry)
+        .unwrap()
+}
+
+#[test]
+fn ack_of_a_retry_is_transmitted_by_every_relay_or_by_one_on_lora() {
+    for (ip, expected_count) in [
+        (Ipv4Addr::LOCALHOST.into(), STATION_COUNT),
+        (FORWARDER_IP, 1),
+    ] {
+        let mut cell = start_quiet_cell();
+        let (source, datagram) = (SocketAddr::new(ip, 0), &create_retry(&cell));
+        for relay in 0..STATION_COUNT {
+            cell.handle_input(relay, Input::Radio { source, datagram });
+        }
+        cell.deliver_outputs();
+        cell.run_for(10_000);
+        assert_eq!(cell.transmission_times_ms.len(), expected_count, "{ip}");
+    }
 }
 
 #[test]
@@ -53,21 +88,7 @@ fn only_one_ack_of_a_retry_takes_the_first_receive_window() {
         Vec::from_iter((0..STATION_COUNT).rev()),
     ] {
         let mut cell = start_quiet_cell();
-        let (mut sensor, mut buffer) = (cell.sensors[0].clone(), [0; MAX_FRAME_BYTES]);
-        sensor.take_reading(cell.now_ms, &[None]).unwrap();
-        let transmit_retry = |now_ms| {
-            sensor.handle_timeout(now_ms);
-            sensor.skip_persist();
-            let length = sensor.poll_transmit(now_ms, &mut buffer)?.length;
-            let is_retry = Frame::parse(&buffer[..length])
-                .unwrap()
-                .ack_request()
-                .is_retry;
-            is_retry.then(|| buffer[..length].to_vec())
-        };
-        let retry = (cell.now_ms..cell.now_ms + 60_000)
-            .find_map(transmit_retry)
-            .unwrap();
+        let retry = create_retry(&cell);
         let first_window_ms = cell.now_ms + RECEIVE_DELAYS_MS[0];
         // The copies of the other relays arrive after the first has been answered.
         deliver_packet(&mut cell, relays[0], &retry);
