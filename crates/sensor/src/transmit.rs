@@ -21,6 +21,9 @@ const REPEAT_DELAY_MS: u32 = 1_250;
 const MAX_FRESH_AGE_MS: u64 = 40_000;
 /// Closing blocks are sent this long after the last streamed sample.
 const MAX_CLOSING_DELAY_MS: u64 = 10_000;
+/// A frame that waits for airtime waits up to this many packet times longer. That is less than the
+/// duty cycle's bucket holds, so it costs no throughput.
+const AIRTIME_JITTER_PACKETS: u64 = 32;
 /// A retransmission with more blocks behind it is part of a burst.
 const MAX_REGULAR_BLOCKS: u32 = 4;
 
@@ -78,7 +81,7 @@ impl Sensor {
         }
         self.ensure_started(now);
         self.advance_link(now);
-        if now < self.duty_cycle.get_next_time_ms() {
+        if now < self.get_airtime_release_time() {
             return None;
         }
         let is_repeat_due = now >= self.stream.repeat_at;
@@ -146,7 +149,24 @@ impl Sensor {
             Some(time) if self.select_blocks(time).is_some() => time.min(self.stream.repeat_at),
             _ => self.stream.repeat_at,
         };
-        due_at.max(self.duty_cycle.get_next_time_ms())
+        due_at.max(self.get_airtime_release_time())
+    }
+
+    /// The local time from which the duty cycle allows the next frame. Without the jitter, sensors
+    /// whose frames collided would wait equally long and collide again.
+    fn get_airtime_release_time(&self) -> u64 {
+        let (time, factor) = (
+            self.duty_cycle.get_next_time_ms(),
+            self.config.spreading_factor,
+        );
+        if time == 0 || factor == 0 {
+            return time;
+        }
+        let max_jitter_ms =
+            AIRTIME_JITTER_PACKETS * get_airtime_us(factor, MAX_FRAGMENT_BYTES) / 1000;
+        let mix = |value: u64| (value ^ value >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let fraction = mix(mix(time << 32 | u64::from(self.config.sensor.0))) >> 48;
+        time + ((max_jitter_ms * fraction) >> 16)
     }
 
     pub(crate) fn get_streamed_count(&self) -> u32 {

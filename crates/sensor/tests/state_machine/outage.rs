@@ -1,9 +1,9 @@
 //! The outage buffer and custody receipts.
 
-use pastnet_protocol::{Frame, Quorum, lora};
+use pastnet_protocol::{Frame, Quorum, SensorId, lora};
 use pastnet_sensor::SensorConfig;
 
-use super::harness::{Harness, create_config, create_streaming_config};
+use super::harness::{Harness, START_MS, create_config, create_streaming_config, get_value};
 
 fn create_synchronized_harness() -> Harness {
     let mut harness = Harness::new();
@@ -99,6 +99,30 @@ fn airtime_stays_within_the_duty_cycle_in_every_hour_of_an_outage_and_its_recove
             assert!(airtime_us <= 36_000_000, "{airtime_us} us");
         }
     }
+}
+
+#[test]
+fn sensors_that_wait_for_airtime_do_not_keep_transmitting_together() {
+    const FRAME_AIRTIME_MS: u64 = 5_000;
+    let [first_times_ms, second_times_ms] = [1, 2].map(|number| {
+        let sensor = SensorId::new(create_config().sensor.cell(), number);
+        let config = SensorConfig::new(sensor, Quorum::default(), 900_000).with_lora(12);
+        let mut harness = Harness::with_config(config, 0);
+        (harness.loss, harness.is_sampling) = (1.0, false);
+        harness.sensor.set_clock(0, START_MS, 1);
+        for index in 0..4 {
+            harness.take_reading(&[get_value(index)]).unwrap();
+        }
+        harness.run_for(5_000_000);
+        let mut times_ms = Vec::from_iter(harness.packets.iter().map(|(time_ms, _)| *time_ms));
+        times_ms.dedup();
+        times_ms
+    });
+    assert!(first_times_ms.len() >= 9, "the jitter costs no frame");
+    let overlap_count = (first_times_ms.iter().zip(&second_times_ms).skip(1))
+        .filter(|(first_ms, second_ms)| first_ms.abs_diff(**second_ms) < FRAME_AIRTIME_MS)
+        .count();
+    assert!(overlap_count <= 3, "{first_times_ms:?} {second_times_ms:?}");
 }
 
 #[test]

@@ -305,7 +305,10 @@ impl Device {
 fn describe_frame(bytes: &[u8]) -> String {
     let frame = Frame::parse(bytes).expect("a sensor's frame is well-formed");
     let (index, link_tag, header) = (frame.first_index(), frame.link_tag(), frame.header());
-    format!("{} bytes from {index:?}, {link_tag:02x?}: {header:?}", bytes.len())
+    format!(
+        "{} bytes from {index:?}, {link_tag:02x?}: {header:?}",
+        bytes.len()
+    )
 }
 
 fn get_first_buffered_index(sensor: &Sensor) -> u32 {
