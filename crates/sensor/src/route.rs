@@ -94,10 +94,12 @@ impl Router {
     pub fn record_ack(&mut self, origin: u8, valid_slots: u16, config: &SensorConfig) {
         self.record_success(origin);
         // The first ack stands for all three, because a sensor that streams gets few. Its origin
-        // counts as fast, because a slow one leaves out its own share if it can.
+        // counts as fast if there are more than `q` shares, because a slow one then omits its own.
         let slots = valid_slots & !(1 << origin);
+        let has_spare_share = valid_slots.count_ones() as usize > config.quorum.size();
+        let fast_slots = if has_spare_share { valid_slots } else { slots };
         self.recent_slots = match self.recent_slots {
-            [u16::MAX, ..] if !config.emulates_release_0_2 => [slots, valid_slots, valid_slots],
+            [u16::MAX, ..] if !config.emulates_release_0_2 => [slots, fast_slots, fast_slots],
             [first, second, _] => [slots, first, second],
         };
     }
