@@ -87,7 +87,7 @@ fn encode_update(
     mut list_range: impl FnMut(SensorRange) -> (u64, Listing),
     testimony: &[WholeTestimony],
 ) -> Vec<u8> {
-    let mut writer = station.start_update(|range| list_range(range.requested));
+    let mut writer = station.start_update(|range, _| list_range(range.get_requested_range()));
     for WholeTestimony { signature, leaves } in testimony {
         writer.add_testimony(signature.clone(), leaves.iter().map(Vec::as_slice));
     }
@@ -130,7 +130,7 @@ proptest! {
             prop_assert_eq!(decoded.testimony, testimony);
             prop_assert_eq!(decoded.signature, create_signature(&follower.compute_digest(&FINGERPRINT, &NONCE, 7)));
             let actual = (follower.get_ranges().iter())
-                .map(|range| (range.requested, (range.get_covered_range().to_ms, range.get_listing().clone())));
+                .map(|range| (range.get_requested_range(), (range.get_covered_range().to_ms, follower.get_listing(range).to_listing())));
             prop_assert!(actual.eq(ranges.iter().map(|range| (*range, list_range(*range)))));
         }
     }
@@ -154,7 +154,7 @@ proptest! {
             && let Ok(decoded) = follower.apply_update(&update)
             && decoded.signature.bytes[..32] == follower.compute_digest(&FINGERPRINT, &NONCE, update.as_of_ms)
         {
-            let listings = follower.get_ranges().iter().map(|range| range.get_listing().clone());
+            let listings = follower.get_ranges().iter().map(|range| follower.get_listing(range).to_listing());
             prop_assert!(listings.eq(ranges.iter().map(|range| list_range(*range).1)));
         }
     }

@@ -157,7 +157,7 @@ impl CellFollower {
             if selected.is_empty() {
                 continue;
             }
-            let listings = selected.iter().map(|((_, listing), _)| &**listing);
+            let listings = selected.iter().map(|((_, listing), _)| listing);
             let transfer_ms = estimate_transfer_ms(listings, self.latency_ms);
             // A hostile listing must not delay the hedge for long.
             let due_ms = now_ms

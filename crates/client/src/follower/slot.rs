@@ -1,6 +1,5 @@
 //! A follower's session with one station.
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use pastnet_evidence::read::{
@@ -88,13 +87,19 @@ impl Slot {
     }
 
     /// Returns the end of the prefix of `range` that the summary covers, and its listing.
-    pub fn get_listing(&self, range: SensorRange) -> Option<(u64, Cow<'_, Listing>)> {
+    pub fn get_listing(&self, range: SensorRange) -> Option<(u64, Listing)> {
         let mirrored = (self.session.mirror).find_range(range.sensor, range.from_ms)?;
-        let (covered, listing) = (mirrored.get_covered_range(), mirrored.get_listing());
+        let (covered, listing) = (
+            mirrored.get_covered_range(),
+            self.session.mirror.get_listing(mirrored),
+        );
         self.get_proof().filter(|_| covered.to_ms > range.from_ms)?;
         let listing = match range.covers(&covered) {
-            true => Cow::Borrowed(listing),
-            false => Cow::Owned(listing.narrow_range(range)),
+            true => listing.to_listing(),
+            false => Listing {
+                unsealed: listing.narrow_leaf(range, Vec::with_capacity(listing.unsealed.len())),
+                sealed: listing.sealed.to_vec(),
+            },
         };
         Some((covered.to_ms.min(range.to_ms), listing))
     }

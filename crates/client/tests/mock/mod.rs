@@ -448,8 +448,8 @@ impl MockCell {
             to_ms: 0,
         });
         (header.record_ids).retain(|id| !mirror.get_record_ids().contains(id));
-        let writer = mirror.start_update(|range| {
-            let body = create_body(range.requested);
+        let writer = mirror.start_update(|range, _| {
+            let body = create_body(range.get_requested_range());
             let (covered, listing) = body.list_entries().next().unwrap();
             (covered.to_ms, listing.clone())
         });

@@ -165,12 +165,15 @@ impl<'a> EditReader<'a> {
         }
     }
 
-    /// Applies the next edit to the valid leaf `base`. The result is not validated.
-    pub fn read_leaf(&mut self, sensor: SensorId, base: &[u8]) -> Option<Vec<u8>> {
+    /// Applies the next edit to the valid leaf `base`. The result reuses `buffer`, and is not validated.
+    pub fn read_leaf(&mut self, sensor: SensorId, base: &[u8], buffer: Vec<u8>) -> Option<Vec<u8>> {
         self.columns
             .charge_bytes(size_of::<Vec<u8>>() + base.len())?;
         self.predictor.start_leaf(base);
-        let (mut leaf, mut base) = (LeafWriter::new(sensor), list_leaf_entries(base));
+        let (mut leaf, mut base) = (
+            LeafWriter::with_buffer(sensor, buffer),
+            list_leaf_entries(base),
+        );
         loop {
             let operation: u64 = self.columns.read_number(OPERATIONS)?;
             let (kind, count) = (operation % KIND_COUNT, operation / KIND_COUNT);

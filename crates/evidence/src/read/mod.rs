@@ -21,7 +21,10 @@ pub use leaf_columns::LeafColumns;
 pub use session::*;
 pub use statements::{StatementCursor, StatementQuery};
 pub use status::*;
-pub use summary::{FORKED, Listing, Summary, SummaryBody, SummaryExcerpt, is_listed_time};
+pub use summary::{
+    FORKED, Listing, ListingRef, Summary, SummaryBody, SummaryExcerpt, is_listed_time,
+    merge_listed_leaves,
+};
 
 use crate::{Error, Excerpt, Hash, Record, Result, Scope, Signature, Statement};
 

@@ -7,15 +7,16 @@
 
 use std::collections::BTreeMap;
 
+use pastnet_protocol::bytes::ByteReader;
 use pastnet_protocol::{CellId, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 use super::columns::{CompressedColumn, decompress_columns};
 use super::leaf_edits::{COLUMN_COUNT, EditReader, EditWriter, HEADERS};
-use super::summary::hash_summary;
-use super::{Listing, SensorRange, wire};
+use super::{Listing, ListingRef, SensorRange, wire};
+use crate::hash::hash_parts;
 use crate::{
-    Error, Hash, KEY_PROOF_BYTES, MerkleTree, Result, RootFingerprint, Signature, get_leaf_sensor,
+    Error, Hash, KEY_PROOF_BYTES, Result, RootFingerprint, Signature, get_leaf_sensor, push_varint,
 };
 
 /// The most ranges in one session.
@@ -28,9 +29,9 @@ const MAX_RECORD_IDS: usize = 1 << 20;
 const MAX_SIGNERS: usize = 64;
 
 // The flags in the header of a changed range.
-const HAS_UNTIL: u64 = 1;
-const HAS_SEALED: u64 = 2;
-const FLAG_COUNT: u64 = 4;
+const HAS_UNTIL: usize = 1;
+const HAS_SEALED: usize = 2;
+const FLAG_COUNT: usize = 4;
 
 /// A reader's request for the next summary of a session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,31 +112,72 @@ pub struct SummaryUpdate {
 /// One range of a session. `T` is the holder's own state.
 #[derive(Clone, Debug)]
 pub struct MirroredRange<T> {
-    pub requested: SensorRange,
+    sensor: SensorId,
+    from_ms: u64,
+    to_ms: u64,
     until_ms: u64,
-    listing: Listing,
-    /// The Merkle leaf of the covered range and the listing, unless one of them has changed.
-    hash: Option<Hash>,
+    /// Where its listing starts in the mirror's [`ListingBuffer`].
+    offset: u32,
     pub state: T,
 }
 
 impl<T> MirroredRange<T> {
-    /// Returns the prefix of `requested` that the listing covers.
-    pub fn get_covered_range(&self) -> SensorRange {
+    pub fn get_requested_range(&self) -> SensorRange {
         SensorRange {
-            to_ms: self.until_ms,
-            ..self.requested
+            sensor: self.sensor,
+            from_ms: self.from_ms,
+            to_ms: self.to_ms,
         }
     }
 
-    pub fn get_listing(&self) -> &Listing {
-        &self.listing
+    /// Returns the prefix of the requested range that the listing covers.
+    pub fn get_covered_range(&self) -> SensorRange {
+        SensorRange {
+            to_ms: self.until_ms,
+            ..self.get_requested_range()
+        }
+    }
+}
+
+/// Listings in one allocation, which each update writes anew in the order of the ranges. Each is the
+/// length of `unsealed`, the length of `sealed`, and both fields.
+#[derive(Clone, Debug, Default)]
+struct ListingBuffer(Vec<u8>);
+
+impl ListingBuffer {
+    /// Returns an empty buffer with room for the next version of this one.
+    fn create_successor(&self) -> Self {
+        Self(Vec::with_capacity(self.0.len() * 9 / 8))
     }
 
-    /// Raises `from_ms`, and removes the earlier readings from the listing.
-    fn advance_start(&mut self, from_ms: u64) {
-        (self.requested.from_ms, self.until_ms) = (from_ms, self.until_ms.max(from_ms));
-        (self.listing, self.hash) = (self.listing.narrow_range(self.requested), None);
+    /// Appends `listing`, and returns its offset.
+    #[inline]
+    fn push_listing(&mut self, listing: ListingRef<'_>) -> u32 {
+        let offset = self.0.len() as u32;
+        push_varint(&mut self.0, listing.unsealed.len() as u64);
+        push_varint(&mut self.0, listing.sealed.len() as u64);
+        self.0.extend_from_slice(listing.unsealed);
+        if !listing.sealed.is_empty() {
+            self.0.extend_from_slice(listing.sealed.as_flattened());
+        }
+        offset
+    }
+
+    #[inline]
+    fn get_listing(&self, offset: u32) -> ListingRef<'_> {
+        let (lengths, bytes) = match &self.0[offset as usize..] {
+            [unsealed @ ..0x80, sealed @ ..0x80, bytes @ ..] => {
+                ([*unsealed, *sealed].map(usize::from), bytes)
+            }
+            bytes => {
+                let mut reader = ByteReader::new(bytes);
+                let lengths = [(); 2].map(|()| reader.read_varint().expect("a length was pushed"));
+                (lengths, reader.remaining())
+            }
+        };
+        let (unsealed, bytes) = bytes.split_at(lengths[0]);
+        let sealed = &bytes.as_chunks().0[..lengths[1]];
+        ListingRef { unsealed, sealed }
     }
 }
 
@@ -144,6 +186,7 @@ impl<T> MirroredRange<T> {
 pub struct SummaryMirror<T = ()> {
     /// Ascending and disjoint.
     ranges: Vec<MirroredRange<T>>,
+    listings: ListingBuffer,
     record_ids: Vec<Hash>,
     key_proofs: BTreeMap<StationId, Vec<u8>>,
 }
@@ -162,17 +205,22 @@ impl<T: Default> SummaryMirror<T> {
         &self.ranges
     }
 
+    /// Returns the listing of `range`, which is one of this mirror's.
+    #[inline]
+    pub fn get_listing(&self, range: &MirroredRange<T>) -> ListingRef<'_> {
+        self.listings.get_listing(range.offset)
+    }
+
     pub fn get_record_ids(&self) -> &[Hash] {
         &self.record_ids
     }
 
     /// Returns the last range of `sensor` that starts at or before `timestamp_ms`.
     pub fn find_range(&self, sensor: SensorId, timestamp_ms: u64) -> Option<&MirroredRange<T>> {
-        let is_before = |range: &MirroredRange<T>| {
-            (range.requested.sensor, range.requested.from_ms) <= (sensor, timestamp_ms)
-        };
+        let is_before =
+            |range: &MirroredRange<T>| (range.sensor, range.from_ms) <= (sensor, timestamp_ms);
         // Most sensors have one range, so the search starts near its result and touches little memory.
-        let last_number = u64::from(self.ranges.last()?.requested.sensor.number());
+        let last_number = u64::from(self.ranges.last()?.sensor.number());
         let guess = u64::from(sensor.number()).min(last_number) * self.ranges.len() as u64
             / (last_number + 1);
         let (mut start, mut end) = (guess as usize, guess as usize + 1);
@@ -185,14 +233,16 @@ impl<T: Default> SummaryMirror<T> {
             );
         }
         let end_index = start + self.ranges[start..end].partition_point(is_before);
-        (self.ranges[..end_index].last()).filter(|range| range.requested.sensor == sensor)
+        (self.ranges[..end_index].last()).filter(|range| range.sensor == sensor)
     }
 
     /// Returns the changes that lead to `ranges`, which are ascending and disjoint.
     pub fn compute_range_changes(&self, ranges: &[SensorRange]) -> RangeChanges {
         let get_key = |range: &SensorRange| (range.sensor, range.to_ms);
         let (mut changes, mut ranges) = (RangeChanges::default(), ranges.iter().peekable());
-        for MirroredRange { requested, .. } in &self.ranges {
+        changes.steps_ms.reserve_exact(self.ranges.len());
+        for range in &self.ranges {
+            let requested = &range.get_requested_range();
             while let Some(added) = ranges.next_if(|range| get_key(range) < get_key(requested)) {
                 changes.added.push(*added);
             }
@@ -211,22 +261,32 @@ impl<T: Default> SummaryMirror<T> {
         if changes.steps_ms.len() != self.ranges.len() {
             return reject("steps_ms does not match the ranges of the session");
         }
-        let mut steps_ms = changes.steps_ms.iter();
+        let (mut steps_ms, mut leaf) = (changes.steps_ms.iter(), Vec::new());
+        let mut listings = self.listings.create_successor();
         self.ranges.retain_mut(|range| {
-            let step_ms = steps_ms.next().and_then(|code| code.checked_sub(1));
-            if let Some(step_ms @ 1..) = step_ms {
-                range.advance_start(range.requested.from_ms.saturating_add(step_ms));
+            let Some(step_ms) = steps_ms.next().and_then(|code| code.checked_sub(1)) else {
+                return false;
+            };
+            let mut listing = self.listings.get_listing(range.offset);
+            if step_ms > 0 {
+                range.from_ms = range.from_ms.saturating_add(step_ms);
+                range.until_ms = range.until_ms.max(range.from_ms);
+                leaf = listing.narrow_leaf(range.get_requested_range(), std::mem::take(&mut leaf));
+                listing.unsealed = &leaf;
             }
-            step_ms.is_some()
+            range.offset = listings.push_listing(listing);
+            true
         });
+        self.listings = listings;
         if self.ranges.len() + changes.added.len() > MAX_SESSION_RANGES {
             return reject("the session would have more than 65,536 ranges");
         }
-        let create_range = |&requested: &SensorRange| MirroredRange {
-            requested,
-            until_ms: requested.from_ms,
-            listing: Listing::new_empty(requested.sensor),
-            hash: None,
+        let create_range = |added: &SensorRange| MirroredRange {
+            sensor: added.sensor,
+            from_ms: added.from_ms,
+            to_ms: added.to_ms,
+            until_ms: added.from_ms,
+            offset: (self.listings).push_listing(Listing::new_empty(added.sensor).as_listing_ref()),
             state: T::default(),
         };
         // Doubling would waste much, since a reader holds one mirror for each slot.
@@ -235,9 +295,9 @@ impl<T: Default> SummaryMirror<T> {
         self.ranges.reserve_exact(changes.added.len());
         self.ranges.extend(changes.added.iter().map(create_range));
         if !changes.added.is_empty() {
-            self.ranges.sort_by_key(|range| range.requested);
+            self.ranges.sort_by_key(MirroredRange::get_requested_range);
         }
-        let ranges = || self.ranges.iter().map(|range| range.requested);
+        let ranges = || self.ranges.iter().map(MirroredRange::get_requested_range);
         let is_valid = ranges()
             .all(|range| range.sensor.cell() == cell && range.from_ms < range.to_ms)
             && ranges().is_sorted_by(|left, right| {
@@ -249,20 +309,28 @@ impl<T: Default> SummaryMirror<T> {
         }
     }
 
-    /// Returns the digest of the summary, as [`super::SummaryBody::digest`] does.
+    /// Returns the digest of the summary, after an update. No part of it is ever shown alone, so it
+    /// needs no Merkle tree, which would take three times the hashing.
     pub fn compute_digest(
-        &mut self,
+        &self,
         fingerprint: &RootFingerprint,
         nonce: &[u8; 16],
         as_of_ms: u64,
     ) -> Hash {
-        let get_hash = |range: &mut MirroredRange<T>| {
-            let covered = range.get_covered_range();
-            *(range.hash).get_or_insert_with(|| range.listing.hash_entry(&covered))
-        };
-        let tree = MerkleTree::from_leaf_hashes(self.ranges.iter_mut().map(get_hash).collect());
-        let header = (nonce, as_of_ms, self.record_ids.as_slice());
-        hash_summary(fingerprint, header, self.ranges.len() as u32, &tree.root())
+        let list_bounds =
+            |range: &MirroredRange<T>| [range.from_ms, range.until_ms].map(u64::to_be_bytes);
+        let bounds = Vec::from_iter(self.ranges.iter().map(list_bounds));
+        hash_parts(&[
+            b"pastnet/session/v1",
+            &fingerprint.0,
+            nonce,
+            &as_of_ms.to_be_bytes(),
+            &(self.record_ids.len() as u32).to_be_bytes(),
+            &(self.ranges.len() as u32).to_be_bytes(),
+            self.record_ids.as_flattened(),
+            bounds.as_flattened().as_flattened(),
+            &self.listings.0,
+        ])
     }
 
     /// At a reader: applies `update`, whose poll's range changes have been applied.
@@ -276,28 +344,9 @@ impl<T: Default> SummaryMirror<T> {
     fn decode_update(&mut self, update: &SummaryUpdate) -> Option<DecodedUpdate> {
         let columns = decompress_columns(&update.edits, 4 * MAX_SESSION_BYTES)?;
         let mut reader = EditReader::new(&columns, 4 * MAX_SESSION_BYTES);
-        let (mut ranges, mut sealed) = (self.ranges.iter_mut(), update.sealed.iter());
-        let mut changed_ranges = Vec::new();
-        for _ in 0..update.changed_range_count {
-            let header: u64 = reader.columns.read_number(HEADERS)?;
-            let range = ranges.nth((header / FLAG_COUNT).try_into().ok()?)?;
-            let requested = range.requested;
-            if header & HAS_UNTIL != 0 {
-                range.until_ms = (requested.to_ms)
-                    .checked_sub(reader.columns.read_number(HEADERS)?)
-                    .filter(|until_ms| *until_ms >= requested.from_ms)?;
-            }
-            if header & HAS_SEALED != 0 {
-                range.listing.sealed.clone_from(sealed.next()?);
-            }
-            range.listing.unsealed = reader.read_leaf(requested.sensor, &range.listing.unsealed)?;
-            range.listing.validate(&requested).ok()?;
-            range.hash = None;
-            changed_ranges.push(requested);
-        }
-        let sizes = (self.ranges.iter()).map(|range| range.listing.get_size_bytes());
+        let changed_ranges = self.decode_listings(update, &mut reader)?;
         self.record_ids.extend(&update.record_ids);
-        if sizes.sum::<usize>() > MAX_SESSION_BYTES || self.record_ids.len() > MAX_RECORD_IDS {
+        if self.record_ids.len() > MAX_RECORD_IDS {
             return None;
         }
         let mut testimony = Vec::new();
@@ -306,7 +355,8 @@ impl<T: Default> SummaryMirror<T> {
             let (mut sensor, mut leaves) = (SensorId(0), Vec::new());
             for _ in 0..*leaf_count {
                 sensor.0 = sensor.0.wrapping_add(reader.columns.read_number(HEADERS)?);
-                leaves.push(reader.read_leaf(sensor, self.get_base_leaf(sensor))?);
+                let buffer = Vec::with_capacity(64);
+                leaves.push(reader.read_leaf(sensor, self.get_base_leaf(sensor), buffer)?);
             }
             let signature = self.restore_key_proof(signature.clone())?;
             testimony.push(WholeTestimony { signature, leaves });
@@ -318,9 +368,52 @@ impl<T: Default> SummaryMirror<T> {
         })
     }
 
+    /// Applies the edits of the listings, and returns the requested ranges that have one.
+    fn decode_listings(
+        &mut self,
+        update: &SummaryUpdate,
+        reader: &mut EditReader<'_>,
+    ) -> Option<Vec<SensorRange>> {
+        let (mut ranges, mut sealed) = (self.ranges.iter_mut(), update.sealed.iter());
+        let (mut listings, mut leaf) = (self.listings.create_successor(), Vec::new());
+        let mut changed_ranges = Vec::new();
+        let keep_listing = |listings: &mut ListingBuffer, range: &mut MirroredRange<T>| {
+            range.offset = listings.push_listing(self.listings.get_listing(range.offset));
+        };
+        for _ in 0..update.changed_range_count {
+            let header: usize = reader.columns.read_number(HEADERS)?;
+            (ranges.by_ref().take(header / FLAG_COUNT))
+                .for_each(|range| keep_listing(&mut listings, range));
+            let range = ranges.next()?;
+            let (requested, mut listing) = (
+                range.get_requested_range(),
+                self.listings.get_listing(range.offset),
+            );
+            if header & HAS_UNTIL != 0 {
+                range.until_ms = (requested.to_ms)
+                    .checked_sub(reader.columns.read_number(HEADERS)?)
+                    .filter(|until_ms| *until_ms >= requested.from_ms)?;
+            }
+            if header & HAS_SEALED != 0 {
+                listing.sealed = sealed.next()?;
+            }
+            leaf = reader.read_leaf(requested.sensor, listing.unsealed, leaf)?;
+            listing.unsealed = &leaf;
+            listing.validate(&requested).ok()?;
+            range.offset = listings.push_listing(listing);
+            changed_ranges.push(requested);
+        }
+        ranges.for_each(|range| keep_listing(&mut listings, range));
+        listings.0.shrink_to_fit();
+        self.listings = listings;
+        let sizes = (self.ranges.iter()).map(|range| self.get_listing(range).get_size_bytes());
+        (self.listings.0.len() <= MAX_SESSION_BYTES || sizes.sum::<usize>() <= MAX_SESSION_BYTES)
+            .then_some(changed_ranges)
+    }
+
     /// Returns the leaf against which the testimony for `sensor` is encoded.
     fn get_base_leaf(&self, sensor: SensorId) -> &[u8] {
-        (self.find_range(sensor, u64::MAX)).map_or(&[], |range| &range.listing.unsealed)
+        (self.find_range(sensor, u64::MAX)).map_or(&[], |range| self.get_listing(range).unsealed)
     }
 
     fn get_key_proof(&mut self, signer: StationId) -> &mut Vec<u8> {
@@ -349,34 +442,38 @@ impl<T: Default> SummaryMirror<T> {
         Some(signature)
     }
 
-    /// At a station: starts an update, and calls `list_range` for each range. It returns the end of
-    /// the covered prefix and its valid listing.
+    /// At a station: starts an update, and calls `list_range` for each range with its previous listing.
+    /// It returns the end of the covered prefix and its valid listing.
     pub fn start_update(
         &mut self,
-        mut list_range: impl FnMut(&mut MirroredRange<T>) -> (u64, Listing),
+        mut list_range: impl FnMut(&mut MirroredRange<T>, ListingRef<'_>) -> (u64, Listing),
     ) -> UpdateWriter<'_, T> {
         let (mut edits, mut sealed) = (EditWriter::default(), Vec::new());
         let (mut skipped_count, mut changed_range_count) = (0, 0);
+        let mut listings = self.listings.create_successor();
         for range in &mut self.ranges {
-            let (until_ms, listing) = list_range(range);
-            let flags = HAS_UNTIL * u64::from(until_ms != range.until_ms)
-                + HAS_SEALED * u64::from(listing.sealed != range.listing.sealed);
-            if flags == 0 && listing.unsealed == range.listing.unsealed {
+            let previous = self.listings.get_listing(range.offset);
+            let (until_ms, listing) = list_range(range, previous);
+            range.offset = listings.push_listing(listing.as_listing_ref());
+            let flags = HAS_UNTIL * usize::from(until_ms != range.until_ms)
+                + HAS_SEALED * usize::from(listing.sealed != previous.sealed);
+            if flags == 0 && listing.unsealed == previous.unsealed {
                 skipped_count += 1;
                 continue;
             }
             let header = std::mem::take(&mut skipped_count) * FLAG_COUNT + flags;
-            edits.columns.push_number(HEADERS, header);
+            edits.columns.push_number(HEADERS, header as u64);
             if flags & HAS_UNTIL != 0 {
-                (edits.columns).push_number(HEADERS, range.requested.to_ms - until_ms);
+                (edits.columns).push_number(HEADERS, range.to_ms - until_ms);
             }
+            edits.push_leaf(previous.unsealed, &listing.unsealed);
             if flags & HAS_SEALED != 0 {
-                sealed.push(listing.sealed.clone());
+                sealed.push(listing.sealed);
             }
-            edits.push_leaf(&range.listing.unsealed, &listing.unsealed);
-            (range.until_ms, range.listing, range.hash) = (until_ms, listing, None);
+            range.until_ms = until_ms;
             changed_range_count += 1;
         }
+        self.listings = listings;
         UpdateWriter {
             mirror: self,
             edits,

@@ -21,6 +21,18 @@ pub fn is_listed_time(listed_s: u32) -> bool {
     crate::is_certified(listed_s) && listed_s != FORKED
 }
 
+/// Returns a leaf of the readings in `range` of all `leaves`, each with its earliest time or else a marker.
+pub fn merge_listed_leaves(range: SensorRange, leaves: [&[u8]; 2]) -> Vec<u8> {
+    let entries = leaves.into_iter().flat_map(list_leaf_entries);
+    let mut entries =
+        Vec::from_iter(entries.filter(|(reading, _)| range.contains(reading.timestamp_ms)));
+    entries.sort_by_key(|&(reading, listed_s)| (reading, !is_listed_time(listed_s), listed_s));
+    entries.dedup_by_key(|(reading, _)| *reading);
+    let mut leaf = LeafWriter::new(range.sensor);
+    (entries.into_iter()).for_each(|(reading, listed_s)| leaf.push(reading, listed_s));
+    leaf.finish()
+}
+
 /// What a station holds of one sensor in one time range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
@@ -42,15 +54,11 @@ impl Listing {
         }
     }
 
-    /// Returns the listing without the unsealed readings outside `range`.
-    pub fn narrow_range(&self, range: SensorRange) -> Self {
-        let mut leaf = LeafWriter::new(range.sensor);
-        list_leaf_entries(&self.unsealed)
-            .filter(|(reading, _)| range.contains(reading.timestamp_ms))
-            .for_each(|(reading, received_s)| leaf.push(reading, received_s));
-        Self {
-            unsealed: leaf.finish(),
-            sealed: self.sealed.clone(),
+    #[inline]
+    pub fn as_listing_ref(&self) -> ListingRef<'_> {
+        ListingRef {
+            unsealed: &self.unsealed,
+            sealed: &self.sealed,
         }
     }
 
@@ -67,10 +75,10 @@ impl Listing {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.unsealed.len() + size_of_val(&self.sealed[..])
+        self.as_listing_ref().get_size_bytes()
     }
 
-    pub(super) fn hash_entry(&self, range: &SensorRange) -> Hash {
+    fn hash_entry(&self, range: &SensorRange) -> Hash {
         hash_parts(&[
             &[0],
             &range.from_ms.to_be_bytes(),
@@ -80,10 +88,46 @@ impl Listing {
             &self.unsealed,
         ])
     }
+}
+
+/// A borrowed [`Listing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListingRef<'a> {
+    pub unsealed: &'a [u8],
+    pub sealed: &'a [Hash],
+}
+
+impl ListingRef<'_> {
+    pub fn to_listing(self) -> Listing {
+        Listing {
+            unsealed: self.unsealed.to_vec(),
+            sealed: self.sealed.to_vec(),
+        }
+    }
+
+    /// Returns `unsealed` without the readings outside `range`, in the allocation of `buffer`.
+    pub fn narrow_leaf(self, range: SensorRange, buffer: Vec<u8>) -> Vec<u8> {
+        let mut leaf = LeafWriter::with_buffer(range.sensor, buffer);
+        list_leaf_entries(self.unsealed)
+            .filter(|(reading, _)| range.contains(reading.timestamp_ms))
+            .for_each(|(reading, received_s)| leaf.push(reading, received_s));
+        leaf.finish()
+    }
+
+    /// Returns whether `unsealed` has every reading of the valid `leaf` that is in `range`.
+    pub fn has_readings(self, range: SensorRange, leaf: &[u8]) -> bool {
+        let mut listed = list_leaf_entries(self.unsealed);
+        (list_leaf_entries(leaf).filter(|(reading, _)| range.contains(reading.timestamp_ms)))
+            .all(|(reading, _)| listed.any(|(other, _)| other == reading))
+    }
+
+    pub fn get_size_bytes(self) -> usize {
+        self.unsealed.len() + size_of_val(self.sealed)
+    }
 
     /// Checks that `unsealed` is a leaf of the range's sensor with valid payloads.
-    pub(super) fn validate(&self, range: &SensorRange) -> Result<()> {
-        let leaf = LeafRef::parse(&self.unsealed)?;
+    pub(super) fn validate(self, range: &SensorRange) -> Result<()> {
+        let leaf = LeafRef::parse(self.unsealed)?;
         if leaf.sensor() != range.sensor {
             let cause = format!(
                 "expected sensor {}, found {}",
@@ -119,7 +163,7 @@ pub struct SummaryBody {
     pub listings: Vec<Listing>,
 }
 
-pub(super) fn hash_summary(
+fn hash_summary(
     fingerprint: &RootFingerprint,
     (nonce, as_of_ms, record_ids): (&[u8; 16], u64, &[Hash]),
     leaf_count: u32,
@@ -184,7 +228,7 @@ impl Summary {
             ));
         }
         body.list_entries()
-            .try_for_each(|(range, listing)| listing.validate(&range))?;
+            .try_for_each(|(range, listing)| listing.as_listing_ref().validate(&range))?;
         let (cell, station) = (body.selection.cell, self.get_station());
         let slot = registry
             .get_slot(cell, station)
@@ -246,7 +290,7 @@ pub struct SummaryExcerpt {
 impl SummaryExcerpt {
     /// Checks the structure and returns the digest that `signature` must be valid for.
     pub fn compute_digest(&self, fingerprint: &RootFingerprint) -> Result<Hash> {
-        self.listing.validate(&self.range)?;
+        self.listing.as_listing_ref().validate(&self.range)?;
         let leaf_hash = self.listing.hash_entry(&self.range);
         let root = compute_proof_root(leaf_hash, self.leaf_index, self.leaf_count, &self.proof);
         let header = (&self.nonce, self.as_of_ms, self.record_ids.as_slice());

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use pastnet_evidence::read::{
-    Announcement, Listing, MAX_SESSION_BYTES, MAX_SESSION_RANGES, MirroredRange, Refusal,
-    SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate, TestimonyId, UpdateWriter,
+    Announcement, Listing, ListingRef, MAX_SESSION_BYTES, MAX_SESSION_RANGES, MirroredRange,
+    Refusal, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate, TestimonyId, UpdateWriter,
+    merge_listed_leaves,
 };
 use pastnet_evidence::{Hash, Scope, hash_leaf, list_leaf_entries};
 use pastnet_storage::{Leaf, SegmentScan};
@@ -58,25 +59,23 @@ struct StoredLeaves {
     until_ms: u64,
     /// The first timestamp, last timestamp and hash of each sealed leaf.
     sealed: BTreeSet<(u64, u64, Hash)>,
+    /// A leaf of the sealed readings that stay listed one by one, which spares the follower their seal.
+    relisted: Vec<u8>,
     unsigned: Vec<Leaf>,
 }
 
 impl StoredLeaves {
     fn get_size_bytes(&self) -> usize {
-        let unsigned_bytes = self
-            .unsigned
-            .iter()
-            .map(|leaf| size_of_val(leaf) + leaf.bytes.len());
-        self.sealed.len() * size_of::<(u64, u64, Hash)>() + unsigned_bytes.sum::<usize>()
+        let unsigned = (self.unsigned.iter()).map(|leaf| size_of_val(leaf) + leaf.bytes.len());
+        let sealed_bytes = self.sealed.len() * size_of::<(u64, u64, Hash)>();
+        sealed_bytes + self.relisted.len() + unsigned.sum::<usize>()
     }
 
     /// Returns the timestamp before which `MAX_LISTED_SEALS` sealed leaves start after `from_ms`.
     fn get_limit_ms(&self, from_ms: u64) -> u64 {
         let starts_ms = self.sealed.iter().map(|(first_ms, ..)| *first_ms);
-        (starts_ms
-            .filter(|first_ms| *first_ms > from_ms)
-            .nth(MAX_LISTED_SEALS))
-        .unwrap_or(u64::MAX)
+        let mut later_ms = starts_ms.filter(|first_ms| *first_ms > from_ms);
+        later_ms.nth(MAX_LISTED_SEALS).unwrap_or(u64::MAX)
     }
 }
 
@@ -94,47 +93,45 @@ struct RangeLister<'a> {
 }
 
 impl RangeLister<'_> {
-    /// Returns the end of the covered prefix and its listing. A range with an unreadable segment
-    /// covers nothing, as it would have no summary.
-    fn list_range(&mut self, range: &mut MirroredRange<StoredLeaves>) -> (u64, Listing) {
-        let (previous, mut limit) = (range.get_covered_range(), range.requested);
+    /// Returns the end of the covered prefix and its listing. An unreadable segment leaves it empty.
+    fn list_range(
+        &mut self,
+        range: &mut MirroredRange<StoredLeaves>,
+        listed: ListingRef<'_>,
+    ) -> (u64, Listing) {
+        let (previous, mut limit) = (range.get_covered_range(), range.get_requested_range());
         let is_history = limit.is_history(self.as_of_ms);
         if is_history && self.growth_bytes > MAX_GROWTH_BYTES {
             limit.to_ms = previous.to_ms;
         }
-        let prefix = self.list_prefix(limit, &mut range.state).ok().flatten();
+        let scanned = self.scan_segments(limit, &mut range.state, listed).ok();
+        let prefix = scanned.and_then(|()| self.list_prefix(limit, &range.state));
+        let create_empty = || (limit.from_ms, Listing::new_empty(limit.sensor));
+        let (until_ms, listing) = prefix.unwrap_or_else(create_empty);
         let used_bytes = &mut self.session_bytes[usize::from(is_history)];
         let max_bytes = MAX_SESSION_BYTES / 2 - MAX_SESSION_RANGES * size_of_val(&limit.sensor);
-        let stored_bytes = range.state.get_size_bytes();
-        let size_bytes = stored_bytes
-            + prefix
-                .as_ref()
-                .map_or(0, |(_, listing)| listing.get_size_bytes());
-        let is_admitted = *used_bytes + size_bytes <= max_bytes;
-        match is_admitted {
-            true => *used_bytes += size_bytes,
-            false => range.state = StoredLeaves::default(),
+        let size_bytes = range.state.get_size_bytes() + listing.get_size_bytes();
+        if *used_bytes + size_bytes > max_bytes {
+            range.state = StoredLeaves::default();
+            return create_empty();
         }
-        let (until_ms, listing) = (prefix.filter(|_| is_admitted))
-            .unwrap_or_else(|| (limit.from_ms, Listing::new_empty(limit.sensor)));
+        *used_bytes += size_bytes;
         if is_history && until_ms > previous.to_ms {
             self.growth_bytes += listing.get_size_bytes();
         }
         (until_ms, listing)
     }
 
-    fn list_prefix(
-        &mut self,
-        mut range: SensorRange,
-        stored: &mut StoredLeaves,
-    ) -> io::Result<Option<(u64, Listing)>> {
-        self.scan_segments(range, stored)?;
-        range.to_ms = range.to_ms.min(stored.until_ms);
-        range.to_ms = range.to_ms.min(stored.get_limit_ms(range.from_ms));
+    fn list_prefix(&self, mut range: SensorRange, stored: &StoredLeaves) -> Option<(u64, Listing)> {
+        range.to_ms = (range.to_ms.min(stored.until_ms)).min(stored.get_limit_ms(range.from_ms));
         if range.from_ms >= range.to_ms {
-            return Ok(None);
+            return None;
         }
-        let mut unsealed = self.holdings.list_unsealed(range, &stored.unsigned);
+        let list_entries = |range| match self.holdings.list_unsealed(range, &stored.unsigned) {
+            unsealed if stored.relisted.is_empty() => unsealed,
+            unsealed => merge_listed_leaves(range, [&unsealed, &stored.relisted]),
+        };
+        let mut unsealed = list_entries(range);
         // An entry takes at least 5 bytes.
         if unsealed.len() > 5 * MAX_LISTED_READINGS {
             let entries = list_leaf_entries(&unsealed);
@@ -142,23 +139,31 @@ impl RangeLister<'_> {
             times_ms.sort_unstable();
             if let Some(time_ms) = times_ms.get(MAX_LISTED_READINGS) {
                 range.to_ms = time_ms + 1;
-                unsealed = self.holdings.list_unsealed(range, &stored.unsigned);
+                unsealed = list_entries(range);
             }
         }
         let sealed = (stored.sealed.iter()).filter(|(first_ms, ..)| *first_ms < range.to_ms);
         let sealed = sealed.map(|(.., hash)| *hash).collect();
         let mut listing = Listing { unsealed, sealed };
         if !listing.is_enclosed(range) {
-            listing = self.holdings.add_contradictions(range, listing)?;
+            listing = self.holdings.add_contradictions(range, listing).ok()?;
         }
-        Ok(Some((range.to_ms, listing)))
+        Some((range.to_ms, listing))
     }
 
     /// Extends `stored` towards the end of `range`, as far as the budget allows.
-    fn scan_segments(&mut self, range: SensorRange, stored: &mut StoredLeaves) -> io::Result<()> {
+    fn scan_segments(
+        &mut self,
+        range: SensorRange,
+        stored: &mut StoredLeaves,
+        listed: ListingRef<'_>,
+    ) -> io::Result<()> {
         stored.until_ms = (stored.until_ms.min(self.added_from_ms)).max(range.from_ms);
         (stored.sealed).retain(|(_, last_ms, _)| *last_ms >= range.from_ms);
         (stored.unsigned).retain(|leaf| leaf.last_ms >= range.from_ms);
+        if list_leaf_entries(&stored.relisted).all(|(row, _)| row.timestamp_ms < range.from_ms) {
+            stored.relisted = Vec::new();
+        }
         if stored.until_ms >= range.to_ms {
             return Ok(());
         }
@@ -174,16 +179,16 @@ impl RangeLister<'_> {
             return Ok(());
         }
         let page = scan.find_leaves(range.sensor, stored.until_ms, range.to_ms)?;
-        let hash_entry = |leaf: &Leaf| (leaf.first_ms, leaf.last_ms, hash_leaf(&leaf.bytes));
-        stored.sealed.extend(page.sealed.iter().map(hash_entry));
-        for leaf in page.unsigned {
-            if stored
-                .unsigned
-                .iter()
-                .all(|other| other.bytes != leaf.bytes)
-            {
-                stored.unsigned.push(leaf);
+        for leaf in page.sealed {
+            if leaf.first_ms <= range.from_ms && listed.has_readings(range, &leaf.bytes) {
+                stored.relisted = merge_listed_leaves(range, [&stored.relisted, &leaf.bytes]);
+            } else {
+                (stored.sealed).insert((leaf.first_ms, leaf.last_ms, hash_leaf(&leaf.bytes)));
             }
+        }
+        for leaf in page.unsigned {
+            (stored.unsigned).retain(|other| other.bytes != leaf.bytes);
+            stored.unsigned.push(leaf);
         }
         stored.until_ms = page.until_ms;
         Ok(())
@@ -224,14 +229,9 @@ impl Sessions {
             growth_bytes: 0,
             session_bytes: [0; 2],
         };
-        let mut writer = (session.mirror).start_update(|range| lister.list_range(range));
-        let announcements = add_testimony(
-            holdings,
-            actions,
-            poll,
-            &mut session.next_number,
-            &mut writer,
-        );
+        let (mirror, next_number) = (&mut session.mirror, &mut session.next_number);
+        let mut writer = mirror.start_update(|range, listed| lister.list_range(range, listed));
+        let announcements = add_testimony(holdings, actions, poll, next_number, &mut writer);
         let update = writer.finish(
             &context.registry.fingerprint(),
             (&poll.nonce, context.get_as_of_ms(), record_ids),
@@ -249,12 +249,11 @@ impl Sessions {
 
 impl Session {
     fn new(Holdings { context, store }: &Holdings<'_>) -> Self {
-        let interval_count =
-            ANNOUNCED_HISTORY_MS / context.parameters().testimony_interval_ms.max(1);
-        let announced_count = (interval_count as usize + 1) * context.membership.slot_count();
-        let announced_count = announced_count.min(MAX_ANNOUNCEMENTS) as u32;
+        let interval_ms = context.parameters().testimony_interval_ms.max(1);
+        let interval_count = (ANNOUNCED_HISTORY_MS / interval_ms) as usize + 1;
+        let count = MAX_ANNOUNCEMENTS.min(interval_count * context.membership.slot_count());
         Self {
-            next_number: (store.evidence().committed_count()).saturating_sub(announced_count),
+            next_number: (store.evidence().committed_count()).saturating_sub(count as u32),
             ..Self::default()
         }
     }

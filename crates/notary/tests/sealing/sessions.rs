@@ -1,7 +1,8 @@
 //! The sessions of followers at a production node.
 
+use pastnet_evidence::list_leaf_entries;
 use pastnet_evidence::read::{
-    Listing, Refusal, Request, Response, SensorRange, SummaryMirror, SummaryPoll,
+    Listing, Refusal, Request, Response, SensorRange, SummaryMirror, SummaryPoll, is_listed_time,
 };
 use pastnet_protocol::SensorId;
 
@@ -10,9 +11,10 @@ use crate::{INTERVAL_MS, start_cell};
 
 const SENSOR: SensorId = SensorId::new(CELL, 0);
 
-/// A session with station 0 for all readings of [`SENSOR`].
+/// A session with station 0 for the readings of [`SENSOR`] from `from_ms` on.
 #[derive(Default)]
 struct Session {
+    from_ms: u64,
     session_id: u64,
     next_sequence: u32,
     mirror: SummaryMirror,
@@ -22,7 +24,7 @@ impl Session {
     fn poll_listing(&mut self, cell: &mut TestCell) -> Result<Listing, Refusal> {
         let range = SensorRange {
             sensor: SENSOR,
-            from_ms: 0,
+            from_ms: self.from_ms,
             to_ms: u64::MAX,
         };
         let ranges = self.mirror.compute_range_changes(&[range]);
@@ -43,7 +45,8 @@ impl Session {
             Response::Refused(refusal) => return Err(refusal),
             response => panic!("unexpected {response:?}"),
         }
-        Ok(self.mirror.get_ranges()[0].get_listing().clone())
+        let range = &self.mirror.get_ranges()[0];
+        Ok(self.mirror.get_listing(range).to_listing())
     }
 }
 
@@ -61,6 +64,37 @@ fn session_lists_what_a_one_off_summary_does_across_seals() {
         seal_count = listing.sealed.len();
     }
     assert!(seal_count >= 2, "{seal_count}");
+}
+
+#[test]
+fn seal_of_readings_that_a_session_has_listed_needs_no_fetch() {
+    let (mut cell, mut session) = (start_cell(), Session::default());
+    cell.run_for(INTERVAL_MS + INTERVAL_MS / 2);
+    let first_listing = session.poll_listing(&mut cell).unwrap();
+    let mut entries = list_leaf_entries(&first_listing.unsealed);
+    let (anchor, _) = entries
+        .find(|(_, listed_s)| is_listed_time(*listed_s))
+        .unwrap();
+    session.from_ms = anchor.timestamp_ms;
+    let mut listing = first_listing.clone();
+    let mut new_session = Session {
+        from_ms: session.from_ms,
+        session_id: 1,
+        ..Session::default()
+    };
+    let mut new_listing = new_session.poll_listing(&mut cell).unwrap();
+    for _ in 0..2 * INTERVAL_MS / 500 {
+        if !new_listing.sealed.is_empty() {
+            break;
+        }
+        cell.run_for(500);
+        listing = session.poll_listing(&mut cell).unwrap();
+        (new_session.next_sequence, new_session.mirror) = (0, SummaryMirror::default());
+        new_listing = new_session.poll_listing(&mut cell).unwrap();
+    }
+    assert_eq!((listing.sealed.len(), new_listing.sealed.len()), (0, 1));
+    let (first, listed_s) = list_leaf_entries(&listing.unsealed).next().unwrap();
+    assert!(first == anchor && is_listed_time(listed_s));
 }
 
 #[test]

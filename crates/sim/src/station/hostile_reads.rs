@@ -151,11 +151,14 @@ impl Adversary {
         }
         let decoded = session.honest.apply_update(update).ok()?;
         let mut honest_ranges = session.honest.get_ranges().iter();
-        let mut writer = session.rewritten.start_update(|_| {
+        let mut writer = session.rewritten.start_update(|_, _| {
             let honest = honest_ranges
                 .next()
                 .expect("both mirrors have the same ranges");
-            let (range, mut listing) = (honest.get_covered_range(), honest.get_listing().clone());
+            let (range, mut listing) = (
+                honest.get_covered_range(),
+                session.honest.get_listing(honest).to_listing(),
+            );
             self.rewrite_listing(range, &mut listing);
             (range.to_ms, listing)
         });
