@@ -25,7 +25,7 @@ fn list_events(text: &str) -> Vec<Event> {
 /// Returns the time from the first moment at which both branches were sent to the declared time.
 fn measure_declaration_delay_ms(
     seed: u64,
-    offset: &str,
+    (offset, seal_interval): (&str, &str),
     (window_length, is_captured): (u8, bool),
 ) -> Option<u64> {
     let slots = format!("{}, {}", seed % 7, (seed + 1 + seed / 7 % 6) % 7);
@@ -35,7 +35,7 @@ fn measure_declaration_delay_ms(
 version = 1
 seed = {seed}
 duration = "12m"
-deployment = {{ stations = 7 }}
+deployment = {{ stations = 7, seal_interval = "{seal_interval}" }}
 sensors = [{{ count = 1, sample_period = "10s", window_length = {window_length} }}]
 queries = {{ point_rate = 0 }}
 faults = [{} {{ kind = "clone", at = "{}s", offset = "{offset}", sensors = {{ names = ["sensor-0"] }} }}]"#,
@@ -60,18 +60,27 @@ faults = [{} {{ kind = "clone", at = "{}s", offset = "{offset}", sensors = {{ na
 }
 
 fn assert_declared_in_time(window_length: u8, is_captured: bool) {
-    let is_timely = ["100s", "0s", "-100s"].map(|offset| {
-        let measure =
-            |seed| measure_declaration_delay_ms(seed, offset, (window_length, is_captured));
+    // With seals every 20 s, the readings before the fork of a clone that runs behind are pruned.
+    let cases = [
+        ("100s", "1h"),
+        ("0s", "1h"),
+        ("-100s", "1h"),
+        ("100s", "20s"),
+        ("0s", "20s"),
+        ("-180s", "20s"),
+    ];
+    let is_timely = cases.map(|case| {
+        let measure = |seed| measure_declaration_delay_ms(seed, case, (window_length, is_captured));
         let delays_ms: Vec<_> = (0..SEED_COUNT).into_par_iter().map(measure).collect();
-        println!("L {window_length}, captured {is_captured}, offset {offset}: {delays_ms:?}");
+        println!("L {window_length}, captured {is_captured}, {case:?}: {delays_ms:?}");
         (delays_ms.iter()).all(|delay_ms| delay_ms.is_some_and(|ms| ms <= MAX_DELAY_MS))
     });
-    assert_eq!(is_timely, [true; 3]);
+    assert_eq!(is_timely, [true; 6]);
 }
 
 #[test]
 fn clone_ahead_beside_or_behind_is_declared_within_a_minute() {
+    assert_declared_in_time(3, false);
     assert_declared_in_time(5, false);
 }
 

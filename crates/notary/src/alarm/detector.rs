@@ -5,17 +5,23 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
-use pastnet_evidence::CompromiseCause;
+use pastnet_evidence::{CompromiseCause, LeafRef};
 use pastnet_protocol::SensorId;
 use pastnet_storage::SegmentStore;
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_CASES_PER_RUN, Observation};
 use crate::context::{Actions, Context};
-use crate::ledger::{Ledger, PROOF_BITS, SuspectWindow};
+use crate::ledger::{IndexRange, Ledger, PROOF_BITS, SuspectWindow};
 use crate::message::CellMessage;
 use crate::read::find_certified_conflict;
+
+/// What one source's blocks can make [`restore_pruned_window`] read in a second.
+const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
+/// Skipped samples and bursts move a reading from its estimated time: by a minute, an hour or two days.
+const LOOKUP_MARGINS_MS: [u64; 3] = [60_000, 3_600_000, 172_800_000];
 
 /// One slot's latest adjacent windows that each have a valid witness and a refuted reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +116,12 @@ impl Detector {
     ) -> Vec<Observation> {
         let (registry, slot) = (context.registry, context.membership.slot);
         let is_undeclared = |sensor: &SensorId| registry.find_cell_declaration(*sensor).is_none();
+        while let Some((range, timestamps)) = ledger.pop_pruned_window() {
+            if is_undeclared(&range.sensor) {
+                // Without the segment, a later window that lies wholly after the fork shows it.
+                _ = restore_pruned_window(ledger, segments, range, timestamps);
+            }
+        }
         let suspects =
             std::iter::from_fn(|| ledger.pop_suspect()).filter(|(sensor, _)| is_undeclared(sensor));
         for (sensor, windows) in Vec::from_iter(suspects.take(MAX_CASES_PER_RUN)) {
@@ -178,6 +190,37 @@ impl Detector {
         }
         Ok(None)
     }
+}
+
+/// Returns the sealed readings of `range` to `ledger`, because a fork can start inside a window.
+/// Segments are indexed by time, so the search widens the estimated `timestamps` until it finds them.
+fn restore_pruned_window(
+    ledger: &mut Ledger,
+    segments: &SegmentStore,
+    range: IndexRange,
+    timestamps: Range<u64>,
+) -> io::Result<()> {
+    let mut missing_indices = Vec::from_iter(range.first_index..=range.last_index);
+    let mut scan = segments.begin_scan(LOOKUP_BUDGET_BYTES)?;
+    for margin_ms in LOOKUP_MARGINS_MS {
+        let from_ms = timestamps.start.saturating_sub(margin_ms);
+        let page = scan.find_leaves(
+            range.sensor,
+            from_ms,
+            timestamps.end.saturating_add(margin_ms),
+        )?;
+        let leaves = (page.sealed.iter()).filter_map(|leaf| LeafRef::parse(&leaf.bytes).ok());
+        for (reading, _) in leaves.flat_map(|leaf| leaf.iter()) {
+            if let Ok(offset) = missing_indices.binary_search(&reading.index) {
+                missing_indices.remove(offset);
+                ledger.restore_sealed_reading(range.sensor, reading);
+            }
+        }
+        if missing_indices.is_empty() || scan.is_exhausted() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -108,6 +108,10 @@ pub(crate) struct CellState {
     suspects: BTreeMap<SensorId, Vec<SuspectWindow>>,
     /// A valid window at closed indices, for each sensor that is not known to have forked.
     possible_forks: BTreeMap<SensorId, Vec<SuspectReading>>,
+    /// The sensor and index of each slot's latest block at a closed index.
+    closed_arrivals: BTreeMap<u8, (SensorId, u32)>,
+    /// The latest conflicts that were pruned, by the slot of their source.
+    cached_conflicts: [Vec<(SensorId, Row)>; MAX_SLOTS],
     /// The index and timestamp of each newly certified tamper reading.
     tamper_readings: BTreeMap<SensorId, (u32, u64)>,
 }
@@ -144,6 +148,8 @@ impl Ledger {
             unsigned_series: Vec::new(),
             suspects: Default::default(),
             possible_forks: BTreeMap::new(),
+            closed_arrivals: BTreeMap::new(),
+            cached_conflicts: Default::default(),
             tamper_readings: BTreeMap::new(),
         };
         let mut ledger = Self {

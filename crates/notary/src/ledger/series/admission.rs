@@ -4,8 +4,8 @@
 //! before a share is returned.
 
 use super::Series;
-use crate::ledger::CellState;
 use crate::ledger::row::{Row, Source, flag};
+use crate::ledger::{CellState, Rules};
 
 /// Rows of a cell beyond which only sensors below the mean are admitted.
 const MAX_ROWS: usize = 2_000_000;
@@ -73,10 +73,15 @@ fn store_blocks(
             block.flags |= flag::STORED_WHILE_ALIVE;
         }
     }
+    let last = (blocks.last()).map(|last| (last.source.get_slot(), last.index));
     match gap {
         Some(row_offset) => insert_blocks(series, state, row_offset, blocks, monotonic_ms),
         None => (blocks.drain(..))
             .for_each(|block| store_alternative(series, state, block, max_per_index, monotonic_ms)),
+    }
+    if let Some((slot, index)) = last.filter(|(_, index)| series.is_closed(*index)) {
+        (state.closed_arrivals).insert(slot, (series.sensor, index));
+        series.restore_conflicts(state, monotonic_ms);
     }
     series.queue_if_changed(state);
 }
@@ -111,7 +116,7 @@ fn check_blocks(
             false => series.get_rows(block.index, block.index),
         };
         let has_capacity =
-            has_index_capacity(index_rows, block.source, (max_per_index, state.rules.slot));
+            has_index_capacity(index_rows, block.source, max_per_index, &state.rules);
         match index_rows.iter().find(|row| is_same_block(row, block)) {
             Some(row) if !(has_capacity && is_upgrade(row, block)) => {}
             None if !has_capacity => return Admission::Refused,
@@ -147,7 +152,8 @@ fn store_alternative(
             let has_capacity = has_index_capacity(
                 &series.rows[row_offsets.clone()],
                 block.source,
-                (max_per_index, state.rules.slot),
+                max_per_index,
+                &state.rules,
             );
             let same_block = row_offsets
                 .into_iter()
@@ -178,27 +184,31 @@ fn store_alternative(
     insert_blocks(series, state, row_offset, &mut vec![block], monotonic_ms);
 }
 
-/// Unpacks the rows at the indices of `blocks`, which ascend strictly. Returns the offset to
+/// Unpacks the rows that the witnesses of `blocks` cover. `blocks` ascend strictly. Returns the offset to
 /// insert them at, if there are any and no row lies from the first index to the last.
 #[inline]
 fn find_gap(series: &mut Series, blocks: &[Row]) -> Option<usize> {
     let (first_index, last_index) = (blocks.first()?.index, blocks.last()?.index);
-    series.unpack_rows(first_index, last_index);
+    let earlier_count = u32::from(series.layout.get_max_window_length()) - 1;
+    series.unpack_rows(first_index.saturating_sub(earlier_count), last_index);
     let row_offset = series.find_row_offset(first_index);
     (series.rows.get(row_offset))
         .is_none_or(|row| row.index > last_index)
         .then_some(row_offset)
 }
 
-/// `own_slot` has checked its blocks' link tags, so a second one is the other branch of a fork. Its
-/// peers may store that block, and without it no slot might hold a whole window of the branch.
+/// Returns true if `source` has fewer than `max_per_index` of `index_rows`. Two allowances admit the other
+/// branch of a fork, so that a slot holds a whole window of it: a binding row does not count, and
+/// this slot's own origin, which has checked its blocks' link tags, gets one more.
 fn has_index_capacity(
     index_rows: &[Row],
     source: Source,
-    (max_per_index, own_slot): (usize, u8),
+    max_per_index: usize,
+    rules: &Rules,
 ) -> bool {
-    let count = index_rows.iter().filter(|row| row.source == source).count();
-    count < max_per_index.saturating_add((source == Source::Origin(own_slot)).into())
+    let is_counted = |row: &&Row| row.source == source && !rules.is_binding(row);
+    let own_allowance = usize::from(source == Source::Origin(rules.slot));
+    index_rows.iter().filter(is_counted).count() < max_per_index.saturating_add(own_allowance)
 }
 
 /// Returns true if `row` holds all that `block` does. A reading without witnesses matches any.

@@ -139,6 +139,7 @@ impl Series {
     /// Drops the sealed rows that no open window needs, the conflicts with them that need not be
     /// kept, and the references to their testimony.
     fn prune_sealed(&mut self, state: &mut CellState) {
+        self.cache_conflicts(state);
         self.remove_rows(state, |series, row| {
             series.is_prunable(row) || (series.is_conflict(row) && !row.needs_uncertified_seal())
         });

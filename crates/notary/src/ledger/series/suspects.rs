@@ -3,12 +3,14 @@
 //! Captured stations can supply blocks and hope that some combination matches a witness. One such
 //! match must not declare an honest sensor, so each sensor counts the combinations that were tried.
 
-use pastnet_protocol::ReadingRef;
+use std::ops::Range;
+
+use pastnet_protocol::{ReadingRef, SensorId};
 
 use super::Series;
 use super::witness::ValidWindow;
-use crate::ledger::CellState;
-use crate::ledger::row::flag;
+use crate::ledger::row::{Row, Source, flag};
+use crate::ledger::{CellState, IndexRange, Ledger};
 
 /// Up to this many guesses since the start of the process, one window suffices. 40,000 sensors with
 /// 7 notaries each and a start every day for ten years allow 2^44 guesses, of 2^64.
@@ -19,6 +21,8 @@ pub const PROOF_BITS: u32 = 80;
 const MAX_QUEUED_WINDOWS: usize = 4;
 /// With a shorter witness, a fork is only marked in listings.
 const MIN_WITNESS_LENGTH: u8 = 8;
+/// The pruned conflicts that are cached of each source. Its junk evicts no other's.
+const MAX_CACHED_CONFLICTS: usize = 128;
 
 /// The combinations of one sensor's blocks that were compared with this slot's witnesses.
 #[derive(Clone, Copy, Debug, Default)]
@@ -123,5 +127,80 @@ pub(super) fn add_suspect_window(series: &mut Series, state: &mut CellState, win
     let queued = state.suspects.entry(series.sensor).or_default();
     if queued.len() < MAX_QUEUED_WINDOWS && !queued.contains(&window) {
         queued.push(window);
+    }
+}
+
+impl Series {
+    /// Caches the conflicts that are about to be pruned, because an uncertified seal holds no witness.
+    pub(super) fn cache_conflicts(&self, state: &mut CellState) {
+        for row in self.rows.iter().filter(|_| !self.has_forked) {
+            if row.has(flag::IN_UNCERTIFIED_SEAL) && self.is_conflict(row) {
+                let cache = &mut state.cached_conflicts[usize::from(row.source.get_slot())];
+                cache.drain(..cache.len().saturating_sub(MAX_CACHED_CONFLICTS - 1));
+                cache.push((self.sensor, row.clone()));
+            }
+        }
+    }
+
+    /// Gives this sensor's cached conflicts their rows again, since a new block may complete their window.
+    pub(super) fn restore_conflicts(&mut self, state: &mut CellState, monotonic_ms: u64) {
+        let caches = state.cached_conflicts.iter_mut();
+        let cached = caches.flat_map(|cache| cache.extract_if(.., |entry| entry.0 == self.sensor));
+        for (_, mut row) in Vec::from_iter(cached) {
+            self.unpack_rows(row.index, row.index);
+            if let Err(row_offset) = self.find_reading(row.reading()) {
+                state.quotas.acquire(&mut row, &mut self.usage);
+                self.insert_row(row_offset, row, state.rules.slot, monotonic_ms);
+                state.row_count += 1;
+            }
+        }
+    }
+}
+
+impl Ledger {
+    /// Removes and returns a window that ends in a new block and lacks readings that were pruned,
+    /// with an estimate of its timestamps. Each source has at most one.
+    pub fn pop_pruned_window(&mut self) -> Option<(IndexRange, Range<u64>)> {
+        let mut arrivals = std::iter::from_fn(|| self.state.closed_arrivals.pop_first());
+        let quorum = self.state.rules.quorum;
+        arrivals.find_map(|(_, (sensor, last_index))| {
+            let series = &self.series[sensor.number() as usize];
+            let closed = series.closed.find(last_index)?;
+            let length = u32::from(series.layout.get_max_window_length());
+            let first_index = last_index
+                .saturating_sub(length - 1)
+                .max(closed.first_index);
+            let is_pruned =
+                |index| !(series.get_rows(index, index).iter()).any(|row| row.is_settled(quorum));
+            let estimate_ms = |index: u32| {
+                let age_ms = series
+                    .sample_period_ms
+                    .saturating_mul((closed.last_index - index).into());
+                closed.last_ms.saturating_sub(age_ms).max(closed.first_ms)
+            };
+            let range = IndexRange {
+                sensor,
+                first_index,
+                last_index,
+            };
+            let timestamps = estimate_ms(first_index)..estimate_ms(last_index).saturating_add(1);
+            (first_index..=last_index)
+                .any(is_pruned)
+                .then_some((range, timestamps))
+        })
+    }
+
+    /// Gives the sealed `reading` of `sensor` a row again, until the next pruning.
+    pub fn restore_sealed_reading(&mut self, sensor: SensorId, reading: ReadingRef<'_>) {
+        self.update_series(sensor, |series, state| {
+            series.unpack_rows(reading.index, reading.index);
+            if let Err(row_offset) = series.find_reading(reading) {
+                let mut row = Row::new(reading, None, Source::Testimony(state.rules.slot), 0);
+                row.mark_sealed();
+                series.insert_row(row_offset, row, state.rules.slot, 0);
+                state.row_count += 1;
+                series.queue_if_changed(state);
+            }
+        });
     }
 }

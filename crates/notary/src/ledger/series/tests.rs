@@ -530,3 +530,33 @@ fn junk_of_a_refuted_origin_causes_no_early_repair_and_loses_the_rebuild() {
     ledger.rebuild_leaves(&compact, &mut leaves).unwrap();
     assert_eq!(iterate_items(leaves.as_bytes()).next(), Some(&leaf[..]));
 }
+
+#[test]
+fn origin_of_a_vouched_window_can_deliver_the_other_branch_once() {
+    let mut ledger = create_started_ledger();
+    deliver_promptly(&mut ledger, 1..=3);
+    for (value, expected) in [(2, Admission::Stored), (3, Admission::Refused)] {
+        let fork = create_window(
+            &[1, 2, 3].map(|index| (index, get_sample(index).1, value)),
+            1,
+        );
+        assert_eq!(deliver(&mut ledger, &fork, START_MS + 40_000), expected);
+    }
+    assert!(ledger.pop_suspect().is_some());
+}
+
+#[test]
+fn conflicts_in_an_uncertified_seal_still_complete_their_window() {
+    let mut ledger = create_started_ledger();
+    let sealed = create_window(&(0..=29).map(get_sample).collect::<Vec<_>>(), 1);
+    ledger.mark_sealed(&LeafRef::parse(&encode_leaf(&sealed, 5)).unwrap());
+    ledger.prune_sealed();
+    let fork = create_window(&[4, 5, 6].map(|index| (index, get_sample(index).1, 2)), 2);
+    deliver(&mut ledger, &fork[1..], START_MS + 300_000);
+    ledger
+        .mark_in_uncertified_seal(&LeafRef::parse(&encode_leaf(&fork[1..], UNCERTIFIED)).unwrap());
+    ledger.prune_sealed();
+    assert!(ledger.pop_suspect().is_none());
+    deliver(&mut ledger, &fork[..1], START_MS + 400_000);
+    assert!(ledger.pop_suspect().is_some());
+}
