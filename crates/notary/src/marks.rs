@@ -22,7 +22,7 @@ const SECTOR_BYTES: usize = 512;
 const MARKS_VERSION: u8 = 1;
 
 /// How many records each log of the data directory is known to have committed.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Marks {
     registry_sequence: u64,
     slots: BTreeMap<CellId, SlotMark>,
@@ -41,95 +41,24 @@ pub(crate) struct SlotMark {
 #[derive(Clone)]
 pub(crate) struct MarkStore(Arc<Mutex<MarkFiles>>);
 
-impl MarkStore {
-    pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Self> {
-        Ok(Self(Arc::new(Mutex::new(MarkFiles::open(file_system)?))))
-    }
-
-    pub fn get_registry_sequence(&self) -> u64 {
-        self.lock_files().current.registry_sequence
-    }
-
-    pub fn get_slot_mark(&self, cell: CellId) -> Option<SlotMark> {
-        self.lock_files().current.slots.get(&cell).copied()
-    }
-
-    /// Call it before anything that depends on the committed records is sent.
-    pub fn record_registry_commit(&self, sequence: u64) -> Result<()> {
-        let mut files = self.lock_files();
-        if std::mem::replace(&mut files.current.registry_sequence, sequence) != sequence {
-            files.write_recent()?;
-        }
-        Ok(())
-    }
-
-    /// Like [`Self::record_registry_commit`], for the log of `cell`.
-    pub fn record_slot_commit(&self, cell: CellId, sequence: u64) -> Result<()> {
-        let mut files = self.lock_files();
-        let mark = files.current.slots.entry(cell).or_default();
-        if std::mem::replace(&mut mark.sequence, sequence) != sequence {
-            files.write_recent()?;
-        }
-        Ok(())
-    }
-
-    /// Changes the mark of `cell` durably.
-    pub fn update_slot_mark(&self, cell: CellId, update: impl FnOnce(&mut SlotMark)) -> Result<()> {
-        let mut files = self.lock_files();
-        update(files.current.slots.entry(cell).or_default());
-        files.save_durably()
-    }
-
-    /// Durably marks as stale the slots in `cells` and all that have a mark.
-    pub fn mark_all_stale(&self, cells: Vec<CellId>) -> Result<()> {
-        let mut files = self.lock_files();
-        let slots = &mut files.current.slots;
-        for cell in cells {
-            slots.entry(cell).or_default();
-        }
-        slots.values_mut().for_each(|mark| mark.is_stale = true);
-        files.save_durably()
-    }
-
-    /// Makes the sequences durable if they changed.
-    pub fn sync_sequences(&self) -> Result<()> {
-        let mut files = self.lock_files();
-        if std::mem::take(&mut files.has_unsynced_sequences) {
-            if files.encode_recent().len() > SECTOR_BYTES {
-                return files.save_durably();
-            }
-            files.recent_file.sync()?;
-        }
-        Ok(())
-    }
-
-    fn lock_files(&self) -> MutexGuard<'_, MarkFiles> {
-        self.0
-            .lock()
-            .expect("only the station's thread holds the marks")
-    }
-}
-
-/// The two files that hold [`Marks`].
 struct MarkFiles {
     file_system: Arc<dyn FileSystem>,
     recent_file: Box<dyn File>,
-    durable: Marks,
-    current: Marks,
+    /// The contents of [`DURABLE_FILE`].
+    durable_bytes: Vec<u8>,
+    marks: Marks,
     has_unsynced_sequences: bool,
 }
 
-impl MarkFiles {
-    fn open(file_system: Arc<dyn FileSystem>) -> Result<Self> {
-        let durable = match file_system.read_file(DURABLE_FILE)? {
-            Some(bytes) => {
-                decode_versioned(MARKS_VERSION, &bytes).ok_or_else(|| FatalError::KeyFile {
-                    name: DURABLE_FILE.to_owned(),
-                    reason: "it is malformed or has another version".to_owned(),
-                })?
-            }
-            None => Marks::default(),
-        };
+impl MarkStore {
+    pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Self> {
+        let durable_bytes = (file_system.read_file(DURABLE_FILE)?)
+            .unwrap_or_else(|| encode_versioned(MARKS_VERSION, &Marks::default()));
+        let durable =
+            decode_versioned(MARKS_VERSION, &durable_bytes).ok_or_else(|| FatalError::KeyFile {
+                name: DURABLE_FILE.to_owned(),
+                reason: "it is malformed or has another version".to_owned(),
+            })?;
         let recent_file = match file_system.open_file(RECENT_FILE)? {
             Some(file) => file,
             None => {
@@ -138,65 +67,97 @@ impl MarkFiles {
                 file
             }
         };
-        let recent_bytes = recent_file.read_range(0, recent_file.get_length()? as usize)?;
-        let mut files = Self {
+        let bytes = recent_file.read_range(0, recent_file.get_length()? as usize)?;
+        // The checksum fails if the file is torn, or older than the durable marks.
+        let recent = bytes.split_first_chunk().and_then(|(checksum, items)| {
+            let encoded = iterate_items(items).next()?;
+            decode_versioned(MARKS_VERSION, encoded)
+                .filter(|_| compute_checksum(&durable_bytes, encoded) == *checksum)
+        });
+        Ok(Self(Arc::new(Mutex::new(MarkFiles {
             file_system,
             recent_file,
-            current: durable.clone(),
-            durable,
+            durable_bytes,
+            marks: recent.unwrap_or(durable),
             has_unsynced_sequences: false,
-        };
-        if let Some(recent) = files.decode_recent(&recent_bytes) {
-            files.current = recent;
-        }
-        Ok(files)
+        }))))
     }
 
-    fn save_durably(&mut self) -> Result<()> {
-        if self.current != self.durable {
-            self.file_system.replace_file(
-                DURABLE_FILE,
-                &encode_versioned(MARKS_VERSION, &self.current),
-            )?;
-            self.durable = self.current.clone();
+    pub fn get_registry_sequence(&self) -> u64 {
+        self.lock_files().marks.registry_sequence
+    }
+
+    pub fn get_slot_mark(&self, cell: CellId) -> Option<SlotMark> {
+        self.lock_files().marks.slots.get(&cell).copied()
+    }
+
+    /// Records the `sequence` of the log of `cell`, or else of the registry, without a sync. Call it
+    /// before anything that depends on the committed records is sent.
+    pub fn record_commit(&self, cell: Option<CellId>, sequence: u64) -> Result<()> {
+        let files = &mut *self.lock_files();
+        let recorded = match cell {
+            Some(cell) => &mut files.marks.slots.entry(cell).or_default().sequence,
+            None => &mut files.marks.registry_sequence,
+        };
+        if std::mem::replace(recorded, sequence) != sequence {
+            files.has_unsynced_sequences = true;
+            files.recent_file.write_at(0, &files.encode_recent())?;
         }
         Ok(())
     }
 
-    /// Writes the marks without a sync.
-    fn write_recent(&mut self) -> Result<()> {
-        self.has_unsynced_sequences = true;
-        Ok(self.recent_file.write_at(0, &self.encode_recent())?)
+    /// Changes the mark of `cell` durably.
+    pub fn update_slot_mark(&self, cell: CellId, update: impl FnOnce(&mut SlotMark)) -> Result<()> {
+        let mut files = self.lock_files();
+        update(files.marks.slots.entry(cell).or_default());
+        files.save_durably()
+    }
+
+    /// Durably marks as stale the slots in `cells` and all that have a mark.
+    pub fn mark_all_stale(&self, mut cells: Vec<CellId>) -> Result<()> {
+        cells.extend(self.lock_files().marks.slots.keys());
+        (cells.into_iter())
+            .try_for_each(|cell| self.update_slot_mark(cell, |mark| mark.is_stale = true))
+    }
+
+    /// Makes the sequences durable if they changed.
+    pub fn sync_sequences(&self) -> Result<()> {
+        let mut files = self.lock_files();
+        match std::mem::take(&mut files.has_unsynced_sequences) {
+            true if files.encode_recent().len() > SECTOR_BYTES => files.save_durably(),
+            true => Ok(files.recent_file.sync()?),
+            false => Ok(()),
+        }
+    }
+
+    fn lock_files(&self) -> MutexGuard<'_, MarkFiles> {
+        (self.0.lock()).expect("only the station's thread holds the marks")
+    }
+}
+
+impl MarkFiles {
+    fn save_durably(&mut self) -> Result<()> {
+        let bytes = encode_versioned(MARKS_VERSION, &self.marks);
+        if bytes != self.durable_bytes {
+            self.file_system.replace_file(DURABLE_FILE, &bytes)?;
+            self.durable_bytes = bytes;
+        }
+        Ok(())
     }
 
     fn encode_recent(&self) -> Vec<u8> {
-        let encoded = encode_versioned(MARKS_VERSION, &self.current);
-        let mut bytes = self.compute_checksum(&encoded).to_vec();
+        let encoded = encode_versioned(MARKS_VERSION, &self.marks);
+        let mut bytes = compute_checksum(&self.durable_bytes, &encoded).to_vec();
         push_item(&mut bytes, &encoded);
         // A change of the file's length would not be atomic with the write.
         bytes.resize(bytes.len().max(SECTOR_BYTES), 0);
         bytes
     }
+}
 
-    /// Returns `None` if the file is torn, or older than the durable marks.
-    fn decode_recent(&self, bytes: &[u8]) -> Option<Marks> {
-        let (checksum, items) = bytes.split_first_chunk()?;
-        let encoded = iterate_items(items)
-            .next()
-            .filter(|encoded| self.compute_checksum(encoded) == *checksum)?;
-        decode_versioned(MARKS_VERSION, encoded)
-    }
-
-    /// Covers the durable marks too, because a catch-up can lower a sequence.
-    fn compute_checksum(&self, encoded_recent: &[u8]) -> Hash {
-        hash_leaf(
-            &[
-                &encode_versioned(MARKS_VERSION, &self.durable),
-                encoded_recent,
-            ]
-            .concat(),
-        )
-    }
+/// Covers `durable_bytes` too, because a catch-up can lower a sequence.
+fn compute_checksum(durable_bytes: &[u8], recent_bytes: &[u8]) -> Hash {
+    hash_leaf(&[durable_bytes, recent_bytes].concat())
 }
 
 #[cfg(test)]
@@ -210,9 +171,9 @@ mod tests {
         for seed in 0..50 {
             let keys = MemoryFileSystem::new(seed);
             let marks = MarkStore::open(Arc::new(keys.clone())).unwrap();
-            marks.record_registry_commit(5).unwrap();
+            marks.record_commit(None, 5).unwrap();
             marks.sync_sequences().unwrap();
-            marks.record_registry_commit(300).unwrap();
+            marks.record_commit(None, 300).unwrap();
             keys.lose_power(PowerLoss::Tear);
             let marks = MarkStore::open(Arc::new(keys)).unwrap();
             assert!([5, 300].contains(&marks.get_registry_sequence()));

@@ -51,7 +51,7 @@ impl RegistryStore {
             let file_number = log.rotate()?;
             log.append(&encode_records(registry.list_records()));
             log.remove_files_before(file_number)?;
-            keys.marks.record_registry_commit(log.sequence())?;
+            keys.marks.record_commit(None, log.sequence())?;
         }
         Ok(Self {
             digests: compute_digests(&registry),
@@ -72,7 +72,7 @@ impl RegistryStore {
         if !new_records.is_empty() {
             self.log.append(&encode_records(&new_records));
             self.log.commit()?;
-            self.marks.record_registry_commit(self.log.sequence())?;
+            self.marks.record_commit(None, self.log.sequence())?;
             self.digests = compute_digests(&self.registry);
         }
         Ok(error.map(|error| error.to_string()))

@@ -151,9 +151,9 @@ impl Notary {
             notary.store.mark_stale()?;
         }
         let context = &notary.create_context(shared, shared.now);
-        let (store, actions) = (&mut notary.store, &mut notary.actions);
-        replay::restore_state(context, store, actions, &*shared.data, &locations)?;
-        notary.sync.start(&SlotIo::new(context, store, actions));
+        let io = &mut SlotIo::new(context, &mut notary.store, &mut notary.actions);
+        replay::restore_state(io, &*shared.data, &locations)?;
+        notary.sync.start(io);
         notary.broadcast_heartbeat(context, true);
         Ok(Some(notary))
     }
@@ -284,8 +284,8 @@ impl Notary {
                     // The signer may have pruned the readings for a seal that this notary lacks.
                     self.sync.segments.peers[usize::from(slot)].next_pass_ms = 0;
                 }
-                self.sealer
-                    .handle_message(context, store, actions, slot, message)?
+                let io = &mut SlotIo::new(context, store, actions);
+                self.sealer.handle_message(io, slot, message)?
             }
             CellMessage::Sync(message) => {
                 let io = &mut SlotIo::new(context, store, actions);
@@ -346,7 +346,7 @@ impl Notary {
         let (store, actions) = (&mut self.store, &mut self.actions);
         (self.sync).run_maintenance(&mut SlotIo::new(context, store, actions))?;
         self.testifier.schedule_vouching(context.now.monotonic_ms);
-        self.sealer.run_maintenance(context, store, actions)?;
+        (self.sealer).run_maintenance(&mut SlotIo::new(context, store, actions))?;
         let mut records = Vec::from_iter(self.attester.run_maintenance(context, actions));
         if context.get_signer().is_some() {
             let stored = store.split_ledger();
@@ -378,8 +378,9 @@ impl Notary {
         if !context.is_caught_up && self.is_caught_up() {
             self.testifier.schedule_vouching(context.now.monotonic_ms);
         }
-        for (id, sealed_count) in self.actions.stored_seals.drain(..) {
-            (self.sealer).handle_stored_seal(context, &self.store, &id, sealed_count);
+        for (id, sealed_count) in std::mem::take(&mut self.actions.stored_seals) {
+            let io = &SlotIo::new(context, &mut self.store, &mut self.actions);
+            self.sealer.handle_stored_seal(io, &id, sealed_count);
             self.sync.segments.handle_stored_segment(&id);
         }
         let commit_delay_ms = self.actions.commit_delay_ms.take();

@@ -7,6 +7,7 @@ use crate::Result;
 use crate::context::Context;
 use crate::read::{self, Holdings};
 use crate::store::seals;
+use crate::sync::SlotIo;
 
 const MAX_LISTED_SEGMENTS: usize = 4096;
 
@@ -43,10 +44,10 @@ impl Notary {
                     segments,
                 }),
             Request::ListStatements(query) => {
-                crate::replacement::list_statements(context, store, store.segments(), &query)
+                crate::replacement::list_statements(context, store, &query)
             }
             Request::PutSegment { id, bytes, .. } => {
-                match seals::restore_seal(context, store, actions, id, &bytes)? {
+                match seals::restore_seal(&mut SlotIo::new(context, store, actions), id, &bytes)? {
                     true => Ok(Response::Stored),
                     false => Ok(refuse_request(format!(
                         "the file is not a seal of cell {cell} with a quorum of valid signatures"

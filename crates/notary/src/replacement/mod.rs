@@ -10,4 +10,4 @@ mod voided_seals;
 
 pub use self::listing::list_statements;
 pub use self::recent_statements::RecentStatements;
-pub use self::voided_seals::NewRetirements;
+pub use self::voided_seals::{list_unchecked_retirements, list_voided_seals};

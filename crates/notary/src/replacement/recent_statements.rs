@@ -43,36 +43,37 @@ struct SignedRoot {
     signature_bytes: [u8; 64],
 }
 
-/// Iterates over the statements in `groups`, which `signer` signed for `cell`.
+/// Iterates over the statements in `groups`, which `signer` signed for `cell`, whose roots start
+/// with `prefix`.
 fn expand_groups(
     cell: CellId,
     signer: StationId,
     groups: &[StatementGroup],
+    prefix: &[u8],
 ) -> impl Iterator<Item = (Statement, Signature)> {
+    let pad_prefix =
+        |byte| -> Hash { std::array::from_fn(|index| *prefix.get(index).unwrap_or(&byte)) };
+    let roots = pad_prefix(0)..=pad_prefix(u8::MAX);
     groups.iter().flat_map(move |group| {
-        (group.entries.iter()).map(move |entry| expand_entry(cell, signer, group, entry))
+        group
+            .entries
+            .range(roots.clone())
+            .map(move |(root, entry)| {
+                let statement = Statement {
+                    kind: StatementKind::Testimony,
+                    cell,
+                    leaf_count: entry.leaf_count,
+                    root: *root,
+                };
+                let signature = Signature {
+                    station: signer,
+                    period: group.period,
+                    key_proof: group.key_proof.clone(),
+                    bytes: entry.signature_bytes,
+                };
+                (statement, signature)
+            })
     })
-}
-
-fn expand_entry(
-    cell: CellId,
-    signer: StationId,
-    group: &StatementGroup,
-    (root, entry): (&Hash, &SignedRoot),
-) -> (Statement, Signature) {
-    let statement = Statement {
-        kind: StatementKind::Testimony,
-        cell,
-        leaf_count: entry.leaf_count,
-        root: *root,
-    };
-    let signature = Signature {
-        station: signer,
-        period: group.period,
-        key_proof: group.key_proof.clone(),
-        bytes: entry.signature_bytes,
-    };
-    (statement, signature)
 }
 
 /// Keeps the latest `MAX_STATEMENTS_PER_SIGNER` entries of the signer's latest two periods up to
@@ -147,38 +148,23 @@ impl RecentStatements {
         Ok((self.data).replace_file(&get_file_name(self.membership.cell), &bytes)?)
     }
 
-    fn get_groups(&self, signer: StationId) -> &[StatementGroup] {
-        self.groups.get(&signer).map_or(&[], Vec::as_slice)
-    }
-
-    /// Iterates over the statements of `signer`.
+    /// Iterates over the statements of `signer` whose roots start with `prefix`.
     pub fn list_statements(
         &self,
         signer: StationId,
+        prefix: &[u8],
     ) -> impl Iterator<Item = (Statement, Signature)> {
-        expand_groups(self.membership.cell, signer, self.get_groups(signer))
+        let groups = self.groups.get(&signer).map_or(&[][..], Vec::as_slice);
+        expand_groups(self.membership.cell, signer, groups, prefix)
     }
 
     pub fn list_ids(&self, signer: StationId) -> impl Iterator<Item = EvidenceId> {
-        let roots = self
-            .get_groups(signer)
-            .iter()
-            .flat_map(|group| group.entries.keys());
-        roots.map(move |root| EvidenceId {
-            signer,
-            root_prefix: std::array::from_fn(|index| root[index]),
-            leaf_index: None,
-        })
+        (self.list_statements(signer, &[]))
+            .map(move |entry| EvidenceId::new(signer, &entry.0, None))
     }
 
     pub fn find_statement(&self, id: &EvidenceId) -> Option<(Statement, Signature)> {
-        let first_root: Hash =
-            std::array::from_fn(|index| *id.root_prefix.get(index).unwrap_or(&0));
-        self.get_groups(id.signer).iter().find_map(|group| {
-            let entry = (group.entries.range(first_root..).next())
-                .filter(|(root, _)| root.starts_with(&id.root_prefix))?;
-            Some(expand_entry(self.membership.cell, id.signer, group, entry))
-        })
+        self.list_statements(id.signer, &id.root_prefix).next()
     }
 
     /// Keeps the `statement` and `signature` of verified testimony, if the signer holds a slot.
@@ -241,7 +227,7 @@ mod tests {
         trim_groups(&mut groups, current_period, |root| {
             root.starts_with(&logged_number.to_be_bytes())
         });
-        expand_groups(CellId(0), StationId(3), &groups)
+        expand_groups(CellId(0), StationId(3), &groups, &[])
             .map(|(statement, _)| statement.leaf_count)
             .collect()
     }

@@ -5,7 +5,6 @@ mod message;
 mod outline;
 mod proposal;
 mod proposer;
-mod redundancy;
 mod schedule;
 mod selection;
 mod uncertified;
@@ -13,7 +12,7 @@ mod uncertified;
 use std::collections::VecDeque;
 
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Hash, KEY_PROOF_BYTES, Parameters, Signature};
+use pastnet_evidence::{Hash, KEY_PROOF_BYTES, Parameters, Signature, Statement};
 use pastnet_protocol::CellId;
 use pastnet_storage::{MAX_SEGMENT_BYTES, SegmentReader};
 
@@ -24,9 +23,9 @@ use self::proposer::Proposer;
 use self::schedule::Schedule;
 use self::selection::is_enough_covered;
 use crate::Result;
-use crate::context::{Actions, Context};
 use crate::read::{collect_certificates, store_certificate_page};
-use crate::store::{Store, seals};
+use crate::store::{Store, checkpoint, seals};
+use crate::sync::SlotIo;
 
 /// The turns for which a proposal is kept.
 const PROPOSAL_LIFETIME_TURNS: u64 = 4;
@@ -42,8 +41,8 @@ pub struct Sealer {
     proposer: Proposer,
     /// Indexed by slot, this notary's included.
     slots: Vec<SlotState>,
-    /// The root of the last proposal that was completed here and covered enough.
-    sufficient_root: Option<Hash>,
+    /// The last epoch in which the expired rows were dropped.
+    expiry_epoch: Option<u64>,
 }
 
 /// What one slot has in progress. Nothing that a slot sends displaces another slot's state.
@@ -53,22 +52,22 @@ struct SlotState {
     limits: ProposerLimits,
     /// Unverified signatures that arrived before their proposal.
     early_signatures: VecDeque<(Hash, Signature)>,
-    answer_count: usize,
+    /// The slot's requests since the last maintenance.
+    request_count: usize,
 }
 
 impl Sealer {
     pub fn new(cell: CellId, parameters: &Parameters) -> Self {
+        let slots = (0..parameters.quorum.slot_count()).map(|_| SlotState::default());
         Self {
             schedule: Schedule::new(cell, parameters),
             proposer: Proposer::default(),
-            slots: (0..parameters.quorum.slot_count())
-                .map(|_| SlotState::default())
-                .collect(),
-            sufficient_root: None,
+            slots: slots.collect(),
+            expiry_epoch: None,
         }
     }
 
-    /// Returns how much longer an announced seal should wait for its proposal to complete here.
+    /// Returns how much longer the announced seal `root` should wait for its proposal to complete here.
     pub fn get_completion_delay_ms(&self, root: &Hash) -> u64 {
         let mut proposals = self.slots.iter().flat_map(|state| &state.proposal);
         let is_pending = proposals.any(|proposal| {
@@ -84,147 +83,142 @@ impl Sealer {
         }
     }
 
-    /// Handles any message but [`SealMessage::Announce`].
+    /// Handles any `message` but [`SealMessage::Announce`]. Requests beyond
+    /// [`MAX_ANSWERS_PER_SECOND`] get an empty answer.
     pub fn handle_message(
         &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
+        io: &mut SlotIo<'_>,
         slot: u8,
         message: SealMessage,
     ) -> Result<()> {
-        let now_ms = context.now.monotonic_ms;
-        let proposal = match message {
+        let own_slot = usize::from(io.context.membership.slot);
+        let is_proposing = self.slots[own_slot].proposal.is_some();
+        let state = &mut self.slots[usize::from(slot)];
+        let mut is_answered = || {
+            state.request_count += 1;
+            state.request_count <= MAX_ANSWERS_PER_SECOND
+        };
+        match message {
             SealMessage::Propose { segment } => {
-                let reader = SegmentReader::from_bytes(&segment)
-                    .ok()
-                    .filter(|_| segment.len() <= MAX_SEGMENT_BYTES);
-                let header = reader.map(|reader| (reader.statement(), reader.is_uncertified()));
-                header.map(|(statement, is_uncertified)| {
-                    let mut proposal = Proposal::new(statement, Contents::Encoded(segment), now_ms);
+                let header = SegmentReader::from_bytes(&segment)
+                    .map(|reader| (reader.statement(), reader.is_uncertified()));
+                match header.ok().filter(|_| segment.len() <= MAX_SEGMENT_BYTES) {
                     // An uncertified seal has a quota instead of a turn.
-                    proposal.is_in_turn = is_uncertified;
-                    proposal
-                })
+                    Some((statement, is_in_turn)) => self.add_proposal(
+                        io,
+                        slot,
+                        statement,
+                        Contents::Encoded(segment),
+                        is_in_turn,
+                    ),
+                    None => io.actions.report_invalid(slot),
+                }
             }
             SealMessage::ProposeOutline { statement, leaves } => {
-                PartialLeaves::new(&statement, leaves)
-                    .map(|leaves| Proposal::new(statement, Contents::Outline(leaves), now_ms))
+                match PartialLeaves::new(&statement, leaves) {
+                    Some(leaves) => {
+                        self.add_proposal(io, slot, statement, Contents::Outline(leaves), false)
+                    }
+                    None => io.actions.report_invalid(slot),
+                }
             }
             SealMessage::Endorse { root, signature } => {
-                return self.handle_endorsement(context, store, actions, slot, root, signature);
+                return self.handle_endorsement(io, slot, root, signature);
             }
-            SealMessage::GetCertificates { .. } | SealMessage::GetLeaves { .. } => {
-                store.commit_testimony()?;
-                self.answer_request(context, store, actions, slot, message);
+            SealMessage::GetLeaves { root, leaf_indices } => {
+                let segment =
+                    is_answered().then(|| self.encode_leaves(io.store, &root, &leaf_indices));
+                let segment = segment.flatten().unwrap_or_default();
+                io.actions.send_seal(slot, SealMessage::Leaves { segment });
                 return Ok(());
             }
-            SealMessage::Certificates { testimony } => {
-                let state = &mut self.slots[usize::from(slot)];
-                let Some(count) = state.limits.certificate_request_count.checked_sub(1) else {
-                    return Ok(());
+            SealMessage::GetCertificates { ranges } => {
+                let ranges = if is_answered() && is_proposing {
+                    &ranges[..]
+                } else {
+                    &[]
                 };
-                state.limits.certificate_request_count = count;
-                let excerpts = testimony.select_excerpts(MAX_ANSWER_BYTES, |_| true);
-                let is_new = store_certificate_page(context, store, actions, slot, excerpts)?;
-                if let Some(proposal) = &mut state.proposal {
-                    proposal.handle_certificates(is_new);
-                }
-                return self.check_proposal(context, store, actions, slot);
+                io.store.commit_testimony()?;
+                let testimony = collect_certificates(io.context, io.store, io.actions, ranges)
+                    .0
+                    .into();
+                io.actions
+                    .send_seal(slot, SealMessage::Certificates { testimony });
+                return Ok(());
             }
             SealMessage::Leaves { segment } => {
-                if let Some(proposal) = &mut self.slots[usize::from(slot)].proposal {
-                    proposal.handle_leaves(&segment);
-                }
-                return self.check_proposal(context, store, actions, slot);
+                (state.proposal.iter_mut()).for_each(|proposal| proposal.handle_leaves(&segment))
             }
-            SealMessage::Announce { .. } => return Ok(()),
-        };
-        let Some(mut proposal) =
-            proposal.filter(|proposal| proposal.statement.cell == context.membership.cell)
-        else {
-            actions.report_invalid(slot);
-            return Ok(());
-        };
-        for (root, signature) in self.slots.iter().flat_map(|state| &state.early_signatures) {
-            proposal.add_signature(context, store, root, signature);
+            SealMessage::Certificates { testimony }
+                if state.limits.certificate_request_count > 0 =>
+            {
+                state.limits.certificate_request_count -= 1;
+                let excerpts = testimony.select_excerpts(MAX_ANSWER_BYTES, |_| true);
+                let is_new =
+                    store_certificate_page(io.context, io.store, io.actions, slot, excerpts)?;
+                (state.proposal.iter_mut())
+                    .for_each(|proposal| proposal.handle_certificates(is_new));
+            }
+            SealMessage::Certificates { .. } | SealMessage::Announce { .. } => return Ok(()),
         }
-        self.slots[usize::from(slot)].proposal = Some(proposal);
-        self.check_proposal(context, store, actions, slot)
+        self.check_proposal(io, slot)
     }
 
-    /// Answers a signer of this slot's proposal. Beyond the limit the answer is empty.
-    fn answer_request(
+    fn add_proposal(
         &mut self,
-        context: &Context<'_>,
-        store: &Store,
-        actions: &mut Actions,
+        io: &mut SlotIo<'_>,
         slot: u8,
-        request: SealMessage,
+        statement: Statement,
+        contents: Contents,
+        is_in_turn: bool,
     ) {
-        self.slots[usize::from(slot)].answer_count += 1;
-        let is_allowed = self.slots[usize::from(slot)].answer_count <= MAX_ANSWERS_PER_SECOND;
-        let own_proposal = self.slots[usize::from(context.membership.slot)]
-            .proposal
-            .as_ref();
-        let answer = match request {
-            SealMessage::GetLeaves { root, leaf_indices } => {
-                let encode = |leaves: &_| {
-                    encode_requested_leaves(context.membership.cell, leaves, &leaf_indices)
-                };
-                let proposed = own_proposal.filter(|proposal| proposal.statement.root == root);
-                // The seal can be complete before the slowest signer asks.
-                let sealed = store.last_seal().filter(|seal| seal.id.root == root);
-                let segment = match (proposed.and_then(Proposal::get_leaves), sealed) {
-                    (Some(leaves), _) if is_allowed => encode(leaves),
-                    (_, Some(seal)) if is_allowed => (store
-                        .segments()
-                        .read_segment(&seal.id, |reader| reader.read_all_leaves()))
-                    .map_or_else(|_| Vec::new(), |leaves| encode(&leaves)),
-                    _ => Vec::new(),
-                };
-                SealMessage::Leaves { segment }
-            }
-            SealMessage::GetCertificates { ranges } if is_allowed && own_proposal.is_some() => {
-                SealMessage::Certificates {
-                    testimony: collect_certificates(context, store, actions, &ranges)
-                        .0
-                        .into(),
-                }
-            }
-            _ => SealMessage::Certificates {
-                testimony: Default::default(),
-            },
-        };
-        actions.send_seal(slot, answer);
+        if statement.cell != io.context.membership.cell {
+            return io.actions.report_invalid(slot);
+        }
+        let mut proposal = Proposal::new(slot, statement, contents, io.context.now.monotonic_ms);
+        proposal.is_in_turn = is_in_turn;
+        for (root, signature) in self.slots.iter().flat_map(|state| &state.early_signatures) {
+            proposal.add_signature(io, root, signature);
+        }
+        self.slots[usize::from(slot)].proposal = Some(proposal);
+    }
+
+    /// Returns a segment file of the leaves at `leaf_indices` of this slot's proposal `root`.
+    fn encode_leaves(&self, store: &Store, root: &Hash, leaf_indices: &[u32]) -> Option<Vec<u8>> {
+        let rules = store.ledger().rules();
+        let proposal = self.slots[usize::from(rules.slot)].proposal.as_ref();
+        if let Some(proposal) = proposal.filter(|proposal| proposal.statement.root == *root) {
+            return encode_requested_leaves(rules.cell, proposal.get_segment()?.1, leaf_indices);
+        }
+        // The seal can be complete before the slowest signer asks.
+        let id = store.last_seal().filter(|seal| seal.id.root == *root)?.id;
+        let leaves = (store.segments()).read_segment(&id, |reader| reader.read_all_leaves());
+        encode_requested_leaves(rules.cell, &leaves.ok()?, leaf_indices)
     }
 
     fn handle_endorsement(
         &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
+        io: &mut SlotIo<'_>,
         slot: u8,
         root: Hash,
         signature: Signature,
     ) -> Result<()> {
-        if signature.station != context.membership.get_station(slot)
+        let membership = io.context.membership;
+        if signature.station != membership.get_station(slot)
             || signature.key_proof.len() != KEY_PROOF_BYTES
         {
-            actions.report_invalid(slot);
+            io.actions.report_invalid(slot);
             return Ok(());
         }
         for proposer in 0..self.slots.len() as u8 {
-            let Some(proposal) = &mut self.slots[usize::from(proposer)].proposal else {
-                continue;
-            };
-            // Another proposer may have put the root in a false statement, so only this case is proof.
-            if !proposal.add_signature(context, store, &root, &signature)
-                && proposer == context.membership.slot
+            // Another proposer may have put `root` in a false statement, so only this case is proof.
+            if let Some(proposal) = &mut self.slots[usize::from(proposer)].proposal
+                && !proposal.add_signature(io, &root, &signature)
+                && proposer == membership.slot
             {
-                actions.report_invalid(slot);
+                io.actions.report_invalid(slot);
             }
-            self.complete_proposal(context, store, actions, proposer, get_spare_count(context))?;
+            self.complete_proposal(io, proposer, true)?;
         }
         let early_signatures = &mut self.slots[usize::from(slot)].early_signatures;
         if early_signatures.len() == MAX_EARLY_SIGNATURES_PER_SLOT {
@@ -235,136 +229,89 @@ impl Sealer {
     }
 
     /// Completes, retries or drops each pending proposal, and proposes what is due. Runs once a second.
-    pub fn run_maintenance(
-        &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
-    ) -> Result<()> {
-        let (now_ms, turn_ms) = (context.now.monotonic_ms, self.schedule.turn_ms);
-        store.segments().release_lookup_cache();
+    pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
+        let (now_ms, turn_ms) = (io.context.now.monotonic_ms, self.schedule.turn_ms);
+        let get_age_ms = |proposal: &Proposal| now_ms - proposal.received_ms;
+        io.store.segments().release_lookup_cache();
         for slot in 0..self.slots.len() as u8 {
-            self.complete_proposal(context, store, actions, slot, 0)?;
+            self.complete_proposal(io, slot, false)?;
             let state = &mut self.slots[usize::from(slot)];
-            state.answer_count = 0;
-            (state.proposal).take_if(|proposal| {
-                now_ms > proposal.received_ms + PROPOSAL_LIFETIME_TURNS * turn_ms
-            });
-            self.check_proposal(context, store, actions, slot)?;
+            state.request_count = 0;
+            (state.proposal)
+                .take_if(|proposal| get_age_ms(proposal) > PROPOSAL_LIFETIME_TURNS * turn_ms);
+            self.check_proposal(io, slot)?;
         }
-        if !context.is_ready() {
+        if !io.context.is_ready() {
             return Ok(());
         }
-        let own_proposal = &mut self.slots[usize::from(context.membership.slot)].proposal;
-        if own_proposal
-            .as_ref()
-            .is_none_or(|proposal| now_ms >= proposal.received_ms + turn_ms)
-            && let Some(proposal) =
-                self.proposer
-                    .propose_if_due(context, store, actions, &mut self.schedule)?
+        let own_proposal = &mut self.slots[usize::from(io.context.membership.slot)].proposal;
+        if (own_proposal.as_ref()).is_none_or(|proposal| get_age_ms(proposal) >= turn_ms)
+            && let Some(proposal) = self.proposer.propose_if_due(io, &mut self.schedule)?
         {
             *own_proposal = Some(proposal);
         }
-        self.proposer
-            .expire_if_due(context, store, actions, &self.schedule)
+        let epoch = self.schedule.get_epoch(io.context.now.wall_ms);
+        if self.expiry_epoch.replace(epoch) != Some(epoch) {
+            checkpoint::remove_expired(io)?;
+        }
+        Ok(())
     }
 
     /// Signs the proposal of `slot` if its check is due and it passes.
-    fn check_proposal(
-        &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
-        slot: u8,
-    ) -> Result<()> {
-        let SlotState {
-            proposal, limits, ..
-        } = &mut self.slots[usize::from(slot)];
-        if let Some(proposal) = proposal {
-            proposal.check(context, store, actions, (slot, limits), &self.schedule)?;
+    fn check_proposal(&mut self, io: &mut SlotIo<'_>, slot: u8) -> Result<()> {
+        let state = &mut self.slots[usize::from(slot)];
+        if let Some(proposal) = &mut state.proposal {
+            proposal.check(io, &mut state.limits, &self.schedule)?;
         }
-        self.complete_proposal(context, store, actions, slot, get_spare_count(context))
+        self.complete_proposal(io, slot, true)
     }
 
-    /// Stores the proposal of `slot` as a seal if `spare_count` more signatures than `q` count for it.
+    /// Stores the proposal of `slot` as a seal once `q` signatures count for it. With `awaits_spare`
+    /// it needs one more, which keeps the seal valid when a signer is replaced, unless none can come.
     fn complete_proposal(
         &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
+        io: &mut SlotIo<'_>,
         slot: u8,
-        spare_count: usize,
+        awaits_spare: bool,
     ) -> Result<()> {
-        let SlotState {
-            proposal, limits, ..
-        } = &mut self.slots[usize::from(slot)];
-        let required_count = context.quorum().size() + spare_count;
-        let is_complete = |proposal: &mut Proposal| {
-            proposal.signature_count() >= required_count
-                && proposal.decode(
-                    context,
-                    store,
-                    actions,
-                    (slot, limits),
-                    self.schedule.turn_ms,
-                )
-                && proposal.attach_signatures(context, store, required_count)
-        };
-        let Some(Proposal {
-            contents: Contents::Decoded {
-                segment, leaves, ..
-            },
-            is_sufficient,
-            ..
-        }) = proposal.take_if(is_complete)
-        else {
-            return Ok(());
-        };
-        let id = segment.id();
-        if seals::is_needed(store, &id)? {
-            limits.decode_after_ms = 0;
-            self.sufficient_root = is_sufficient.then_some(id.root);
-            seals::store_seal(context, store, actions, &segment, &leaves)?;
-            actions.broadcast_seal(SealMessage::Announce { id });
-            // The next proposal of this maintenance depends on the result.
-            if let Some(&(_, sealed_count)) = actions.stored_seals.last() {
-                self.handle_stored_seal(context, store, &id, sealed_count);
+        let (state, quorum_size) = (
+            &mut self.slots[usize::from(slot)],
+            io.context.quorum().size(),
+        );
+        let required_count =
+            quorum_size + usize::from(awaits_spare && io.context.live_slots.len() > quorum_size);
+        let complete = state.proposal.take_if(|proposal| {
+            proposal.signatures.len() >= required_count
+                && proposal.decode(io, &mut state.limits, self.schedule.turn_ms)
+                && proposal.attach_signatures(io, required_count)
+        });
+        if let Some(proposal) = complete
+            && let Some((segment, leaves)) = proposal.get_segment()
+            && seals::is_needed(io.store, &segment.id())?
+        {
+            state.limits.decode_after_ms = 0;
+            let (id, sealed_count) = (segment.id(), seals::store_seal(io, segment, leaves)?);
+            io.actions.broadcast_seal(SealMessage::Announce { id });
+            if proposal.is_sufficient && sealed_count > 0 {
+                (self.schedule).record_seal(io.context.now.wall_ms, &id.root, true);
             }
+            // The next proposal of this maintenance depends on the result.
+            self.handle_stored_seal(io, &id, sealed_count);
         }
         Ok(())
     }
 
     /// Ends the epoch's turns if the seal `id`, which replaced `sealed_count` certificates, covered enough.
-    pub fn handle_stored_seal(
-        &mut self,
-        context: &Context<'_>,
-        store: &Store,
-        id: &SegmentId,
-        sealed_count: usize,
-    ) {
-        self.proposer.handle_stored_seal(&id.root);
+    pub fn handle_stored_seal(&mut self, io: &SlotIo<'_>, id: &SegmentId, sealed_count: usize) {
+        self.proposer.unsealed_root.take_if(|root| *root == id.root);
         for state in &mut self.slots {
-            state
-                .proposal
-                .take_if(|proposal| proposal.statement.root == id.root);
+            (state.proposal).take_if(|proposal| proposal.statement.root == id.root);
         }
         if sealed_count > 0 {
-            let is_sufficient = self.sufficient_root == Some(id.root)
-                || is_enough_covered(
-                    context,
-                    store.ledger(),
-                    self.schedule.turn_ms,
-                    sealed_count,
-                    sealed_count,
-                );
-            self.schedule
-                .record_seal(context.now.wall_ms, &id.root, is_sufficient);
+            let (wall_ms, schedule) = (io.context.now.wall_ms, &mut self.schedule);
+            let is_sufficient = schedule.is_epoch_sealed(wall_ms)
+                || is_enough_covered(io, schedule.turn_ms, sealed_count, sealed_count);
+            schedule.record_seal(wall_ms, &id.root, is_sufficient);
         }
     }
-}
-
-/// Returns the signatures beyond `q` that a proposal waits for until the next maintenance: one that
-/// keeps the seal valid when a signer is replaced, unless no more can come.
-fn get_spare_count(context: &Context<'_>) -> usize {
-    usize::from(context.live_slots.len() > context.quorum().size())
 }

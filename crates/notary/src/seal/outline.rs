@@ -2,7 +2,7 @@
 //! indices of each leaf, in about 11 bytes instead of 300 per sensor and hour.
 
 use pastnet_evidence::{Hash, LeafRef, Statement, hash_leaf};
-use pastnet_protocol::{CellId, Quorum};
+use pastnet_protocol::CellId;
 use pastnet_storage::{MAX_SEGMENT_LEAF_BYTES, MAX_SEGMENT_LEAVES, Segment, SegmentReader};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ pub struct PartialLeaves {
     root: Hash,
     outlines: Vec<LeafOutline>,
     /// One for each outline, or none before [`Self::build_own_leaves`]. A missing leaf is empty.
-    leaves: Leaves,
+    pub leaves: Leaves,
 }
 
 impl PartialLeaves {
@@ -67,32 +67,22 @@ impl PartialLeaves {
         })
     }
 
-    pub fn is_started(&self) -> bool {
-        !self.leaves.is_empty()
-    }
-
     /// Builds each leaf from the local certificates, and keeps it if it has the proposer's checksum.
-    pub fn build_own_leaves(&mut self, ledger: &Ledger, quorum: Quorum) {
-        let mut number = 0usize;
-        let build_leaf = |outline: &LeafOutline| {
+    pub fn build_own_leaves(&mut self, ledger: &Ledger) {
+        let (mut number, quorum) = (0usize, ledger.rules().quorum);
+        let mut build_leaf = |outline: &LeafOutline| {
             number = number.saturating_add(outline.sensor_step as usize);
             let is_listed = |row: &Row| {
-                let run_count = outline
-                    .runs
-                    .partition_point(|(first_index, _)| *first_index <= row.index);
-                (outline.runs[..run_count].last()).is_some_and(|(first_index, count)| {
-                    row.index.wrapping_sub(*first_index) < *count
-                })
+                let runs = &outline.runs[..outline.runs.partition_point(|run| run.0 <= row.index)];
+                (runs.last()).is_some_and(|run| row.index.wrapping_sub(run.0) < run.1)
             };
             let series = ledger.list_series().get(number)?.view_all_rows();
             let leaf = series
                 .encode_leaf(|row| row.get_sealable_time(quorum).filter(|_| is_listed(row)))?;
-            (compute_checksum(&self.root, &leaf) == outline.checksum)
-                .then(|| leaf.into_boxed_slice().into_vec())
+            (compute_checksum(&self.root, &leaf) == outline.checksum).then(|| leaf[..].to_vec())
         };
-        self.leaves = (self.outlines.iter().map(build_leaf))
-            .map(Option::unwrap_or_default)
-            .collect();
+        let leaves = (self.outlines.iter()).map(|outline| build_leaf(outline).unwrap_or_default());
+        self.leaves = leaves.collect();
     }
 
     /// Returns the first indices of the missing leaves.
@@ -115,22 +105,21 @@ impl PartialLeaves {
         });
         is_valid && self.leaves.iter().map(Vec::len).sum::<usize>() <= MAX_SEGMENT_LEAF_BYTES
     }
-
-    pub fn take_leaves(&mut self) -> Leaves {
-        std::mem::take(&mut self.leaves)
-    }
 }
 
-/// Returns a segment file of the first of `leaves` at `leaf_indices`, or nothing if they do not ascend.
-pub fn encode_requested_leaves(cell: CellId, leaves: &Leaves, leaf_indices: &[u32]) -> Vec<u8> {
+/// Returns a segment file of the first of `leaves` at `leaf_indices`, which must ascend.
+pub fn encode_requested_leaves(
+    cell: CellId,
+    leaves: &Leaves,
+    leaf_indices: &[u32],
+) -> Option<Vec<u8>> {
     let mut size_bytes = 0;
-    let selected: Vec<&Vec<u8>> = (leaf_indices.iter().take(MAX_REQUESTED_LEAVES))
+    let selected = (leaf_indices.iter().take(MAX_REQUESTED_LEAVES))
         .map_while(|index| leaves.get(*index as usize))
         .take_while(|leaf| {
-            let previous_bytes = size_bytes;
             size_bytes += leaf.len();
-            previous_bytes < ANSWER_LEAF_BYTES
-        })
-        .collect();
-    Segment::build(cell, &selected).map_or_else(|_| Vec::new(), |segment| segment.to_bytes())
+            size_bytes - leaf.len() < ANSWER_LEAF_BYTES
+        });
+    let segment = Segment::build(cell, &Vec::from_iter(selected));
+    Some(segment.ok()?.to_bytes())
 }

@@ -16,10 +16,8 @@ const MAX_TURN_MS: u64 = 60_000;
 /// Why a notary should propose now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Trigger {
-    /// A seal interval, or epoch, began at this Unix time and has no seal yet.
-    Interval {
-        start_ms: u64,
-    },
+    /// The seal interval, or epoch, has no seal yet.
+    Interval,
     Backlog,
 }
 
@@ -61,16 +59,22 @@ impl Schedule {
         wall_ms.saturating_add(self.offset_ms) / self.interval_ms
     }
 
-    /// Records a stored seal. It ends the epoch's turns if `is_sufficient`.
+    /// Returns the Unix time at which the epoch of `wall_ms` began.
+    pub fn get_epoch_start_ms(&self, wall_ms: u64) -> u64 {
+        wall_ms.saturating_sub(wall_ms.saturating_add(self.offset_ms) % self.interval_ms)
+    }
+
+    pub fn is_epoch_sealed(&self, wall_ms: u64) -> bool {
+        self.sealed_epoch == Some(self.get_epoch(wall_ms))
+    }
+
+    /// Records the stored seal `root`. It ends the epoch's turns if `is_sufficient`.
     pub fn record_seal(&mut self, wall_ms: u64, root: &Hash, is_sufficient: bool) {
         if is_sufficient {
             self.sealed_epoch = Some(self.get_epoch(wall_ms));
         }
-        (
-            self.attempted_turn,
-            self.backlog_since_ms,
-            self.backlog_first_slot,
-        ) = (None, None, root[0].into());
+        (self.attempted_turn, self.backlog_since_ms) = (None, None);
+        self.backlog_first_slot = root[0].into();
     }
 
     /// Returns a reason for `slot` to propose now. An interval gives one per turn.
@@ -81,69 +85,47 @@ impl Schedule {
         live_slots: SlotSet,
         certified_count: usize,
     ) -> Option<Trigger> {
-        let live_count = live_slots.len() as u64;
-        let (epoch, elapsed_ms) = (
-            self.get_epoch(now.wall_ms),
-            self.get_elapsed_ms(now.wall_ms),
-        );
-        let turn = elapsed_ms / self.turn_ms;
-        if certified_count < BACKLOG_READINGS {
-            self.backlog_since_ms = None;
-        } else {
-            let waited_ms =
-                now.monotonic_ms - *self.backlog_since_ms.get_or_insert(now.monotonic_ms);
-            if waited_ms / MIN_TURN_MS % live_count
-                == self.get_rank(slot, self.backlog_first_slot, live_slots)
-            {
-                return Some(Trigger::Backlog);
-            }
+        let has_turn = |turn: u64, first_slot: u64| {
+            turn % live_slots.len() as u64
+                == get_rank(slot, first_slot % self.slot_count, live_slots)
+        };
+        let since_ms = self.backlog_since_ms.unwrap_or(now.monotonic_ms);
+        self.backlog_since_ms = (certified_count >= BACKLOG_READINGS).then_some(since_ms);
+        let backlog_turn = (now.monotonic_ms - since_ms) / MIN_TURN_MS;
+        if self.backlog_since_ms.is_some() && has_turn(backlog_turn, self.backlog_first_slot) {
+            return Some(Trigger::Backlog);
         }
+        let (epoch, turn) = (self.get_epoch(now.wall_ms), self.get_turn(now.wall_ms, 0));
         let is_due = self.sealed_epoch != Some(epoch)
-            && turn % live_count == self.get_rank(slot, epoch, live_slots);
-        (is_due && self.attempted_turn.replace((epoch, turn)) != Some((epoch, turn))).then(|| {
-            Trigger::Interval {
-                start_ms: now.wall_ms.saturating_sub(elapsed_ms),
-            }
-        })
+            && has_turn(turn, epoch)
+            && self.attempted_turn.replace((epoch, turn)) != Some((epoch, turn));
+        is_due.then_some(Trigger::Interval)
     }
 
     /// Returns true if the epoch has no seal yet and the first turn of `slot` has come.
     pub fn has_turn_come(&self, wall_ms: u64, slot: u8, live_slots: SlotSet) -> bool {
-        let epoch = self.get_epoch(wall_ms);
-        let turn = self
-            .get_elapsed_ms(wall_ms)
-            .saturating_add(self.tolerance_ms)
-            / self.turn_ms;
-        self.sealed_epoch != Some(epoch) && self.get_rank(slot, epoch, live_slots) <= turn
+        let rank = get_rank(slot, self.get_epoch(wall_ms) % self.slot_count, live_slots);
+        !self.is_epoch_sealed(wall_ms) && rank <= self.get_turn(wall_ms, self.tolerance_ms)
     }
 
-    /// Returns the start of the epoch if the turn of `slot` for an uncertified seal has come. These
-    /// turns start half a rotation away from the others, so that no slot has both at once.
-    pub fn find_uncertified_turn(
-        &self,
-        wall_ms: u64,
-        slot: u8,
-        live_slots: SlotSet,
-    ) -> Option<u64> {
-        let first_slot = self.get_epoch(wall_ms) + self.slot_count / 2;
-        let elapsed_ms = self.get_elapsed_ms(wall_ms);
-        (self.get_rank(slot, first_slot, live_slots) <= elapsed_ms / self.turn_ms)
-            .then_some(wall_ms.saturating_sub(elapsed_ms))
+    /// Returns true if the turn of `slot` for an uncertified seal has come. These turns start half
+    /// a rotation away from the others, so that no slot has both at once.
+    pub fn has_uncertified_turn_come(&self, wall_ms: u64, slot: u8, live_slots: SlotSet) -> bool {
+        let first_slot = (self.get_epoch(wall_ms) + self.slot_count / 2) % self.slot_count;
+        get_rank(slot, first_slot, live_slots) <= self.get_turn(wall_ms, 0)
     }
 
-    fn get_elapsed_ms(&self, wall_ms: u64) -> u64 {
-        wall_ms.saturating_add(self.offset_ms) % self.interval_ms
+    /// Returns the number of the turn of the epoch of `wall_ms` that runs `lead_ms` later.
+    fn get_turn(&self, wall_ms: u64, lead_ms: u64) -> u64 {
+        (wall_ms - self.get_epoch_start_ms(wall_ms)).saturating_add(lead_ms) / self.turn_ms
     }
+}
 
-    /// Counts the live slots before `slot` in the rotation that starts at `first_slot`.
-    fn get_rank(&self, slot: u8, first_slot: u64, live_slots: SlotSet) -> u64 {
-        let rotation = (0..self.slot_count)
-            .map(|step| (first_slot % self.slot_count + step) % self.slot_count);
-        rotation
-            .take_while(|other| *other != u64::from(slot))
-            .filter(|other| live_slots.contains(*other as u8))
-            .count() as u64
-    }
+/// Counts the `live_slots` before `slot` in the rotation that starts at `first_slot`.
+fn get_rank(slot: u8, first_slot: u64, live_slots: SlotSet) -> u64 {
+    let get_order = |slot: u8| u64::from(slot).wrapping_sub(first_slot);
+    let earlier = (live_slots.iter()).filter(|other| get_order(*other) < get_order(slot));
+    earlier.count() as u64
 }
 
 #[cfg(test)]

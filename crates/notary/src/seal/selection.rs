@@ -1,14 +1,13 @@
 //! Which readings go into a segment, and how a signer checks another notary's choice.
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{LeafRef, LeafWriter, Parameters, get_key_period};
-use pastnet_protocol::{MAX_PAYLOAD_BYTES, Quorum};
+use pastnet_evidence::{LeafRef, LeafWriter, Parameters, get_key_period, list_leaf_entries};
+use pastnet_protocol::{MAX_PAYLOAD_BYTES, ReadingRef};
 use pastnet_storage::{MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES};
 
-use crate::context::Context;
-use crate::ledger::{Ledger, Row, Series};
+use crate::ledger::{Ledger, Series};
 use crate::read::MAX_REQUESTED_RANGES;
-use crate::slots::SlotSet;
+use crate::sync::SlotIo;
 
 /// The canonical size to which a segment is cut: about 850,000 single-channel readings.
 pub(super) const TARGET_SEGMENT_BYTES: usize = 6 << 20;
@@ -21,79 +20,49 @@ const WITNESS_DELAY_MS: u64 = 60_000;
 /// Canonical leaves in ascending order of sensor.
 pub(super) type Leaves = Vec<Vec<u8>>;
 
-/// Decides which certified readings have all the testimony that they are likely to get. Sealing
-/// sooner is safe, but testimony that lowers a `received_at` makes a reading need a second seal.
-#[derive(Clone, Copy)]
-pub(super) struct Selection {
-    pub quorum: Quorum,
-    pub live_slots: SlotSet,
-    /// Readings received up to this Unix second do not wait for the live slots.
-    pub aged_until_s: u32,
-    /// The earliest timestamp for which a new signature counts.
-    pub earliest_ms: u64,
+/// Iterates over leaves of the certified readings that have all the testimony that they are likely to
+/// get: that of every live slot, or what arrives within `delay_ms`. Sealing sooner is safe, but
+/// testimony that lowers a `received_at` makes a reading need a second seal.
+pub(super) fn select_leaves(
+    io: &SlotIo<'_>,
+    turn_ms: u64,
+    delay_ms: u64,
+) -> impl Iterator<Item = Vec<u8>> {
+    let (context, quorum) = (io.context, io.context.quorum());
+    let aged_until_s = (context.now.wall_ms.saturating_sub(delay_ms) / 1000) as u32;
+    // Signers may already be in the next key period.
+    let period = get_key_period(context.now.wall_ms + turn_ms);
+    let earliest_ms = context.registry.get_earliest_timestamp_ms(period);
+    let encode_leaf = move |series: &Series| {
+        series.view_all_rows().encode_leaf(|row| {
+            row.get_sealable_time(quorum).filter(|received_s| {
+                ((context.live_slots - row.attested).is_empty() || *received_s <= aged_until_s)
+                    && row.timestamp_ms >= earliest_ms
+                    && !series.is_awaiting_withdrawal(row, quorum)
+            })
+        })
+    };
+    let leaves = (io.store.ledger().list_series().iter()).filter_map(encode_leaf);
+    // The copy has no spare capacity. A station's memory peaks when it collects these leaves.
+    leaves.map(|leaf| leaf[..].to_vec())
 }
 
-impl Selection {
-    /// Returns the rule for the next seal. Under a backlog it waits less for missing testimony.
-    pub fn new(context: &Context<'_>, turn_ms: u64, is_backlogged: bool) -> Self {
-        let (parameters, wall_ms) = (context.parameters(), context.now.wall_ms);
-        let delay_ms = get_selection_delay_ms(parameters, is_backlogged);
-        Self {
-            quorum: parameters.quorum,
-            live_slots: context.live_slots,
-            aged_until_s: (wall_ms.saturating_sub(delay_ms) / 1000) as u32,
-            // Signers may already be in the next key period.
-            earliest_ms: context
-                .registry
-                .get_earliest_timestamp_ms(get_key_period(wall_ms + turn_ms)),
+/// Counts the readings of `leaves`, and those of them with a `received_at` before `cutoff_ms`.
+pub(super) fn count_readings(
+    leaves: impl IntoIterator<Item: AsRef<[u8]>>,
+    cutoff_ms: u64,
+) -> (usize, usize) {
+    let (mut reading_count, mut early_count) = (0, 0);
+    for leaf in leaves {
+        for (_, received_s) in list_leaf_entries(leaf.as_ref()) {
+            reading_count += 1;
+            early_count += usize::from(u64::from(received_s) * 1000 < cutoff_ms);
         }
     }
-
-    /// Returns the `received_at` of `row` if it belongs in the next seal.
-    pub fn select_row(&self, series: &Series, row: &Row) -> Option<u32> {
-        let received_s = row.get_sealable_time(self.quorum).filter(|_| {
-            row.timestamp_ms >= self.earliest_ms && !series.is_awaiting_withdrawal(row, self.quorum)
-        })?;
-        ((self.live_slots - row.attested).is_empty() || received_s <= self.aged_until_s)
-            .then_some(received_s)
-    }
-
-    /// Iterates over the `received_at` of the selected readings.
-    pub fn list_times(self, ledger: &Ledger) -> impl Iterator<Item = u32> {
-        ledger.list_series().iter().flat_map(move |series| {
-            series
-                .view_all_rows()
-                .rows()
-                .iter()
-                .filter_map(|row| self.select_row(series, row))
-                .collect::<Vec<_>>()
-        })
-    }
-
-    /// Returns one leaf per sensor with the selected readings, their count and their earliest `received_at`.
-    pub fn collect_leaves(&self, ledger: &Ledger) -> (Leaves, usize, u32) {
-        let (mut reading_count, mut earliest_s) = (0, u32::MAX);
-        let mut select = |series: &Series, row: &Row| {
-            let received_s = self.select_row(series, row)?;
-            (reading_count, earliest_s) = (reading_count + 1, earliest_s.min(received_s));
-            Some(received_s)
-        };
-        let leaves = ledger
-            .list_series()
-            .iter()
-            .filter_map(|series| {
-                series
-                    .view_all_rows()
-                    .encode_leaf(|row| select(series, row))
-            })
-            // A station's memory peaks here, when it holds a whole interval of rows.
-            .map(|leaf| leaf.into_boxed_slice().into_vec())
-            .collect();
-        (leaves, reading_count, earliest_s)
-    }
+    (reading_count, early_count)
 }
 
-/// Returns how long testimony may take.
+/// Returns how long testimony may take. Under a backlog, selection waits less for it.
 pub(super) fn get_selection_delay_ms(parameters: &Parameters, is_backlogged: bool) -> u64 {
     2 * parameters.testimony_interval_ms + if is_backlogged { 0 } else { WITNESS_DELAY_MS }
 }
@@ -101,71 +70,53 @@ pub(super) fn get_selection_delay_ms(parameters: &Parameters, is_backlogged: boo
 /// Returns true if `exact_count` is most of what any honest proposer must have selected, and a
 /// fair part of what this notary would select now. `pruned_count` of them have left the ledger.
 pub(super) fn is_enough_covered(
-    context: &Context<'_>,
-    ledger: &Ledger,
+    io: &SlotIo<'_>,
     turn_ms: u64,
     exact_count: usize,
     pruned_count: usize,
 ) -> bool {
-    let selection = Selection::new(context, turn_ms, false);
-    let aged_until_s = selection
-        .aged_until_s
-        .saturating_sub((turn_ms / 1000) as u32);
+    let delay_ms = get_selection_delay_ms(io.context.parameters(), false);
+    let cutoff_ms = io.context.now.wall_ms.saturating_sub(delay_ms + turn_ms);
     let (selected_count, aged_count) =
-        (selection.list_times(ledger)).fold((0, 0), |(selected, aged), received_s| {
-            (selected + 1, aged + usize::from(received_s <= aged_until_s))
-        });
+        count_readings(select_leaves(io, turn_ms, delay_ms), cutoff_ms);
     4 * exact_count >= (selected_count + pruned_count).max(3 * (aged_count + pruned_count))
 }
 
-/// A proposal compared with the local certificates.
-#[derive(Default)]
-pub(super) struct Comparison {
-    /// Readings whose proposed `received_at` equals the local one, which the seal would prune.
-    pub exact_count: usize,
-    /// The first readings that have no local certificate with the proposed time or an earlier one.
-    pub unsupported: Vec<SensorRange>,
-}
-
-/// Compares `leaves` with the ledger. Returns `None` if no certificate could make them acceptable.
-pub(super) fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<Comparison> {
-    let mut comparison = Comparison::default();
+/// Compares the proposed `leaves` with `ledger`, unless no certificate could make them acceptable.
+///
+/// Returns the number of readings whose `received_at` equals the local one, which the seal would prune,
+/// and the first ranges of those without a local certificate of the proposed time or an earlier one.
+pub(super) fn compare_leaves(
+    ledger: &Ledger,
+    leaves: &Leaves,
+) -> Option<(usize, Vec<SensorRange>)> {
+    let (mut exact_count, mut ranges) = (0, Vec::new());
     for leaf in leaves {
         let leaf = LeafRef::parse(leaf).ok().filter(LeafRef::is_certifiable)?;
-        let (sensor, series) = (
-            leaf.sensor(),
-            ledger.get_series(leaf.sensor())?.view_all_rows(),
-        );
-        let mut is_range_open = false;
-        for (reading, proposed_s) in leaf.iter() {
+        let series = ledger.get_series(leaf.sensor())?.view_all_rows();
+        // Returns the timestamp of a reading that lacks a certificate.
+        let find_unsupported = |(reading, proposed_s): (ReadingRef<'_>, u32)| {
             let row = series.find_unsealed_row(reading);
             let received_s = row.and_then(|row| row.get_sealable_time(ledger.rules().quorum));
             let classify = |received_s| series.classify_time(reading.timestamp_ms, received_s);
-            comparison.exact_count += usize::from(received_s == Some(proposed_s));
+            exact_count += usize::from(received_s == Some(proposed_s));
             // After a delivery limit was raised, the later time can be the timely one.
-            let is_unsupported = received_s.is_none_or(|received_s| {
-                received_s > proposed_s || classify(received_s) > classify(proposed_s)
-            });
-            let (from_ms, to_ms) = (reading.timestamp_ms, reading.timestamp_ms.saturating_add(1));
-            match comparison.unsupported.last_mut() {
-                Some(range) if is_unsupported && is_range_open => {
-                    range.to_ms = range.to_ms.max(to_ms)
-                }
-                _ => comparison
-                    .unsupported
-                    .extend(is_unsupported.then_some(SensorRange {
-                        sensor,
-                        from_ms,
-                        to_ms,
-                    })),
-            }
-            is_range_open = is_unsupported;
-            if comparison.unsupported.len() == MAX_REQUESTED_RANGES {
-                return Some(comparison);
-            }
-        }
+            let is_worse = |time_s| time_s > proposed_s || classify(time_s) > classify(proposed_s);
+            received_s
+                .is_none_or(is_worse)
+                .then_some(reading.timestamp_ms)
+        };
+        let timestamps = Vec::from_iter(leaf.iter().map(find_unsupported));
+        let runs = timestamps.split(Option::is_none).filter_map(|run| {
+            Some(SensorRange {
+                sensor: leaf.sensor(),
+                from_ms: *run.iter().flatten().min()?,
+                to_ms: run.iter().flatten().max()?.saturating_add(1),
+            })
+        });
+        ranges.extend(runs.take(MAX_REQUESTED_RANGES - ranges.len()));
     }
-    Some(comparison)
+    Some((exact_count, ranges))
 }
 
 /// Returns true if `leaves` are near a size limit, so that a proposer may have had to omit readings.
@@ -181,46 +132,33 @@ pub(super) fn is_near_limit(leaves: &[Vec<u8>]) -> bool {
             .any(|leaf| leaf.len() >= MAX_LEAF_BYTES / 2 || has_many_readings(leaf))
 }
 
-/// Splits `leaves` into a part that fits one segment of about `target_bytes`, and the remainder.
-/// Every sensor gives up the same share of its latest readings, so none is starved.
-pub(super) fn split_leaves(mut leaves: Leaves, target_bytes: usize) -> (Leaves, Leaves) {
-    let excess = leaves.split_off(leaves.len().min(MAX_SEGMENT_LEAVES));
-    let total_bytes = leaves
-        .iter()
-        .map(|leaf| leaf.len().min(MAX_LEAF_BYTES))
-        .sum::<usize>()
-        .max(target_bytes);
-    let (mut taken, mut remainder) = (Vec::new(), Vec::new());
+/// Cuts `leaves` to one segment of about `target_bytes`. Every sensor gives up the same share of its
+/// latest readings, so none is starved.
+pub(super) fn truncate_leaves(leaves: &mut Leaves, target_bytes: usize) {
+    leaves.truncate(MAX_SEGMENT_LEAVES);
+    let sizes = leaves.iter().map(|leaf| leaf.len().min(MAX_LEAF_BYTES));
+    let total_bytes = sizes.sum::<usize>().max(target_bytes);
     for bytes in leaves {
         let max_bytes =
             bytes.len().min(MAX_LEAF_BYTES - MAX_READING_BYTES) * target_bytes / total_bytes;
         // A reading takes at least four bytes.
-        if bytes.len() <= max_bytes.min(4 * MAX_LEAF_READINGS) {
-            taken.push(bytes);
-            continue;
+        if bytes.len() > max_bytes.min(4 * MAX_LEAF_READINGS)
+            && let Ok(leaf) = LeafRef::parse(bytes)
+        {
+            let mut head = LeafWriter::new(leaf.sensor());
+            for (reading, received_s) in leaf.iter().take(MAX_LEAF_READINGS) {
+                if head.is_empty() || head.as_bytes().len() < max_bytes {
+                    head.push(reading, received_s);
+                }
+            }
+            *bytes = head.finish();
         }
-        let Ok(leaf) = LeafRef::parse(&bytes) else {
-            continue;
-        };
-        let (mut head, mut tail) = (
-            LeafWriter::new(leaf.sensor()),
-            LeafWriter::new(leaf.sensor()),
-        );
-        for (entry_index, (reading, received_s)) in leaf.iter().enumerate() {
-            let fits = entry_index == 0
-                || (entry_index < MAX_LEAF_READINGS && head.as_bytes().len() < max_bytes);
-            if fits { &mut head } else { &mut tail }.push(reading, received_s);
-        }
-        taken.push(head.finish());
-        remainder.extend((!tail.is_empty()).then(|| tail.finish()));
     }
-    remainder.extend(excess);
-    (taken, remainder)
 }
 
 #[cfg(test)]
 mod tests {
-    use pastnet_protocol::{CellId, ReadingRef, SensorId};
+    use pastnet_protocol::{CellId, SensorId};
 
     use super::*;
 
@@ -239,7 +177,7 @@ mod tests {
         writer.finish()
     }
 
-    fn count_readings(leaves: &[Vec<u8>]) -> Vec<usize> {
+    fn list_lengths(leaves: &[Vec<u8>]) -> Vec<usize> {
         leaves
             .iter()
             .map(|leaf| LeafRef::parse(leaf).unwrap().len())
@@ -248,26 +186,16 @@ mod tests {
 
     #[test]
     fn oversized_leaf_is_cut_and_marks_the_proposal_as_near_a_limit() {
-        let (taken, remainder) = split_leaves(
-            vec![create_leaf(0, 3), create_leaf(1, MAX_LEAF_READINGS + 5)],
-            TARGET_SEGMENT_BYTES,
-        );
-        assert_eq!(
-            (count_readings(&taken), count_readings(&remainder)),
-            (vec![3, MAX_LEAF_READINGS], vec![5])
-        );
-        assert!(is_near_limit(&taken) && !is_near_limit(&remainder));
+        let mut leaves = vec![create_leaf(0, 3), create_leaf(1, MAX_LEAF_READINGS + 5)];
+        truncate_leaves(&mut leaves, TARGET_SEGMENT_BYTES);
+        assert_eq!(list_lengths(&leaves), [3, MAX_LEAF_READINGS]);
+        assert!(is_near_limit(&leaves) && !is_near_limit(&[create_leaf(1, 5)]));
     }
 
     #[test]
     fn every_sensor_gets_its_share_of_a_full_segment() {
-        let (taken, remainder) = split_leaves(
-            vec![create_leaf(0, 1000), create_leaf(1, 1), create_leaf(2, 100)],
-            3300,
-        );
-        assert_eq!(
-            (count_readings(&taken), count_readings(&remainder)),
-            (vec![499, 1, 50], vec![501, 50])
-        );
+        let mut leaves = vec![create_leaf(0, 1000), create_leaf(1, 1), create_leaf(2, 100)];
+        truncate_leaves(&mut leaves, 3300);
+        assert_eq!(list_lengths(&leaves), [499, 1, 50]);
     }
 }

@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
+use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{LeafRef, UNCERTIFIED, is_valid_reading};
-use pastnet_storage::{Segment, SegmentStore};
 
+use super::schedule::Schedule;
 use super::selection::{Leaves, get_selection_delay_ms};
-use crate::context::Context;
-use crate::ledger::{FORK_MARKER, Ledger, encode_uncertified_leaves};
-use crate::store::Store;
+use crate::ledger::{FORK_MARKER, Ledger, Series, encode_uncertified_leaves};
+use crate::sync::SlotIo;
 
 /// The canonical size of an uncertified seal. Each slot can get one signed per seal interval.
 const MAX_SEAL_BYTES: usize = 64 << 10;
@@ -26,16 +26,15 @@ const MAX_SEALS_PER_PERIOD: usize = 128;
 const MAX_SKIPPED_PERIODS: usize = 64;
 
 /// Returns the period that contains `timestamp_ms`.
-fn get_period(context: &Context<'_>, timestamp_ms: u64) -> Range<u64> {
-    let length_ms = (context.parameters().seal_interval_ms)
-        .saturating_mul(PERIOD_SEAL_INTERVALS)
-        .max(1);
+fn get_period(io: &SlotIo<'_>, timestamp_ms: u64) -> Range<u64> {
+    let interval_ms = io.context.parameters().seal_interval_ms;
+    let length_ms = interval_ms.saturating_mul(PERIOD_SEAL_INTERVALS).max(1);
     let start_ms = timestamp_ms - timestamp_ms % length_ms;
     start_ms..start_ms.saturating_add(length_ms)
 }
 
-fn is_period_full(segments: &SegmentStore, period: &Range<u64>) -> io::Result<bool> {
-    let ids = segments.list(period.start, period.end, None, usize::MAX)?;
+fn is_period_full(io: &SlotIo<'_>, period: &Range<u64>) -> io::Result<bool> {
+    let ids = (io.store.segments()).list(period.start, period.end, None, usize::MAX)?;
     Ok(ids.iter().filter(|id| !id.is_signed).count() >= MAX_SEALS_PER_PERIOD)
 }
 
@@ -43,59 +42,48 @@ fn is_period_full(segments: &SegmentStore, period: &Range<u64>) -> io::Result<bo
 pub fn are_forks_known(ledger: &Ledger, leaves: &Leaves) -> bool {
     (leaves.iter().filter_map(|leaf| LeafRef::parse(leaf).ok())).all(|leaf| {
         leaf.iter().all(|(_, marker)| marker == UNCERTIFIED)
-            || ledger
-                .get_series(leaf.sensor())
-                .is_some_and(|series| series.has_forked())
+            || (ledger.get_series(leaf.sensor())).is_some_and(Series::has_forked)
     })
 }
 
-/// Returns true if the uncertified `segment` with `leaves` is well-formed and within the limits.
-pub fn is_acceptable(
-    context: &Context<'_>,
-    store: &Store,
-    segment: &Segment,
-    leaves: &Leaves,
-) -> io::Result<bool> {
-    let period = get_period(context, segment.id().first_ms);
+/// Returns true if the uncertified segment `id` with `leaves` is well-formed and within the limits.
+pub fn is_acceptable(io: &SlotIo<'_>, id: &SegmentId, leaves: &Leaves) -> io::Result<bool> {
+    let period = get_period(io, id.first_ms);
     let is_valid = |leaf: LeafRef<'_>| {
-        store.ledger().get_series(leaf.sensor()).is_some()
+        io.store.ledger().get_series(leaf.sensor()).is_some()
             && leaf.iter().all(|(reading, _)| is_valid_reading(reading))
     };
-    Ok(period.contains(&segment.id().last_ms)
+    Ok(period.contains(&id.last_ms)
         && leaves.iter().map(Vec::len).sum::<usize>() <= MAX_SEAL_BYTES
-        && leaves
-            .iter()
-            .all(|leaf| LeafRef::parse(leaf).is_ok_and(is_valid))
-        && !is_period_full(store.segments(), &period)?)
+        && (leaves.iter()).all(|leaf| LeafRef::parse(leaf).is_ok_and(is_valid))
+        && !is_period_full(io, &period)?)
 }
 
-/// Returns the leaves for an uncertified seal in the `epoch` that began at `start_ms`.
+/// Returns the leaves for an uncertified seal in the present epoch.
 pub fn select_leaves(
-    context: &Context<'_>,
-    store: &Store,
-    (epoch, start_ms): (u64, u64),
+    io: &SlotIo<'_>,
+    schedule: &Schedule,
     marks_forks: bool,
 ) -> io::Result<Leaves> {
-    let cutoff_ms = start_ms.saturating_sub(get_selection_delay_ms(context.parameters(), false));
+    let (ledger, wall_ms) = (io.store.ledger(), io.context.now.wall_ms);
+    let delay_ms = get_selection_delay_ms(io.context.parameters(), false);
+    let cutoff_ms = (schedule.get_epoch_start_ms(wall_ms)).saturating_sub(delay_ms);
     // A slot's first turns are `n` epochs apart.
-    let rotation = epoch + epoch / context.membership.slot_count() as u64;
-    let mut rows = store
-        .ledger()
-        .list_uncertified(cutoff_ms, context.now.wall_ms, rotation);
-    let (mut full_periods, mut open_period) = (BTreeSet::new(), 0..0);
-    for (_, row) in &rows {
-        let period = get_period(context, row.timestamp_ms);
-        if full_periods.len() == MAX_SKIPPED_PERIODS {
-            break;
-        }
-        if !full_periods.contains(&period.start) && !is_period_full(store.segments(), &period)? {
+    let epoch = schedule.get_epoch(wall_ms);
+    let rotation = epoch + epoch / io.context.membership.slot_count() as u64;
+    let mut rows = ledger.list_uncertified(cutoff_ms, wall_ms, rotation);
+    let (mut seen_periods, mut open_period) = (BTreeSet::new(), 0..0);
+    let periods = rows.iter().map(|(_, row)| get_period(io, row.timestamp_ms));
+    for period in
+        (periods.filter(|period| seen_periods.insert(period.start))).take(MAX_SKIPPED_PERIODS)
+    {
+        if !is_period_full(io, &period)? {
             open_period = period;
             break;
         }
-        full_periods.insert(period.start);
     }
     rows.retain(|(_, row)| open_period.contains(&row.timestamp_ms));
-    let get_marker = |sensor| match store.ledger().get_series(sensor) {
+    let get_marker = |sensor| match ledger.get_series(sensor) {
         Some(series) if marks_forks && series.has_forked() => FORK_MARKER,
         _ => UNCERTIFIED,
     };

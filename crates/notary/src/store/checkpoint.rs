@@ -1,12 +1,12 @@
 //! Prunes what segments have replaced, from memory at once and from the log when it is worth a rewrite.
 
-use pastnet_evidence::{LeafRef, get_key_period};
+use pastnet_evidence::get_key_period;
 
-use super::{LogRecord, Store, push_stored_block, seals};
+use super::{LogRecord, Store, push_stored_block};
 use crate::Result;
-use crate::context::{Actions, Context};
 use crate::ledger::flag;
 use crate::message::Evidence;
+use crate::sync::SlotIo;
 
 /// The log size that one row and its testimony take, roughly, when a checkpoint copies them.
 const CHECKPOINT_BYTES_PER_ROW: u64 = 100;
@@ -19,121 +19,100 @@ const SLOW_GARBAGE_RATIO: u64 = 2;
 const CHECKPOINT_COMMIT_BYTES: usize = 1 << 20;
 /// A testimony is copied whole if at least one in this many of its leaves is still needed.
 const MAX_LEAVES_PER_NEEDED_LEAF: usize = 16;
+/// Time beyond `witness_retention` for the last testimony to be signed and to arrive.
+const EXPIRY_MARGIN_MS: u64 = 60_000;
 
-/// The last checkpoint.
-#[derive(Default)]
-pub(super) struct Compaction {
-    /// The size of the log after it.
-    log_bytes: u64,
-    /// Its monotonic time, or else that of the replay.
-    pub monotonic_ms: u64,
+/// Drops the sealed rows, and the testimony that no row needs.
+pub(super) fn prune_memory(store: &mut Store) {
+    store.ledger.prune_sealed();
+    (store.evidence).retain_needed(&store.ledger.list_needed_evidence());
 }
 
-/// Drops sealed rows and the testimony that no row needs, then compacts the log if most of it
-/// is garbage. Every sealed or expired reading must be in a durable segment.
-pub fn prune(context: &Context<'_>, store: &mut Store, actions: &mut Actions) -> Result<()> {
-    prune_memory(store);
-    let live_bytes = store
-        .compaction
-        .log_bytes
-        .min(CHECKPOINT_BYTES_PER_ROW * store.ledger.row_count() as u64);
-    let ratio = match context.now.monotonic_ms - store.compaction.monotonic_ms {
-        ..SLOW_CHECKPOINT_INTERVAL_MS => GARBAGE_RATIO,
-        _ => SLOW_GARBAGE_RATIO,
-    };
-    if store.log.size_bytes()
-        > ratio * live_bytes.max(CHECKPOINT_BYTES_PER_ROW * store.ledger.certified_count() as u64)
-    {
-        write_checkpoint(context, store, actions)?;
+/// Drops the expired rows. The clock must be confirmed.
+pub fn remove_expired(io: &mut SlotIo<'_>) -> Result<()> {
+    let age_ms = (io.context.parameters().witness_retention_ms).saturating_add(EXPIRY_MARGIN_MS);
+    let row_count = io.store.ledger.row_count();
+    (io.store.ledger).remove_expired(io.context.now.wall_ms.saturating_sub(age_ms));
+    if io.store.ledger.row_count() < row_count {
+        // A log record of the expiry could remove other rows when replayed under a later registry.
+        prune_memory(io.store);
+        write_checkpoint(io)?;
     }
     Ok(())
 }
 
-/// The part of [`prune`] that writes nothing, for use during replay.
-pub fn prune_memory(store: &mut Store) {
-    store.ledger.prune_sealed();
-    store
-        .evidence
-        .retain_needed(&store.ledger.list_needed_evidence());
+/// Returns true if most of the log is garbage.
+pub(super) fn is_due(SlotIo { context, store, .. }: &SlotIo<'_>) -> bool {
+    let live_bytes = (store.checkpoint_bytes)
+        .min(CHECKPOINT_BYTES_PER_ROW * store.ledger.row_count() as u64)
+        .max(CHECKPOINT_BYTES_PER_ROW * store.ledger.certified_count() as u64);
+    let ratio = match context.now.monotonic_ms - store.checkpoint_ms {
+        ..SLOW_CHECKPOINT_INTERVAL_MS => GARBAGE_RATIO,
+        _ => SLOW_GARBAGE_RATIO,
+    };
+    store.log.size_bytes() > ratio * live_bytes
 }
 
 /// Copies the whole state to a new log file and removes the older files.
-pub fn write_checkpoint(
-    context: &Context<'_>,
-    store: &mut Store,
-    actions: &mut Actions,
-) -> Result<()> {
+pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
+    let store = &mut *io.store;
     store.commit()?;
     let logged_ids = store.evidence.list_ids(0).map(|(_, id)| id);
-    store
-        .statements
-        .save(get_key_period(context.trusted_time_ms), logged_ids)?;
+    (store.statements).save(get_key_period(io.context.trusted_time_ms), logged_ids)?;
     let file_number = store.log.rotate()?;
     for number in 0..store.ledger.list_series().len() {
         limit_checkpoint_buffer(store)?;
         let series = store.ledger.list_series()[number].view_all_rows();
         let (sensor, ranges) = (series.sensor(), series.closed_ranges().to_vec());
         let mut blocks = Vec::new();
-        series
-            .rows()
-            .iter()
-            .for_each(|row| push_stored_block(&mut blocks, sensor, row));
+        (series.rows().iter()).for_each(|row| push_stored_block(&mut blocks, sensor, row));
         // Any time marks a reading as sealed when the row has no certificate.
-        let sealed_readings = series
-            .encode_leaf(|row| row.has(flag::SEALED).then_some(0))
-            .unwrap_or_default();
-        let uncertified_readings =
-            series.encode_leaf(|row| row.has(flag::IN_UNCERTIFIED_SEAL).then_some(0));
-        if series.has_forked() {
-            store.append_record(&LogRecord::Forked(sensor));
-        }
-        if !blocks.is_empty() {
-            store.append_record(&LogRecord::Blocks(&blocks));
-        }
-        if let Some(leaf) = uncertified_readings {
-            store.append_record(&LogRecord::InUncertifiedSeal(&leaf));
-        }
-        if !ranges.is_empty() {
-            store.append_record(&LogRecord::Closed {
+        let [sealed, uncertified] = [flag::SEALED, flag::IN_UNCERTIFIED_SEAL]
+            .map(|flag| series.encode_leaf(|row| row.has(flag).then_some(0)));
+        let records = [
+            series.has_forked().then_some(LogRecord::Forked(sensor)),
+            (!blocks.is_empty()).then_some(LogRecord::Blocks(&blocks)),
+            uncertified.as_deref().map(LogRecord::InUncertifiedSeal),
+            (!ranges.is_empty()).then_some(LogRecord::Closed {
                 sensor,
                 ranges,
-                sealed_readings: &sealed_readings,
-            });
+                sealed_readings: sealed.as_deref().unwrap_or_default(),
+            }),
+        ];
+        for record in records.iter().flatten() {
+            store.append_record(record);
         }
     }
     for (number, sensors) in store.ledger.list_needed_evidence() {
         limit_checkpoint_buffer(store)?;
-        let Some(bytes) = store.read_evidence(actions, number) else {
+        let Some(bytes) = store.read_evidence(io.actions, number) else {
             return Ok(());
         };
         let Some(LogRecord::Evidence(evidence)) = LogRecord::decode(&bytes) else {
             continue;
         };
-        let is_sparse = matches!(&evidence, Evidence::Whole { statement, .. } if statement.leaf_count as usize > sensors.len() * MAX_LEAVES_PER_NEEDED_LEAF);
-        if !is_sparse {
-            store.evidence.relocate(number, store.log.append(&bytes));
+        let max_count = sensors.len() * MAX_LEAVES_PER_NEEDED_LEAF;
+        if !matches!(evidence, Evidence::Whole { statement, .. } if statement.leaf_count as usize > max_count)
+        {
+            let location = store.compressor.append(&mut store.log, &bytes);
+            store.evidence.relocate(number, location);
             continue;
         }
-        store.evidence.remove(number);
         for excerpt in evidence.extract_excerpts(&sensors) {
-            let Ok(sensor) = LeafRef::parse(&excerpt.leaf).map(|leaf| leaf.sensor()) else {
-                continue;
-            };
-            let excerpt = Evidence::Excerpt(excerpt);
-            let (id, time_bucket) = (excerpt.get_id(), excerpt.get_time_bucket());
-            let location = store.append_record(&LogRecord::Evidence(excerpt));
-            store.ledger.renumber_evidence(
-                sensor,
-                number,
-                store.evidence.insert(id, location, time_bucket),
-            );
+            if let Some(sensor) = excerpt.get_sensor() {
+                let new_number = store.append_evidence(Evidence::Excerpt(excerpt));
+                store.ledger.renumber_evidence(sensor, number, new_number);
+            }
         }
     }
-    seals::append_checkpoint(store);
+    (store.evidence).retain_needed(&store.ledger.list_needed_evidence());
+    if let Some(seal) = store.last_seal {
+        store.record_last_seal(seal);
+    }
     store.log.remove_files_before(file_number)?;
     store.ledger.reset_repetitions();
-    store.compaction.log_bytes = store.log.size_bytes();
-    store.compaction.monotonic_ms = context.now.monotonic_ms;
+    (store.logged_seal_count, store.checkpoint_bytes) = (0, store.log.size_bytes());
+    store.checkpoint_ms = io.context.now.monotonic_ms;
     Ok(())
 }
 

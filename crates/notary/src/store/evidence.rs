@@ -2,20 +2,18 @@
 
 use pastnet_evidence::{
     Excerpt, LeafRef, MAX_TESTIMONY_LEAF_BYTES, MerkleTree, Registry, Signature, Statement,
-    StatementKind, has_impossible_time, hash_leaf, is_valid_reading,
+    StatementKind, get_leaf_sensor, has_impossible_time, hash_leaf, is_valid_reading,
 };
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{SensorId, StationId};
 use pastnet_storage::Location;
 
-use super::Store;
+use super::compression::read_record;
+use super::{LogRecord, Store};
 use crate::Result;
 use crate::context::{Actions, Context};
-use crate::ledger::{
-    Arrival, Attester, MAX_TESTIMONY_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,
-};
+use crate::ledger::{Attester, MAX_TESTIMONY_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use crate::message::{Evidence, EvidenceId};
 use crate::packed::iterate_items;
-use crate::store::LogRecord;
 
 const TIME_BUCKET_S: u32 = 32;
 
@@ -27,12 +25,8 @@ impl Evidence<'_> {
                 signature,
                 ..
             } => Some((statement, signature)),
-            Self::Excerpt(Excerpt {
-                statement,
-                signatures,
-                ..
-            }) => match signatures.as_slice() {
-                [signature] => Some((statement, signature)),
+            Self::Excerpt(excerpt) => match excerpt.signatures.as_slice() {
+                [signature] => Some((&excerpt.statement, signature)),
                 _ => None,
             },
         }
@@ -43,31 +37,27 @@ impl Evidence<'_> {
         (context.registry).is_station_retiring(context.membership.cell, self.get_id().signer)
     }
 
+    fn list_leaves(&self) -> impl Iterator<Item = &[u8]> {
+        let (packed, single) = match self {
+            Self::Whole { leaves, .. } => (*leaves, None),
+            Self::Excerpt(excerpt) => (&[][..], Some(&excerpt.leaf[..])),
+        };
+        iterate_items(packed).chain(single)
+    }
+
     /// Returns a time that every holder derives, by which inventories are compared in parts.
     pub fn get_time_bucket(&self) -> u32 {
-        let first_leaf = match self {
-            Self::Whole { leaves, .. } => iterate_items(leaves).next(),
-            Self::Excerpt(excerpt) => Some(excerpt.leaf.as_slice()),
-        };
+        let first_leaf = self.list_leaves().next();
         let last_entry = first_leaf.and_then(|leaf| LeafRef::parse(leaf).ok()?.iter().last());
         last_entry.map_or(0, |(_, received_s)| received_s / TIME_BUCKET_S)
     }
 
     /// Returns the id under which peers announce this testimony.
     pub fn get_id(&self) -> EvidenceId {
+        let signer = (self.get_parts()).map_or(StationId(0), |(_, signature)| signature.station);
         match self {
-            Self::Whole {
-                statement,
-                signature,
-                ..
-            } => EvidenceId::new(signature.station, statement, None),
+            Self::Whole { statement, .. } => EvidenceId::new(signer, statement, None),
             Self::Excerpt(excerpt) => {
-                let signer = excerpt
-                    .signatures
-                    .first()
-                    .map_or(pastnet_protocol::StationId(0), |signature| {
-                        signature.station
-                    });
                 EvidenceId::new(signer, &excerpt.statement, Some(excerpt.leaf_index))
             }
         }
@@ -75,27 +65,19 @@ impl Evidence<'_> {
 
     /// Parses the leaves, which must be certifiable and in ascending order of sensor.
     pub fn parse_leaves(&self) -> Option<Vec<LeafRef<'_>>> {
-        let leaves: Vec<LeafRef<'_>> = match self {
-            Self::Whole { leaves, .. } if leaves.len() > MAX_TESTIMONY_BYTES => return None,
-            Self::Whole { leaves, .. } => iterate_items(leaves)
-                .take(MAX_TESTIMONY_READINGS + 1)
-                .map(parse_leaf)
-                .collect::<Option<_>>()?,
-            Self::Excerpt(excerpt) => vec![parse_leaf(&excerpt.leaf)?],
-        };
+        if matches!(self, Self::Whole { leaves, .. } if leaves.len() > MAX_TESTIMONY_BYTES) {
+            return None;
+        }
+        let leaves = self.list_leaves().take(MAX_TESTIMONY_READINGS + 1);
+        let leaves: Vec<LeafRef<'_>> = leaves.map(parse_leaf).collect::<Option<_>>()?;
         let is_valid = leaves.is_sorted_by(|left, right| left.sensor() < right.sensor())
             && leaves.iter().map(LeafRef::len).sum::<usize>() <= MAX_TESTIMONY_READINGS;
         is_valid.then_some(leaves)
     }
 
     fn find_false_testimony(&self, registry: &Registry) -> Option<Excerpt> {
-        let is_false = |leaf: &&[u8]| has_impossible_time(registry, leaf);
-        let leaf = match self {
-            Self::Whole { leaves, .. } => iterate_items(leaves).find(is_false),
-            Self::Excerpt(excerpt) => Some(excerpt.leaf.as_slice()).filter(is_false),
-        };
-        self.extract_excerpts(&[pastnet_evidence::get_leaf_sensor(leaf?)?])
-            .pop()
+        let leaf = (self.list_leaves()).find(|leaf| has_impossible_time(registry, leaf))?;
+        self.extract_excerpts(&[get_leaf_sensor(leaf)?]).pop()
     }
 
     /// Returns the excerpts of those of `sensors`, which are ascending, that have a leaf.
@@ -110,8 +92,7 @@ impl Evidence<'_> {
         };
         let tree = build_tree(leaves);
         let selected = iterate_items(leaves).enumerate().filter(|(_, leaf)| {
-            pastnet_evidence::get_leaf_sensor(leaf)
-                .is_some_and(|sensor| sensors.binary_search(&sensor).is_ok())
+            get_leaf_sensor(leaf).is_some_and(|sensor| sensors.binary_search(&sensor).is_ok())
         });
         selected
             .map(|(leaf_index, leaf)| Excerpt {
@@ -133,12 +114,8 @@ fn parse_leaf(bytes: &[u8]) -> Option<LeafRef<'_>> {
 
 /// Builds the Merkle tree of packed `leaves`.
 pub fn build_tree(leaves: &[u8]) -> MerkleTree {
-    MerkleTree::from_leaf_hashes(
-        iterate_items(leaves)
-            .take(MAX_TESTIMONY_READINGS + 1)
-            .map(hash_leaf)
-            .collect(),
-    )
+    let leaves = iterate_items(leaves).take(MAX_TESTIMONY_READINGS + 1);
+    MerkleTree::from_leaf_hashes(leaves.map(hash_leaf).collect())
 }
 
 impl Store {
@@ -186,7 +163,7 @@ impl Store {
         statement: &Statement,
         signature: &Signature,
     ) -> bool {
-        let is_valid = (statement.kind, statement.cell) == (StatementKind::Testimony, self.cell())
+        let is_valid = self.is_cell_testimony(statement)
             && self.verify_signature(context, statement, signature);
         if is_valid {
             self.statements.insert(statement, signature, false);
@@ -223,21 +200,15 @@ impl Store {
         {
             *known = evidence.find_false_testimony(context.registry);
         }
-        if matches!(evidence, Evidence::Whole { .. })
-            && !self.ledger.has_testimony_capacity(&attester)
-        {
-            return Ok(false);
-        }
-        if evidence.has_retiring_signer(context) {
+        let has_capacity = self.ledger.has_testimony_capacity(&attester);
+        if (id.leaf_index.is_none() && !has_capacity) || evidence.has_retiring_signer(context) {
             return Ok(false);
         }
         let open_own_entries = self.ledger.counters().open_own_entries;
+        let number = self.evidence.next_number();
         let has_changed = match resolved {
-            Some(leaves) => {
-                self.ledger
-                    .apply_resolved(leaves, &attester, self.evidence.next_number())
-            }
-            None => self.apply_evidence(&evidence, &attester, context.get_arrival()),
+            Some(leaves) => self.ledger.apply_resolved(leaves, &attester, number),
+            None => self.apply_evidence(context, &evidence, &attester),
         };
         if let Some((statement, signature)) = evidence.get_parts() {
             self.statements.insert(statement, signature, has_changed);
@@ -248,13 +219,18 @@ impl Store {
             if self.ledger.counters().open_own_entries > open_own_entries && !context.is_caught_up {
                 self.mark_stale()?;
             }
-            let time_bucket = evidence.get_time_bucket();
-            let location = self.append_record(&LogRecord::Evidence(evidence));
-            self.evidence.insert(id, location, time_bucket);
+            self.append_evidence(evidence);
         } else {
             self.evidence.mark_redundant(id);
         }
         Ok(true)
+    }
+
+    /// Logs `evidence`, and returns its number.
+    pub(super) fn append_evidence(&mut self, evidence: Evidence<'_>) -> u32 {
+        let (id, time_bucket) = (evidence.get_id(), evidence.get_time_bucket());
+        let location = self.append_record(&LogRecord::Evidence(evidence));
+        self.evidence.insert(id, location, time_bucket)
     }
 
     /// Replays a [`LogRecord::Evidence`]. Returns false if a replacement has voided it.
@@ -273,7 +249,7 @@ impl Store {
             let station = context.membership.get_own_station();
             return tenure.is_none_or(|tenure| !tenure.may_void_data_of(station));
         };
-        if self.apply_evidence(evidence, &attester, context.get_arrival()) {
+        if self.apply_evidence(context, evidence, &attester) {
             self.evidence
                 .insert(id, location, evidence.get_time_bucket());
         }
@@ -283,25 +259,21 @@ impl Store {
     /// Returns the log record of testimony `number`. If it is unreadable, the notary is reopened,
     /// finds its log damaged and catches up.
     pub fn read_evidence(&self, actions: &mut Actions, number: u32) -> Option<Vec<u8>> {
-        let location = self.evidence.get_location(number)?;
-        self.log
-            .read(location)
-            .inspect_err(|error| {
-                tracing::error!(cell = self.cell().0, %error, "stored testimony is unreadable");
-                actions.needs_reopen = true;
-            })
-            .ok()
+        let result = read_record(&self.log, self.evidence.get_location(number)?);
+        if let Err(error) = &result {
+            tracing::error!(cell = self.cell().0, %error, "stored testimony is unreadable");
+            actions.needs_reopen = true;
+        }
+        result.ok()
     }
 
     /// Returns what the registry says about the signer, unless `evidence` is not testimony of this cell.
     pub fn get_attester(&self, context: &Context<'_>, evidence: &Evidence<'_>) -> Option<Attester> {
-        let (statement, signature) = evidence.get_parts().filter(|(statement, _)| {
-            statement.kind == StatementKind::Testimony && statement.cell == self.cell()
-        })?;
+        let (statement, signature) = evidence
+            .get_parts()
+            .filter(|parts| self.is_cell_testimony(parts.0))?;
         let scope =
-            context
-                .registry
-                .get_testimony_scope(self.cell(), signature, &statement.root)?;
+            (context.registry).get_testimony_scope(self.cell(), signature, &statement.root)?;
         Some(Attester {
             slot: scope.slot,
             timestamps: scope.timestamps,
@@ -311,22 +283,21 @@ impl Store {
         })
     }
 
+    fn is_cell_testimony(&self, statement: &Statement) -> bool {
+        statement.kind == StatementKind::Testimony && statement.cell == self.cell()
+    }
+
     fn apply_evidence(
         &mut self,
+        context: &Context<'_>,
         evidence: &Evidence<'_>,
         attester: &Attester,
-        arrival: Arrival,
     ) -> bool {
         // An excerpt is accepted beyond its signer's quota, but then only supports existing rows.
         let may_create_rows = matches!(evidence, Evidence::Whole { .. })
             || self.ledger.has_testimony_capacity(attester);
         let leaves = evidence.parse_leaves().unwrap_or_default();
-        self.ledger.apply_leaves(
-            &leaves,
-            attester,
-            self.evidence.next_number(),
-            may_create_rows,
-            arrival,
-        )
+        let (number, arrival) = (self.evidence.next_number(), context.get_arrival());
+        (self.ledger).apply_leaves(&leaves, attester, number, may_create_rows, arrival)
     }
 }

@@ -50,12 +50,6 @@ impl EvidenceTable {
             .and_modify(|entry| entry.1 = location);
     }
 
-    pub fn remove(&mut self, number: u32) {
-        if let Some((id, ..)) = self.entries.remove(&number) {
-            self.numbers.remove(&id);
-        }
-    }
-
     pub fn retain_needed<T>(&mut self, needed: &BTreeMap<u32, T>) {
         self.entries.retain(|number, _| needed.contains_key(number));
         self.numbers.retain(|_, number| needed.contains_key(number));

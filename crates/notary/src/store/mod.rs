@@ -2,10 +2,10 @@
 //! they rebuild.
 
 pub mod checkpoint;
+mod compression;
 mod evidence;
 mod evidence_table;
 mod record;
-mod record_log;
 pub mod replay;
 pub mod seals;
 
@@ -13,29 +13,35 @@ use pastnet_evidence::{Excerpt, SignatureVerifier};
 use pastnet_protocol::CellId;
 use pastnet_storage::{Location, Log, SegmentStore};
 
-use self::checkpoint::Compaction;
+use self::compression::RecordCompressor;
 pub use self::evidence::build_tree;
 pub use self::evidence_table::EvidenceTable;
 pub use self::record::{LogRecord, push_stored_block};
-use self::record_log::RecordLog;
-use self::seals::{SealLog, StoredSeal};
+use self::seals::StoredSeal;
 use crate::Result;
 use crate::ledger::Ledger;
-use crate::marks::{MarkStore, SlotMark};
+use crate::marks::MarkStore;
 use crate::replacement::RecentStatements;
 
 pub struct Store {
     ledger: Ledger,
-    log: RecordLog,
+    log: Log,
+    compressor: RecordCompressor,
     segments: SegmentStore,
-    seal_log: SealLog,
+    /// The last seal of certified readings.
+    last_seal: Option<StoredSeal>,
+    /// Seal records in the log, each of which costs a segment's decoding at start-up.
+    logged_seal_count: usize,
     evidence: EvidenceTable,
     statements: RecentStatements,
     verifier: SignatureVerifier,
     /// By slot, the first testimony since the start that proves its signer to misbehave.
     false_testimony: [Option<Excerpt>; pastnet_protocol::MAX_SLOTS],
     marks: MarkStore,
-    compaction: Compaction,
+    /// The size of the log after the last checkpoint.
+    checkpoint_bytes: u64,
+    /// The monotonic time of the last checkpoint, or else of the replay.
+    checkpoint_ms: u64,
     is_stale: bool,
     /// The log's sequence at the last [`Self::commit`].
     committed_sequence: u64,
@@ -54,10 +60,13 @@ impl Store {
         Self {
             committed_sequence: log.sequence(),
             ledger,
-            log: RecordLog::new(log),
+            log,
+            compressor: RecordCompressor::new(),
             segments,
-            seal_log: SealLog::default(),
-            compaction: Compaction::default(),
+            last_seal: None,
+            logged_seal_count: 0,
+            checkpoint_bytes: 0,
+            checkpoint_ms: 0,
             evidence: EvidenceTable::default(),
             statements,
             verifier: SignatureVerifier::default(),
@@ -91,7 +100,7 @@ impl Store {
     }
 
     pub fn set_log_compression(&mut self, is_compressing: bool) {
-        self.log.is_compressing = is_compressing;
+        self.compressor.is_enabled = is_compressing;
     }
 
     pub fn segments(&self) -> &SegmentStore {
@@ -124,9 +133,8 @@ impl Store {
         self.false_testimony[usize::from(slot)].as_ref()
     }
 
-    /// Returns the last seal of certified readings.
     pub fn last_seal(&self) -> Option<StoredSeal> {
-        self.seal_log.last_seal
+        self.last_seal
     }
 
     pub fn commit_count(&self) -> u64 {
@@ -135,7 +143,7 @@ impl Store {
 
     /// Buffers `record` until the next commit.
     pub fn append_record(&mut self, record: &LogRecord<'_>) -> Location {
-        self.log.append(&record.encode())
+        self.compressor.append(&mut self.log, &record.encode())
     }
 
     /// Returns true if every record is durable and covered by the mark.
@@ -151,8 +159,7 @@ impl Store {
         }
         self.committed_sequence = self.log.sequence();
         self.evidence.mark_committed();
-        self.marks
-            .record_slot_commit(self.cell(), self.log.sequence())
+        (self.marks).record_commit(Some(self.cell()), self.log.sequence())
     }
 
     /// Must precede every message that shows stored testimony or relies on it, since this station's
@@ -185,11 +192,7 @@ impl Store {
         self.commit()?;
         self.is_stale = false;
         self.marks.update_slot_mark(self.cell(), |mark| {
-            *mark = SlotMark {
-                is_stale: false,
-                has_served: true,
-                ..*mark
-            }
+            (mark.is_stale, mark.has_served) = (false, true)
         })
     }
 

@@ -4,132 +4,156 @@ use pastnet_evidence::LeafRef;
 use pastnet_protocol::Frame;
 use pastnet_storage::{FileSystem, Location};
 
+use super::compression::read_record;
 use super::record::StoredBlock;
-use super::{LogRecord, Store, checkpoint, seals};
-use crate::context::{Actions, Context};
+use super::seals::{self, SealRecord};
+use super::{LogRecord, Store, checkpoint, push_stored_block};
 use crate::ledger::Arrival;
 use crate::message::decode_value;
 use crate::packed::iterate_items;
-use crate::replacement::NewRetirements;
+use crate::replacement::{list_unchecked_retirements, list_voided_seals};
 use crate::save::Saver;
+use crate::sync::SlotIo;
 use crate::{FatalError, Result};
 
 /// Replays the log records at `locations`, without what a replacement has voided.
 pub fn restore_state(
-    context: &Context<'_>,
-    store: &mut Store,
-    actions: &mut Actions,
+    io: &mut SlotIo<'_>,
     data: &dyn FileSystem,
     locations: &[Location],
 ) -> Result<()> {
-    store.compaction.monotonic_ms = context.now.monotonic_ms;
-    let retirements = NewRetirements::find(data, context)?;
-    if let Some(retirements) = &retirements {
-        for id in retirements.list_voided_seals(context.registry, &store.segments)? {
-            store.mark_stale()?;
-            store.segments.discard(&id)?;
-        }
+    io.store.checkpoint_ms = io.context.now.monotonic_ms;
+    let (tenures, marker_paths) = list_unchecked_retirements(io.context, data)?;
+    for id in list_voided_seals(io, &tenures)? {
+        io.store.mark_stale()?;
+        io.store.segments.discard(&id)?;
     }
     // A discarded seal must not keep its indices closed. The other seals close theirs again.
-    let resets_closed_ranges = retirements.is_some() && store.is_stale();
-    if !replay_log(context, store, locations, !resets_closed_ranges)? {
-        store.mark_stale()?;
-    }
-    if resets_closed_ranges {
-        checkpoint::write_checkpoint(context, store, actions)?;
-    }
-    if let Some(retirements) = retirements {
-        retirements.mark_checked(data)?;
-    }
-    seals::adopt_segments(store)
-}
-
-/// Rebuilds the ledger. Returns false if a record could not be used.
-fn replay_log(
-    context: &Context<'_>,
-    store: &mut Store,
-    locations: &[Location],
-    keeps_closed_ranges: bool,
-) -> Result<bool> {
-    let arrival = Arrival {
-        monotonic_ms: context.now.monotonic_ms,
-        stored_s: 0,
-    };
+    let resets_closed_ranges = !tenures.is_empty() && io.store.is_stale;
     let (mut is_complete, mut saver) = (true, Saver::default());
     for &location in locations {
-        let bytes = store.log.read(location)?;
-        let record = LogRecord::decode(&bytes).ok_or_else(|| {
-            FatalError::Format(format!(
-                "a log record of cell {} is malformed or has an unknown version",
-                context.membership.cell.0
-            ))
-        })?;
-        match record {
-            LogRecord::Frames {
-                stored_s,
-                window_lengths,
-                frames,
-            } => {
-                for (bytes, window_length) in iterate_items(frames).zip(window_lengths) {
-                    is_complete &= Frame::parse(bytes).is_ok_and(|frame| {
-                        saver.restore_frame(
-                            &mut store.ledger,
-                            &store.segments,
-                            &frame,
-                            *window_length,
-                            Arrival {
-                                stored_s,
-                                ..arrival
-                            },
-                        )
-                    });
-                }
-            }
-            LogRecord::Blocks(blocks) => {
-                for StoredBlock {
-                    block,
-                    source,
-                    stored_s,
-                } in iterate_items(blocks).filter_map(decode_value)
-                {
-                    is_complete &= store.ledger.get_series(block.sensor).is_some();
-                    store.ledger.restore_blocks(
-                        block.sensor,
-                        &mut vec![block.to_row(source, stored_s)],
-                        usize::MAX,
-                        arrival.monotonic_ms,
-                    );
-                }
-            }
-            LogRecord::Evidence(evidence) => {
-                is_complete &= store.restore_evidence(context, &evidence, location)
-            }
-            LogRecord::Certified(leaf) => {
-                if let Ok(leaf) = LeafRef::parse(leaf) {
-                    store.ledger.open_certified_readings(&leaf, arrival);
-                }
-            }
-            LogRecord::Closed { .. } if !keeps_closed_ranges => {}
-            LogRecord::Closed {
-                sensor,
-                ranges,
-                sealed_readings,
-            } => store
-                .ledger
-                .restore_closed(sensor, &ranges, sealed_readings),
-            LogRecord::Seal(bytes) => is_complete &= seals::replay_record(context, store, bytes)?,
-            LogRecord::Forked(sensor) => store.ledger.mark_forked(sensor),
-            LogRecord::LegacyFence(_)
-            | LogRecord::LegacyQuotaUsage(..)
-            | LogRecord::LegacyEvidenceStart(..) => {}
-            LogRecord::InUncertifiedSeal(leaf) => {
-                if let Ok(leaf) = LeafRef::parse(leaf) {
-                    store.ledger.mark_in_uncertified_seal(&leaf);
-                }
-            }
+        let bytes = read_record(&io.store.log, location)?;
+        match LogRecord::decode(&bytes).ok_or_else(|| create_format_error(io.store))? {
+            LogRecord::Closed { .. } if resets_closed_ranges => {}
+            record => is_complete &= replay_record(io, &mut saver, record, location)?,
         }
     }
-    store.evidence.mark_committed();
-    store.ledger.reset_counters();
+    io.store.evidence.mark_committed();
+    io.store.ledger.reset_counters();
+    if !is_complete {
+        io.store.mark_stale()?;
+    }
+    if resets_closed_ranges {
+        checkpoint::write_checkpoint(io)?;
+    }
+    (marker_paths.iter()).try_for_each(|path| data.replace_file(path, &[]))?;
+    adopt_segments(io.store)
+}
+
+fn create_format_error(store: &Store) -> FatalError {
+    FatalError::Format(format!(
+        "a log record of cell {} is malformed or has an unknown version",
+        store.cell().0
+    ))
+}
+
+/// Applies `record` to the ledger. Returns false if it shows that the disk has lost data.
+fn replay_record(
+    io: &mut SlotIo<'_>,
+    saver: &mut Saver,
+    record: LogRecord<'_>,
+    location: Location,
+) -> Result<bool> {
+    let (monotonic_ms, mut is_complete) = (io.context.now.monotonic_ms, true);
+    let get_arrival = |stored_s| Arrival {
+        monotonic_ms,
+        stored_s,
+    };
+    let (ledger, segments) = io.store.split_ledger();
+    match record {
+        LogRecord::Frames {
+            stored_s,
+            window_lengths,
+            frames,
+        } => {
+            for (bytes, &length) in iterate_items(frames).zip(window_lengths) {
+                is_complete &= Frame::parse(bytes).is_ok_and(|frame| {
+                    saver.restore_frame(ledger, segments, &frame, length, get_arrival(stored_s))
+                });
+            }
+        }
+        LogRecord::Blocks(blocks) => {
+            for stored in iterate_items(blocks).filter_map(decode_value::<StoredBlock>) {
+                let (sensor, row) = (
+                    stored.block.sensor,
+                    stored.block.to_row(stored.source, stored.stored_s),
+                );
+                is_complete &= ledger.get_series(sensor).is_some();
+                ledger.restore_blocks(sensor, &mut vec![row], usize::MAX, monotonic_ms);
+            }
+        }
+        LogRecord::Evidence(evidence) => {
+            is_complete = io.store.restore_evidence(io.context, &evidence, location)
+        }
+        LogRecord::Certified(leaf) => (LeafRef::parse(leaf).iter())
+            .for_each(|leaf| ledger.open_certified_readings(leaf, get_arrival(0))),
+        LogRecord::InUncertifiedSeal(leaf) => {
+            (LeafRef::parse(leaf).iter()).for_each(|leaf| ledger.mark_in_uncertified_seal(leaf))
+        }
+        LogRecord::Closed {
+            sensor,
+            ranges,
+            sealed_readings,
+        } => ledger.restore_closed(sensor, &ranges, sealed_readings),
+        LogRecord::Forked(sensor) => ledger.mark_forked(sensor),
+        LogRecord::Seal(bytes) => match decode_value(bytes) {
+            Some(SealRecord::Storing(id)) => {
+                io.store.logged_seal_count += 1;
+                seals::apply_stored_seal(io, &id)?;
+            }
+            Some(SealRecord::Stored(seal)) => {
+                // With its catalog entry, a missing file is repaired like a corrupt one.
+                is_complete = segments.is_in_catalog(&seal.id)? || segments.contains(&seal.id)?;
+                io.store.last_seal = is_complete.then_some(seal);
+            }
+            None => return Err(create_format_error(io.store)),
+        },
+        LogRecord::LegacyFence(_)
+        | LogRecord::LegacyQuotaUsage(..)
+        | LogRecord::LegacyEvidenceStart(..) => {}
+    }
     Ok(is_complete)
+}
+
+/// Upgrades the segments of release 0.1, and those that were copied to a stale disk: the readings
+/// of `.unsigned` files return to the log, from where they are sealed.
+fn adopt_segments(store: &mut Store) -> Result<()> {
+    if !store.is_stale && !store.segments.lacks_catalog()? {
+        return Ok(());
+    }
+    if store.log.sequence() == 0 && !store.segments.list_partitions()?.is_empty() {
+        // A station that had stored these segments would have logged them.
+        store.mark_stale()?;
+    }
+    for path in store.segments.list_legacy_files()? {
+        let leaves = store.segments.read_legacy_file(&path)?;
+        for leaf in (leaves.iter().flatten()).filter_map(|leaf| LeafRef::parse(leaf).ok()) {
+            let mut blocks = Vec::new();
+            for row in store.ledger.restore_legacy_leaf(&leaf) {
+                push_stored_block(&mut blocks, leaf.sensor(), &row);
+            }
+            store.append_record(&LogRecord::Blocks(&blocks));
+        }
+        match leaves {
+            Some(_) => store.commit()?,
+            None => store.mark_stale()?,
+        }
+        store.segments.remove_legacy_file(&path, leaves.is_none())?;
+    }
+    if !store.is_stale {
+        for partition in store.segments.list_partitions()? {
+            store.segments.audit_partition(partition)?;
+        }
+    }
+    Ok(())
 }

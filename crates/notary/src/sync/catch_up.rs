@@ -86,7 +86,7 @@ impl CatchUp {
         }
         if io.store.is_stale() {
             // The rewrite removes damaged files, which would mark the disk stale at every start.
-            checkpoint::write_checkpoint(io.context, io.store, io.actions)?;
+            checkpoint::write_checkpoint(io)?;
         }
         io.store.mark_caught_up()?;
         self.is_complete = true;

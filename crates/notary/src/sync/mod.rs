@@ -224,7 +224,7 @@ impl Synchronizer {
         if !self.catch_up.is_rebuilt(io.store)
             && self.informed_slots.len() >= context.quorum().size() - 1
         {
-            self.catch_up.rebuild.advance(context, io.store)?;
+            self.catch_up.rebuild.advance(io)?;
         }
         let [readings, testimony, ..] = &mut self.reconcilers;
         let is_whole =

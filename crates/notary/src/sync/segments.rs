@@ -232,7 +232,7 @@ impl ItemSet<SlotIo<'_>> for SegmentSet {
                 return Ok(Outcome::Partial);
             }
         }
-        if !seals::restore_seal(io.context, io.store, io.actions, id, file)? {
+        if !seals::restore_seal(io, id, file)? {
             io.actions.report_invalid(peer as u8);
             self.peers[usize::from(peer)].resume_ms =
                 io.context.now.monotonic_ms + INVALID_SEGMENT_PAUSE_MS;
