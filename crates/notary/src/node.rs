@@ -20,7 +20,7 @@ use crate::registry_store::{RegistryStore, list_station_cells};
 use crate::relay::{Outcome, Relay};
 use crate::save::{Lane, Route};
 use crate::shared::{Outbox, Shared};
-use crate::sync::RecordSync;
+use crate::sync::{RecordIo, RecordSync, SyncMessage};
 use crate::{Input, Now, Output, Result, StationLogic, Status, Tuning};
 
 const MAINTENANCE_INTERVAL_MS: u64 = 1000;
@@ -138,14 +138,19 @@ impl Node {
     }
 
     /// Sends the requests for records that are due, and tells the notaries whose records are held.
-    fn advance_record_sync(&mut self) -> Result<()> {
-        let (now_ms, shared) = (self.shared.now.monotonic_ms, &mut self.shared);
-        (self.record_sync).advance(shared.registry_store.registry(), now_ms, &mut shared.outbox)?;
+    fn advance_record_sync(&mut self, message: Option<(StationId, SyncMessage)>) -> Result<()> {
+        let io = &mut RecordIo {
+            now_ms: self.shared.now.monotonic_ms,
+            store: &mut self.shared.registry_store,
+            outbox: &mut self.shared.outbox,
+        };
+        self.record_sync.advance(io, message)?;
         for (&cell, notary) in &mut self.notaries {
             let membership = notary.membership;
             notary.sync.informed_slots = (membership.list_peer_slots())
                 .filter(|slot| {
-                    (self.record_sync).is_synchronized(membership.get_station(*slot), cell)
+                    self.record_sync
+                        .has_copied(membership.get_station(*slot), cell)
                 })
                 .collect();
         }
@@ -214,7 +219,21 @@ impl Node {
             Some(PeerMessage::Cell { cell, message }) => {
                 self.handle_cell_message(peer, cell, message)?
             }
-            Some(PeerMessage::Registry(message)) => self.handle_registry_message(peer, message)?,
+            Some(PeerMessage::Registry(RegistryMessage::Sync(message))) => {
+                self.advance_record_sync(Some((peer, message)))?
+            }
+            Some(PeerMessage::Registry(RegistryMessage::Digest {
+                digest,
+                needs_reply,
+            })) => {
+                if digest != shared.registry_store.get_digest(Scope::Global) {
+                    (self.record_sync).record_comparison(peer, &[Scope::Global], false);
+                    self.advance_record_sync(None)?;
+                    if needs_reply {
+                        self.send_registry_digest(peer, false);
+                    }
+                }
+            }
             None => {
                 for notary in self.notaries.values_mut() {
                     if let Some(slot) = notary.membership.find_slot(peer) {
@@ -247,34 +266,11 @@ impl Node {
                 &scopes,
                 heartbeat.registry_digest == digest,
             );
-            self.advance_record_sync()?;
+            self.advance_record_sync(None)?;
         }
         self.run_notary(cell, |notary, context| {
             notary.handle_message(context, slot, message)
         })?;
-        Ok(())
-    }
-
-    fn handle_registry_message(&mut self, peer: StationId, message: RegistryMessage) -> Result<()> {
-        let (store, now_ms) = (
-            &mut self.shared.registry_store,
-            self.shared.now.monotonic_ms,
-        );
-        match message {
-            RegistryMessage::Digest { digest, .. } if digest == store.get_digest(Scope::Global) => {
-            }
-            RegistryMessage::Digest { needs_reply, .. } => {
-                (self.record_sync).record_comparison(peer, &[Scope::Global], false);
-                self.advance_record_sync()?;
-                if needs_reply {
-                    self.send_registry_digest(peer, false);
-                }
-            }
-            RegistryMessage::Sync(message) => {
-                (self.record_sync).handle_message(store, peer, &message, now_ms)?;
-                self.advance_record_sync()?;
-            }
-        }
         Ok(())
     }
 
@@ -383,8 +379,10 @@ impl Node {
         self.maintenance_ms = now.monotonic_ms + delay_ms;
         self.shared.keys.run_maintenance(now)?;
         self.relay.run_maintenance(&mut self.shared)?;
-        self.record_sync.run_maintenance(now.monotonic_ms);
-        self.advance_record_sync()?;
+        for peer in self.record_sync.find_stalled_peers(now.monotonic_ms) {
+            self.record_sync.handle_unreachable(StationId(peer));
+        }
+        self.advance_record_sync(None)?;
         for cell in cells {
             let records = self.run_notary(cell, Notary::run_maintenance)?;
             (self.shared.registry_store).store_records(records.unwrap_or_default())?;

@@ -31,6 +31,10 @@ impl SlotSet {
         self.0 |= 1 << slot;
     }
 
+    pub fn remove(&mut self, slot: u8) {
+        self.0 &= !(1 << slot);
+    }
+
     /// Returns this set and `slot`.
     pub fn with(mut self, slot: u8) -> Self {
         self.insert(slot);

@@ -140,7 +140,7 @@ impl Notary {
             attester: Attester::default(),
             sessions: Default::default(),
             sealer: Sealer::new(cell, parameters),
-            sync: Synchronizer::new(incarnation, shared.now.monotonic_ms),
+            sync: Synchronizer::new(incarnation),
             commit_ms: u64::MAX,
             last_commit_ms: 0,
             heartbeat_ms: 0,
@@ -153,7 +153,7 @@ impl Notary {
         let context = &notary.create_context(shared, shared.now);
         let io = &mut SlotIo::new(context, &mut notary.store, &mut notary.actions);
         replay::restore_state(io, &*shared.data, &locations)?;
-        notary.sync.start(io);
+        notary.sync.start(io, incarnation);
         notary.broadcast_heartbeat(context, true);
         Ok(Some(notary))
     }
@@ -282,7 +282,7 @@ impl Notary {
             CellMessage::Seal(message) => {
                 if let SealMessage::GetCertificates { .. } = message {
                     // The signer may have pruned the readings for a seal that this notary lacks.
-                    self.sync.segments.peers[usize::from(slot)].next_pass_ms = 0;
+                    self.sync.segments.set.peers[usize::from(slot)].next_pass_ms = 0;
                 }
                 let io = &mut SlotIo::new(context, store, actions);
                 self.sealer.handle_message(io, slot, message)?
@@ -290,7 +290,7 @@ impl Notary {
             CellMessage::Sync(message) => {
                 let io = &mut SlotIo::new(context, store, actions);
                 self.sync.handle_message(io, slot, &message)?;
-                for signature in self.sync.testimony.signatures.drain(..) {
+                for signature in self.sync.testimony.set.signatures.drain(..) {
                     self.testifier.record_key_proof(context, &signature);
                 }
             }
@@ -328,7 +328,7 @@ impl Notary {
             origin.handle_timeout(context, &mut self.actions);
         }
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
-        self.sync.handle_timeout(io, missing_testimony)
+        self.sync.handle_timeout(io, &missing_testimony)
     }
 
     /// Does the work that is not urgent, and returns the records to store. Runs once a second,
@@ -381,7 +381,7 @@ impl Notary {
         for (id, sealed_count) in std::mem::take(&mut self.actions.stored_seals) {
             let io = &SlotIo::new(context, &mut self.store, &mut self.actions);
             self.sealer.handle_stored_seal(io, &id, sealed_count);
-            self.sync.segments.handle_stored_segment(&id);
+            self.sync.segments.set.handle_stored_segment(&id);
         }
         let commit_delay_ms = self.actions.commit_delay_ms.take();
         if self.store.is_committed() {
@@ -460,7 +460,7 @@ impl Notary {
             last_reading_s: (series.iter())
                 .map(|series| (series.find_newest_timestamp_ms() / 1000) as u32)
                 .collect(),
-            fetched_testimonies: self.sync.testimony.fetched_count,
+            fetched_testimonies: self.sync.testimony.set.fetched_count,
             repaired_blocks: self.sync.count_stored_blocks(),
         }
     }
@@ -472,7 +472,7 @@ impl Notary {
             tenure_count: self.view.tenures.len(),
             needs_reply,
             registry_digest: self.registry_digest,
-            inventory: (self.sync.testimony).list_announcements(self.store.evidence()),
+            inventory: (self.sync.testimony.set).list_announcements(self.store.evidence()),
         };
         self.actions.send(slot, CellMessage::Heartbeat(heartbeat));
     }
@@ -481,7 +481,7 @@ impl Notary {
         for slot in self.membership.list_peer_slots() {
             self.send_heartbeat(context, slot, needs_reply);
         }
-        self.sync.testimony.record_broadcast(self.store.evidence());
+        (self.sync.testimony.set).record_broadcast(self.store.evidence());
     }
 
     fn handle_heartbeat(
@@ -497,7 +497,7 @@ impl Notary {
         let is_intact = heartbeat.is_intact && heartbeat.tenure_count >= self.view.tenures.len();
         let wait_ms = self.testifier.get_backlog_wait_ms(context.now.monotonic_ms);
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
-        (self.sync).handle_heartbeat(io, slot, is_intact, (&heartbeat.inventory, wait_ms))
+        (self.sync).handle_heartbeat(io, slot, is_intact, &heartbeat.inventory, wait_ms)
     }
 }
 

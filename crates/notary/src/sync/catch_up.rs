@@ -13,20 +13,31 @@ use crate::store::{Store, checkpoint};
 /// How long a notary that has enough peers waits for the others, which may hold a vouch that it lost.
 const STRAGGLER_WAIT_MS: u64 = 1500;
 
+/// The set that is being copied from a peer.
+#[derive(Clone, Copy, Default)]
+pub enum Stage {
+    #[default]
+    Testimony,
+    Certificates,
+    Blocks,
+    Segments,
+    /// With the number of signers whose pass has started.
+    Statements(usize),
+}
+
 /// The copy from one peer.
 #[derive(Clone, Copy, Default)]
-pub struct Source {
-    /// The number of stages that have started after the first.
-    pub stage: usize,
+pub struct PeerCopy {
+    pub stage: Stage,
     pub is_intact: bool,
-    /// The monotonic time at which the first stage began.
+    /// The monotonic time at which the first stage began, or 0 for the start of the catch-up.
     pub started_ms: u64,
 }
 
 #[derive(Default)]
 pub struct CatchUp {
     pub is_complete: bool,
-    pub sources: [Source; MAX_SLOTS],
+    pub copies: [PeerCopy; MAX_SLOTS],
     pub complete_slots: SlotSet,
     pub rebuild: Rebuild,
     pub started_ms: u64,
@@ -39,18 +50,6 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(started_ms: u64) -> Self {
-        let source = Source {
-            started_ms,
-            ..Source::default()
-        };
-        Self {
-            started_ms,
-            sources: [source; MAX_SLOTS],
-            ..Self::default()
-        }
-    }
-
     /// Returns true if the ledger reflects every stored segment, so that further ones may be stored.
     pub fn is_rebuilt(&self, store: &Store) -> bool {
         !store.is_stale() || self.rebuild.is_complete()
@@ -59,10 +58,10 @@ impl CatchUp {
     /// Records what a heartbeat says about the disk of `slot`. What was copied while the peer was
     /// stale may be incomplete, so its recovery restarts the copy.
     pub fn set_intact(&mut self, slot: u8, is_intact: bool, now_ms: u64) {
-        let source = &mut self.sources[usize::from(slot)];
-        if !std::mem::replace(&mut source.is_intact, is_intact) && is_intact {
-            (source.stage, source.started_ms) = (0, now_ms);
-            self.complete_slots = self.complete_slots - SlotSet::EMPTY.with(slot);
+        let copy = &mut self.copies[usize::from(slot)];
+        if !std::mem::replace(&mut copy.is_intact, is_intact) && is_intact {
+            (copy.stage, copy.started_ms) = (Stage::Testimony, now_ms);
+            self.complete_slots.remove(slot);
         }
     }
 
@@ -73,7 +72,7 @@ impl CatchUp {
         lossy_slots: SlotSet,
     ) -> Result<()> {
         let (membership, now_ms) = (io.context.membership, io.context.now.monotonic_ms);
-        if !self.is_rebuilt(io.store) || !self.has_enough_sources(io, lossy_slots) {
+        if !self.is_rebuilt(io.store) || !self.has_enough_copies(io, lossy_slots) {
             self.sufficient_since_ms = None;
             return Ok(());
         }
@@ -102,7 +101,7 @@ impl CatchUp {
 
     /// An intact disk and `q - 1` peers form a quorum. A stale disk needs `q` intact peers, except
     /// in a cell that a recovery record rebuilds from the survivors that it names.
-    fn has_enough_sources(&self, io: &SlotIo<'_>, lossy_slots: SlotSet) -> bool {
+    fn has_enough_copies(&self, io: &SlotIo<'_>, lossy_slots: SlotSet) -> bool {
         let (membership, registry) = (&io.context.membership, io.context.registry);
         let (quorum_size, is_stale) = (io.context.quorum().size(), io.store.is_stale());
         // The testimony of a retiring member cannot be restored before its replacement.
@@ -112,7 +111,7 @@ impl CatchUp {
         {
             return false;
         }
-        let is_intact = |slot: &u8| self.sources[usize::from(*slot)].is_intact;
+        let is_intact = |slot: &u8| self.copies[usize::from(*slot)].is_intact;
         let is_joining = |recovery: &&Recovery| {
             !io.store.has_served()
                 && (recovery.changes.iter())
@@ -122,12 +121,9 @@ impl CatchUp {
         let is_copied = |station| {
             (membership.find_slot(station)).is_none_or(|slot| copied_slots.contains(slot))
         };
+        let intact_slots = (self.complete_slots - lossy_slots).iter().filter(is_intact);
         !is_stale
-            || (self.complete_slots - lossy_slots)
-                .iter()
-                .filter(is_intact)
-                .count()
-                >= quorum_size
+            || intact_slots.count() >= quorum_size
             || (registry.list_recoveries(membership.cell).filter(is_joining))
                 .any(|recovery| recovery.survivors.iter().copied().all(is_copied))
     }

@@ -4,13 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pastnet_evidence::{Hash, Record, Registry, Scope, decode_records, encode_records};
+use pastnet_evidence::{Hash, Record, Scope, decode_records, encode_records};
 use pastnet_protocol::{CellId, StationId};
 
 use super::message::{SetKind, SyncMessage};
-use super::reconciler::{Entry, Id, ItemSet, Limits, Outcome, Peer, Reconciler};
+use super::reconciler::*;
 use crate::Result;
-use crate::message::{PeerMessage, RegistryMessage, decode_value, encode_value};
+use crate::message::{PeerMessage, RegistryMessage, decode_value};
 use crate::registry_store::RegistryStore;
 use crate::shared::Outbox;
 
@@ -27,163 +27,126 @@ struct Pull {
     next_pass_ms: u64,
 }
 
-pub(crate) struct RecordSync {
-    reconciler: Reconciler,
-    set: RecordSet,
+pub(crate) struct RecordIo<'a> {
+    pub now_ms: u64,
+    pub store: &'a mut RegistryStore,
+    pub outbox: &'a mut Outbox,
+}
+
+impl SyncIo for RecordIo<'_> {
+    fn get_now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn send(&mut self, peer: Peer, message: SyncMessage) {
+        let message = PeerMessage::Registry(RegistryMessage::Sync(message));
+        self.outbox.send(StationId(peer), &message);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RecordSet {
     pulls: BTreeMap<Peer, Pull>,
     /// The peers whose records of a scope this process has held completely at some time.
     synchronized: BTreeSet<(Peer, Scope)>,
+    /// The records of one answer, which are stored together.
+    received: Vec<Record>,
 }
 
+pub(crate) type RecordSync = Reconciler<RecordSet>;
+
 impl RecordSync {
-    pub fn new(incarnation: u32) -> Self {
-        Self {
-            reconciler: Reconciler::new(SetKind::Records, incarnation),
-            set: RecordSet::default(),
-            pulls: BTreeMap::new(),
-            synchronized: BTreeSet::new(),
-        }
+    pub fn has_copied(&self, peer: StationId, cell: CellId) -> bool {
+        let is_copied = |scope| self.set.synchronized.contains(&(peer.0, scope));
+        is_copied(Scope::Global) && is_copied(Scope::Cell(cell))
     }
 
-    pub fn is_synchronized(&self, peer: StationId, cell: CellId) -> bool {
-        [Scope::Global, Scope::Cell(cell)]
-            .iter()
-            .all(|scope| self.synchronized.contains(&(peer.0, *scope)))
-    }
-
-    /// Records whether the digest of `peer` for `scopes` equals this station's. [`Self::advance`] must follow.
+    /// Records whether the digest of `peer` for `scopes` equals this station's.
     pub fn record_comparison(&mut self, peer: StationId, scopes: &[Scope], is_equal: bool) {
         match is_equal {
-            true => (self.synchronized).extend(scopes.iter().map(|scope| (peer.0, *scope))),
-            false => (self.pulls.entry(peer.0).or_default().due_scopes).extend(scopes),
+            true => (self.set.synchronized).extend(scopes.iter().map(|scope| (peer.0, *scope))),
+            false => (self.set.pulls.entry(peer.0).or_default().due_scopes).extend(scopes),
         }
     }
 
     /// Ends the pass with `peer`. Its next digest starts another.
     pub fn handle_unreachable(&mut self, peer: StationId) {
-        self.reconciler.remove_peer(peer.0);
-        self.pulls.remove(&peer.0);
+        self.remove_peer(peer.0);
+        self.set.pulls.remove(&peer.0);
     }
 
-    /// [`Self::advance`] must follow.
-    pub fn handle_message(
+    /// Handles `message` from a peer if there is one, ends and starts passes, and sends requests.
+    pub fn advance(
         &mut self,
-        registry_store: &mut RegistryStore,
-        peer: StationId,
-        message: &SyncMessage,
-        now_ms: u64,
+        io: &mut RecordIo<'_>,
+        message: Option<(StationId, SyncMessage)>,
     ) -> Result<()> {
-        let source = (&mut self.set as _, &mut registry_store.registry());
-        (self.reconciler).handle_message(source, (peer.0, message), (now_ms, 0))?;
-        let records = std::mem::take(&mut self.set.received);
-        let ids = Vec::from_iter(records.iter().map(Record::id));
-        registry_store.store_records(records)?;
-        // A record may depend on one that has not arrived, so the next pass fetches it again.
-        if registry_store
-            .registry()
-            .list_missing_ids(&ids)
-            .next()
-            .is_some()
-        {
-            self.pulls.entry(peer.0).or_default().running_scopes.clear();
+        if let Some((StationId(peer), message)) = message {
+            self.handle_message(io, peer, &message)?;
+            let records = std::mem::take(&mut self.set.received);
+            let ids = Vec::from_iter(records.iter().map(Record::id));
+            io.store.store_records(records)?;
+            // A record may depend on one that has not arrived, so the next pass fetches it again.
+            if io.store.registry().list_missing_ids(&ids).next().is_some() {
+                (self.set.pulls.entry(peer).or_default().running_scopes).clear();
+            }
         }
-        Ok(())
-    }
-
-    /// Runs once a second. [`Self::advance`] must follow.
-    pub fn run_maintenance(&mut self, now_ms: u64) {
-        for peer in self.reconciler.run_maintenance(now_ms) {
-            self.handle_unreachable(StationId(peer));
-        }
-        self.pulls.retain(|peer, pull| {
-            now_ms < pull.next_pass_ms
-                || !pull.due_scopes.is_empty()
-                || !self.reconciler.is_synchronized(*peer)
-        });
-    }
-
-    /// Ends and starts passes, and sends the requests that are possible.
-    pub fn advance(&mut self, registry: &Registry, now_ms: u64, outbox: &mut Outbox) -> Result<()> {
-        let peers = Vec::from_iter(self.pulls.keys().copied());
-        (self.reconciler).request_items((&self.set, &registry), &peers, (now_ms, 0))?;
-        for (&peer, pull) in &mut self.pulls {
-            if !self.reconciler.is_synchronized(peer) {
+        let peers = Vec::from_iter(self.set.pulls.keys().copied());
+        self.request_items(io, &peers)?;
+        for &peer in &peers {
+            if !self.is_synchronized(peer) {
                 continue;
             }
-            (self.synchronized).extend(pull.running_scopes.drain(..).map(|scope| (peer, scope)));
-            if now_ms >= pull.next_pass_ms && !pull.due_scopes.is_empty() {
-                let scopes = std::iter::from_fn(|| pull.due_scopes.pop_first());
-                pull.running_scopes = scopes.take(MAX_FILTER_SCOPES).collect();
-                pull.next_pass_ms = now_ms + PASS_INTERVAL_MS;
-                (self.reconciler).start_pass(peer, encode_value(&pull.running_scopes));
+            let pull = self.set.pulls.entry(peer).or_default();
+            (self.set.synchronized)
+                .extend(pull.running_scopes.drain(..).map(|scope| (peer, scope)));
+            if io.now_ms < pull.next_pass_ms {
+                continue;
+            }
+            let scopes = std::iter::from_fn(|| pull.due_scopes.pop_first());
+            let scopes = Vec::from_iter(scopes.take(MAX_FILTER_SCOPES));
+            if scopes.is_empty() {
+                self.set.pulls.remove(&peer);
+            } else {
+                (pull.running_scopes, pull.next_pass_ms) =
+                    (scopes.clone(), io.now_ms + PASS_INTERVAL_MS);
+                self.start_pass(peer, &scopes);
             }
         }
-        (self.reconciler).request_ids((&mut self.set, &registry), &peers, now_ms)?;
-        for (peer, message) in self.reconciler.outbox.drain(..) {
-            outbox.send(
-                StationId(peer),
-                &PeerMessage::Registry(RegistryMessage::Sync(message)),
-            );
-        }
-        Ok(())
+        self.request_ids(io, &peers)
     }
 }
 
-#[derive(Default)]
-struct RecordSet {
-    /// The records of one answer, which are stored together.
-    received: Vec<Record>,
-}
+impl ItemSet for RecordSet {
+    type Io<'a> = RecordIo<'a>;
+    type Id = Hash;
+    const KIND: SetKind = SetKind::Records;
+    const BUCKET_IDS: usize = 32;
+    const REQUEST_IDS: usize = 256;
+    const ITEM_BYTES: usize = 256;
 
-impl ItemSet<&Registry> for RecordSet {
-    fn get_limits(&self, _: &&Registry) -> Limits {
-        Limits::new(32, 256, 256)
-    }
-
-    fn list_ids(
-        &mut self,
-        registry: &&Registry,
-        filter: &[u8],
-        from_key: u64,
-        _: Option<Peer>,
-    ) -> Result<Vec<(u64, Id)>> {
-        let scopes: Vec<Scope> = decode_value(filter).unwrap_or_default();
+    fn list_ids(&mut self, io: &RecordIo<'_>, query: Query<'_>) -> Result<Listing<Self>> {
+        let scopes: Vec<Scope> = decode_value(query.filter).unwrap_or_default();
         let ids = (scopes.into_iter().take(MAX_FILTER_SCOPES))
-            .flat_map(|scope| registry.list_record_ids(scope));
-        let ids = ids.map(|id| {
-            (
-                u32::from_be_bytes([id[0], id[1], id[2], id[3]]).into(),
-                id.to_vec(),
-            )
-        });
-        Ok(ids.filter(|(key, _)| *key >= from_key).collect())
+            .flat_map(|scope| io.store.registry().list_record_ids(scope));
+        let add_key = |id: Hash| (u32::from_be_bytes([id[0], id[1], id[2], id[3]]).into(), id);
+        Ok(ids.map(add_key).collect())
     }
 
-    fn is_needed(&self, registry: &&Registry, id: &[u8]) -> Result<bool> {
-        Ok(Hash::try_from(id).is_ok_and(|id| registry.get_record(&id).is_none()))
+    fn is_needed(&self, io: &RecordIo<'_>, id: Hash) -> Result<bool> {
+        Ok(io.store.registry().get_record(&id).is_none())
     }
 
-    fn read_item(&self, registry: &mut &Registry, id: &[u8], _: &[u8]) -> Result<Vec<u8>> {
-        let record = Hash::try_from(id)
-            .ok()
-            .and_then(|id| registry.get_record(&id));
-        Ok(record
-            .map(|record| encode_records([record]))
-            .unwrap_or_default())
+    fn read_item(io: &mut RecordIo<'_>, id: Hash, _: &[u8]) -> Result<Vec<u8>> {
+        let record = io.store.registry().get_record(&id);
+        Ok(record.map_or(Vec::new(), |record| encode_records([record])))
     }
 
-    fn store_item(
-        &mut self,
-        registry: &mut &Registry,
-        _: Peer,
-        _: &mut Entry,
-        item: &[u8],
-    ) -> Result<Outcome> {
-        let record = decode_records(item)
-            .ok()
-            .and_then(|mut records| records.pop());
+    fn store_item(&mut self, io: &mut RecordIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
+        let record = decode_records(reply.item).unwrap_or_default().pop();
         // The replacement waits for this member, so this member must not wait for such a record.
-        (self.received).extend(record.filter(|record| !registry.needs_retiring_endorser(record)));
+        let is_storable = |record: &Record| !io.store.registry().needs_retiring_endorser(record);
+        self.received.extend(record.filter(is_storable));
         Ok(Outcome::Finished)
     }
 }

@@ -1,6 +1,6 @@
 //! The segments of a cell: for a catch-up, after a missed seal, and for what the scrub finds.
 //!
-//! An id is a [`SegmentId`], with the key `first_ms`. The filter is the earliest timestamp of
+//! The key of an id is its `first_ms`. The filter is the earliest timestamp of
 //! interest. A hint is an offset, and an item is the file's size and one chunk from that offset.
 
 use std::collections::BTreeSet;
@@ -11,8 +11,8 @@ use pastnet_storage::MAX_SEGMENT_BYTES;
 use serde_bytes::Bytes;
 
 use super::SlotIo;
-use super::message::CHUNK_BYTES;
-use super::reconciler::{Entry, Id, ItemSet, Limits, Outcome, PAGE_IDS, Peer, Reconciler};
+use super::message::{CHUNK_BYTES, SetKind};
+use super::reconciler::*;
 use crate::Result;
 use crate::message::{decode_value, encode_value};
 use crate::store::seals;
@@ -48,36 +48,30 @@ pub struct SegmentSet {
     repair_ms: u64,
 }
 
-impl SegmentSet {
+impl Reconciler<SegmentSet> {
     /// Returns true if `peer` lists a segment that this notary has neither got nor put in its catalog.
-    pub fn has_lost_segments(&self, reconciler: &Reconciler, peer: Peer) -> bool {
-        let state = &self.peers[usize::from(peer)];
-        !state.lost_ids.is_empty() || (state.is_rechecking && !reconciler.is_synchronized(peer))
+    pub fn has_lost_segments(&self, peer: Peer) -> bool {
+        let state = &self.set.peers[usize::from(peer)];
+        !state.lost_ids.is_empty() || (state.is_rechecking && !self.is_synchronized(peer))
     }
 
     /// An intact disk with a recent seal can only have missed seals of readings that were within
     /// retention then, so its catch-up does not list the whole history. Background passes do.
-    pub fn start_pass(
+    pub fn start_segment_pass(
         &mut self,
         io: &SlotIo<'_>,
-        reconciler: &mut Reconciler,
         peer: Peer,
         is_catch_up: bool,
     ) -> Result<()> {
         let (now, parameters) = (io.context.now, io.context.parameters());
         let recent_ms = now.wall_ms.saturating_sub(parameters.witness_retention_ms);
-        let is_partial = is_catch_up
-            && !io.store.is_stale()
-            && (io
-                .store
-                .segments()
-                .list(recent_ms, now.wall_ms, None, 16)?
-                .iter())
-            .any(|id| id.is_signed);
-        let from_ms = u64::from(is_partial)
-            * recent_ms.saturating_sub(parameters.witness_retention_ms + DAY_MS);
-        reconciler.start_pass(peer, encode_value(&from_ms));
-        let state = &mut self.peers[usize::from(peer)];
+        let is_partial = is_catch_up && !io.store.is_stale() && {
+            let recent_ids = io.store.segments().list(recent_ms, now.wall_ms, None, 16)?;
+            recent_ids.iter().any(|id| id.is_signed)
+        };
+        let from_ms = recent_ms.saturating_sub(parameters.witness_retention_ms + DAY_MS);
+        self.start_pass(peer, &(from_ms * u64::from(is_partial)));
+        let state = &mut self.set.peers[usize::from(peer)];
         state.next_pass_ms = now.monotonic_ms
             + (parameters.seal_interval_ms).clamp(MIN_PASS_INTERVAL_MS, MAX_PASS_INTERVAL_MS);
         state.is_rechecking = !std::mem::take(&mut state.lost_ids).is_empty();
@@ -85,23 +79,19 @@ impl SegmentSet {
     }
 
     /// Scrubs, and queues the repairs and passes that are due. Runs once a second.
-    pub fn run_maintenance(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        reconciler: &mut Reconciler,
-    ) -> Result<()> {
+    pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
         let (context, now_ms) = (io.context, io.context.now.monotonic_ms);
-        if now_ms >= self.scrub_ms {
-            self.scrub_ms =
+        if now_ms >= self.set.scrub_ms {
+            self.set.scrub_ms =
                 now_ms + (context.parameters().seal_interval_ms / 10).min(MAX_SCRUB_INTERVAL_MS);
             io.store.scrub_segments()?;
         }
-        let mut repair_ids = match now_ms >= self.repair_ms {
+        let mut repair_ids = match now_ms >= self.set.repair_ms {
             true => io.store.segments().list_damaged(),
             false => Vec::new(),
         };
         if !repair_ids.is_empty() {
-            self.repair_ms = now_ms + REPAIR_INTERVAL_MS;
+            self.set.repair_ms = now_ms + REPAIR_INTERVAL_MS;
             // The rotation keeps segments that no peer has from hiding the others.
             let offset = (now_ms / REPAIR_INTERVAL_MS) as usize * MAX_REPAIRS_PER_INTERVAL
                 % repair_ids.len();
@@ -109,25 +99,26 @@ impl SegmentSet {
             repair_ids.truncate(MAX_REPAIRS_PER_INTERVAL);
         }
         for slot in context.membership.list_peer_slots() {
-            let (peer, state) = (slot.into(), &mut self.peers[usize::from(slot)]);
+            let (peer, state) = (slot.into(), &mut self.set.peers[usize::from(slot)]);
             if !context.live_slots.contains(slot) {
                 // Announcements may have been lost meanwhile.
                 state.next_pass_ms = 0;
                 continue;
             }
+            let is_due = now_ms >= state.next_pass_ms
+                && (context.is_caught_up || !state.lost_ids.is_empty());
             for id in &repair_ids {
-                reconciler.add_entry(peer, Entry::new(encode_value(id), 0));
+                self.queue_item(peer, *id, 0, false);
             }
-            if (context.is_caught_up || !state.lost_ids.is_empty())
-                && now_ms >= state.next_pass_ms
-                && reconciler.is_synchronized(peer)
-            {
-                self.start_pass(io, reconciler, peer, false)?;
+            if is_due && self.is_synchronized(peer) {
+                self.start_segment_pass(io, peer, false)?;
             }
         }
         Ok(())
     }
+}
 
+impl SegmentSet {
     /// Records that the catalog lists `id`.
     pub fn handle_stored_segment(&mut self, id: &SegmentId) {
         for state in &mut self.peers {
@@ -141,11 +132,8 @@ impl SegmentSet {
         if lost_ids.len() < PAGE_IDS && !io.store.segments().is_in_catalog(&id)? {
             lost_ids.insert(id);
         }
-        let listers = self
-            .peers
-            .iter()
-            .filter(|state| state.lost_ids.contains(&id));
-        if listers.count() > io.context.quorum().k.into() {
+        let is_listing = |state: &&SegmentPeer| state.lost_ids.contains(&id);
+        if self.peers.iter().filter(is_listing).count() > io.context.quorum().k.into() {
             io.store.segments().add_to_catalog(&[id])?;
             self.handle_stored_segment(&id);
         }
@@ -153,77 +141,58 @@ impl SegmentSet {
     }
 }
 
-impl ItemSet<SlotIo<'_>> for SegmentSet {
-    fn get_limits(&self, _: &SlotIo<'_>) -> Limits {
-        Limits::new(1024, 1, CHUNK_BYTES / 2)
-    }
+impl ItemSet for SegmentSet {
+    type Io<'a> = SlotIo<'a>;
+    type Id = SegmentId;
+    const KIND: SetKind = SetKind::Segments;
+    const BUCKET_IDS: usize = 1024;
+    const ITEM_BYTES: usize = CHUNK_BYTES / 2;
 
     /// A notary compares its intact copies with all that its peer knows of.
-    fn list_ids(
-        &mut self,
-        io: &SlotIo<'_>,
-        filter: &[u8],
-        from_key: u64,
-        peer: Option<Peer>,
-    ) -> Result<Vec<(u64, Id)>> {
-        let (segments, from_ms) = (&io.store.segments(), decode_value(filter).unwrap_or(0));
-        let after = from_key.checked_sub(1).map(|first_ms| SegmentId {
+    fn list_ids(&mut self, io: &SlotIo<'_>, query: Query<'_>) -> Result<Listing<Self>> {
+        let (segments, from_ms) = (io.store.segments(), decode_value(query.filter).unwrap_or(0));
+        let after = query.from_key.checked_sub(1).map(|first_ms| SegmentId {
             first_ms,
             last_ms: u64::MAX,
             root: [u8::MAX; 32],
             is_signed: true,
         });
-        let ids = match peer {
+        let ids = match query.peer {
             Some(_) => segments.list_intact(from_ms, u64::MAX, after, PAGE_IDS + 1)?,
             None => segments.list(from_ms, u64::MAX, after, PAGE_IDS + 1)?,
         };
-        Ok(Vec::from_iter(
-            ids.iter().map(|id| (id.first_ms, encode_value(id))),
-        ))
+        Ok(ids.into_iter().map(|id| (id.first_ms, id)).collect())
     }
 
-    fn is_needed(&self, io: &SlotIo<'_>, id: &[u8]) -> Result<bool> {
-        decode_value(id).map_or(Ok(false), |id| seals::is_needed(io.store, &id))
+    fn is_needed(&self, io: &SlotIo<'_>, id: SegmentId) -> Result<bool> {
+        seals::is_needed(io.store, &id)
     }
 
-    fn create_hint(&self, _: &SlotIo<'_>, entry: &Entry, _: u32) -> Vec<u8> {
-        encode_value(&entry.progress.len())
+    fn create_hint(&self, _: &SlotIo<'_>, fetch: &Fetch<Self>, _: u32) -> Vec<u8> {
+        encode_value(&fetch.progress.len())
     }
 
-    fn read_item(&self, io: &mut SlotIo<'_>, id: &[u8], hint: &[u8]) -> Result<Vec<u8>> {
-        let read_chunk = |(id, offset)| {
-            let segments = &io.store.segments();
-            if offset == 0 {
-                segments
-                    .read_segment(&id, |reader| reader.verify_checksums())
-                    .ok()?;
-            }
-            let (bytes, size_bytes) = segments.read_chunk(&id, offset, CHUNK_BYTES).ok()?;
-            Some(encode_value(&(size_bytes, Bytes::new(&bytes))))
-        };
-        Ok((decode_value(id)
-            .zip(decode_value(hint))
-            .and_then(read_chunk))
-        .unwrap_or_default())
+    fn read_item(io: &mut SlotIo<'_>, id: SegmentId, hint: &[u8]) -> Result<Vec<u8>> {
+        let segments = io.store.segments();
+        let is_intact = || (segments.read_segment(&id, |reader| reader.verify_checksums())).is_ok();
+        let offset = decode_value(hint).filter(|offset| *offset > 0 || is_intact());
+        Ok(
+            match offset.map(|offset| segments.read_chunk(&id, offset, CHUNK_BYTES)) {
+                Some(Ok((bytes, size_bytes))) => encode_value(&(size_bytes, Bytes::new(&bytes))),
+                _ => Vec::new(),
+            },
+        )
     }
 
-    fn store_item(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        peer: Peer,
-        entry: &mut Entry,
-        item: &[u8],
-    ) -> Result<Outcome> {
-        let Some(id) = decode_value(&entry.id) else {
-            return Ok(Outcome::Finished);
-        };
+    fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
+        let Reply { peer, fetch, item } = reply;
         let Some((size_bytes, bytes)) = decode_value::<(usize, &[u8])>(item) else {
-            if entry.is_required {
-                self.record_loss(io, peer, id)?;
+            if fetch.is_required {
+                self.record_loss(io, peer, fetch.id)?;
             }
             return Ok(Outcome::Finished);
         };
-        let file = &mut entry.progress;
+        let file = &mut fetch.progress;
         if (file.len()..=MAX_SEGMENT_BYTES).contains(&size_bytes)
             && bytes.len() == CHUNK_BYTES.min(size_bytes - file.len())
         {
@@ -232,7 +201,7 @@ impl ItemSet<SlotIo<'_>> for SegmentSet {
                 return Ok(Outcome::Partial);
             }
         }
-        if !seals::restore_seal(io, id, file)? {
+        if !seals::restore_seal(io, fetch.id, file)? {
             io.actions.report_invalid(peer as u8);
             self.peers[usize::from(peer)].resume_ms =
                 io.context.now.monotonic_ms + INVALID_SEGMENT_PAUSE_MS;

@@ -5,8 +5,8 @@ use pastnet_evidence::{Excerpt, Signature, Statement};
 use pastnet_protocol::{SensorId, StationId};
 
 use super::SlotIo;
-use super::message::CHUNK_BYTES;
-use super::reconciler::{Entry, Id, ItemSet, Limits, Outcome, Peer};
+use super::message::SetKind;
+use super::reconciler::{Fetch, ItemSet, Listing, Outcome, Peer, Query, Reply};
 use crate::Result;
 use crate::message::{EvidenceId, decode_value, encode_value};
 use crate::read::{MAX_REQUESTED_RANGES, collect_certificates, store_certificate_page};
@@ -15,6 +15,7 @@ use crate::read::{MAX_REQUESTED_RANGES, collect_certificates, store_certificate_
 ///
 /// An id is the peer, since each must answer. A hint is a list of ranges. An item is their excerpts,
 /// and the sensor and timestamp at which those end unless they cover all.
+#[derive(Default)]
 pub struct CertificateSet;
 
 type Cursor = (SensorId, u64);
@@ -23,26 +24,25 @@ impl CertificateSet {
     /// Returns the next closed spans from `progress`, which is empty or a [`Cursor`].
     pub fn list_ranges(io: &SlotIo<'_>, progress: &[u8]) -> Vec<SensorRange> {
         let (sensor, from_ms): Cursor = decode_value(progress).unwrap_or_default();
-        Vec::from_iter(
-            (io.store.ledger().list_closed_spans(sensor, from_ms)).take(MAX_REQUESTED_RANGES),
-        )
+        let spans = io.store.ledger().list_closed_spans(sensor, from_ms);
+        spans.take(MAX_REQUESTED_RANGES).collect()
     }
 }
 
-impl ItemSet<SlotIo<'_>> for CertificateSet {
-    fn get_limits(&self, _: &SlotIo<'_>) -> Limits {
-        Limits::new(0, 1, CHUNK_BYTES)
-    }
+impl ItemSet for CertificateSet {
+    type Io<'a> = SlotIo<'a>;
+    type Id = Peer;
+    const KIND: SetKind = SetKind::Certificates;
 
-    fn is_needed(&self, _: &SlotIo<'_>, _: &[u8]) -> Result<bool> {
+    fn is_needed(&self, _: &SlotIo<'_>, _: Peer) -> Result<bool> {
         Ok(true)
     }
 
-    fn create_hint(&self, io: &SlotIo<'_>, entry: &Entry, _: u32) -> Vec<u8> {
-        encode_value(&Self::list_ranges(io, &entry.progress))
+    fn create_hint(&self, io: &SlotIo<'_>, fetch: &Fetch<Self>, _: u32) -> Vec<u8> {
+        encode_value(&Self::list_ranges(io, &fetch.progress))
     }
 
-    fn read_item(&self, io: &mut SlotIo<'_>, _: &[u8], hint: &[u8]) -> Result<Vec<u8>> {
+    fn read_item(io: &mut SlotIo<'_>, _: Peer, hint: &[u8]) -> Result<Vec<u8>> {
         io.store.commit_testimony()?;
         let ranges: Vec<SensorRange> = decode_value(hint).unwrap_or_default();
         let (excerpts, end) = collect_certificates(io.context, io.store, io.actions, &ranges);
@@ -50,20 +50,15 @@ impl ItemSet<SlotIo<'_>> for CertificateSet {
         Ok(encode_value(&(excerpts, end)))
     }
 
-    fn store_item(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        peer: Peer,
-        entry: &mut Entry,
-        item: &[u8],
-    ) -> Result<Outcome> {
+    fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
+        let Reply { peer, fetch, item } = reply;
         let Some((excerpts, Some(end))) = decode_value::<(Vec<Excerpt>, Option<Cursor>)>(item)
         else {
             return Ok(Outcome::Finished);
         };
         store_certificate_page(io.context, io.store, io.actions, peer as u8, excerpts)?;
-        entry.progress = encode_value(&end);
-        Ok(match Self::list_ranges(io, &entry.progress).is_empty() {
+        fetch.progress = encode_value(&end);
+        Ok(match Self::list_ranges(io, &fetch.progress).is_empty() {
             true => Outcome::Finished,
             false => Outcome::Partial,
         })
@@ -72,55 +67,43 @@ impl ItemSet<SlotIo<'_>> for CertificateSet {
 
 /// The signatures of pruned testimony, which a notary lists for a replacement.
 ///
-/// An id is an [`EvidenceId`], and the filter is its signer. An item is a statement and its signature.
+/// The filter is a signer. An item is a statement and its signature.
+#[derive(Default)]
 pub struct StatementSet;
 
-impl ItemSet<SlotIo<'_>> for StatementSet {
-    fn get_limits(&self, _: &SlotIo<'_>) -> Limits {
-        Limits::new(128, 64, 128)
-    }
+impl ItemSet for StatementSet {
+    type Io<'a> = SlotIo<'a>;
+    type Id = EvidenceId;
+    const KIND: SetKind = SetKind::Statements;
+    const BUCKET_IDS: usize = 128;
+    const REQUEST_IDS: usize = 64;
+    const ITEM_BYTES: usize = 128;
 
-    fn list_ids(
-        &mut self,
-        io: &SlotIo<'_>,
-        filter: &[u8],
-        from_key: u64,
-        _: Option<Peer>,
-    ) -> Result<Vec<(u64, Id)>> {
-        let signer = decode_value(filter).unwrap_or(StationId(0));
-        let ids = io
+    fn list_ids(&mut self, io: &SlotIo<'_>, query: Query<'_>) -> Result<Listing<Self>> {
+        let signer = decode_value(query.filter).unwrap_or(StationId(0));
+        let add_key = |id: EvidenceId| (u64::from_be_bytes(id.root_prefix) >> 32, id);
+        Ok(io
             .store
             .statements()
             .list_ids(signer)
-            .map(|id| (u64::from_be_bytes(id.root_prefix) >> 32, id));
-        Ok(Vec::from_iter(
-            (ids.filter(|(key, _)| *key >= from_key)).map(|(key, id)| (key, encode_value(&id))),
-        ))
+            .map(add_key)
+            .collect())
     }
 
-    fn is_needed(&self, io: &SlotIo<'_>, id: &[u8]) -> Result<bool> {
-        Ok(decode_value(id).is_some_and(|id| io.store.statements().find_statement(&id).is_none()))
+    fn is_needed(&self, io: &SlotIo<'_>, id: EvidenceId) -> Result<bool> {
+        Ok(io.store.statements().find_statement(&id).is_none())
     }
 
-    fn read_item(&self, io: &mut SlotIo<'_>, id: &[u8], _: &[u8]) -> Result<Vec<u8>> {
-        let found =
-            decode_value::<EvidenceId>(id).and_then(|id| io.store.statements().find_statement(&id));
+    fn read_item(io: &mut SlotIo<'_>, id: EvidenceId, _: &[u8]) -> Result<Vec<u8>> {
+        let found = io.store.statements().find_statement(&id);
         Ok(found.as_ref().map(encode_value).unwrap_or_default())
     }
 
-    fn store_item(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        peer: Peer,
-        _: &mut Entry,
-        item: &[u8],
-    ) -> Result<Outcome> {
-        if let Some((statement, signature)) = decode_value::<(Statement, Signature)>(item)
-            && !io
-                .store
-                .import_statement(io.context, &statement, &signature)
+    fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
+        if let Some((statement, signature)) = decode_value::<(Statement, Signature)>(reply.item)
+            && !(io.store).import_statement(io.context, &statement, &signature)
         {
-            io.actions.report_invalid(peer as u8);
+            io.actions.report_invalid(reply.peer as u8);
         }
         Ok(Outcome::Finished)
     }

@@ -1,6 +1,6 @@
 //! The testimony of a cell. Heartbeats announce what a peer has stored, and a pass fills any gap.
 //!
-//! An id is an [`EvidenceId`], and its key starts with a time. The filter is an incarnation and the
+//! The key of an id starts with a time. The filter is an incarnation and the
 //! first number in it. A hint that is not empty asks for the readings. An item is [`FetchedEvidence`].
 
 use pastnet_evidence::{Signature, Statement};
@@ -8,7 +8,8 @@ use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
 
 use super::SlotIo;
-use super::reconciler::{Entry, Id, ItemSet, Limits, Outcome, Peer, Reconciler};
+use super::message::SetKind;
+use super::reconciler::*;
 use crate::Result;
 use crate::ledger::{ResolvedLeaves, encode_compact_leaves};
 use crate::message::{Evidence, EvidenceId, Inventory, decode_value, encode_value};
@@ -20,6 +21,8 @@ const MAX_ANNOUNCED_IDS: usize = 4096;
 /// their whole testimony has not arrived within [`EXCERPT_DELAY_HEARTBEATS`]. The others wait.
 const MAX_ANNOUNCED_EXCERPTS: [usize; 2] = [16, 128];
 const EXCERPT_DELAY_HEARTBEATS: usize = 4;
+/// The missing testimonies of one peer above which their readings are fetched first.
+const BACKFILL_TESTIMONY_COUNT: usize = 16;
 /// The least time between two passes with one peer, once this notary has caught up.
 const PASS_INTERVAL_MS: u64 = 2000;
 
@@ -61,13 +64,6 @@ pub struct TestimonySet {
 }
 
 impl TestimonySet {
-    pub fn new(incarnation: u32) -> Self {
-        Self {
-            incarnation,
-            ..Self::default()
-        }
-    }
-
     /// Returns the inventory for a heartbeat. If it would be too long, it leaves a gap.
     pub fn list_announcements(&self, evidence: &EvidenceTable) -> Inventory {
         let (mut ids, mut next, mut excerpt_count) = (Vec::new(), evidence.committed_count(), 0);
@@ -102,40 +98,51 @@ impl TestimonySet {
     }
 
     /// Leaves the testimony that was replayed from the log to the peers' passes.
-    pub fn skip_announcements(&mut self, evidence: &EvidenceTable) {
-        self.announced_count = evidence.committed_count();
+    pub fn start_announcements(&mut self, evidence: &EvidenceTable, incarnation: u32) {
+        (self.incarnation, self.announced_count) = (incarnation, evidence.committed_count());
     }
 
     pub fn get_incarnation(&self, peer: Peer) -> Option<u32> {
         self.followers[usize::from(peer)].incarnation
     }
+}
 
-    /// Returns true if no pass with `peer` is waiting to start.
+impl Reconciler<TestimonySet> {
+    /// Returns true if all that `peer` has announced is fetched, and no pass waits to start.
     pub fn is_followed(&self, peer: Peer) -> bool {
-        !self.followers[usize::from(peer)].needs_pass
+        self.is_synchronized(peer) && !self.set.followers[usize::from(peer)].needs_pass
     }
 
+    /// Returns true if so many testimonies of `peer` are missing that their readings come first.
+    pub fn needs_backfill(&self, peer: Peer) -> bool {
+        let is_whole =
+            |fetch: &&Fetch<TestimonySet>| fetch.is_required && fetch.id.leaf_index.is_none();
+        self.list_fetches(peer)
+            .filter(is_whole)
+            .nth(BACKFILL_TESTIMONY_COUNT)
+            .is_some()
+    }
+
+    /// Queues the announced testimony, which waits `wait_ms` longer than usual for its signer's copy.
     pub fn handle_inventory(
         &mut self,
         io: &SlotIo<'_>,
-        reconciler: &mut Reconciler,
         peer: Peer,
-        (inventory, wait_ms): (&Inventory, u64),
+        inventory: &Inventory,
+        wait_ms: u64,
     ) {
-        let follower = &mut self.followers[usize::from(peer)];
-        if follower.incarnation.replace(inventory.incarnation) != Some(inventory.incarnation) {
-            (follower.cursor, follower.needs_pass) = (0, true);
-            reconciler.remove_peer(peer);
+        let is_restarted = self.set.get_incarnation(peer) != Some(inventory.incarnation);
+        if is_restarted {
+            self.remove_peer(peer);
         }
-        // New testimony is usually on its way from its signer.
-        let due_ms = io.context.now.monotonic_ms
-            + io.get_fetch_delay_ms()
-            + wait_ms * u64::from(io.context.is_caught_up);
-        let is_queued = (inventory
-            .ids
-            .iter()
-            .filter(|id| !io.store.evidence().is_known(id)))
-        .all(|id| reconciler.add_entry(peer, Entry::require(encode_value(id), due_ms)));
+        let due_ms = get_due_ms(io, wait_ms);
+        let is_queued = (inventory.ids.iter())
+            .all(|id| io.store.evidence().is_known(id) || self.queue_item(peer, *id, due_ms, true));
+        let follower = &mut self.set.followers[usize::from(peer)];
+        if is_restarted {
+            follower.incarnation = Some(inventory.incarnation);
+            (follower.cursor, follower.needs_pass) = (0, true);
+        }
         follower.announced_count = inventory.next;
         match is_queued && inventory.from <= follower.cursor {
             true => follower.cursor = follower.cursor.max(inventory.next),
@@ -143,72 +150,74 @@ impl TestimonySet {
         }
     }
 
-    pub fn start_due_pass(&mut self, io: &SlotIo<'_>, reconciler: &mut Reconciler, peer: Peer) {
-        let (follower, now_ms) = (
-            &mut self.followers[usize::from(peer)],
-            io.context.now.monotonic_ms,
-        );
-        if follower.needs_pass && now_ms >= follower.next_pass_ms && !reconciler.is_listing(peer) {
-            reconciler.start_pass(peer, encode_value(&(follower.incarnation, follower.cursor)));
+    pub fn start_due_pass(&mut self, io: &SlotIo<'_>, peer: Peer) {
+        let (now_ms, is_listing) = (io.get_now_ms(), self.is_listing(peer));
+        let follower = &mut self.set.followers[usize::from(peer)];
+        if follower.needs_pass && now_ms >= follower.next_pass_ms && !is_listing {
+            let filter = (follower.incarnation, follower.cursor);
             (follower.needs_pass, follower.cursor) = (false, follower.announced_count);
             follower.next_pass_ms = now_ms + PASS_INTERVAL_MS * u64::from(io.context.is_caught_up);
+            self.start_pass(peer, &filter);
         }
     }
+}
+
+/// Returns the time until which testimony that a peer holds may be on its way from its signer.
+fn get_due_ms(io: &SlotIo<'_>, wait_ms: u64) -> u64 {
+    io.get_now_ms() + (io.context.get_transit_ms() + wait_ms) * u64::from(io.context.is_caught_up)
 }
 
 /// Iterates over the testimony from the number `from` on, except the excerpts of a stored whole.
 fn list_useful_ids(evidence: &EvidenceTable, from: u32) -> impl Iterator<Item = (u32, EvidenceId)> {
-    evidence.list_ids(from).filter(|(_, id)| {
-        id.leaf_index.is_none()
-            || evidence
-                .find_number(&EvidenceId {
-                    leaf_index: None,
-                    ..*id
-                })
-                .is_none()
+    evidence.list_ids(from).filter(|&(_, mut id)| {
+        id.leaf_index.take().is_none() || evidence.find_number(&id).is_none()
     })
 }
 
-impl ItemSet<SlotIo<'_>> for TestimonySet {
+impl ItemSet for TestimonySet {
+    type Io<'a> = SlotIo<'a>;
+    type Id = EvidenceId;
+    const KIND: SetKind = SetKind::Testimony;
+    const BUCKET_IDS: usize = 256;
     /// The short form of 32 testimonies fills a chunk at the basin's load, with one key proof.
-    fn get_limits(&self, _: &SlotIo<'_>) -> Limits {
-        Limits {
-            is_grouped: true,
-            ..Limits::new(256, 32, 1024)
-        }
-    }
+    const REQUEST_IDS: usize = 32;
+    const ITEM_BYTES: usize = 1024;
 
-    fn list_ids(
-        &mut self,
-        io: &SlotIo<'_>,
-        filter: &[u8],
-        from_key: u64,
-        peer: Option<Peer>,
-    ) -> Result<Vec<(u64, Id)>> {
-        let (incarnation, from): (Option<u32>, u32) = decode_value(filter).unwrap_or_default();
-        let from = match peer {
+    fn list_ids(&mut self, io: &SlotIo<'_>, query: Query<'_>) -> Result<Listing<Self>> {
+        let (incarnation, from): (Option<u32>, u32) =
+            decode_value(query.filter).unwrap_or_default();
+        let from = match query.peer {
             Some(peer) => {
                 // Between two pages, a checkpoint may replace testimony with excerpts of a lower key.
-                self.followers[usize::from(peer)].needs_pass |= from_key > 0;
+                self.followers[usize::from(peer)].needs_pass |= query.from_key > 0;
                 if from == 0 { 0 } else { u32::MAX }
             }
             None => from * u32::from(incarnation == Some(self.incarnation)),
         };
         let evidence = io.store.evidence();
-        let ids = list_useful_ids(evidence, from).filter_map(|(number, id)| {
+        let ids = list_useful_ids(evidence, from).map(|(number, id)| {
             let hash = u64::from_le_bytes(id.root_prefix) as u32 ^ id.leaf_index.unwrap_or(0);
             let key = u64::from(evidence.get_time_bucket(number)) << 32 | u64::from(hash);
-            (key >= from_key).then(|| (key, encode_value(&id)))
+            (key, id)
         });
         Ok(ids.collect())
     }
 
-    fn is_needed(&self, io: &SlotIo<'_>, id: &[u8]) -> Result<bool> {
-        Ok(decode_value(id).is_some_and(|id| !io.store.evidence().is_known(&id)))
+    fn is_needed(&self, io: &SlotIo<'_>, id: EvidenceId) -> Result<bool> {
+        Ok(!io.store.evidence().is_known(&id))
     }
 
-    fn read_item(&self, io: &mut SlotIo<'_>, id: &[u8], hint: &[u8]) -> Result<Vec<u8>> {
-        let number = decode_value(id).and_then(|id| io.store.evidence().find_number(&id));
+    /// The testimonies of one signer compress well together. A long list waits for the other peers'
+    /// lists, which start a backfill.
+    fn schedule_ids(io: &SlotIo<'_>, ids: &mut [EvidenceId]) -> u64 {
+        for ids in ids.chunks_mut(io.context.membership.slot_count() * Self::REQUEST_IDS) {
+            ids.sort_by_key(|id| id.signer);
+        }
+        get_due_ms(io, 0) * u64::from(ids.len() > LAST_BUCKET_IDS)
+    }
+
+    fn read_item(io: &mut SlotIo<'_>, id: EvidenceId, hint: &[u8]) -> Result<Vec<u8>> {
+        let number = io.store.evidence().find_number(&id);
         let bytes = number.and_then(|number| io.store.read_evidence(io.actions, number));
         let Some(LogRecord::Evidence(evidence)) = bytes.as_deref().and_then(LogRecord::decode)
         else {
@@ -216,30 +225,22 @@ impl ItemSet<SlotIo<'_>> for TestimonySet {
         };
         let leaves = hint.is_empty().then(|| evidence.parse_leaves()).flatten();
         let compact_leaves = leaves.as_deref().map(encode_compact_leaves);
-        Ok(encode_value(&match (evidence, &compact_leaves) {
-            (
-                Evidence::Whole {
-                    statement,
-                    signature,
-                    ..
-                },
-                Some(compact_leaves),
-            ) => FetchedEvidence::Short {
-                statement,
-                signature,
-                compact_leaves,
+        Ok(encode_value(
+            &match (evidence.get_parts(), &compact_leaves) {
+                (Some((statement, signature)), Some(compact_leaves)) if id.leaf_index.is_none() => {
+                    FetchedEvidence::Short {
+                        statement: *statement,
+                        signature: signature.clone(),
+                        compact_leaves,
+                    }
+                }
+                _ => FetchedEvidence::Full(evidence),
             },
-            (evidence, _) => FetchedEvidence::Full(evidence),
-        }))
+        ))
     }
 
-    fn store_item(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        peer: Peer,
-        entry: &mut Entry,
-        item: &[u8],
-    ) -> Result<Outcome> {
+    fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
+        let Reply { peer, fetch, item } = reply;
         let (context, store, mut leaves) = (io.context, &mut *io.store, ResolvedLeaves::default());
         let (evidence, resolved) = match decode_value(item) {
             Some(FetchedEvidence::Full(evidence)) => (evidence, None),
@@ -265,12 +266,12 @@ impl ItemSet<SlotIo<'_>> for TestimonySet {
             }
         };
         let id = evidence.get_id();
-        if decode_value::<EvidenceId>(&entry.id) != Some(id) || store.evidence().is_known(&id) {
+        if fetch.id != id || store.evidence().is_known(&id) {
             return Ok(Outcome::Finished);
         }
         if !store.verify_evidence(context, &evidence) {
-            if resolved.is_some() && entry.progress.is_empty() {
-                entry.progress.push(1);
+            if resolved.is_some() && fetch.progress.is_empty() {
+                fetch.progress.push(1);
                 return Ok(Outcome::Partial);
             }
             // It may be valid under records that have not arrived.

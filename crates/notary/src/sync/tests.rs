@@ -3,101 +3,98 @@
 use std::collections::BTreeSet;
 
 use super::reconciler::*;
-use super::{SetKind, SyncBody};
+use super::{SetKind, SyncBody, SyncMessage};
 use crate::Result;
 use crate::message::{decode_value, encode_value};
 
 /// A number's key is a quarter of it, so that buckets and pages end within ties.
+#[derive(Default)]
 struct NumberSet;
 type Numbers = BTreeSet<u64>;
 
-impl ItemSet<Numbers> for NumberSet {
-    fn get_limits(&self, _: &Numbers) -> Limits {
-        Limits::new(64, 100, 0)
+#[derive(Default)]
+struct TestIo {
+    numbers: Numbers,
+    now_ms: u64,
+    outbox: Vec<(Peer, SyncMessage)>,
+}
+
+impl SyncIo for TestIo {
+    fn get_now_ms(&self) -> u64 {
+        self.now_ms
     }
 
-    fn list_ids(
-        &mut self,
-        numbers: &Numbers,
-        _: &[u8],
-        from_key: u64,
-        _: Option<Peer>,
-    ) -> Result<Vec<(u64, Id)>> {
-        let ids = numbers
-            .iter()
-            .map(|number| (number / 4, encode_value(number)));
-        Ok(ids.filter(|(key, _)| *key >= from_key).collect())
+    fn send(&mut self, peer: Peer, message: SyncMessage) {
+        self.outbox.push((peer, message));
+    }
+}
+
+impl ItemSet for NumberSet {
+    type Io<'a> = TestIo;
+    type Id = u64;
+    const KIND: SetKind = SetKind::Blocks;
+    const BUCKET_IDS: usize = 64;
+    const REQUEST_IDS: usize = 100;
+    const ITEM_BYTES: usize = 0;
+
+    fn list_ids(&mut self, io: &TestIo, _: Query<'_>) -> Result<Listing<Self>> {
+        Ok(io.numbers.iter().map(|id| (id / 4, *id)).collect())
     }
 
-    fn is_needed(&self, numbers: &Numbers, id: &[u8]) -> Result<bool> {
-        Ok(decode_value(id).is_some_and(|number| !numbers.contains(&number)))
+    fn is_needed(&self, io: &TestIo, id: u64) -> Result<bool> {
+        Ok(!io.numbers.contains(&id))
     }
 
-    fn read_item(&self, _: &mut Numbers, id: &[u8], _: &[u8]) -> Result<Vec<u8>> {
-        Ok(id.to_vec())
+    fn read_item(_: &mut TestIo, id: u64, _: &[u8]) -> Result<Vec<u8>> {
+        Ok(encode_value(&id))
     }
 
-    fn store_item(
-        &mut self,
-        numbers: &mut Numbers,
-        _: Peer,
-        _: &mut Entry,
-        item: &[u8],
-    ) -> Result<Outcome> {
-        numbers.extend(decode_value::<u64>(item));
+    fn store_item(&mut self, io: &mut TestIo, reply: Reply<'_, Self>) -> Result<Outcome> {
+        io.numbers.extend(decode_value::<u64>(reply.item));
         Ok(Outcome::Finished)
     }
 }
 
 /// One reconciler, and the numbers of its owner and of two peers.
 struct TestStation {
-    reconciler: Reconciler,
-    own: Numbers,
-    peers: [Numbers; 2],
+    reconciler: Reconciler<NumberSet>,
+    own: TestIo,
+    peers: [TestIo; 2],
     listed_bytes: usize,
     requested_counts: [usize; 2],
 }
 
 impl TestStation {
     fn start(own: Numbers, peers: [Numbers; 2]) -> Self {
-        let mut reconciler = Reconciler::new(SetKind::Blocks, 0);
-        (0..2).for_each(|peer| reconciler.start_pass(peer, Vec::new()));
-        let (listed_bytes, requested_counts) = (0, [0; 2]);
+        let mut reconciler = Reconciler::new(0);
+        (0..2).for_each(|peer| reconciler.start_pass(peer, &()));
+        let create_io = |numbers| TestIo {
+            numbers,
+            ..TestIo::default()
+        };
         Self {
             reconciler,
-            own,
-            peers,
-            listed_bytes,
-            requested_counts,
+            own: create_io(own),
+            peers: peers.map(create_io),
+            listed_bytes: 0,
+            requested_counts: [0; 2],
         }
     }
 
     /// Exchanges messages until none is left. `rewrite_items` changes or drops the items of peer 0.
     fn run(&mut self, now_ms: u64, rewrite_items: fn(SyncBody) -> Option<SyncBody>) {
+        self.own.now_ms = now_ms;
         loop {
-            (self
-                .reconciler
-                .request_items((&NumberSet, &self.own), &[0, 1], (now_ms, 0)))
-            .unwrap();
-            (self
-                .reconciler
-                .request_ids((&mut NumberSet, &self.own), &[0, 1], now_ms))
-            .unwrap();
-            let requests = std::mem::take(&mut self.reconciler.outbox);
+            (self.reconciler.send_requests(&mut self.own, &[0, 1])).unwrap();
+            let requests = std::mem::take(&mut self.own.outbox);
             if requests.is_empty() {
                 return;
             }
             for (peer, request) in requests {
-                let (mut responder, index) =
-                    (Reconciler::new(SetKind::Blocks, 1), usize::from(peer));
-                self.requested_counts[index] += request.body.list_requests().count();
-                (responder.handle_message(
-                    (&mut NumberSet, &mut self.peers[index]),
-                    (9, &request),
-                    (0, 0),
-                ))
-                .unwrap();
-                let mut answer = responder.outbox.remove(0).1;
+                let io = &mut self.peers[usize::from(peer)];
+                self.requested_counts[usize::from(peer)] += request.body.list_requests().count();
+                (Reconciler::<NumberSet>::new(1).handle_message(io, 9, &request)).unwrap();
+                let mut answer = io.outbox.remove(0).1;
                 match &answer.body {
                     SyncBody::Ids { ids, .. } => self.listed_bytes += ids.len(),
                     _ if peer != 0 => {}
@@ -106,12 +103,7 @@ impl TestStation {
                         None => continue,
                     },
                 }
-                (self.reconciler.handle_message(
-                    (&mut NumberSet, &mut self.own),
-                    (peer, &answer),
-                    (now_ms, 0),
-                ))
-                .unwrap();
+                (self.reconciler.handle_message(&mut self.own, peer, &answer)).unwrap();
             }
         }
     }
@@ -137,7 +129,8 @@ fn each_missing_item_is_requested_once_whatever_the_sizes_of_the_sets() {
         let mut station = TestStation::start(own.clone(), peers);
         station.run(0, Some);
         assert!(
-            station.own == expected && (0..2).all(|peer| station.reconciler.is_synchronized(peer))
+            station.own.numbers == expected
+                && (0..2).all(|peer| station.reconciler.is_synchronized(peer))
         );
         assert_eq!(
             station.requested_counts.iter().sum::<usize>(),
@@ -153,7 +146,7 @@ fn only_the_bucket_of_a_missing_item_is_listed() {
         TestStation::start(&all - &Numbers::from([112_345]), [all.clone(), all.clone()]);
     station.run(0, Some);
     assert!(
-        station.own == all && station.listed_bytes <= 2 * 70 * 4,
+        station.own.numbers == all && station.listed_bytes <= 2 * 70 * 4,
         "{}",
         station.listed_bytes
     );
@@ -165,15 +158,21 @@ fn silent_peer_delays_its_items_until_their_deadline_and_then_stalls() {
     let mut station = TestStation::start(Numbers::new(), [all.clone(), all.clone()]);
     station.run(0, |_| None);
     station.run(999, |_| None);
-    assert_eq!((station.own.len(), station.requested_counts), (0, [50, 0]));
+    assert_eq!(
+        (station.own.numbers.len(), station.requested_counts),
+        (0, [50, 0])
+    );
     station.run(1000, |_| None);
-    assert_eq!((&station.own, station.requested_counts), (&all, [50, 50]));
+    assert_eq!(
+        (&station.own.numbers, station.requested_counts),
+        (&all, [50, 50])
+    );
     assert_eq!(
         [0, 1].map(|peer| station.reconciler.is_synchronized(peer)),
         [false, true]
     );
-    assert_eq!(station.reconciler.run_maintenance(120_000), [0; 0]);
-    assert_eq!(station.reconciler.run_maintenance(120_001), [0]);
+    assert_eq!(station.reconciler.find_stalled_peers(120_000), [0; 0]);
+    assert_eq!(station.reconciler.find_stalled_peers(120_001), [0]);
 }
 
 #[test]

@@ -29,7 +29,7 @@ enum Progress {
 }
 
 /// Indices of one sensor, both ends included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct IndexRange {
     pub sensor: SensorId,
     pub first_index: u32,
