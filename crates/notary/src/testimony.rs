@@ -9,7 +9,6 @@ use crate::Result;
 use crate::context::{Actions, Context};
 use crate::ledger::{MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use crate::message::{CellMessage, Evidence, EvidenceId};
-use crate::read::find_certified_conflict;
 use crate::store::{Store, build_tree};
 
 /// A vouch is urgent if its reading is this old and has no certificate. With the default windows
@@ -152,15 +151,6 @@ impl Testifier {
                 .bind_expired_testimony(context.get_expiry_ms());
         }
         store.ledger_mut().vouch_changed_windows(now.wall_ms);
-        while let Some((sensor, readings)) = store.ledger_mut().pop_possible_fork() {
-            let is_contradicted = |reading| {
-                find_certified_conflict(store.ledger(), store.segments(), sensor, reading)
-                    .is_ok_and(|conflict_ms| conflict_ms.is_some())
-            };
-            if readings.iter().any(is_contradicted) {
-                store.ledger_mut().mark_forked(sensor);
-            }
-        }
         let lead_ms = (URGENT_ROUND_TRIPS * context.delays.min_round_trip_ms).min(URGENT_AGE_MS);
         let age_ms = now.wall_ms.saturating_sub(store.ledger().oldest_vouch_ms());
         let is_urgent = age_ms > URGENT_AGE_MS - lead_ms;
@@ -287,14 +277,10 @@ impl Testifier {
             signature,
             compact_leaves,
         } = testimony;
-        let ledger = store.ledger_mut();
-        // The rows of a backlog may be packed as soon as `q` slots have signed.
-        let is_rebuilt = (ledger.rebuild_leaves(compact_leaves, &mut self.leaves))
-            .or_else(|| {
-                ledger.unpack_compact_leaves(compact_leaves);
-                ledger.rebuild_leaves(compact_leaves, &mut self.leaves)
-            })
-            .is_some()
+        let is_rebuilt = (store
+            .ledger_mut()
+            .rebuild_leaves(compact_leaves, &mut self.leaves))
+        .is_some()
             && store.verify_statement(context, statement, signature, self.leaves.as_bytes());
         if is_rebuilt {
             self.store_leaves(context, store, testimony)?;

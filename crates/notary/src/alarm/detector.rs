@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
-use pastnet_evidence::{CompromiseCause, LeafRef};
+use pastnet_evidence::CompromiseCause::{Fork, Tamper};
+use pastnet_evidence::LeafRef;
 use pastnet_protocol::SensorId;
 use pastnet_storage::SegmentStore;
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_CASES_PER_RUN, Observation};
 use crate::context::{Actions, Context};
-use crate::ledger::{IndexRange, Ledger, PROOF_BITS, SuspectWindow};
+use crate::ledger::{IndexRange, Ledger, PROOF_BITS, Series, SuspectWindow};
 use crate::message::CellMessage;
 use crate::read::find_certified_conflict;
 
@@ -99,11 +100,8 @@ impl Detector {
         suspicion: Suspicion,
     ) {
         if context.has_sensor(sensor) {
-            self.sensors
-                .entry(sensor)
-                .or_default()
-                .0
-                .insert(slot, suspicion);
+            let suspicions = self.sensors.entry(sensor).or_default();
+            suspicions.0.insert(slot, suspicion);
         }
     }
 
@@ -115,80 +113,74 @@ impl Detector {
         actions: &mut Actions,
     ) -> Vec<Observation> {
         let (registry, slot) = (context.registry, context.membership.slot);
-        let is_undeclared = |sensor: &SensorId| registry.find_cell_declaration(*sensor).is_none();
+        let is_undeclared = |sensor: SensorId| registry.find_cell_declaration(sensor).is_none();
         while let Some((range, timestamps)) = ledger.pop_pruned_window() {
-            if is_undeclared(&range.sensor) {
+            if is_undeclared(range.sensor) {
                 // Without the segment, a later window that lies wholly after the fork shows it.
                 _ = restore_pruned_window(ledger, segments, range, timestamps);
             }
         }
-        let suspects =
-            std::iter::from_fn(|| ledger.pop_suspect()).filter(|(sensor, _)| is_undeclared(sensor));
-        for (sensor, windows) in Vec::from_iter(suspects.take(MAX_CASES_PER_RUN)) {
-            let since_ms = registry.get_cleared_time_ms(sensor);
+        let mut case_count = 0;
+        while case_count < MAX_CASES_PER_RUN
+            && let Some((sensor, windows)) = ledger.alarms_mut().suspects.pop_first()
+        {
+            if !is_undeclared(sensor) && ledger.get_series(sensor).is_some_and(Series::has_forked) {
+                continue;
+            }
+            case_count += 1;
             let mut changed = None;
             for window in windows {
-                // A damaged segment must not stop the station. The other slots hold the same windows.
-                match self.confirm_window((ledger, segments), sensor, &window, since_ms) {
-                    Ok(Some(window)) => {
-                        let suspicions = self.sensors.entry(sensor).or_default();
-                        changed = suspicions.add_window(slot, window).or(changed);
-                        if suspicions.0[&slot].bits >= PROOF_BITS {
-                            break;
-                        }
-                    }
-                    Ok(None) => {}
-                    Err(error) => {
-                        tracing::warn!(sensor = sensor.0, %error, "a suspected fork cannot be checked")
-                    }
+                if let Some(new) = self.confirm_window(context, (ledger, segments), sensor, &window)
+                {
+                    let suspicions = self.sensors.entry(sensor).or_default();
+                    changed = suspicions.add_window(slot, new).or(changed);
+                }
+                if changed.is_some_and(|run| run.bits >= PROOF_BITS) {
+                    break;
                 }
             }
             if let Some(suspicion) = changed {
                 actions.broadcast(CellMessage::Suspicion(sensor, suspicion));
             }
         }
-        let mut observations = Vec::new();
-        self.sensors.retain(|sensor, suspicions| {
+        let tamper_readings =
+            std::iter::from_fn(|| ledger.alarms_mut().tamper_readings.pop_first());
+        let mut observations = Vec::from_iter(
+            (tamper_readings.take(MAX_CASES_PER_RUN))
+                .map(|(sensor, reading)| ((sensor, Tamper), reading)),
+        );
+        self.sensors.retain(|&sensor, suspicions| {
             let conflict = suspicions.find_proven_conflict(slot, context.quorum().k);
-            observations
-                .extend(conflict.map(|conflict| ((*sensor, CompromiseCause::Fork), conflict)));
+            observations.extend(conflict.map(|conflict| ((sensor, Fork), conflict)));
             conflict.is_none() && is_undeclared(sensor)
         });
-        let tamper_readings =
-            std::iter::from_fn(|| ledger.pop_tamper_reading()).take(MAX_CASES_PER_RUN);
-        observations.extend(
-            tamper_readings.map(|(sensor, reading)| ((sensor, CompromiseCause::Tamper), reading)),
-        );
         observations
     }
 
-    /// Returns the suspicion of `window` if it has a conflict that is dated after `since_ms`. A closed
-    /// index alone proves nothing: it may have expired.
+    /// Marks `sensor` as forked if a reading of `window` has a conflict, and returns the suspicion if both
+    /// are dated after the last withdrawal. A closed index alone proves nothing: it may have expired.
     fn confirm_window(
         &self,
-        (ledger, segments): (&Ledger, &SegmentStore),
+        context: &Context<'_>,
+        (ledger, segments): (&mut Ledger, &SegmentStore),
         sensor: SensorId,
-        SuspectWindow { readings, bits }: &SuspectWindow,
-        since_ms: u64,
-    ) -> io::Result<Option<Suspicion>> {
-        for reading in readings
-            .iter()
-            .filter(|reading| reading.timestamp_ms > since_ms)
-        {
-            let vouched_ms =
-                (reading.vouched_conflict_ms).filter(|time_ms| *time_ms >= self.opened_ms);
-            let conflict_ms =
-                vouched_ms.max(find_certified_conflict(ledger, segments, sensor, reading)?);
-            if let Some(conflict_ms) = conflict_ms.filter(|time_ms| *time_ms > since_ms) {
-                return Ok(Some(Suspicion {
-                    first_index: readings[0].index,
-                    last_index: readings[readings.len() - 1].index,
-                    conflict: (reading.index, conflict_ms.min(reading.timestamp_ms)),
-                    bits: *bits,
-                }));
-            }
-        }
-        Ok(None)
+        SuspectWindow { rows, bits }: &SuspectWindow,
+    ) -> Option<Suspicion> {
+        let since_ms = context.registry.get_cleared_time_ms(sensor);
+        rows.iter().find_map(|(row, vouched_ms)| {
+            // A damaged segment must not stop the station. The other slots hold the same windows.
+            let certified_ms = find_certified_conflict(ledger, segments, sensor, row)
+                .inspect_err(|error| tracing::warn!(sensor = sensor.0, %error, "a suspected fork cannot be checked"));
+            let vouched_ms = vouched_ms.filter(|time_ms| *time_ms >= self.opened_ms);
+            let dated_ms = vouched_ms.max(certified_ms.ok()?)?.min(row.timestamp_ms);
+            ledger.mark_forked(sensor);
+            (dated_ms > since_ms && *bits > 0).then_some(Suspicion {
+                first_index: rows[0].0.index,
+                last_index: rows.last()?.0.index,
+                conflict: (row.index, dated_ms),
+                bits: *bits,
+            })
+        })
     }
 }
 

@@ -9,18 +9,11 @@ const MAX_CURSORS: usize = 8;
 /// Key periods after which a hole is assumed to be permanent.
 const MAX_HOLE_AGE_PERIODS: u32 = 360;
 
-/// Consecutive indices whose windows were valid, and the chain position at the last of them.
-#[derive(Clone)]
-struct Span {
-    first_index: u32,
-    cursor: WitnessCursor,
-}
-
 /// One cursor before each recent hole in the validated indices, and one after the last of them.
 #[derive(Clone, Default)]
 pub struct Cursors {
-    /// In ascending order of the cursor's index.
-    spans: SmallVec<[Span; 1]>,
+    /// The first of consecutive indices whose windows were valid, and the cursor at the last. Ascending.
+    spans: SmallVec<[(u32, WitnessCursor); 1]>,
 }
 
 impl Cursors {
@@ -31,44 +24,31 @@ impl Cursors {
         secret: &SlotSecret,
         sensor: SensorId,
     ) -> WitnessCursor {
-        let mut cursors = self.spans.iter().rev().map(|span| &span.cursor);
-        cursors
-            .find(|cursor| cursor.can_reach(reading))
-            .map_or_else(|| secret.derive_cursor(sensor), Clone::clone)
+        (self.spans.iter().rfind(|span| span.1.can_reach(reading)))
+            .map_or_else(|| secret.derive_cursor(sensor), |span| span.1.clone())
     }
 
     /// Records that the windows from `first_index` to the index of `cursor` are valid.
     pub fn insert(&mut self, mut first_index: u32, cursor: WitnessCursor) {
-        let mut is_covered = false;
-        self.spans.retain(|span| {
-            let is_touching = first_index <= span.cursor.index().saturating_add(1)
-                && span.first_index <= cursor.index().saturating_add(1);
-            if !is_touching {
-                return span
-                    .cursor
-                    .time_period()
-                    .saturating_add(MAX_HOLE_AGE_PERIODS)
-                    >= cursor.time_period();
+        let (last_index, mut is_covered) = (cursor.index(), false);
+        let min_period = cursor.time_period().saturating_sub(MAX_HOLE_AGE_PERIODS);
+        self.spans.retain(|(start, other)| {
+            if first_index > other.index().saturating_add(1)
+                || *start > last_index.saturating_add(1)
+            {
+                return other.time_period() >= min_period;
             }
-            first_index = first_index.min(span.first_index);
-            span.first_index = first_index;
-            is_covered |= span.cursor.index() > cursor.index();
-            span.cursor.index() > cursor.index()
+            first_index = first_index.min(*start);
+            *start = first_index;
+            is_covered |= other.index() > last_index;
+            other.index() > last_index
         });
         if !is_covered {
             if self.spans.len() == MAX_CURSORS {
                 self.spans.remove(0);
             }
-            let span_index = self
-                .spans
-                .partition_point(|span| span.cursor.index() < cursor.index());
-            self.spans.insert(
-                span_index,
-                Span {
-                    first_index,
-                    cursor,
-                },
-            );
+            let offset = (self.spans).partition_point(|span| span.1.index() < last_index);
+            self.spans.insert(offset, (first_index, cursor));
         }
         if self.spans.len() == 1 && self.spans.spilled() {
             self.spans.shrink_to_fit();

@@ -50,24 +50,22 @@ pub struct Quotas {
     repair: [u32; MAX_SLOTS],
     testimony: [u32; MAX_SLOTS],
     /// Stored testimony entries that added no slot to any row, since the last checkpoint.
-    repeated: [u32; MAX_SLOTS],
+    pub repeated: [u32; MAX_SLOTS],
     open_vouches: u32,
 }
 
 impl Quotas {
     /// Returns true if `source` may add one more frame, block or testimony.
     pub fn has_capacity(&self, source: Source, sensor_usage: &SensorUsage) -> bool {
+        let slot = usize::from(source.get_slot());
         match source {
-            Source::Origin(slot) => {
-                let count = sensor_usage.origin[usize::from(slot)];
+            Source::Origin(_) => {
+                let count = sensor_usage.origin[slot];
                 count < RESERVED_PER_SENSOR
-                    || (count < MAX_PER_SENSOR && self.origin[usize::from(slot)] < MAX_PER_ORIGIN)
+                    || (count < MAX_PER_SENSOR && self.origin[slot] < MAX_PER_ORIGIN)
             }
             Source::Repair(slot) => self.has_repair_capacity(slot, sensor_usage, 1),
-            Source::Testimony(slot) => {
-                self.testimony[usize::from(slot)].saturating_add(self.repeated[usize::from(slot)])
-                    < MAX_PER_SIGNER
-            }
+            _ => self.testimony[slot].saturating_add(self.repeated[slot]) < MAX_PER_SIGNER,
         }
     }
 
@@ -106,39 +104,46 @@ impl Quotas {
         }
     }
 
-    pub fn add_repetitions(&mut self, slot: u8, entry_count: u32) {
-        self.repeated[usize::from(slot)] =
-            self.repeated[usize::from(slot)].saturating_add(entry_count);
+    /// Makes `source` the source of `row`, and moves its count there.
+    pub fn transfer(&mut self, row: &mut Row, source: Source, sensor_usage: &mut SensorUsage) {
+        let count = i32::from(row.has(flag::USES_QUOTA));
+        self.add(
+            std::mem::replace(&mut row.source, source),
+            sensor_usage,
+            -count,
+        );
+        self.add(source, sensor_usage, count);
     }
 
-    pub fn reset_repetitions(&mut self) {
-        self.repeated = [0; MAX_SLOTS];
+    /// Charges `slot` for those of a testimony's `entry_count` entries that are not among the `new_count`
+    /// that added it to a row. Returns false if `new_count` is `None`: that testimony is not stored.
+    pub fn add_repetitions(
+        &mut self,
+        slot: u8,
+        entry_count: usize,
+        new_count: Option<usize>,
+    ) -> bool {
+        let count = &mut self.repeated[usize::from(slot)];
+        *count = count.saturating_add((entry_count - new_count.unwrap_or(entry_count)) as u32);
+        new_count.is_some()
     }
 
     /// Returns the number of counted rows that `slot` supplied by any path.
     pub fn count_usage(&self, slot: u8) -> u64 {
-        [&self.origin, &self.repair, &self.testimony]
-            .iter()
-            .map(|counts| u64::from(counts[usize::from(slot)]))
-            .sum()
+        let paths = [&self.origin, &self.repair, &self.testimony];
+        (paths.iter().map(|counts| u64::from(counts[slot as usize]))).sum()
     }
 
     /// Adds `delta` to the number of the sensor's blocks that count against `source`.
     #[inline]
     fn add(&mut self, source: Source, sensor_usage: &mut SensorUsage, delta: i32) {
-        let add = |counts: &mut [u32; MAX_SLOTS], slot: u8| {
-            counts[usize::from(slot)] = counts[usize::from(slot)].strict_add_signed(delta);
-        };
+        let slot = usize::from(source.get_slot());
+        let add =
+            |counts: &mut [u32; MAX_SLOTS]| counts[slot] = counts[slot].strict_add_signed(delta);
         match source {
-            Source::Origin(slot) => {
-                add(&mut sensor_usage.origin, slot);
-                add(&mut self.origin, slot);
-            }
-            Source::Repair(slot) => {
-                add(&mut sensor_usage.repair, slot);
-                add(&mut self.repair, slot);
-            }
-            Source::Testimony(slot) => add(&mut self.testimony, slot),
+            Source::Origin(_) => _ = [&mut sensor_usage.origin, &mut self.origin].map(add),
+            Source::Repair(_) => _ = [&mut sensor_usage.repair, &mut self.repair].map(add),
+            Source::Testimony(_) => add(&mut self.testimony),
         }
     }
 }

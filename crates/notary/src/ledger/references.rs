@@ -45,15 +45,11 @@ impl ReferenceList {
             self.bytes.reserve_exact(64 + self.bytes.len() / 4);
         }
         let span = u64::from(reference.last_index.wrapping_sub(reference.first_index));
+        let number_delta = encode_delta(reference.number, self.last.number);
         let index_delta = encode_delta(reference.first_index, self.last.first_index);
-        push_varint(
-            &mut self.bytes,
-            encode_delta(reference.number, self.last.number),
-        );
-        push_varint(
-            &mut self.bytes,
-            index_delta * (INLINE_SPAN_LIMIT + 1) + span.min(INLINE_SPAN_LIMIT),
-        );
+        let range = index_delta * (INLINE_SPAN_LIMIT + 1) + span.min(INLINE_SPAN_LIMIT);
+        push_varint(&mut self.bytes, number_delta);
+        push_varint(&mut self.bytes, range);
         if span >= INLINE_SPAN_LIMIT {
             push_varint(&mut self.bytes, span);
         }
@@ -80,9 +76,7 @@ impl ReferenceList {
 impl FromIterator<EvidenceReference> for ReferenceList {
     fn from_iter<I: IntoIterator<Item = EvidenceReference>>(references: I) -> Self {
         let mut list = Self::default();
-        references
-            .into_iter()
-            .for_each(|reference| list.push(reference));
+        references.into_iter().for_each(|item| list.push(item));
         list
     }
 }

@@ -45,13 +45,7 @@ impl Reputation {
 
     /// Returns the number of unsuspected slots that signed `row`, and whether one supplied it.
     pub fn get_support(&self, row: &Row) -> (usize, bool) {
-        (
-            (row.attested - self.suspected_slots).len(),
-            !self.suspected_slots.contains(row.source.get_slot()),
-        )
-    }
-
-    pub fn is_supported(&self, row: &Row) -> bool {
-        self.get_support(row) != (0, false)
+        let is_suspected = self.suspected_slots.contains(row.source.get_slot());
+        ((row.attested - self.suspected_slots).len(), !is_suspected)
     }
 }

@@ -2,10 +2,13 @@
 //!
 //! A notary holds an hour of rows, so the layout is packed into 64 bytes.
 
+use std::cmp::Ordering;
+
 use pastnet_evidence::{ReceiveTime, SlotTimes};
 use pastnet_protocol::{BlockRef, MAX_SLOTS, Quorum, ReadingRef};
 use serde::{Deserialize, Serialize};
 
+use super::ClosedRange;
 use crate::slots::SlotSet;
 
 /// The peer and the path by which a candidate arrived. Each has its own quota.
@@ -84,11 +87,7 @@ impl Row {
             attested: SlotSet::EMPTY,
             trusted: SlotSet::EMPTY,
             source,
-            flags: if witnesses.is_some() {
-                flag::HAS_WITNESSES
-            } else {
-                0
-            },
+            flags: witnesses.map_or(0, |_| flag::HAS_WITNESSES),
         }
     }
 
@@ -119,35 +118,53 @@ impl Row {
     }
 
     /// Takes the witnesses and storage time of `block`, which has the same reading.
-    pub(super) fn adopt_block(&mut self, block: Row) {
-        self.bytes = block.bytes;
+    pub(super) fn adopt_block(&mut self, block: &Row) {
+        self.bytes = block.bytes.clone();
         self.stored_s = block.stored_s;
         self.flags &= !flag::STORED_WHILE_ALIVE;
         self.flags |= block.flags & (flag::HAS_WITNESSES | flag::STORED_WHILE_ALIVE);
     }
 
-    /// Returns the earliest receive time that `slot` signed for the reading.
-    #[inline]
-    pub fn get_time(&self, slot: u8) -> Option<u32> {
-        self.attested.contains(slot).then(|| self.times.get(slot))
+    /// Returns the indices and timestamps that `rows` span. They ascend, and are at least one.
+    pub(super) fn get_span(rows: &[Row]) -> ClosedRange {
+        let timestamps = rows.iter().map(|row| row.timestamp_ms);
+        ClosedRange {
+            first_index: rows[0].index,
+            last_index: rows[rows.len() - 1].index,
+            first_ms: timestamps.clone().fold(u64::MAX, u64::min),
+            last_ms: timestamps.fold(0, u64::max),
+        }
+    }
+
+    /// Returns true if one sensor cannot have taken both this reading and `other`.
+    pub fn contradicts(&self, other: ReadingRef<'_>) -> bool {
+        match self.index.cmp(&other.index) {
+            Ordering::Equal => self.reading() != other,
+            order => self.timestamp_ms.cmp(&other.timestamp_ms) == order.reverse(),
+        }
     }
 
     /// Returns the times that `slot` signed for the reading.
     #[inline]
     pub fn get_slot_times(&self, slot: u8) -> Option<SlotTimes> {
         let [earliest_s, undeclared_s] =
-            (self.attested.contains(slot)).then(|| self.times.get_all(slot))?;
+            self.attested.contains(slot).then(|| self.times.get(slot))?;
         Some(SlotTimes {
             earliest_s,
             undeclared_s: self.trusted.contains(slot).then_some(undeclared_s),
         })
     }
 
+    /// Iterates over the times of each slot in `attested`.
+    #[inline]
+    pub(super) fn list_slot_times(&self) -> impl Iterator<Item = SlotTimes> {
+        (self.attested.iter()).filter_map(|slot| self.get_slot_times(slot))
+    }
+
     /// Returns true if the row holds different times of one slot.
     pub fn has_repeated_testimony(&self) -> bool {
-        matches!(self.times, ReceiveTimes::Wide(_))
-            && (self.attested.iter())
-                .any(|slot| self.times.get_all(slot) != [self.times.get(slot); 2])
+        let differs = |times: SlotTimes| times.undeclared_s > Some(times.earliest_s);
+        matches!(self.times, ReceiveTimes::Wide(_)) && self.list_slot_times().any(differs)
     }
 
     /// Returns true if testimony of `slot` with `received_s` would change the row.
@@ -162,28 +179,13 @@ impl Row {
     /// Records testimony of `slot`, extending its [`SlotTimes`] if it testified before.
     #[inline(always)]
     pub fn add_testimony(&mut self, slot: u8, received_s: u32, is_trusted: bool) {
-        match self.get_slot_times(slot) {
-            None => self.times.set(slot, received_s, self.attested),
-            Some(times) => self.add_repeated_testimony(slot, times, received_s, is_trusted),
-        }
+        let times = SlotTimes::extend(self.get_slot_times(slot), received_s, !is_trusted);
+        let undeclared_s = times.undeclared_s.unwrap_or(times.earliest_s);
+        (self.times).set(slot, [times.earliest_s, undeclared_s], self.attested);
         self.attested.insert(slot);
         if is_trusted {
             self.trusted.insert(slot);
         }
-    }
-
-    #[cold]
-    fn add_repeated_testimony(
-        &mut self,
-        slot: u8,
-        previous: SlotTimes,
-        received_s: u32,
-        is_trusted: bool,
-    ) {
-        let times = SlotTimes::extend(Some(previous), received_s, !is_trusted);
-        let undeclared_s = times.undeclared_s.unwrap_or(times.earliest_s);
-        self.times
-            .set_wide(slot, [times.earliest_s, undeclared_s], self.attested);
     }
 
     /// Marks the reading as sealed and forgets its testimony, which is about to be pruned.
@@ -227,21 +229,13 @@ impl Row {
     /// Returns the receive time of the certificate, if there is one.
     #[inline]
     pub fn get_receive_time(&self, quorum: Quorum) -> Option<ReceiveTime> {
-        if !self.is_certified(quorum) {
-            return None;
-        }
-        let slots = self
-            .attested
-            .iter()
-            .filter_map(|slot| self.get_slot_times(slot));
-        ReceiveTime::compute(quorum, slots)
+        (self.is_certified(quorum)).then(|| ReceiveTime::compute(quorum, self.list_slot_times()))?
     }
 
     /// Returns the certificate's `received_at`.
     #[inline]
     pub fn get_certified_time(&self, quorum: Quorum) -> Option<u32> {
-        self.get_receive_time(quorum)
-            .map(ReceiveTime::get_received_s)
+        Some(self.get_receive_time(quorum)?.get_received_s())
     }
 
     /// Returns the certificate's `received_at` if `k + 1` undeclared stations signed it. Sealing
@@ -264,15 +258,10 @@ const INLINE_BYTES: usize = 21;
 /// A payload followed by witnesses. A single-channel block needs no allocation.
 #[derive(Clone, Debug)]
 enum Bytes {
-    Inline {
-        payload_length: u8,
-        length: u8,
-        bytes: [u8; INLINE_BYTES],
-    },
-    Heap {
-        payload_length: u32,
-        bytes: Box<[u8]>,
-    },
+    /// The lengths of the payload and of both parts, and the parts.
+    Inline(u8, u8, [u8; INLINE_BYTES]),
+    /// The length of the payload, and both parts.
+    Heap(u32, Box<[u8]>),
 }
 
 impl Bytes {
@@ -280,102 +269,69 @@ impl Bytes {
     fn new(payload: &[u8], witnesses: &[u8]) -> Self {
         let length = payload.len() + witnesses.len();
         if length > INLINE_BYTES {
-            return Self::Heap {
-                payload_length: payload.len() as u32,
-                bytes: [payload, witnesses].concat().into(),
-            };
+            return Self::Heap(payload.len() as u32, [payload, witnesses].concat().into());
         }
         let mut bytes = [0; INLINE_BYTES];
         bytes[..payload.len()].copy_from_slice(payload);
         bytes[payload.len()..length].copy_from_slice(witnesses);
-        Self::Inline {
-            payload_length: payload.len() as u8,
-            length: length as u8,
-            bytes,
-        }
+        Self::Inline(payload.len() as u8, length as u8, bytes)
     }
 
     #[inline]
     fn split(&self) -> (&[u8], &[u8]) {
         match self {
-            Self::Inline {
-                payload_length,
-                length,
-                bytes,
-            } => bytes[..usize::from(*length)].split_at(usize::from(*payload_length)),
-            Self::Heap {
-                payload_length,
-                bytes,
-            } => bytes.split_at(*payload_length as usize),
+            Self::Inline(middle, end, bytes) => bytes[..*end as usize].split_at(*middle as usize),
+            Self::Heap(middle, bytes) => bytes.split_at(*middle as usize),
         }
     }
 }
 
 const NARROW_SLOTS: usize = 11;
 
-/// The receive time that each attesting slot signed. Honest times lie within a minute of each other.
+/// Each attesting slot's earliest receive time, and its earliest undeclared one.
 #[derive(Clone, Debug)]
 enum ReceiveTimes {
-    Narrow {
-        base_s: u32,
-        offsets: [i8; NARROW_SLOTS],
-    },
-    /// Each slot's earliest time, and its earliest undeclared one.
+    /// A base time, and each slot's one offset from it. Honest times lie within a minute of each other.
+    Narrow(u32, [i8; NARROW_SLOTS]),
     Wide(Box<[[u32; 2]; MAX_SLOTS]>),
 }
 
 impl ReceiveTimes {
-    const EMPTY: Self = Self::Narrow {
-        base_s: 0,
-        offsets: [0; NARROW_SLOTS],
-    };
+    const EMPTY: Self = Self::Narrow(0, [0; NARROW_SLOTS]);
 
     #[inline]
-    fn get(&self, slot: u8) -> u32 {
+    fn get(&self, slot: u8) -> [u32; 2] {
         match self {
-            Self::Narrow { base_s, offsets } => {
-                base_s.wrapping_add_signed(offsets[usize::from(slot)].into())
+            Self::Narrow(base_s, offsets) => {
+                [base_s.wrapping_add_signed(offsets[usize::from(slot)].into()); 2]
             }
-            Self::Wide(times) => times[usize::from(slot)][0],
-        }
-    }
-
-    #[inline]
-    fn get_all(&self, slot: u8) -> [u32; 2] {
-        match self {
-            Self::Narrow { .. } => [self.get(slot); 2],
             Self::Wide(times) => times[usize::from(slot)],
         }
     }
 
-    /// Sets the time of `slot`. `present` holds the slots that already have one.
+    /// Sets the times of `slot`. `present` holds the slots that already have some.
     #[inline(always)]
-    fn set(&mut self, slot: u8, received_s: u32, present: SlotSet) {
-        if let Self::Narrow { base_s, offsets } = self {
+    fn set(&mut self, slot: u8, times_s: [u32; 2], present: SlotSet) {
+        if let Self::Narrow(base_s, offsets) = self {
             if present.is_empty() {
-                *base_s = received_s;
+                *base_s = times_s[0];
             }
-            let offset = i8::try_from(i64::from(received_s) - i64::from(*base_s));
-            if let (Ok(offset), Some(entry)) = (offset, offsets.get_mut(usize::from(slot))) {
-                *entry = offset;
-                return;
+            let offset = i8::try_from(i64::from(times_s[0]) - i64::from(*base_s));
+            match (offset, offsets.get_mut(usize::from(slot))) {
+                (Ok(offset), Some(entry)) if times_s[0] == times_s[1] => return *entry = offset,
+                _ => self.widen(present),
             }
         }
-        self.set_wide(slot, [received_s; 2], present);
+        if let Self::Wide(times) = self {
+            times[usize::from(slot)] = times_s;
+        }
     }
 
     #[cold]
-    fn set_wide(&mut self, slot: u8, slot_times: [u32; 2], present: SlotSet) {
-        if let Self::Narrow { .. } = self {
-            let mut times = Box::new([[0; 2]; MAX_SLOTS]);
-            for other in present.iter() {
-                times[usize::from(other)] = [self.get(other); 2];
-            }
-            *self = Self::Wide(times);
-        }
-        if let Self::Wide(times) = self {
-            times[usize::from(slot)] = slot_times;
-        }
+    fn widen(&mut self, present: SlotSet) {
+        let mut times = Box::new([[0; 2]; MAX_SLOTS]);
+        (present.iter()).for_each(|slot| times[usize::from(slot)] = self.get(slot));
+        *self = Self::Wide(times);
     }
 }
 

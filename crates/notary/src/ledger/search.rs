@@ -8,49 +8,48 @@ const MAX_COMBINATIONS: usize = 1 << 17;
 /// The most combinations that one search covers.
 pub const MAX_GUESSES: u64 = (MAX_COMBINATIONS as u64).pow(2);
 
+/// Values with their labels, of which a combination has one.
+type Group = Vec<(usize, u128)>;
+
 /// Chooses one value from each group so that the chosen values XOR to zero and `is_accepted` is true.
 ///
-/// Returns the index chosen in each group, or `None` if no choice works or a half of the search
-/// would exceed [`MAX_COMBINATIONS`].
+/// Returns their labels, or `None` if no choice works or a half of the search would exceed
+/// [`MAX_COMBINATIONS`].
 pub fn find_zero_sum(
-    groups: &[Vec<u128>],
+    groups: &[Group],
     is_accepted: impl Fn(&[usize]) -> bool,
 ) -> Option<Vec<usize>> {
     let (left, right) = groups.split_at(groups.len() / 2);
     let left_sums: BTreeMap<u128, usize> = list_sums(left)?.into_iter().zip(0..).collect();
-    (list_sums(right)?.iter().zip(0..)).find_map(|(sum, right_number)| {
-        let left_choices = decode_choice(left, *left_sums.get(sum)?);
-        Some(Vec::from_iter(
-            left_choices.chain(decode_choice(right, right_number)),
-        ))
-        .filter(|choices| is_accepted(choices))
-    })
+    let matches = (list_sums(right)?.into_iter().zip(0..)).filter_map(|(sum, right_number)| {
+        let left_labels = list_labels(left, *left_sums.get(&sum)?);
+        Some(left_labels.chain(list_labels(right, right_number)))
+    });
+    (matches.map(Vec::from_iter)).find(|labels| is_accepted(labels))
 }
 
 /// Lists the XOR of every combination. The first group is the least significant digit of the index.
-fn list_sums(groups: &[Vec<u128>]) -> Option<Vec<u128>> {
+fn list_sums(groups: &[Group]) -> Option<Vec<u128>> {
     groups.iter().try_fold(vec![0], |sums, group| {
-        (sums.len() * group.len() <= MAX_COMBINATIONS).then(|| {
-            group
-                .iter()
-                .flat_map(|value| sums.iter().map(move |sum| sum ^ value))
-                .collect()
-        })
+        let next_sums =
+            (group.iter()).flat_map(|(_, value)| sums.iter().map(move |sum| sum ^ value));
+        (sums.len() * group.len() <= MAX_COMBINATIONS).then(|| next_sums.collect())
     })
 }
 
-fn decode_choice(groups: &[Vec<u128>], mut number: usize) -> impl Iterator<Item = usize> {
+fn list_labels(groups: &[Group], mut number: usize) -> impl Iterator<Item = usize> {
     groups.iter().map(move |group| {
-        let choice_index = number % group.len();
+        let (label, _) = group[number % group.len()];
         number /= group.len();
-        choice_index
+        label
     })
 }
 
 #[cfg(test)]
 mod tests {
     fn find_zero_sum(groups: &[Vec<u128>]) -> Option<Vec<usize>> {
-        super::find_zero_sum(groups, |_| true)
+        let add_labels = |group: &Vec<u128>| group.iter().copied().enumerate().collect();
+        super::find_zero_sum(&Vec::from_iter(groups.iter().map(add_labels)), |_| true)
     }
 
     #[test]

@@ -9,7 +9,7 @@ use pastnet_evidence::{LeafRef, LeafWriter, UNCERTIFIED};
 use pastnet_protocol::SensorId;
 use pastnet_storage::SegmentStore;
 
-use crate::ledger::{Ledger, SuspectReading};
+use crate::ledger::{Ledger, Row};
 
 /// About 1,000 segments, which bounds the search across a gap in the sensor's readings.
 const SEARCH_BUDGET_BYTES: usize = 4 << 20;
@@ -85,7 +85,7 @@ pub fn find_certified_conflict(
     ledger: &Ledger,
     segments: &SegmentStore,
     sensor: SensorId,
-    suspect: &SuspectReading,
+    suspect: &Row,
 ) -> io::Result<Option<u64>> {
     let range = SensorRange {
         sensor,
@@ -93,7 +93,7 @@ pub fn find_certified_conflict(
         to_ms: suspect.timestamp_ms.saturating_add(1),
     };
     let mut listing = LeafWriter::new(sensor);
-    listing.push(suspect.as_reading(), UNCERTIFIED);
+    listing.push(suspect.reading(), UNCERTIFIED);
     let mut conflict_ms = None;
     for point in find_contradictions(ledger, segments, range, &listing.finish())?
         .into_iter()

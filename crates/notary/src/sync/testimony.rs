@@ -249,9 +249,10 @@ impl ItemSet for TestimonySet {
                 signature,
                 compact_leaves,
             }) => {
-                store.ledger_mut().unpack_compact_leaves(compact_leaves);
                 // After a failure `leaves` does not match the root.
-                store.ledger().rebuild_leaves(compact_leaves, &mut leaves);
+                store
+                    .ledger_mut()
+                    .rebuild_leaves(compact_leaves, &mut leaves);
                 let evidence = Evidence::Whole {
                     statement,
                     signature,

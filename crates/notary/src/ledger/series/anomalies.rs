@@ -2,7 +2,7 @@
 
 use super::Series;
 use crate::ledger::Rules;
-use crate::ledger::row::{Source, flag};
+use crate::ledger::row::Source;
 use crate::slots::SlotSet;
 
 /// A reading is early if it follows its predecessor by less than the sample period over this.
@@ -58,38 +58,21 @@ impl Series {
     /// reading, or a whole window that does not match its witness. An honest origin does so only
     /// for someone who has the sensor's link key.
     pub fn list_refuted_origins(&self, rules: &Rules) -> SlotSet {
-        let mut origins = SlotSet::default();
         // The blocks of a fork have valid witnesses.
         if self.has_forked {
-            return origins;
+            return SlotSet::EMPTY;
         }
-        for rows in self.rows.chunk_by(|left, right| left.index == right.index) {
-            let is_taken = rows.iter().any(|row| rules.is_binding(row));
-            for row in rows
-                .iter()
-                .filter(|row| !rules.is_binding(row) && !row.has(flag::VARIANT))
-            {
-                if let Source::Origin(slot) = row.source
-                    && (is_taken || self.is_conflict(row))
-                {
-                    origins.insert(slot);
-                }
-            }
-        }
-        for window in self
-            .open_windows
-            .iter()
+        let refuted = (self.rows.iter())
+            .filter(|row| self.is_refuted_block(row, rules) || self.is_conflict(row));
+        let mismatched = (self.open_windows.iter())
             .filter(|window| self.has_mismatch(window.first_index))
-        {
-            let rows = self.get_rows(window.first_index, window.last_index);
-            if let source @ Source::Origin(slot) = rows[0].source
-                && rows
-                    .iter()
-                    .all(|row| row.source == source && !rules.is_binding(row))
-            {
-                origins.insert(slot);
-            }
-        }
-        origins
+            .map(|window| self.get_rows(window.first_index, window.last_index))
+            .filter(|rows| {
+                (rows.iter()).all(|row| row.source == rows[0].source && !rules.is_binding(row))
+            });
+        (refuted.chain(mismatched.map(|rows| &rows[0])))
+            .filter(|row| matches!(row.source, Source::Origin(_)))
+            .map(|row| row.source.get_slot())
+            .collect()
     }
 }

@@ -1,14 +1,14 @@
-//! Everything that a notary holds in memory about one sensor. Only the functions in the submodules change it.
+//! Everything that a notary holds in memory about one sensor. Only the submodules change it.
 
 pub mod admission;
 mod anomalies;
 pub mod compact;
+pub mod forks;
 mod packing;
 pub mod prefetch;
 pub mod pruning;
 pub mod repair;
 pub mod resolved;
-pub mod suspects;
 pub mod testimony;
 #[cfg(test)]
 mod tests;
@@ -25,13 +25,12 @@ use pastnet_protocol::{LinkKey, Quorum, ReadingRef, SensorId, WindowLayout};
 use smallvec::SmallVec;
 
 use self::packing::Chunk;
-pub use self::view::SeriesView;
-use super::CellState;
 use super::closed::{ClosedRange, ClosedRanges};
 use super::cursors::Cursors;
 use super::quota::SensorUsage;
 use super::references::ReferenceList;
-use super::row::{Row, flag};
+use super::row::{Row, Source, flag};
+use super::{Arrival, CellState, Rules};
 
 /// More unpacked rows than a sensor with a sample period of a few seconds has.
 const BUSY_SENSOR_ROWS: usize = 128;
@@ -46,10 +45,9 @@ pub struct Series {
     layout: WindowLayout,
     /// False while the registry has no valid definition, which stops new frames.
     is_defined: bool,
-    /// The index of the last row. A new block is then appended without reading any row.
+    /// The index of the last of `rows`. A new block is then appended without reading any row.
     last_index: Option<u32>,
-    /// Ordered by index, timestamp and payload. A variant follows the row with its reading.
-    /// The rows in `chunks` are not among them.
+    /// Ordered by [`Row::reading`], without those in `chunks`. A variant follows the row with its reading.
     rows: Vec<Row>,
     link_key: LinkKey,
     /// The latest timestamp in a window whose witness was valid.
@@ -59,17 +57,17 @@ pub struct Series {
     last_reading_ms: u64,
     /// No row above this index is vouched for, certified or sealed.
     last_binding_index: u32,
-    /// No packed row has this index or a higher one.
+    /// No row in `chunks` has this index or a higher one.
     packed_end: u32,
-    /// True while the sensor is in the ledger's queue of series with changed windows.
+    /// True while the sensor is in [`CellState::changed_series`].
     is_queued: bool,
     /// This slot's windows that have rows but no vouch, in ascending order.
     open_windows: SmallVec<[OpenWindow; 2]>,
     usage: SensorUsage,
     /// The stored testimony that covers the rows.
     evidence: ReferenceList,
-    /// Vouches that the next testimony will carry.
-    unsigned_vouches: Vec<Vouch>,
+    /// The index and `received_s` of each vouch that the next testimony will carry.
+    unsigned_vouches: Vec<(u32, u32)>,
     sample_period_ms: u64,
     /// The `last_reading_ms` at which rows are packed next.
     packing_due_ms: u64,
@@ -79,14 +77,12 @@ pub struct Series {
     deadlines: Deadlines,
     /// True once this slot's witness was valid for a reading that contradicts a binding one.
     has_forked: bool,
-    guesses: suspects::Guesses,
-    /// A withdrawal at this time restarted `guesses`: only later readings can prove a fork.
-    cleared_ms: u64,
+    guesses: forks::Guesses,
     schedule: anomalies::ScheduleWatch,
 }
 
 /// A window of this slot that awaits blocks, a matching witness or the clock.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct OpenWindow {
     first_index: u32,
     last_index: u32,
@@ -100,26 +96,15 @@ struct OpenWindow {
     has_unsent_tail: bool,
 }
 
-/// A reading that this notary vouched for, and its receive time.
-#[derive(Clone, Copy, Debug)]
-struct Vouch {
-    index: u32,
-    received_s: u32,
-}
-
 impl OpenWindow {
     fn count_indices(&self) -> usize {
         (self.last_index - self.first_index) as usize + 1
     }
+}
 
-    /// Returns true if `rows`, which lie in the window, include each of its indices.
-    fn is_covered_by(&self, rows: &[Row]) -> bool {
-        rows.last().is_some_and(|row| row.index == self.last_index)
-            && rows
-                .chunk_by(|left, right| left.index == right.index)
-                .count()
-                == self.count_indices()
-    }
+/// Iterates over the rows of each index.
+fn group_by_index(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
+    rows.chunk_by(|left, right| left.index == right.index)
 }
 
 impl Series {
@@ -148,7 +133,6 @@ impl Series {
             deadlines: Deadlines::default(),
             has_forked: false,
             guesses: Default::default(),
-            cleared_ms: 0,
             schedule: Default::default(),
         }
     }
@@ -158,10 +142,7 @@ impl Series {
         let definition = registry.get_sensor(self.sensor);
         self.is_defined = definition.is_some();
         self.deadlines = Deadlines::new(registry, self.sensor);
-        let cleared_ms = registry.get_cleared_time_ms(self.sensor);
-        if std::mem::replace(&mut self.cleared_ms, cleared_ms) < cleared_ms {
-            self.guesses = Default::default();
-        }
+        (self.guesses).restart_at(registry.get_cleared_time_ms(self.sensor));
         if let Some(definition) = definition {
             self.layout.window_length = definition.window_length;
             self.sample_period_ms = definition.sample_period_ms;
@@ -192,10 +173,6 @@ impl Series {
         self.closed.as_slice()
     }
 
-    pub(super) fn usage(&self) -> &SensorUsage {
-        &self.usage
-    }
-
     pub fn is_closed(&self, index: u32) -> bool {
         self.closed.find(index).is_some()
     }
@@ -207,7 +184,7 @@ impl Series {
 
     /// Returns true if `index` lies in a window that this notary has not been able to vouch for.
     pub fn is_awaited(&self, index: u32) -> bool {
-        self.find_open_window(index).is_some()
+        self.find_open_window(index).is_ok()
     }
 
     /// Returns true if `row` has a raised certificate at a sealed index. No seal can improve on it.
@@ -234,29 +211,6 @@ impl Series {
         if self.has_forked { FORKED } else { UNCERTIFIED }
     }
 
-    /// Iterates over the numbers of the stored testimony that the rows need.
-    pub(super) fn list_needed_evidence(&self) -> impl Iterator<Item = u32> {
-        self.evidence.iter().map(|reference| reference.number)
-    }
-
-    pub(super) fn renumber_evidence(&mut self, old_number: u32, new_number: u32) {
-        let references = self.evidence.iter().map(|mut reference| {
-            if reference.number == old_number {
-                reference.number = new_number;
-            }
-            reference
-        });
-        self.evidence = references.collect();
-    }
-
-    pub(super) fn restore_closed(&mut self, ranges: &[ClosedRange]) {
-        ranges.iter().for_each(|range| self.closed.insert(*range));
-    }
-
-    pub(super) fn mark_forked(&mut self) {
-        self.has_forked = true;
-    }
-
     /// Returns true if `row` is at a closed index, and at most `k` slots and not this one vouched for it.
     fn is_conflict(&self, row: &Row) -> bool {
         row.flags & (flag::USES_QUOTA | flag::INHERITED | flag::VARIANT | flag::SEALED)
@@ -264,16 +218,33 @@ impl Series {
             && self.is_closed(row.index)
     }
 
-    /// Has the changed windows, if there are any, evaluated at the next opportunity.
-    fn queue_if_changed(&mut self, state: &mut CellState) {
-        if !self.is_queued
-            && self
-                .open_windows
-                .iter()
-                .rev()
-                .any(|window| window.is_changed)
-        {
-            self.is_queued = true;
+    /// Returns true if `row` has witnesses, and another reading at its index is binding.
+    fn is_refuted_block(&self, row: &Row, rules: &Rules) -> bool {
+        row.flags & (flag::HAS_WITNESSES | flag::VARIANT) == flag::HAS_WITNESSES
+            && !rules.is_binding(row)
+            && (self.get_index_rows(row.index).iter()).any(|other| rules.is_binding(other))
+    }
+
+    /// Returns the first index that a witness in the block at `index` can cover.
+    fn get_first_covered_index(&self, index: u32) -> u32 {
+        index.saturating_sub(u32::from(self.layout.get_max_window_length()) - 1)
+    }
+
+    /// Returns true if `row` is certified or sealed, as is every index that a witness in its block covers.
+    fn is_row_redundant(&self, row: &Row, quorum: Quorum) -> bool {
+        let is_settled = |index| {
+            (self.get_index_rows(index).iter()).any(|row| row.is_settled(quorum))
+                || self.is_closed(index)
+                || self.has_packed_rows(index, index)
+        };
+        row.is_settled(quorum)
+            && (self.get_first_covered_index(row.index)..row.index).all(is_settled)
+    }
+
+    /// Has the changed windows evaluated at the next opportunity.
+    #[inline]
+    fn enqueue(&mut self, state: &mut CellState) {
+        if !std::mem::replace(&mut self.is_queued, true) {
             state.changed_series.push(self.sensor.number());
         }
     }
@@ -281,20 +252,16 @@ impl Series {
     /// Returns the offset of the first row whose index is at least `index`.
     #[inline]
     fn find_row_offset(&self, index: u32) -> usize {
-        let Some(distance) = self
-            .last_index
-            .and_then(|last_index| last_index.checked_sub(index))
-        else {
+        let Some(distance) = self.last_index.and_then(|last| last.checked_sub(index)) else {
             return self.rows.len();
         };
-        // Recent rows are almost always one per index, which gives the offset without a search.
-        if let Some(guess) = (self.rows.len() - 1).checked_sub(distance as usize)
-            && self.rows[guess].index == index
-            && (guess == 0 || self.rows[guess - 1].index < index)
-        {
-            return guess;
+        // Recent rows are almost always at most one per index, so the offset is `guess` or soon after.
+        let guess = (self.rows.len() - 1).saturating_sub(distance as usize);
+        match guess == 0 || self.rows[guess - 1].index < index {
+            true if self.rows[guess].index >= index => guess,
+            true => guess + self.rows[guess..].partition_point(|row| row.index < index),
+            false => self.rows[..guess].partition_point(|row| row.index < index),
         }
-        self.rows.partition_point(|row| row.index < index)
     }
 
     /// Like [`Self::find_row_offset`], but tries `hint` first, which must not follow a row with `index`.
@@ -309,46 +276,40 @@ impl Series {
     /// Returns the offsets of the rows from `first_index` to `last_index` inclusive.
     #[inline]
     fn find_range(&self, first_index: u32, last_index: u32) -> Range<usize> {
-        self.extend_range(self.find_row_offset(first_index), last_index)
-    }
-
-    /// Returns the offsets of the rows of `window`. `hint` is as in [`Self::find_row_offset_near`].
-    #[inline]
-    fn find_window_range(&self, window: &OpenWindow, hint: usize) -> Range<usize> {
-        let start = self.find_row_offset_near(window.first_index, hint);
-        self.extend_range(start, window.last_index)
-    }
-
-    #[inline]
-    fn extend_range(&self, start: usize, last_index: u32) -> Range<usize> {
+        let start = self.find_row_offset(first_index);
         let rows = self.rows[start..].iter();
         start..start + rows.take_while(|row| row.index <= last_index).count()
     }
 
-    /// Returns the rows from `first_index` to `last_index` inclusive.
+    /// Like [`Self::find_range`], but returns `None` unless each of the indices has a row.
+    fn find_complete_range(&self, first_index: u32, last_index: u32) -> Option<Range<usize>> {
+        let range = self.find_range(first_index, last_index);
+        let index_count = group_by_index(&self.rows[range.clone()]).count();
+        (index_count > (last_index - first_index) as usize).then_some(range)
+    }
+
+    /// Returns the unpacked rows from `first_index` to `last_index` inclusive.
     #[inline]
     fn get_rows(&self, first_index: u32, last_index: u32) -> &[Row] {
         &self.rows[self.find_range(first_index, last_index)]
     }
 
+    /// Returns the rows at `index`. Only a [`view::SeriesView`] includes the packed ones.
+    #[inline]
+    pub fn get_index_rows(&self, index: u32) -> &[Row] {
+        self.get_rows(index, index)
+    }
+
     /// Returns the offset of the first row with `reading`, or else the offset to insert it at.
     #[inline]
     fn find_reading(&self, reading: ReadingRef<'_>) -> Result<usize, usize> {
-        let mut row_offset = self.find_row_offset(reading.index);
-        while let Some(row) = self
-            .rows
-            .get(row_offset)
-            .filter(|row| row.index == reading.index)
-        {
-            match (row.timestamp_ms, row.reading().payload)
-                .cmp(&(reading.timestamp_ms, reading.payload))
-            {
-                std::cmp::Ordering::Less => row_offset += 1,
-                std::cmp::Ordering::Equal => return Ok(row_offset),
-                std::cmp::Ordering::Greater => break,
-            }
+        let start = self.find_row_offset(reading.index);
+        let rows = self.rows[start..].iter();
+        let row_offset = start + rows.take_while(|row| row.reading() < reading).count();
+        match self.rows.get(row_offset) {
+            Some(row) if row.reading() == reading => Ok(row_offset),
+            _ => Err(row_offset),
         }
-        Err(row_offset)
     }
 
     /// Like [`Self::find_reading`], but tries `hint` first.
@@ -360,19 +321,21 @@ impl Series {
         }
     }
 
-    /// Inserts `row` at `row_offset`, and marks the window of `slot` that contains it as changed.
-    fn insert_row(&mut self, row_offset: usize, row: Row, slot: u8, monotonic_ms: u64) {
-        self.insert_rows(row_offset, &mut vec![row], slot, monotonic_ms);
-    }
-
-    /// Like [`Self::insert_row`] for `rows`, which ascend. Leaves `rows` empty.
+    /// Moves `rows`, which ascend, to `row_offset`, and marks this slot's windows that contain them as changed.
     #[inline]
-    fn insert_rows(&mut self, row_offset: usize, rows: &mut Vec<Row>, slot: u8, monotonic_ms: u64) {
+    fn insert_rows(
+        &mut self,
+        state: &mut CellState,
+        row_offset: usize,
+        rows: &mut Vec<Row>,
+        monotonic_ms: u64,
+    ) {
+        state.row_count += rows.len();
         self.last_index = self.last_index.max(rows.last().map(|row| row.index));
         let mut marked_index = None;
         for row in rows.iter() {
             if marked_index < Some(row.index) {
-                marked_index = self.mark_changed(row.index, slot, monotonic_ms);
+                marked_index = self.mark_changed(state, row.index, monotonic_ms);
             }
         }
         if self.rows.capacity() - self.rows.len() < rows.len() {
@@ -390,52 +353,60 @@ impl Series {
         }
     }
 
-    /// Returns the open window that contains `index`.
-    fn find_open_window(&self, index: u32) -> Option<&OpenWindow> {
-        let row_offset = self
-            .open_windows
-            .partition_point(|window| window.last_index < index);
-        self.open_windows
-            .get(row_offset)
-            .filter(|window| window.first_index <= index)
+    /// Inserts a row that has only `reading` and uses no quota at `row_offset`.
+    fn insert_reading(
+        &mut self,
+        state: &mut CellState,
+        row_offset: usize,
+        reading: ReadingRef<'_>,
+        arrival: Arrival,
+    ) {
+        let source = Source::Testimony(state.rules.slot);
+        let row = Row::new(reading, None, source, arrival.stored_s);
+        self.insert_rows(state, row_offset, &mut vec![row], arrival.monotonic_ms);
     }
 
-    /// Opens or renews the window of `slot` that contains `index`, and returns its last index.
+    /// Returns the offset in `open_windows` of the window with `index`, or else the offset to insert it at.
     #[inline]
-    fn mark_changed(&mut self, index: u32, slot: u8, monotonic_ms: u64) -> Option<u32> {
-        let row_offset = match self.open_windows.last() {
-            Some(last) if index < last.first_index => self
-                .open_windows
-                .partition_point(|window| window.last_index < index),
-            Some(last) if index <= last.last_index => self.open_windows.len() - 1,
-            _ => self.open_windows.len(),
-        };
-        if let Some(window) = self
-            .open_windows
-            .get_mut(row_offset)
-            .filter(|window| window.first_index <= index)
-        {
-            *window = OpenWindow {
-                updated_ms: monotonic_ms,
-                repair_count: 0,
-                has_unsent_tail: false,
-                is_changed: self.last_index >= Some(window.last_index),
-                ..*window
-            };
-            Some(window.last_index)
-        } else {
-            let (first_index, last_index) = self.layout.get_window(slot, index)?;
-            let window = OpenWindow {
-                first_index,
-                last_index,
-                updated_ms: monotonic_ms,
-                repair_count: 0,
-                has_unsent_tail: false,
-                is_changed: self.last_index >= Some(last_index),
-            };
-            self.open_windows.insert(row_offset, window);
-            Some(last_index)
+    fn find_open_window(&self, index: u32) -> Result<usize, usize> {
+        let windows = self.open_windows.as_slice();
+        if windows.last().is_none_or(|last| last.last_index < index) {
+            return Err(windows.len());
         }
+        match windows.partition_point(|window| window.last_index < index) {
+            offset if windows[offset].first_index <= index => Ok(offset),
+            offset => Err(offset),
+        }
+    }
+
+    /// Opens or renews this slot's window that contains `index`, and returns its last index.
+    #[inline]
+    fn mark_changed(
+        &mut self,
+        state: &mut CellState,
+        index: u32,
+        monotonic_ms: u64,
+    ) -> Option<u32> {
+        let found = self.find_open_window(index);
+        let (first_index, last_index) = match found.map(|offset| &self.open_windows[offset]) {
+            Ok(window) => (window.first_index, window.last_index),
+            Err(_) => self.layout.get_window(state.rules.slot, index)?,
+        };
+        let window = OpenWindow {
+            first_index,
+            last_index,
+            updated_ms: monotonic_ms,
+            is_changed: self.last_index >= Some(last_index),
+            ..OpenWindow::default()
+        };
+        match found {
+            Ok(offset) => self.open_windows[offset] = window,
+            Err(offset) => self.open_windows.insert(offset, window),
+        }
+        if window.is_changed {
+            self.enqueue(state);
+        }
+        Some(last_index)
     }
 
     /// Records that rows up to `index` and `timestamp_ms` are now vouched for, certified or sealed.

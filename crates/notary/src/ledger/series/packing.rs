@@ -10,7 +10,8 @@ use pastnet_evidence::{LeafRef, LeafWriter, push_varint};
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 use pastnet_protocol::{Quorum, SensorId};
 
-use super::{Series, SeriesView};
+use super::Series;
+use super::view::SeriesView;
 use crate::ledger::Rules;
 use crate::ledger::closed::ClosedRange;
 use crate::ledger::row::{Row, Source, flag};
@@ -25,10 +26,7 @@ const MAX_CHUNK_ROWS: usize = 256;
 /// Certified rows with consecutive indices and one candidate per index.
 #[derive(Clone)]
 pub struct Chunk {
-    first_index: u32,
-    last_index: u32,
-    first_ms: u64,
-    last_ms: u64,
+    pub range: ClosedRange,
     /// A packed list: a leaf of the readings with their certified times, then for each row its
     /// flags and testimony, or an empty item if they equal the previous row's.
     bytes: Box<[u8]>,
@@ -45,29 +43,18 @@ impl Chunk {
             current.push(row.flags & (flag::VOUCHED | flag::INHERITED));
             push_varint(&mut current, row.attested.bits().into());
             push_varint(&mut current, row.trusted.bits().into());
-            for received_s in row.attested.iter().filter_map(|slot| row.get_time(slot)) {
-                push_varint(
-                    &mut current,
-                    encode_zigzag(i64::from(received_s) - i64::from(certified_s)),
-                );
+            for times in row.list_slot_times() {
+                let delay_s = i64::from(times.earliest_s) - i64::from(certified_s);
+                push_varint(&mut current, encode_zigzag(delay_s));
             }
-            push_item(
-                &mut details,
-                if current == previous { &[] } else { &current },
-            );
+            let item: &[u8] = if current == previous { &[] } else { &current };
+            push_item(&mut details, item);
             std::mem::swap(&mut current, &mut previous);
         }
         let mut bytes = Vec::new();
         push_item(&mut bytes, leaf.as_bytes());
-        let (first, last) = (&rows[0], &rows[rows.len() - 1]);
         Self {
-            first_index: first.index,
-            last_index: last.index,
-            first_ms: rows
-                .iter()
-                .map(|row| row.timestamp_ms)
-                .fold(u64::MAX, u64::min),
-            last_ms: rows.iter().map(|row| row.timestamp_ms).fold(0, u64::max),
+            range: Row::get_span(rows),
             bytes: [bytes, details].concat().into(),
         }
     }
@@ -76,10 +63,9 @@ impl Chunk {
         let mut items = iterate_items(&self.bytes);
         let leaf = LeafRef::parse(items.next()?).ok()?;
         let mut details: &[u8] = &[];
-        let unpack_row = |((reading, certified_s), item): (_, _)| {
-            details = Some(item)
-                .filter(|item: &&[u8]| !item.is_empty())
-                .unwrap_or(details);
+        let mut rows = Vec::with_capacity(leaf.len());
+        for ((reading, certified_s), item) in leaf.iter().zip(items) {
+            details = if item.is_empty() { details } else { item };
             let mut reader = ByteReader::new(details);
             // The source is forgotten. It must not be testimony, because the block may have been acked.
             let mut row = Row::new(reading, None, Source::Repair(0), 0);
@@ -90,13 +76,13 @@ impl Chunk {
                 let received_s = i64::from(certified_s) + decode_zigzag(reader.read_varint().ok()?);
                 row.add_testimony(slot, received_s as u32, trusted.contains(slot));
             }
-            Some(row)
-        };
-        leaf.iter().zip(items).map(unpack_row).collect()
+            rows.push(row);
+        }
+        Some(rows)
     }
 
     fn overlaps_indices(&self, first_index: u32, last_index: u32) -> bool {
-        self.first_index <= last_index && first_index <= self.last_index
+        self.range.first_index <= last_index && first_index <= self.range.last_index
     }
 }
 
@@ -104,35 +90,16 @@ impl Series {
     /// Returns true if a packed row has an index from `first_index` to `last_index`.
     #[inline]
     pub(super) fn has_packed_rows(&self, first_index: u32, last_index: u32) -> bool {
-        if first_index >= self.packed_end {
-            return false;
-        }
-        let row_offset = self
-            .chunks
-            .partition_point(|chunk| chunk.last_index < first_index);
-        self.chunks
-            .get(row_offset)
-            .is_some_and(|chunk| chunk.overlaps_indices(first_index, last_index))
-    }
-
-    /// Iterates over the indices and timestamps that each chunk spans.
-    pub(super) fn list_packed_ranges(&self) -> impl Iterator<Item = ClosedRange> {
-        self.chunks.iter().map(|chunk| ClosedRange {
-            first_index: chunk.first_index,
-            last_index: chunk.last_index,
-            first_ms: chunk.first_ms,
-            last_ms: chunk.last_ms,
-        })
+        let is_before = |chunk: &Chunk| chunk.range.last_index < first_index;
+        first_index < self.packed_end
+            && (self.chunks.get(self.chunks.partition_point(is_before)))
+                .is_some_and(|chunk| chunk.overlaps_indices(first_index, last_index))
     }
 
     /// Returns the number of rows, packed or not.
     pub(super) fn count_rows(&self) -> usize {
-        self.rows.len()
-            + self
-                .chunks
-                .iter()
-                .map(|chunk| (chunk.last_index - chunk.first_index) as usize + 1)
-                .sum::<usize>()
+        let count = |chunk: &Chunk| (chunk.range.last_index - chunk.range.first_index) as usize + 1;
+        self.rows.len() + self.chunks.iter().map(count).sum::<usize>()
     }
 
     /// Moves the rows from `first_index` to `last_index`, and some around them, back into `rows`.
@@ -158,69 +125,47 @@ impl Series {
 
     /// Returns a view with at least the rows from `from_ms` to before `to_ms`.
     pub fn view_timestamps(&self, from_ms: u64, to_ms: u64) -> SeriesView<'_> {
-        self.view_chunks(|chunk| chunk.first_ms < to_ms && from_ms <= chunk.last_ms)
+        self.view_chunks(|chunk| chunk.range.first_ms < to_ms && from_ms <= chunk.range.last_ms)
     }
 
     /// Packs the old certified rows, if the sensor's timestamps have advanced enough since the last attempt.
     #[inline]
     pub(super) fn pack_rows_if_due(&mut self, rules: &Rules) {
         if self.last_reading_ms >= self.packing_due_ms {
-            self.packing_due_ms = self
-                .last_reading_ms
-                .saturating_add(rules.packing_age_ms.saturating_mul(PACKING_INTERVAL_AGES));
-            self.pack_rows(
-                rules.quorum,
-                self.last_reading_ms.saturating_sub(rules.packing_age_ms),
-            );
+            self.pack_rows(rules);
         }
     }
 
-    fn pack_rows(&mut self, quorum: Quorum, aged_until_ms: u64) {
-        let is_packable = |index_rows: &[Row]| matches!(index_rows, [row] if row.is_certified(quorum) && !row.has(flag::USES_QUOTA) && !row.has_repeated_testimony() && row.timestamp_ms <= aged_until_ms);
+    fn pack_rows(&mut self, rules: &Rules) {
+        let interval_ms = rules.packing_age_ms.saturating_mul(PACKING_INTERVAL_AGES);
+        self.packing_due_ms = self.last_reading_ms.saturating_add(interval_ms);
+        let is_packable = |row: &Row| {
+            row.timestamp_ms <= self.last_reading_ms.saturating_sub(rules.packing_age_ms)
+                && row.is_certified(rules.quorum)
+                && !row.has(flag::USES_QUOTA)
+                && !row.has_repeated_testimony()
+                && self.get_index_rows(row.index).len() == 1
+        };
+        let indices =
+            Vec::from_iter((self.rows.iter().filter(|row| is_packable(row))).map(|row| row.index));
         // These rows at each end of a run complete the windows, and bound the timestamps, of its neighbours.
         let edge_length = usize::from(self.layout.get_max_window_length() - 1).max(1);
-        let mut runs: Vec<std::ops::Range<usize>> = Vec::new();
-        let mut row_offset = 0;
-        for index_rows in self.rows.chunk_by(|left, right| left.index == right.index) {
-            if is_packable(index_rows) {
-                match runs.last_mut() {
-                    Some(run)
-                        if run.end == row_offset
-                            && self.rows[row_offset - 1].index + 1 == index_rows[0].index =>
-                    {
-                        run.end += 1
-                    }
-                    _ => runs.push(row_offset..row_offset + 1),
-                }
-            }
-            row_offset += index_rows.len();
-        }
-        let chunk_count = self.chunks.len();
-        let mut new_chunks = Vec::new();
-        for run in runs.into_iter().rev() {
-            let follows_chunk = self.rows[run.start]
-                .index
-                .checked_sub(1)
-                .is_some_and(|index| self.has_packed_rows(index, index));
-            let (start, end) = (
-                run.start + if follows_chunk { 0 } else { edge_length },
-                run.end.saturating_sub(edge_length),
-            );
+        for run in indices.chunk_by(|index, next| index + 1 == *next).rev() {
+            let follows_chunk =
+                (run[0].checked_sub(1)).is_some_and(|index| self.has_packed_rows(index, index));
+            let row_offset = self.find_row_offset(run[0]);
+            let start = row_offset + if follows_chunk { 0 } else { edge_length };
+            let end = (row_offset + run.len()).saturating_sub(edge_length);
             if end >= start + MIN_CHUNK_ROWS {
-                new_chunks.extend(
-                    self.rows[start..end]
-                        .chunks(MAX_CHUNK_ROWS)
-                        .map(|rows| Chunk::pack(self.sensor, rows, quorum)),
-                );
+                let chunks = self.rows[start..end].chunks(MAX_CHUNK_ROWS);
+                self.chunks.reserve_exact(chunks.len());
+                let offset = (self.chunks).partition_point(|chunk| chunk.range.last_index < run[0]);
+                let chunks = chunks.map(|rows| Chunk::pack(self.sensor, rows, rules.quorum));
+                self.chunks.splice(offset..offset, chunks);
+                self.packed_end = self.packed_end.max(self.rows[end].index);
                 self.rows.drain(start..end);
+                self.rows.shrink_to(4 * self.rows.len());
             }
-        }
-        self.chunks.reserve_exact(new_chunks.len());
-        self.chunks.extend(new_chunks);
-        if self.chunks.len() > chunk_count {
-            self.chunks.sort_unstable_by_key(|chunk| chunk.first_index);
-            self.packed_end = self.chunks.last().map_or(0, |chunk| chunk.last_index + 1);
-            self.rows.shrink_to(4 * self.rows.len());
         }
     }
 
@@ -229,22 +174,14 @@ impl Series {
         if self.chunks.iter().any(&is_selected) {
             view.to_mut().unpack_chunks(is_selected);
         }
-        SeriesView::new(view)
+        SeriesView(view)
     }
 
     fn unpack_chunks(&mut self, is_selected: impl Fn(&Chunk) -> bool) {
-        let selected: Vec<Chunk> = self
-            .chunks
-            .extract_if(.., |chunk| is_selected(chunk))
-            .collect();
-        for chunk in selected {
-            let row_offset = self.find_row_offset(chunk.first_index);
-            self.rows.splice(
-                row_offset..row_offset,
-                chunk
-                    .unpack()
-                    .expect("a chunk is never modified after it is packed"),
-            );
+        for chunk in Vec::from_iter(self.chunks.extract_if(.., |chunk| is_selected(chunk))) {
+            let row_offset = self.find_row_offset(chunk.range.first_index);
+            let rows = chunk.unpack().expect("a packed chunk is never modified");
+            self.rows.splice(row_offset..row_offset, rows);
         }
     }
 }

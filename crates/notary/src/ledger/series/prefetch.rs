@@ -7,6 +7,7 @@ use prefetch_index::prefetch_index;
 
 use super::Series;
 use super::resolved::Entry;
+use crate::ledger::Ledger;
 
 const CACHE_LINE_BYTES: usize = 64;
 /// How many accesses ahead a series is fetched, and then its rows, whose address it holds.
@@ -24,68 +25,68 @@ pub struct RowAccess {
     pub row_count: usize,
 }
 
-/// Prefetches for the accesses that follow the one at `row_offset`.
-#[inline]
-pub fn prefetch_ahead(
-    table: &[Series],
-    row_offset: usize,
-    get_access: impl Fn(usize) -> Option<RowAccess>,
-) {
-    let find_series = |distance| {
-        let access = get_access(row_offset + distance)?;
-        Some((table.get(access.series_number)?, access))
-    };
-    if let Some((series, _)) = find_series(SERIES_DISTANCE) {
-        prefetch_fields(series, offset_of!(Series, chunks));
+impl Ledger {
+    /// Prefetches for the accesses that follow the one at `offset`.
+    #[inline]
+    pub fn prefetch_ahead(&self, offset: usize, get_access: impl Fn(usize) -> Option<RowAccess>) {
+        let find_series = |distance| {
+            let access = get_access(offset + distance)?;
+            Some((self.series.get(access.series_number)?, access))
+        };
+        if let Some((series, _)) = find_series(SERIES_DISTANCE) {
+            series.prefetch_fields(offset_of!(Series, chunks));
+        }
+        if let Some((series, access)) = find_series(ROW_DISTANCE) {
+            series.prefetch_rows(access.first_index, access.row_count);
+        }
     }
-    if let Some((series, access)) = find_series(ROW_DISTANCE) {
-        prefetch_rows(series, access.first_index, access.row_count);
-    }
-}
 
-/// Like [`prefetch_ahead`] for the sensor numbers and entries after the first of `leaves`.
-#[inline]
-pub(super) fn prefetch_resolved(table: &[Series], leaves: &[(usize, &[Entry])]) {
-    if let Some((number, _)) = leaves.get(SERIES_DISTANCE) {
-        prefetch_fields(&table[*number], offset_of!(Series, chunks));
+    /// Like [`Self::prefetch_ahead`] for the sensor numbers and entries after the first of `leaves`.
+    #[inline]
+    pub(super) fn prefetch_resolved(&self, leaves: &[(usize, &[Entry])]) {
+        if let Some((number, _)) = leaves.get(SERIES_DISTANCE) {
+            self.series[*number].prefetch_fields(offset_of!(Series, chunks));
+        }
+        if let Some((number, entries)) = leaves.get(ROW_DISTANCE) {
+            let series = &self.series[*number];
+            series.evidence.prefetch_end();
+            for entry in entries.iter().take(MAX_ROWS) {
+                prefetch_index(&series.rows, entry.row_offset as usize);
+            }
+        }
     }
-    if let Some((number, entries)) = leaves.get(ROW_DISTANCE) {
-        let series = &table[*number];
-        series.evidence.prefetch_end();
-        for entry in entries.iter().take(MAX_ROWS) {
-            prefetch_index(&series.rows, entry.row_offset as usize);
+
+    /// Prefetches all that vouching needs of the sensors `numbers`.
+    pub(super) fn prefetch_changed_windows(&self, numbers: &[u32]) {
+        let list_series = || numbers.iter().map(|number| &self.series[*number as usize]);
+        list_series().for_each(|series| series.prefetch_fields(size_of::<Series>()));
+        for series in list_series() {
+            let first_index = series.open_windows.first().map(|window| window.first_index);
+            series.prefetch_rows(first_index, series.layout.window_length.into());
+            prefetch_index(&series.unsigned_vouches, series.unsigned_vouches.len());
         }
     }
 }
 
-/// Prefetches all that vouching needs of the sensors `numbers`.
-pub fn prefetch_changed_windows(table: &[Series], numbers: &[u32]) {
-    let list_series = || numbers.iter().map(|number| &table[*number as usize]);
-    list_series().for_each(|series| prefetch_fields(series, size_of::<Series>()));
-    for series in list_series() {
-        let first_index = series.open_windows.first().map(|window| window.first_index);
-        prefetch_rows(series, first_index, series.layout.window_length.into());
-        prefetch_index(&series.unsigned_vouches, series.unsigned_vouches.len());
+impl Series {
+    #[inline]
+    fn prefetch_fields(&self, length: usize) {
+        for offset in (0..length).step_by(CACHE_LINE_BYTES) {
+            prefetch_index(std::slice::from_ref(&self.is_defined), offset);
+        }
     }
-}
 
-#[inline]
-fn prefetch_fields(series: &Series, length: usize) {
-    for offset in (0..length).step_by(CACHE_LINE_BYTES) {
-        prefetch_index(std::slice::from_ref(&series.is_defined), offset);
-    }
-}
-
-/// Assumes one row per index, so that it reads no row.
-#[inline]
-fn prefetch_rows(series: &Series, first_index: Option<u32>, row_count: usize) {
-    let distance = (series.last_index.zip(first_index))
-        .and_then(|(last_index, first_index)| last_index.checked_sub(first_index))
-        .map_or(0, |distance| distance as usize + 1);
-    let start = series.rows.len().saturating_sub(distance);
-    // A search also reads the row before the first.
-    let before = start.saturating_sub(usize::from(first_index.is_some()));
-    for row_offset in before..start + row_count.min(MAX_ROWS) {
-        prefetch_index(&series.rows, row_offset);
+    /// Assumes one row per index, so that it reads no row.
+    #[inline]
+    fn prefetch_rows(&self, first_index: Option<u32>, row_count: usize) {
+        let distance =
+            first_index.and_then(|first_index| self.last_index?.checked_sub(first_index));
+        let start =
+            (self.rows.len()).saturating_sub(distance.map_or(0, |count| count as usize + 1));
+        // A search also reads the row before the first.
+        let before = start.saturating_sub(usize::from(first_index.is_some()));
+        for row_offset in before..start + row_count.min(MAX_ROWS) {
+            prefetch_index(&self.rows, row_offset);
+        }
     }
 }

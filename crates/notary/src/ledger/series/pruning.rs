@@ -6,8 +6,8 @@ use pastnet_protocol::Quorum;
 use super::{BUSY_SENSOR_ROWS, Series};
 use crate::ledger::closed::ClosedRange;
 use crate::ledger::quota::SensorUsage;
-use crate::ledger::row::{Row, Source, flag};
-use crate::ledger::{CellState, Ledger};
+use crate::ledger::row::{Row, flag};
+use crate::ledger::{Arrival, CellState, Ledger};
 
 /// Only stations that keep signing early times after their declaration can reach this.
 const MAX_RAISED_CERTIFICATES: usize = 100_000;
@@ -85,13 +85,7 @@ impl Series {
                         if range
                             .is_near_edge(reading.index, self.layout.get_max_window_length()) =>
                     {
-                        self.insert_row(
-                            row_offset,
-                            Row::new(reading, None, Source::Testimony(state.rules.slot), 0),
-                            state.rules.slot,
-                            0,
-                        );
-                        state.row_count += 1;
+                        self.insert_reading(state, row_offset, reading, Arrival::default());
                         row_offset
                     }
                     Err(_) => continue,
@@ -133,7 +127,6 @@ impl Series {
             self.packing_due_ms = 0;
             self.pack_rows_if_due(&state.rules);
         }
-        self.queue_if_changed(state);
     }
 
     /// Drops the sealed rows that no open window needs, the conflicts with them that need not be

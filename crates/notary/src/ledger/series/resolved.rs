@@ -19,6 +19,15 @@ pub(super) struct Entry {
     pub received_s: u32,
 }
 
+impl Entry {
+    pub fn new(row_offset: usize, received_s: u32) -> Self {
+        Self {
+            row_offset: row_offset as u32,
+            received_s,
+        }
+    }
+}
+
 /// The leaves of one testimony and the rows that they name. Valid until the ledger's rows change.
 #[derive(Default)]
 pub struct ResolvedLeaves {

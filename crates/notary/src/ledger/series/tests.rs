@@ -1,7 +1,7 @@
 //! The vouching rules of one slot, driven with blocks that a sensor or its thief can produce.
 
 use pastnet_evidence::{LeafRef, LeafWriter, Registry, RootFingerprint};
-use pastnet_protocol::{ClockError, Decimal, Payload, ReadingRef};
+use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SlotSecret};
 
 use super::*;
 use crate::ledger::*;
@@ -40,7 +40,6 @@ fn create_ledger() -> Ledger {
         SlotSecret(SECRET),
         &Registry::new(RootFingerprint([0; 32])),
     );
-    ledger.state.series_count = 1;
     ledger.series.push(Series::new(
         SENSOR,
         LAYOUT,
@@ -542,7 +541,7 @@ fn origin_of_a_vouched_window_can_deliver_the_other_branch_once() {
         );
         assert_eq!(deliver(&mut ledger, &fork, START_MS + 40_000), expected);
     }
-    assert!(ledger.pop_suspect().is_some());
+    assert!(!ledger.state.alarms.suspects.is_empty());
 }
 
 #[test]
@@ -556,7 +555,7 @@ fn conflicts_in_an_uncertified_seal_still_complete_their_window() {
     ledger
         .mark_in_uncertified_seal(&LeafRef::parse(&encode_leaf(&fork[1..], UNCERTIFIED)).unwrap());
     ledger.prune_sealed();
-    assert!(ledger.pop_suspect().is_none());
+    assert!(ledger.state.alarms.suspects.is_empty());
     deliver(&mut ledger, &fork[..1], START_MS + 400_000);
-    assert!(ledger.pop_suspect().is_some());
+    assert!(!ledger.state.alarms.suspects.is_empty());
 }

@@ -5,20 +5,19 @@ use std::ops::{Deref, Range, RangeInclusive};
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{LeafRef, LeafWriter, WITNESS_MISMATCH};
-use pastnet_protocol::{BlockRef, Quorum, ReadingRef};
+use pastnet_protocol::{BlockRef, Quorum, ReadingRef, SensorId};
 
 use super::Series;
-use crate::ledger::closed::ClosedRange;
 use crate::ledger::row::{Row, flag};
-use crate::ledger::{Attester, IndexRange, Rules};
+use crate::ledger::{Attester, Ledger, Rules};
 
 /// The size of an excerpt without its readings, roughly.
 const EXCERPT_OVERHEAD_BYTES: usize = 400;
 /// The size of a leaf entry without its payload, roughly.
 const ENTRY_OVERHEAD_BYTES: usize = 6;
 
-/// A series in which every row of the requested timestamps is unpacked.
-pub struct SeriesView<'a>(Cow<'a, Series>);
+/// A series in which every row of the requested timestamps or indices is unpacked.
+pub struct SeriesView<'a>(pub(super) Cow<'a, Series>);
 
 impl Deref for SeriesView<'_> {
     type Target = Series;
@@ -28,42 +27,24 @@ impl Deref for SeriesView<'_> {
     }
 }
 
-impl<'a> SeriesView<'a> {
-    pub(super) fn new(series: Cow<'a, Series>) -> Self {
-        Self(series)
-    }
-
+impl SeriesView<'_> {
     /// Returns the rows in order of index, timestamp and payload.
     pub fn rows(&self) -> &[Row] {
         &self.rows
     }
 
-    pub fn get_index_rows(&self, index: u32) -> &[Row] {
-        self.get_rows(index, index)
-    }
-
-    /// See [`super::repair::list_offers`].
-    pub fn list_offers(&self, rules: &Rules, range: IndexRange) -> Vec<&Row> {
-        super::repair::list_offers(self, rules, range)
+    fn find_row(&self, reading: ReadingRef<'_>) -> Option<&Row> {
+        self.rows.get(self.find_reading(reading).ok()?)
     }
 
     /// Returns the row of `reading`, unless it is sealed.
     pub fn find_unsealed_row(&self, reading: ReadingRef<'_>) -> Option<&Row> {
-        Some(&self.rows[self.find_reading(reading).ok()?]).filter(|row| !row.has(flag::SEALED))
+        self.find_row(reading).filter(|row| !row.has(flag::SEALED))
     }
 
-    /// Returns true if `reading` is certified or sealed, as is every row that a witness in its block covers.
+    /// See [`Series::is_row_redundant`].
     pub fn is_block_redundant(&self, reading: ReadingRef<'_>, quorum: Quorum) -> bool {
-        let earlier_count = u32::from(self.layout.get_max_window_length()) - 1;
-        let first_index = reading.index.saturating_sub(earlier_count);
-        let is_index_settled = |index| {
-            let rows = self.get_rows(index, index);
-            rows.iter().any(|row| row.is_settled(quorum))
-                || (rows.is_empty()
-                    && (self.is_closed(index) || self.has_packed_rows(index, index)))
-        };
-        (self.find_reading(reading)).is_ok_and(|row_index| self.rows[row_index].is_settled(quorum))
-            && (first_index..reading.index).all(is_index_settled)
+        (self.find_row(reading)).is_some_and(|row| self.is_row_redundant(row, quorum))
     }
 
     /// Returns a leaf of the distinct readings for which `select` gives a `received_at`, unless there is none.
@@ -77,65 +58,12 @@ impl<'a> SeriesView<'a> {
         (!leaf.is_empty()).then(|| leaf.finish())
     }
 
-    /// Adds the unsealed readings in `range` to `leaf`, each with its certificate's time or a marker.
-    pub fn list_unsealed(&self, range: SensorRange, rules: &Rules, leaf: &mut LeafWriter) {
-        for row in self.list_unsealed_rows(range) {
-            leaf.push(row.reading(), self.get_listed_s(row, rules));
-        }
-    }
-
-    /// Returns the end of the longest prefix of `range` whose unsealed evidence takes about
-    /// `budget_bytes`, and that size. The prefix includes at least the earliest timestamp.
-    pub fn limit_range(
-        &self,
-        range: SensorRange,
-        quorum: Quorum,
-        budget_bytes: usize,
-    ) -> (u64, usize) {
-        let excerpt_bytes = (self.evidence.len() * EXCERPT_OVERHEAD_BYTES)
-            .checked_div(self.count_rows())
-            .unwrap_or(0);
-        let get_cost = |row: &Row| {
-            excerpt_bytes
-                + (ENTRY_OVERHEAD_BYTES + row.reading().payload.len()) * quorum.slot_count()
-        };
-        let total_bytes: usize = self.list_unsealed_rows(range).map(get_cost).sum();
-        if total_bytes <= budget_bytes {
-            return (range.to_ms, total_bytes);
-        }
-        let mut costs: Vec<(u64, usize)> = self
-            .list_unsealed_rows(range)
-            .map(|row| (row.timestamp_ms, get_cost(row)))
-            .collect();
-        costs.sort_unstable();
-        let mut spent_bytes = 0;
-        for (timestamp_ms, cost_bytes) in costs {
-            spent_bytes += cost_bytes;
-            if spent_bytes > budget_bytes {
-                return (timestamp_ms + 1, spent_bytes);
-            }
-        }
-        (range.to_ms, total_bytes)
-    }
-
-    fn get_listed_s(&self, row: &Row, rules: &Rules) -> u32 {
-        match row.get_certified_time(rules.quorum) {
-            Some(received_s) => received_s,
-            None if !self.has_forked && self.has_mismatch(row.index) => WITNESS_MISMATCH,
-            None => self.get_marker(),
-        }
-    }
-
-    /// Returns the numbers of the stored testimony that may cover a certified, unsealed reading in
-    /// `range`.
+    /// Returns the numbers of the stored testimony that may cover a certified, unsealed reading in `range`.
     pub fn list_evidence_numbers(&self, range: SensorRange, quorum: Quorum) -> Vec<u32> {
-        let certified = self
-            .list_unsealed_rows(range)
-            .filter(|row| row.is_certified(quorum));
-        let indices: Vec<u32> = certified.map(|row| row.index).collect();
+        let certified = (self.list_unsealed_rows(range)).filter(|row| row.is_certified(quorum));
+        let indices = Vec::from_iter(certified.map(|row| row.index));
         let references = self.evidence.iter().filter(|reference| {
-            indices
-                .get(indices.partition_point(|index| *index < reference.first_index))
+            (indices.get(indices.partition_point(|index| *index < reference.first_index)))
                 .is_some_and(|index| *index <= reference.last_index)
         });
         references.map(|reference| reference.number).collect()
@@ -144,14 +72,11 @@ impl<'a> SeriesView<'a> {
     /// Returns true if `leaf` has one of the times that some row holds for the slot of `attester`.
     pub fn has_recorded_time(&self, leaf: &LeafRef<'_>, attester: &Attester) -> bool {
         leaf.iter().any(|(reading, received_s)| {
-            let received_s = received_s.max(attester.earliest_s);
-            self.find_reading(reading).is_ok_and(|row_offset| {
-                self.rows[row_offset]
-                    .get_slot_times(attester.slot)
-                    .is_some_and(|times| {
-                        times.earliest_s == received_s || times.undeclared_s == Some(received_s)
-                    })
-            })
+            let time_s = received_s.max(attester.earliest_s);
+            (self
+                .find_row(reading)
+                .and_then(|row| row.get_slot_times(attester.slot)))
+            .is_some_and(|times| times.earliest_s == time_s || times.undeclared_s == Some(time_s))
         })
     }
 
@@ -164,40 +89,96 @@ impl<'a> SeriesView<'a> {
     }
 }
 
-impl Series {
-    /// Iterates over the candidate blocks at `index`, with the slots that supplied them. Returns
-    /// `None` if the index is decided and its witnesses are gone.
-    pub fn list_block_candidates(
-        &self,
-        index: u32,
-        quorum: Quorum,
-    ) -> Option<impl Iterator<Item = (u8, BlockRef<'_>)>> {
-        let rows = self.get_rows(index, index);
-        let is_decided =
-            |row: &Row| row.witnesses().is_none() && row.attested.len() > quorum.k.into();
-        if self.is_closed(index)
-            || self.has_packed_rows(index, index)
-            || rows.iter().any(is_decided)
-        {
-            return None;
-        }
-        Some(rows.iter().filter_map(|row| {
-            let block = BlockRef {
-                reading: row.reading(),
-                witnesses: row.witnesses()?,
-            };
-            Some((row.source.get_slot(), block))
-        }))
+impl Ledger {
+    pub fn view_range(&self, range: SensorRange) -> Option<SeriesView<'_>> {
+        let series = self.get_series(range.sensor)?;
+        Some(series.view_timestamps(range.from_ms, range.to_ms))
     }
 
+    /// Returns a leaf of the unsealed readings in `range`, each with its certificate's time or a marker.
+    pub fn list_unsealed(&self, range: SensorRange) -> Vec<u8> {
+        let mut leaf = LeafWriter::new(range.sensor);
+        if let Some(view) = self.view_range(range) {
+            for row in view.list_unsealed_rows(range) {
+                let listed_s = match row.get_certified_time(self.rules().quorum) {
+                    Some(received_s) => received_s,
+                    None if !view.has_forked && view.has_mismatch(row.index) => WITNESS_MISMATCH,
+                    None => view.get_marker(),
+                };
+                leaf.push(row.reading(), listed_s);
+            }
+        }
+        leaf.finish()
+    }
+
+    /// Returns the end of the longest prefix of `range` whose unsealed evidence takes about
+    /// `budget_bytes`, and that size. The prefix includes at least the earliest timestamp.
+    pub fn limit_range(&self, range: SensorRange, budget_bytes: usize) -> (u64, usize) {
+        let Some(view) = self.view_range(range) else {
+            return (range.to_ms, 0);
+        };
+        let excerpt_bytes = view.evidence.len() * EXCERPT_OVERHEAD_BYTES / view.count_rows().max(1);
+        let slot_count = self.rules().quorum.slot_count();
+        let list_costs = view.list_unsealed_rows(range).map(|row| {
+            let entry_bytes = ENTRY_OVERHEAD_BYTES + row.reading().payload.len();
+            (row.timestamp_ms, excerpt_bytes + entry_bytes * slot_count)
+        });
+        let (mut costs, mut spent_bytes) = (Vec::from_iter(list_costs), 0);
+        costs.sort_unstable();
+        for (timestamp_ms, cost_bytes) in costs {
+            spent_bytes += cost_bytes;
+            if spent_bytes > budget_bytes {
+                return (timestamp_ms + 1, spent_bytes);
+            }
+        }
+        (range.to_ms, spent_bytes)
+    }
+
+    /// Iterates over the timestamps that each sensor's closed indices span, from `from_ms` of `sensor` on.
+    pub fn list_closed_spans(
+        &self,
+        sensor: SensorId,
+        from_ms: u64,
+    ) -> impl Iterator<Item = SensorRange> {
+        let spans = self.series.iter().filter_map(move |series| {
+            let last_times_ms = series.closed_ranges().iter().map(|range| range.last_ms);
+            Some(SensorRange {
+                sensor: Some(series.sensor).filter(|other| *other >= sensor)?,
+                from_ms: if series.sensor == sensor { from_ms } else { 0 },
+                to_ms: last_times_ms.max()?.saturating_add(1),
+            })
+        });
+        spans.filter(|range| range.from_ms < range.to_ms)
+    }
+
+    /// Iterates over the candidate blocks at `index`, with the slots that supplied them. Returns
+    /// `None` if `sensor` is unknown, or the index is decided and its witnesses are gone.
+    pub fn list_block_candidates(
+        &self,
+        sensor: SensorId,
+        index: u32,
+    ) -> Option<impl Iterator<Item = (u8, BlockRef<'_>)>> {
+        let (series, k) = (self.get_series(sensor)?, self.rules().quorum.k);
+        let rows = series.get_index_rows(index);
+        let is_decided = series.is_closed(index)
+            || series.has_packed_rows(index, index)
+            || (rows.iter()).any(|row| row.witnesses().is_none() && row.attested.len() > k.into());
+        (!is_decided).then_some(rows.iter().filter_map(|row| {
+            let (reading, witnesses) = (row.reading(), row.witnesses()?);
+            Some((row.source.get_slot(), BlockRef { reading, witnesses }))
+        }))
+    }
+}
+
+impl Series {
     /// Returns true if the window of `index` has all its blocks, and yet no vouch.
     pub(super) fn has_mismatch(&self, index: u32) -> bool {
-        self.find_open_window(index).is_some_and(|window| {
-            let rows = self.get_rows(window.first_index, window.last_index);
-            !window.is_changed
-                && window.is_covered_by(rows)
-                && rows.last().is_some_and(|row| row.has(flag::HAS_WITNESSES))
-        })
+        let window = self
+            .find_open_window(index)
+            .map(|offset| self.open_windows[offset]);
+        (window.ok().filter(|window| !window.is_changed))
+            .and_then(|window| self.find_complete_range(window.first_index, window.last_index))
+            .is_some_and(|range| self.rows[range.end - 1].has(flag::HAS_WITNESSES))
     }
 
     /// Returns the time spans, before and after `range`, that hold a certified or sealed reading
@@ -209,25 +190,15 @@ impl Series {
         indices: RangeInclusive<u32>,
         rules: &Rules,
     ) -> [Option<Range<u64>>; 2] {
-        let certified = self
-            .rows
-            .iter()
-            .filter(|row| row.is_certified(rules.quorum));
-        let certified = certified.map(|row| ClosedRange {
-            first_index: row.index,
-            last_index: row.index,
-            first_ms: row.timestamp_ms,
-            last_ms: row.timestamp_ms,
-        });
-        let runs: Vec<ClosedRange> = (self.closed.as_slice().iter().copied())
-            .chain(self.list_packed_ranges())
-            .chain(certified)
-            .collect();
-        let before = (runs.iter())
+        let certified = (self.rows.chunks(1)).filter(|rows| rows[0].is_certified(rules.quorum));
+        let runs = (self.closed_ranges().iter().copied())
+            .chain(self.chunks.iter().map(|chunk| chunk.range))
+            .chain(certified.map(Row::get_span));
+        let before = (runs.clone())
             .filter(|run| run.first_ms < range.from_ms && run.last_index >= *indices.start())
             .max_by_key(|run| run.last_index)
             .map(|run| run.first_ms..range.from_ms.min(run.last_ms.saturating_add(1)));
-        let after = (runs.iter())
+        let after = runs
             .filter(|run| run.last_ms >= range.to_ms && run.first_index <= *indices.end())
             .min_by_key(|run| run.first_index)
             .map(|run| run.first_ms.max(range.to_ms)..run.last_ms.saturating_add(1));

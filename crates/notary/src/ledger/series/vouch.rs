@@ -5,21 +5,27 @@ use std::ops::Range;
 use pastnet_protocol::Payload;
 
 use super::admission::LIVENESS_WINDOW_S;
-use super::prefetch::prefetch_changed_windows;
-use super::suspects::add_suspect_window;
-use super::witness::{
-    Branch, UnambiguousRun, compute_unambiguous_runs, detect_deferred_fork, detect_fork,
-    search_window,
-};
-use super::{OpenWindow, Series, Vouch};
+use super::witness::{Branch, Check, ValidWindow};
+use super::{OpenWindow, Series};
 use crate::backlog::BACKLOG_AGE_MS;
 use crate::ledger::row::{Row, flag};
-use crate::ledger::{CellState, Rules};
+use crate::ledger::{CellState, Ledger, Rules};
 
 /// Sensors whose tags are computed together: enough to fill the lanes, and few enough that their
 /// rows are still cached when the windows are checked.
 const SENSORS_PER_PASS: usize = 64;
 
+/// The totals over `Series::unsigned_vouches`.
+#[derive(Default)]
+pub struct UnsignedVouches {
+    pub(super) count: usize,
+    /// See [`Ledger::oldest_vouch_ms`].
+    pub(super) oldest_ms: Option<u64>,
+    /// Numbers of the sensors that have any.
+    pub(super) series: Vec<u32>,
+}
+
+#[derive(PartialEq)]
 enum Outcome {
     /// The window needs no further work.
     Closed,
@@ -30,235 +36,213 @@ enum Outcome {
     Deferred,
 }
 
-/// Evaluates every window that changed. The notary must be caught up, and `wall_ms` confirmed.
-pub fn vouch_changed_windows(table: &mut [Series], state: &mut CellState, wall_ms: u64) {
-    for numbers in std::mem::take(&mut state.changed_series).chunks(SENSORS_PER_PASS) {
-        prefetch_changed_windows(table, numbers);
-        let (mut runs, tags) = compute_unambiguous_runs(table, state, numbers, wall_ms);
-        let mut runs = runs.as_mut_slice();
-        for number in numbers.iter().map(|number| *number as usize) {
-            let run_count = runs
-                .iter()
-                .take_while(|run| run.series_number == number)
-                .count();
-            let mut own_runs = runs.split_off_mut(..run_count).unwrap_or_default();
-            let series = &mut table[number];
-            series.is_queued = false;
-            let mut windows = std::mem::take(&mut series.open_windows);
-            let (mut hint, mut double_windows) = (usize::MAX, Vec::new());
-            windows.retain(|window| {
-                if !window.is_changed {
-                    return true;
-                }
-                let range = series.find_window_range(window, hint);
-                hint = range.end;
-                // Windows overlap if a row preceded the definition of its sensor.
-                while own_runs
-                    .first()
-                    .is_some_and(|run| run.row_offsets.end < range.end)
-                {
-                    own_runs.split_off_first_mut();
-                }
-                let run = own_runs.first_mut().filter(|run| {
-                    run.row_offsets.start <= range.start && range.len() == window.count_indices()
+impl Ledger {
+    /// Evaluates every window that changed. The notary must be caught up, and `wall_ms` confirmed.
+    pub fn vouch_changed_windows(&mut self, wall_ms: u64) {
+        for numbers in std::mem::take(&mut self.state.changed_series).chunks(SENSORS_PER_PASS) {
+            self.prefetch_changed_windows(numbers);
+            let checks = self.check_unambiguous_windows(numbers, wall_ms);
+            let (mut checks, state) = (checks.into_iter().peekable(), &mut self.state);
+            for &number in numbers {
+                let series = &mut self.series[number as usize];
+                series.is_queued = false;
+                let mut windows = std::mem::take(&mut series.open_windows);
+                let mut closed_ranges = Vec::new();
+                windows.retain(|window| {
+                    let check = checks.next_if(|check| check.key == (number, window.last_index));
+                    !window.is_changed
+                        || series.evaluate_window(state, window, check, &mut closed_ranges, wall_ms)
                 });
-                let has_alternatives = run.is_none();
-                let mut outcome =
-                    evaluate_window(series, state, (window, range), (run, &tags), wall_ms);
-                if matches!(outcome, Outcome::AwaitingBlocks) {
-                    outcome = evaluate_double_window(series, state, window, wall_ms);
-                    if matches!(outcome, Outcome::Closed) {
-                        double_windows.push(series.layout.get_double_window(window.last_index));
-                    }
+                for range in closed_ranges {
+                    windows.retain(|half| {
+                        series.layout.get_double_window(half.last_index) != Some(range)
+                    });
                 }
-                window.is_changed = matches!(outcome, Outcome::Deferred);
-                if has_alternatives && !window.is_changed {
-                    detect_deferred_fork(series, state, window);
-                }
-                !matches!(outcome, Outcome::Closed)
-            });
-            if !double_windows.is_empty() {
-                let layout = series.layout;
-                windows.retain(|half| {
-                    !double_windows.contains(&layout.get_double_window(half.last_index))
-                });
+                series.open_windows = windows;
             }
-            series.open_windows = windows;
         }
+    }
+
+    pub fn has_unsigned_vouches(&self) -> bool {
+        self.state.unsigned.count > 0
+    }
+
+    /// Returns the earliest timestamp of the readings, other than a backlog's, that were vouched
+    /// for without a certificate since the last [`Self::take_vouches`], or `u64::MAX`.
+    pub fn oldest_vouch_ms(&self) -> u64 {
+        self.state.unsigned.oldest_ms.unwrap_or(u64::MAX)
     }
 }
 
-/// Checks `half` together with the other half of its double window, unless that has its own witness.
-fn evaluate_double_window(
-    series: &mut Series,
-    state: &mut CellState,
-    half: &OpenWindow,
-    wall_ms: u64,
-) -> Outcome {
-    let Some((first_index, last_index)) = series.layout.get_double_window(half.last_index) else {
-        return Outcome::AwaitingBlocks;
-    };
-    let range = series.find_range(first_index, last_index);
-    if (series.rows[range.clone()].iter()).any(|row| row.has(flag::VOUCHED)) {
-        return Outcome::AwaitingBlocks;
+impl Series {
+    /// Vouches for `window`, or else for its double window, which then joins `closed_ranges`. Returns
+    /// true if `window` stays open.
+    fn evaluate_window(
+        &mut self,
+        state: &mut CellState,
+        window: &mut OpenWindow,
+        check: Option<Check>,
+        closed_ranges: &mut Vec<(u32, u32)>,
+        wall_ms: u64,
+    ) -> bool {
+        let (first_index, last_index) = (window.first_index, window.last_index);
+        let is_unambiguous = check.is_some();
+        let mut outcome = self.vouch_window(state, (first_index, last_index), check, wall_ms);
+        if is_unambiguous && outcome == Outcome::Closed {
+            return false;
+        }
+        if outcome == Outcome::AwaitingBlocks
+            && let Some(double) = self.layout.get_double_window(last_index)
+            && !(self.get_rows(double.0, double.1).iter()).any(|row| row.has(flag::VOUCHED))
+        {
+            outcome = self.vouch_window(state, double, None, wall_ms);
+            closed_ranges.extend((outcome == Outcome::Closed).then_some(double));
+        }
+        window.is_changed = outcome == Outcome::Deferred;
+        if !window.is_changed {
+            self.detect_forks(state, window);
+        }
+        outcome != Outcome::Closed
     }
-    let window = OpenWindow {
-        first_index,
-        last_index,
-        ..*half
-    };
-    evaluate_window(series, state, (&window, range), (None, &[]), wall_ms)
-}
 
-/// Checks `window`, whose rows are at `range`, and vouches for it if that is allowed.
-fn evaluate_window(
-    series: &mut Series,
-    state: &mut CellState,
-    (window, range): (&OpenWindow, Range<usize>),
-    (run, tags): (Option<&mut UnambiguousRun>, &[u128]),
-    wall_ms: u64,
-) -> Outcome {
-    let rules = &state.rules;
-    let rows = &series.rows[range.clone()];
-    if rows.iter().all(|row| row.has(flag::VOUCHED | flag::SEALED)) {
-        return Outcome::Closed;
-    }
-    if run.is_none() && !window.is_covered_by(rows) {
-        return Outcome::AwaitingBlocks;
-    }
-    // A deferred window is evaluated every second, so these tests precede the hashing. An
-    // index with several candidates is searched at once, or forged blocks with ever later
-    // timestamps could defer a genuine window.
-    let is_imminent =
-        |row: &Row| (wall_ms + 1..=wall_ms + rules.clock_tolerance_ms).contains(&row.timestamp_ms);
-    if !state.quotas.has_vouch_capacity(&series.usage)
-        || (rows.len() == window.count_indices() && rows.last().is_some_and(is_imminent))
-    {
-        return Outcome::Deferred;
-    }
-    let has_alternatives = run.is_none();
-    let valid = match run {
-        Some(run) => run.check_window(series, range.clone(), tags, rules),
-        None => {
-            detect_fork(series, state, range.clone());
-            search_window(
-                series,
-                range.clone(),
-                &state.rules,
-                &state.secret,
-                Branch::Binding,
-            )
+    /// Checks the window with the given indices, and vouches for it if that is allowed.
+    fn vouch_window(
+        &mut self,
+        state: &mut CellState,
+        (first_index, last_index): (u32, u32),
+        check: Option<Check>,
+        wall_ms: u64,
+    ) -> Outcome {
+        let range = match &check {
+            Some(check) => check.row_offsets.clone(),
+            None => self.find_range(first_index, last_index),
+        };
+        let rows = &self.rows[range.clone()];
+        if rows.iter().all(|row| row.has(flag::VOUCHED | flag::SEALED)) {
+            return Outcome::Closed;
         }
-    };
-    let rules = &state.rules;
-    let Some(valid) = valid else {
-        return Outcome::AwaitingBlocks;
-    };
-    let now_s = (wall_ms / 1000) as u32;
-    let get_stored_s = |row_offset: usize| {
-        Some(series.rows[row_offset].stored_s)
-            .filter(|time| *time != 0)
-            .unwrap_or(now_s)
-    };
-    let complete_s = valid
-        .readings
-        .iter()
-        .fold(get_stored_s(valid.witness), |latest, row_offset| {
-            latest.max(get_stored_s(*row_offset))
-        });
-    let is_timely = |row_offset: &usize| rules.is_dated_by(&series.rows[*row_offset], complete_s);
-    if !valid.readings.iter().all(is_timely) {
-        return Outcome::AwaitingBlocks;
-    }
-    if !is_consistent(series, &valid.readings, rules) {
-        add_suspect_window(series, state, &valid);
-        return Outcome::AwaitingBlocks;
-    }
-    let last_ms = valid
-        .readings
-        .last()
-        .map_or(0, |row_offset| series.rows[*row_offset].timestamp_ms);
-    if last_ms > wall_ms {
-        return Outcome::Deferred;
-    }
-    series.last_witnessed_ms = series.last_witnessed_ms.max(last_ms);
-    let earliest_ms = rules
-        .tenure_start_ms
-        .max(wall_ms.saturating_sub(rules.witness_retention_ms));
-    for row_offset in valid.readings {
-        let row = &mut series.rows[row_offset];
-        if row.has(flag::VOUCHED | flag::SEALED) || row.timestamp_ms < earliest_ms {
-            continue;
+        if check.is_none() && self.find_complete_range(first_index, last_index).is_none() {
+            return Outcome::AwaitingBlocks;
         }
-        // A captured origin can plant a reading before its witness exists, so the storage
-        // time counts only if the sensor was alive then and the witness followed promptly.
-        let is_prompt = row.has(flag::STORED_WHILE_ALIVE)
-            && complete_s - row.stored_s <= LIVENESS_WINDOW_S
-            && rules.is_dated_by(row, row.stored_s);
-        let received_s = if is_prompt { row.stored_s } else { complete_s };
-        row.flags |= flag::VOUCHED;
-        state.quotas.add_open_vouches(
-            i32::from(row.is_open_vouch(rules.quorum)),
-            &mut series.usage,
-        );
-        state.quotas.release(row, &mut series.usage);
-        state.counters.skipped_samples += (Payload::decode(row.reading().payload).ok())
-            .filter(|payload| !payload.is_tamper())
-            .map_or(0, |payload| u64::from(payload.skipped_count()));
-        state.counters.vouched_readings += 1;
-        state.unsigned_vouch_count += 1;
-        if !row.is_settled(rules.quorum) && row.timestamp_ms + BACKLOG_AGE_MS >= wall_ms {
-            state.oldest_vouch_ms = state.oldest_vouch_ms.min(row.timestamp_ms);
+        // A deferred window is evaluated every second, so these tests precede the hashing. An
+        // index with several candidates is searched at once, or forged blocks with ever later
+        // timestamps could defer a genuine window.
+        let imminent_ms = wall_ms + 1..=wall_ms + state.rules.clock_tolerance_ms;
+        let is_imminent = rows.len() - 1 == (last_index - first_index) as usize
+            && imminent_ms.contains(&rows[rows.len() - 1].timestamp_ms);
+        if is_imminent || !state.quotas.has_vouch_capacity(&self.usage) {
+            return Outcome::Deferred;
         }
-        let (index, timestamp_ms) = (row.index, row.timestamp_ms);
-        (series.schedule).record_reading(timestamp_ms, series.sample_period_ms);
-        if series.unsigned_vouches.is_empty() {
-            state.unsigned_series.push(series.sensor.number());
+        if let Some(check) = check {
+            self.guesses.record_search(1, check.is_valid);
+            let (witness, readings) = (range.end - 1, range.collect());
+            return match check.is_valid {
+                true => self.vouch_readings(state, &ValidWindow { readings, witness }, wall_ms),
+                false => Outcome::AwaitingBlocks,
+            };
         }
-        series.unsigned_vouches.push(Vouch { index, received_s });
-        series.raise_binding_bounds(index, timestamp_ms);
+        let outcome = match self.search_window(state, range.clone(), Branch::Binding) {
+            Some(valid) => self.vouch_readings(state, &valid, wall_ms),
+            None => Outcome::AwaitingBlocks,
+        };
+        if outcome == Outcome::Closed {
+            self.record_refutations(state, range);
+        }
+        outcome
     }
-    if has_alternatives {
-        detect_fork(series, state, range.clone());
-        for row in series.rows[range].iter().filter(|_| !series.has_forked) {
+
+    fn record_refutations(&self, state: &mut CellState, range: Range<usize>) {
+        for row in self.rows[range].iter().filter(|_| !self.has_forked) {
             if !row.has(flag::VARIANT) && !state.rules.is_binding(row) {
                 state.reputation.record_refutation(row);
             }
         }
     }
-    Outcome::Closed
-}
 
-/// Returns true if the readings at `row_offsets` keep one reading per index and ordered timestamps,
-/// together with every binding row and closed range. Other candidates at their indices are not binding.
-fn is_consistent(series: &Series, row_offsets: &[usize], rules: &Rules) -> bool {
-    let (Some(&first), Some(&last)) = (row_offsets.first(), row_offsets.last()) else {
-        return false;
-    };
-    let mut lower_ms = if series.rows[first].timestamp_ms >= series.last_reading_ms {
-        0
-    } else {
-        list_nearest_binding(series.rows[..first].iter().rev(), rules)
-            .max()
-            .unwrap_or(0)
-    };
-    for row in row_offsets
-        .iter()
-        .map(|row_offset| &series.rows[*row_offset])
-    {
-        let is_open = series.closed.find(row.index).is_none();
-        let (closed_lower_ms, closed_upper_ms) = series.closed.get_timestamp_bounds(row.index);
-        let fits_closed_ranges = rules.is_binding(row)
-            || (is_open && (closed_lower_ms..=closed_upper_ms).contains(&row.timestamp_ms));
-        if row.timestamp_ms < lower_ms || !fits_closed_ranges {
-            return false;
+    /// Vouches for the readings of `valid`, if their timestamps allow it.
+    fn vouch_readings(
+        &mut self,
+        state: &mut CellState,
+        valid: &ValidWindow,
+        wall_ms: u64,
+    ) -> Outcome {
+        let rules = &state.rules;
+        let get_stored_s = |row: &Row| match row.stored_s {
+            0 => (wall_ms / 1000) as u32,
+            stored_s => stored_s,
+        };
+        let rows = valid.readings.iter().map(|offset| &self.rows[*offset]);
+        let witness_s = get_stored_s(&self.rows[valid.witness]);
+        let complete_s = rows.clone().map(get_stored_s).fold(witness_s, u32::max);
+        if !rows.clone().all(|row| rules.is_dated_by(row, complete_s)) {
+            return Outcome::AwaitingBlocks;
         }
-        lower_ms = row.timestamp_ms;
+        if !self.is_consistent(&valid.readings, rules) {
+            self.add_suspect_window(state, valid);
+            return Outcome::AwaitingBlocks;
+        }
+        let last_ms = self.rows[valid.readings[valid.readings.len() - 1]].timestamp_ms;
+        if last_ms > wall_ms {
+            return Outcome::Deferred;
+        }
+        self.last_witnessed_ms = self.last_witnessed_ms.max(last_ms);
+        let expiry_ms = wall_ms.saturating_sub(rules.witness_retention_ms);
+        let earliest_ms = rules.tenure_start_ms.max(expiry_ms);
+        for &row_offset in &valid.readings {
+            let row = &mut self.rows[row_offset];
+            let (index, timestamp_ms) = (row.index, row.timestamp_ms);
+            if row.has(flag::VOUCHED | flag::SEALED) || timestamp_ms < earliest_ms {
+                continue;
+            }
+            // A captured origin can plant a reading before its witness exists, so the storage
+            // time counts only if the sensor was alive then and the witness followed promptly.
+            let is_prompt = row.has(flag::STORED_WHILE_ALIVE)
+                && complete_s - row.stored_s <= LIVENESS_WINDOW_S
+                && rules.is_dated_by(row, row.stored_s);
+            let received_s = if is_prompt { row.stored_s } else { complete_s };
+            let (is_open, unsigned) = (!row.is_settled(rules.quorum), &mut state.unsigned);
+            row.flags |= flag::VOUCHED;
+            (state.quotas).add_open_vouches(is_open.into(), &mut self.usage);
+            state.quotas.release(row, &mut self.usage);
+            state.counters.skipped_samples += (Payload::decode(row.reading().payload).ok())
+                .filter(|payload| !payload.is_tamper())
+                .map_or(0, |payload| u64::from(payload.skipped_count()));
+            state.counters.vouched_readings += 1;
+            unsigned.count += 1;
+            if is_open && timestamp_ms + BACKLOG_AGE_MS >= wall_ms {
+                unsigned.oldest_ms = Some(unsigned.oldest_ms.unwrap_or(u64::MAX).min(timestamp_ms));
+            }
+            if self.unsigned_vouches.is_empty() {
+                unsigned.series.push(self.sensor.number());
+            }
+            self.unsigned_vouches.push((index, received_s));
+            (self.schedule).record_reading(timestamp_ms, self.sample_period_ms);
+            self.raise_binding_bounds(index, timestamp_ms);
+        }
+        Outcome::Closed
     }
-    let later_rows = series.rows[last + 1..]
-        .iter()
-        .take_while(|row| row.index <= series.last_binding_index);
-    list_nearest_binding(later_rows, rules).all(|timestamp_ms| timestamp_ms >= lower_ms)
+
+    /// Returns true if the readings at `row_offsets` keep one reading per index and ordered timestamps,
+    /// together with every binding row and closed range. Other candidates at their indices are not binding.
+    fn is_consistent(&self, row_offsets: &[usize], rules: &Rules) -> bool {
+        let (first, last) = (row_offsets[0], row_offsets[row_offsets.len() - 1]);
+        let mut lower_ms = match self.rows[first].timestamp_ms >= self.last_reading_ms {
+            true => 0,
+            false => list_nearest_binding(self.rows[..first].iter().rev(), rules).fold(0, u64::max),
+        };
+        for row in row_offsets.iter().map(|row_offset| &self.rows[*row_offset]) {
+            let (min_ms, max_ms) = self.closed.get_timestamp_bounds(row.index);
+            let fits_closed_ranges = rules.is_binding(row)
+                || (!self.is_closed(row.index) && (min_ms..=max_ms).contains(&row.timestamp_ms));
+            if row.timestamp_ms < lower_ms || !fits_closed_ranges {
+                return false;
+            }
+            lower_ms = row.timestamp_ms;
+        }
+        let later_rows =
+            (self.rows[last + 1..].iter()).take_while(|row| row.index <= self.last_binding_index);
+        list_nearest_binding(later_rows, rules).all(|timestamp_ms| timestamp_ms >= lower_ms)
+    }
 }
 
 /// Lists the timestamps of the binding rows up to the first certified one. A vouch beyond that one

@@ -1,0 +1,192 @@
+//! Collects the windows that have a valid witness and yet seem to contradict a binding reading.
+//!
+//! Captured stations can supply blocks and hope that some combination matches a witness. One such
+//! match must not declare an honest sensor, so each sensor counts the combinations that were tried.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pastnet_protocol::{MAX_SLOTS, ReadingRef, SensorId};
+
+use super::witness::{Branch, ValidWindow};
+use super::{OpenWindow, Series};
+use crate::ledger::row::{Row, flag};
+use crate::ledger::{Arrival, CellState, IndexRange, Ledger};
+
+/// Up to this many guesses since the start of the process, one window suffices. 40,000 sensors with
+/// 7 notaries each and a start every day for ten years allow 2^44 guesses, of 2^64.
+const MAX_SINGLE_WINDOW_GUESSES: u64 = 1 << 14;
+/// Beyond that, several windows must together match by chance with a probability below 2^-80.
+pub const PROOF_BITS: u32 = 80;
+/// The most windows of one sensor that await their confirmation.
+const MAX_QUEUED_WINDOWS: usize = 4;
+/// With a shorter witness, a fork is only marked in listings.
+const MIN_WITNESS_LENGTH: u8 = 8;
+/// The pruned conflicts that are cached of each source. Its junk evicts no other's.
+const MAX_CACHED_CONFLICTS: usize = 128;
+
+/// What the ledger has found for the alarm's detector, which removes it.
+#[derive(Default)]
+pub struct AlarmQueues {
+    pub suspects: BTreeMap<SensorId, Vec<SuspectWindow>>,
+    /// The index and timestamp of each newly certified tamper reading.
+    pub tamper_readings: BTreeMap<SensorId, (u32, u64)>,
+    /// The sensor and index of each slot's latest block at a closed index.
+    pub(super) closed_arrivals: BTreeMap<u8, (SensorId, u32)>,
+    /// The latest conflicts that were pruned, by the slot of their source.
+    cached_conflicts: [Vec<(SensorId, Row)>; MAX_SLOTS],
+}
+
+impl AlarmQueues {
+    pub(super) fn take_cached_conflicts(&mut self, sensor: SensorId) -> Vec<Row> {
+        let caches = self.cached_conflicts.iter_mut();
+        let entries = caches.flat_map(|cache| cache.extract_if(.., |entry| entry.0 == sensor));
+        entries.map(|(_, row)| row).collect()
+    }
+}
+
+/// The combinations of one sensor's blocks that were compared with this slot's witnesses.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Guesses {
+    failed_count: u64,
+    /// The most combinations of one search that found a match, be it vouched for or suspect.
+    max_matched_count: u64,
+    /// The time of the withdrawal that restarted the counts: only later readings can prove a fork.
+    cleared_ms: u64,
+}
+
+impl Guesses {
+    pub fn restart_at(&mut self, cleared_ms: u64) {
+        if std::mem::replace(&mut self.cleared_ms, cleared_ms) < cleared_ms {
+            (self.failed_count, self.max_matched_count) = (0, 0);
+        }
+    }
+
+    pub fn record_search(&mut self, combination_count: u64, has_match: bool) {
+        let failed_count = combination_count.saturating_sub(has_match.into());
+        self.failed_count = self.failed_count.saturating_add(failed_count);
+        if has_match {
+            self.max_matched_count = self.max_matched_count.max(combination_count);
+        }
+    }
+}
+
+/// A window with a valid witness. It is evidence of a fork if a binding reading contradicts one of its.
+pub struct SuspectWindow {
+    /// Each row, with the latest timestamp of a reading that this slot vouched for and that contradicts it.
+    pub rows: Vec<(Row, Option<u64>)>,
+    /// The negative binary logarithm of the probability that it or that vouch matched by chance, or
+    /// [`PROOF_BITS`] while the sensor has had too few guesses for that.
+    pub bits: u32,
+}
+
+impl Series {
+    /// Reports the refuted blocks in `window` if they have a valid witness, and those in its double
+    /// window if a block there has deferred this slot's witness.
+    pub(super) fn detect_forks(&mut self, state: &mut CellState, window: &OpenWindow) {
+        let double = (self.layout.get_double_window(window.last_index)).filter(|(first, last)| {
+            let mut row_offsets = self.find_range(*first, *last);
+            row_offsets.any(|offset| self.get_witness(offset, state.rules.slot) == Some(0))
+        });
+        for (first_index, last_index) in [(window.first_index, window.last_index)]
+            .into_iter()
+            .chain(double)
+        {
+            if let Some(range) = self.find_complete_range(first_index, last_index)
+                && (self.rows[range.clone()].iter())
+                    .any(|row| self.is_refuted_block(row, &state.rules))
+                && let Some(valid) = self.search_window(state, range, Branch::Refuted)
+            {
+                self.add_suspect_window(state, &valid);
+            }
+        }
+    }
+
+    /// Records that `window` is valid and cannot be vouched for.
+    pub(super) fn add_suspect_window(&mut self, state: &mut CellState, window: &ValidWindow) {
+        let is_unchallenged = self.guesses.failed_count <= MAX_SINGLE_WINDOW_GUESSES;
+        let rows = Vec::from_iter(window.readings.iter().map(|row_offset| {
+            let suspect = &self.rows[*row_offset];
+            // After many guesses the vouch may be the chance match. At another index it would contradict
+            // any number of windows, which would not be independent evidence.
+            let conflict = self.rows.iter().rfind(|row| {
+                row.has(flag::VOUCHED)
+                    && (is_unchallenged || row.index == suspect.index)
+                    && suspect.contradicts(row.reading())
+            });
+            (suspect.clone(), conflict.map(|row| row.timestamp_ms))
+        }));
+        // A window at closed indices can be a second copy of readings that have expired.
+        self.has_forked |= rows.iter().all(|(row, _)| !self.is_closed(row.index))
+            || rows.iter().any(|(_, conflict_ms)| conflict_ms.is_some());
+        let guess_bits = self.guesses.max_matched_count.next_power_of_two().ilog2() + 1;
+        let bits = match self.layout.witness_length {
+            ..MIN_WITNESS_LENGTH => 0,
+            _ if is_unchallenged => PROOF_BITS,
+            length => (8 * u32::from(length)).saturating_sub(guess_bits),
+        };
+        let queued = state.alarms.suspects.entry(self.sensor).or_default();
+        let last = self.rows[window.witness].reading();
+        queued.retain(|other| other.rows.iter().all(|(row, _)| row.reading() != last));
+        if queued.len() < MAX_QUEUED_WINDOWS {
+            queued.push(SuspectWindow { rows, bits });
+        }
+    }
+
+    /// Caches the conflicts that are about to be pruned, because an uncertified seal holds no witness.
+    pub(super) fn cache_conflicts(&self, state: &mut CellState) {
+        for row in self.rows.iter().filter(|_| !self.has_forked) {
+            if row.has(flag::IN_UNCERTIFIED_SEAL) && self.is_conflict(row) {
+                let cache = &mut state.alarms.cached_conflicts[usize::from(row.source.get_slot())];
+                cache.drain(..cache.len().saturating_sub(MAX_CACHED_CONFLICTS - 1));
+                cache.push((self.sensor, row.clone()));
+            }
+        }
+    }
+}
+
+impl Ledger {
+    pub fn alarms_mut(&mut self) -> &mut AlarmQueues {
+        &mut self.state.alarms
+    }
+
+    pub fn mark_forked(&mut self, sensor: SensorId) {
+        self.update_series(sensor, |series, _| series.has_forked = true);
+    }
+
+    /// Removes and returns a window that ends in a new block and lacks readings that were pruned,
+    /// with an estimate of its timestamps. Each source has at most one.
+    pub fn pop_pruned_window(&mut self) -> Option<(IndexRange, Range<u64>)> {
+        let mut arrivals = std::iter::from_fn(|| self.state.alarms.closed_arrivals.pop_first());
+        arrivals.find_map(|(_, (sensor, last_index))| {
+            let series = &self.series[sensor.number() as usize];
+            let closed = series.closed.find(last_index)?;
+            let first_index = series
+                .get_first_covered_index(last_index)
+                .max(closed.first_index);
+            let is_sealed = |row: &Row| row.has(flag::SEALED);
+            (first_index..=last_index)
+                .find(|index| !series.get_index_rows(*index).iter().any(is_sealed))?;
+            let [first_ms, last_ms] = [first_index, last_index].map(|index| {
+                let age_ms =
+                    u64::from(closed.last_index - index).saturating_mul(series.sample_period_ms);
+                closed.last_ms.saturating_sub(age_ms).max(closed.first_ms)
+            });
+            Some((
+                series.create_range(first_index, last_index),
+                first_ms..last_ms,
+            ))
+        })
+    }
+
+    /// Gives the sealed `reading` of `sensor` a row again, until the next pruning.
+    pub fn restore_sealed_reading(&mut self, sensor: SensorId, reading: ReadingRef<'_>) {
+        self.update_series(sensor, |series, state| {
+            series.unpack_rows(reading.index, reading.index);
+            if let Err(row_offset) = series.find_reading(reading) {
+                series.insert_reading(state, row_offset, reading, Arrival::default());
+                series.rows[row_offset].mark_sealed();
+            }
+        });
+    }
+}
