@@ -8,7 +8,7 @@ use mock::{Behavior, FAULTY_BEHAVIORS, MockCell, READINGS_PER_SEAL};
 use pastnet_client::{CellFollower, CellUpdate, ClientError, FollowerOptions, Reading};
 use pastnet_evidence::Verdict;
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::test_support::{CELL, SENSOR, TestReading, create_readings};
+use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestReading, create_readings};
 
 const SEAL_COUNT: u32 = 10;
 const READING_COUNT: u32 = SEAL_COUNT * READINGS_PER_SEAL + 10;
@@ -70,6 +70,15 @@ impl Replica {
             assert!(cell.now_ms < started_ms + 60_000, "a range lags for good");
         }
         cell.now_ms - started_ms
+    }
+
+    /// Runs until `is_expected` accepts the verdict of some reading.
+    fn wait_for_verdict(&mut self, cell: &mut MockCell, is_expected: fn(Verdict) -> bool) {
+        let deadline_ms = cell.now_ms + 60_000;
+        while !self.list_verdicts().into_iter().any(is_expected) {
+            self.receive_update(cell);
+            assert!(cell.now_ms < deadline_ms, "{:?}", self.list_verdicts());
+        }
     }
 
     /// Reads the history, and waits for the rounds in which its parts merge and close.
@@ -244,4 +253,60 @@ fn a_flood_of_invented_rows_is_left_out_while_the_other_slots_suffice() {
     cell.set_behavior(0, Behavior::InventedRows);
     replica.close_history(&mut cell);
     assert_eq!(replica.list_verdicts(), [Verdict::Verified; 10]);
+}
+
+#[test]
+fn a_later_receive_time_is_written_back_before_its_range_is_complete() {
+    let mut cell = MockCell::new(0);
+    (5..7).for_each(|station| cell.set_behavior(station, Behavior::Down));
+    cell.stations[4].listed_delay_s = 8;
+    let mut replica = Replica::new(&mut cell);
+    replica.catch_up(&mut cell);
+    let received_times = (replica.readings.values()).map(|reading| reading.received_at_s);
+    let expected = cell.unsealed.iter().map(|reading| Some(reading.received_s));
+    assert_eq!(Vec::from_iter(received_times), Vec::from_iter(expected));
+}
+
+#[test]
+fn an_untimely_certificate_is_written_back_before_its_verdict_is_shown() {
+    let mut cell = MockCell::new(0);
+    cell.receive_after_compromise();
+    (5..7).for_each(|station| cell.set_behavior(station, Behavior::Down));
+    (cell.stations[1..].iter_mut()).for_each(|station| station.has_certificates = false);
+    let mut replica = Replica::new(&mut cell);
+    replica.wait_for_verdict(&mut cell, |verdict| !verdict.is_pending());
+    assert_eq!(
+        replica.list_verdicts(),
+        [Verdict::ReceivedAfterCompromise; 10]
+    );
+    assert!(cell.count_certificate_holders() >= 5);
+}
+
+#[test]
+fn a_verdict_that_a_withdrawal_restores_is_not_pending_in_a_complete_range() {
+    for was_listed in [true, false] {
+        let mut cell = MockCell::new(0);
+        (5..7).for_each(|station| cell.set_behavior(station, Behavior::Down));
+        let declarations = cell.keys.declare_stations(0..3, START_MS, None);
+        (declarations.iter()).for_each(|record| cell.store_record(0..7, record));
+        let mut replica = Replica::new(&mut cell);
+        if was_listed {
+            replica.catch_up(&mut cell);
+        }
+        cell.set_behavior(0, Behavior::Omit);
+        replica.catch_up(&mut cell);
+        assert_eq!(replica.list_verdicts(), [Verdict::NotariesCompromised; 10]);
+        let withdrawal = cell.keys.withdraw_declaration(&declarations[0]);
+        cell.store_record(0..7, &withdrawal);
+        replica.wait_for_verdict(&mut cell, |verdict| verdict != Verdict::NotariesCompromised);
+        let update = &replica.latest.as_ref().unwrap().as_ref().unwrap().ranges[0];
+        let expected = match was_listed {
+            true => (Verdict::Verified, true),
+            false => (Verdict::AwaitingWitnesses, false),
+        };
+        assert_eq!(
+            (update.readings[0].verdict, update.proof.is_some()),
+            expected
+        );
+    }
 }

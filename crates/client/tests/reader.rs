@@ -491,3 +491,26 @@ fn declaration_by_the_cell_counts_only_once_a_quorum_names_it() {
             .all(|reading| reading.verdict.is_pending())
     );
 }
+
+#[test]
+fn slower_quorum_shows_no_later_receive_time() {
+    let mut cell = MockCell::new(0);
+    (5..7).for_each(|station| cell.set_behavior(station, Behavior::Down));
+    cell.stations[4].listed_delay_s = 8;
+    let result = cell.read_all();
+    let received_times = result.list_readings().map(|reading| reading.received_at_s);
+    let expected = cell.unsealed.iter().map(|reading| Some(reading.received_s));
+    assert_eq!(Vec::from_iter(received_times), Vec::from_iter(expected));
+}
+
+#[test]
+fn untimely_certificate_is_written_back_before_its_verdict_is_shown() {
+    let mut cell = MockCell::new(0);
+    cell.receive_after_compromise();
+    (5..7).for_each(|station| cell.set_behavior(station, Behavior::Down));
+    (cell.stations[1..].iter_mut()).for_each(|station| station.has_certificates = false);
+    let result = cell.read_all();
+    let verdicts = Vec::from_iter(result.list_readings().map(|reading| reading.verdict));
+    assert_eq!(verdicts, [Verdict::ReceivedAfterCompromise; 10]);
+    assert!(cell.count_certificate_holders() >= 5);
+}

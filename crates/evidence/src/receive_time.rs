@@ -39,25 +39,6 @@ pub struct SignedTime {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof(pub SmallVec<[SignedTime; 7]>);
 
-impl Proof {
-    /// Returns whether `other` proves no more than `self`, whichever stations are declared.
-    pub(crate) fn supersedes(&self, other: &Self) -> bool {
-        other.0.iter().all(|other| {
-            self.0.iter().any(|own| {
-                own.station == other.station
-                    && own.period <= other.period
-                    && own.received_s <= other.received_s
-            })
-        })
-    }
-
-    /// Returns the mean of the signed times.
-    pub(crate) fn get_mean_time_s(&self) -> u64 {
-        let times = self.0.iter().map(|signed| u64::from(signed.received_s));
-        times.sum::<u64>() / self.0.len().max(1) as u64
-    }
-}
-
 /// The times, in Unix seconds, that one slot signed for one reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotTimes {

@@ -254,16 +254,15 @@ impl TestCell {
         stations: Range<u16>,
         at_ms: u64,
         last_proven_period: Option<u32>,
-    ) {
-        for station in stations.map(StationId) {
-            self.declare_subject(
-                Subject::Station {
-                    station,
-                    last_proven_period,
-                },
-                at_ms,
-            );
-        }
+    ) -> Vec<Record> {
+        let declare_station = |station| {
+            let subject = Subject::Station {
+                station,
+                last_proven_period,
+            };
+            self.declare_subject(subject, at_ms)
+        };
+        stations.map(StationId).map(declare_station).collect()
     }
 
     /// Returns the proof by `stations` that [`SENSOR`] forked just after `since_ms`.

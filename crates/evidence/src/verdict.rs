@@ -6,11 +6,7 @@ use pastnet_protocol::{Quorum, SensorId, StationId, get_clock_error_ms};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::receive_time::get_earlier;
 use crate::{Deadlines, Proof, Reading, ReceiveTime, Registry, SignedTime, Timeliness};
-
-/// Bounds [`ReadingFacts::merge`], since captured slots can vary a certificate without end.
-const MAX_MERGED_PROOFS: usize = 4;
 
 /// A verdict together with its reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -127,40 +123,6 @@ pub struct ReadingFacts {
     pub listing_stations: SmallVec<[StationId; 8]>,
 }
 
-impl ReadingFacts {
-    /// Adds what `other` knows about the same reading. Returns whether `self` changed.
-    pub fn merge(&mut self, other: &Self) -> bool {
-        let previous = self.clone();
-        for proof in &other.proofs {
-            if !self.proofs.iter().any(|held| held.supersedes(proof)) {
-                self.proofs.retain(|held| !proof.supersedes(held));
-                self.proofs.push(proof.clone());
-                self.proofs.sort_by_cached_key(Proof::get_mean_time_s);
-                self.proofs.truncate(MAX_MERGED_PROOFS);
-            }
-        }
-        self.proven_s = get_earlier(self.proven_s, other.proven_s);
-        self.listed_s = get_earlier(self.listed_s, other.listed_s);
-        self.is_refuted |= other.is_refuted;
-        self.has_forked |= other.has_forked;
-        self.has_witness_mismatch |= other.has_witness_mismatch;
-        self.listing_stations
-            .extend_from_slice(&other.listing_stations);
-        self.listing_stations.sort_unstable();
-        self.listing_stations.dedup();
-        if self.proven_s.is_some() {
-            (self.has_witness_mismatch, self.has_forked) = (false, false);
-            self.listing_stations.clear();
-        }
-        *self != previous
-    }
-
-    /// Returns whether every later quorum will find a proof of the reading.
-    pub fn is_anchored(&self) -> bool {
-        self.proven_s.is_some() && self.listed_s.is_some()
-    }
-}
-
 /// The records that apply to all readings of one sensor.
 #[derive(Clone, Debug)]
 pub struct VerdictContext {
@@ -215,6 +177,11 @@ impl VerdictContext {
         self.deadlines.classify(timestamp_ms, received_s)
     }
 
+    #[inline]
+    pub(crate) fn is_expired(&self, timestamp_ms: u64) -> bool {
+        timestamp_ms < self.expiry_ms
+    }
+
     /// Returns the reading with the verdict that it has for a reader with a fresh quorum.
     #[inline]
     pub fn evaluate(&self, facts: &ReadingFacts) -> Reading {
@@ -236,7 +203,7 @@ impl VerdictContext {
             Some(Timeliness::Retired) => Verdict::Retired,
             Some(_) if stable_s.map(classify) == Some(Timeliness::Timely) => Verdict::Verified,
             Some(_) => Verdict::AwaitingWitnesses,
-            None if facts.timestamp_ms < self.expiry_ms => Verdict::Expired,
+            None if self.is_expired(facts.timestamp_ms) => Verdict::Expired,
             None if facts.has_witness_mismatch => Verdict::WitnessMismatch,
             None => Verdict::AwaitingWitnesses,
         };

@@ -275,6 +275,71 @@ fn timely_certificate_is_pending_until_q_slots_list_a_timely_time() {
     }
 }
 
+/// Returns `listing_slots` and `is_new` of the first unstable reading.
+fn get_instability(evaluation: &Evaluation) -> Option<(u16, bool)> {
+    (evaluation.unstable_readings.first()).map(|unstable| (unstable.listing_slots, unstable.is_new))
+}
+
+#[test]
+fn verified_reading_is_written_back_if_an_earlier_reader_may_have_shown_an_earlier_time() {
+    let excerpts = sign_delays(&TEST_CELL, &[1, 1, 1, 40, 40, 40, 40]);
+    for (delays_s, expected) in [
+        (&[1, 1, 1, 1, 3][..], None),
+        (&[1, 1, 1, 1, 4], Some((0b1111, false))),
+        (&[1, 40, 40, 40, 40], Some((0b1, false))),
+        (&[1, 1, 40, 40, 40, 40, 40], None),
+        (&[1, 1, 1, 40, 40, 40, 40], Some((0b111, false))),
+    ] {
+        let listed = Vec::from_iter(delays_s.iter().copied().map(receive_after));
+        let evaluation = evaluate_listed(&TEST_CELL, &listed, &excerpts);
+        assert_eq!(
+            (list_verdicts(&evaluation), get_instability(&evaluation)),
+            (vec![Verified], expected),
+            "{delays_s:?}"
+        );
+    }
+}
+
+#[test]
+fn unlisted_certificate_is_new_only_if_the_reading_has_no_verdict_without_it() {
+    let mut cell = TEST_CELL.clone();
+    cell.declare_sensor(START_MS + 50_000);
+    let excerpts = sign_delays(&cell, &[1, 1, 1, 90, 90, 90, 90]);
+    for (listed, is_new) in [(create_uncertified(), true), (receive_after(90), false)] {
+        let evaluation = evaluate_listed(&cell, &vec![listed; 5], &excerpts);
+        assert_eq!(get_instability(&evaluation), Some((0, is_new)));
+    }
+    let retention_ms = TEST_CELL.registry.parameters().witness_retention_ms;
+    let mut cell = TEST_CELL.clone();
+    cell.evolve_keys(START_MS + retention_ms - 1000);
+    let excerpts = sign_delays(&cell, &[(retention_ms / 1000) as u32 - 1; 5]);
+    for (age_ms, is_new) in [(retention_ms, true), (retention_ms + 1, false)] {
+        let listing = create_listing(&create_uncertified(), &[]);
+        let listings = [0, 1, 2, 3, 4].map(|slot| (slot, START_MS + age_ms, listing.clone()));
+        let evaluation = evaluate_slots(&cell, ALL_TIME, &listings, &excerpts);
+        assert_eq!(get_instability(&evaluation), Some((0, is_new)));
+    }
+}
+
+#[test]
+fn listing_is_not_enclosed_by_a_certificate_that_shares_its_timestamp_with_an_outer_index() {
+    let range = SensorRange {
+        sensor: SENSOR,
+        from_ms: START_MS,
+        to_ms: START_MS + 1,
+    };
+    for (listed_times, expected) in [
+        ([START_S, UNCERTIFIED, START_S], true),
+        ([UNCERTIFIED, START_S, START_S], false),
+        ([START_S, START_S, UNCERTIFIED], false),
+    ] {
+        let readings = Vec::from_iter((0..).zip(listed_times).map(|(index, listed_s)| {
+            TestReading::at_time(index, START_MS).with_received_s(listed_s)
+        }));
+        assert_eq!(create_listing(&readings, &[]).is_enclosed(range), expected);
+    }
+}
+
 #[test]
 fn received_at_is_a_time_that_q_slots_list_and_survives_any_later_compromise_time() {
     let mut cell = TEST_CELL.clone();
@@ -340,7 +405,7 @@ fn testimony_proves_no_receipt_more_than_an_hour_before_its_key_period() {
 }
 
 #[test]
-fn merged_facts_give_the_verdict_under_later_records() {
+fn facts_give_the_verdict_under_later_records() {
     let mut cell = TEST_CELL.clone();
     let testimony = sign_delays(&cell, &[1; 5]);
     cell.evolve_keys(NEXT_PERIOD_MS);
@@ -361,11 +426,10 @@ fn merged_facts_give_the_verdict_under_later_records() {
         *evaluation.readings.remove(0).facts.unwrap()
     };
     let (sealed, certified) = (collect_facts(&seals), collect_facts(&testimony));
-    let mut merged = sealed.clone();
-    assert!(merged.merge(&certified) && !merged.merge(&certified) && !merged.merge(&sealed));
+    let combined = collect_facts(&[&seals[..], &testimony].concat());
     let list_fact_verdicts = |cell: &TestCell| {
         let context = VerdictContext::new(&cell.registry, SENSOR, START_MS);
-        [&sealed, &certified, &merged].map(|facts| context.evaluate(facts).verdict)
+        [&sealed, &certified, &combined].map(|facts| context.evaluate(facts).verdict)
     };
     assert_eq!(
         list_fact_verdicts(&cell),

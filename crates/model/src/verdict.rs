@@ -1,7 +1,7 @@
 //! An abstract model of one reading's verdict in a cell with `f = 2` and `k = 1`.
 //!
 //! A receive time is before or after a deadline, which stands for any compromise time, delivery
-//! limit or end of service. Three notaries are honest. The fourth signs both times, signs every
+//! limit or end of service, or for an earlier and a later `received_at`. Three notaries are honest. The fourth signs both times, signs every
 //! seal, and shows or hides each proof as it likes. Disks are wiped any number of times, slot 0 is
 //! replaced, and the retention ends. A read collects its summaries one at a time.
 
@@ -26,6 +26,9 @@ pub struct VerdictModel {
     pub time_index: usize,
     /// The summaries that must list a timely time.
     pub listing_count: u8,
+    /// How many of `q` summaries must list an earlier time before a reader writes it back, although
+    /// the verdict is `verified` either way. Each further summary adds one.
+    pub earlier_listing_count: u32,
     /// Whether a slot signs only a seal that is no earlier than its own certificate.
     pub checks_seal_time: bool,
     /// Whether a certificate outlives a seal with a later time.
@@ -45,6 +48,7 @@ impl Default for VerdictModel {
         Self {
             time_index: 1,
             listing_count: 3,
+            earlier_listing_count: 1,
             checks_seal_time: true,
             keeps_earlier_certificate: true,
             copies_kept_certificate: true,
@@ -120,6 +124,7 @@ pub struct State {
     read: Option<Read>,
     is_verified: bool,
     has_lost_verdict: bool,
+    has_raised_time: bool,
 }
 
 /// One step of a notary, the operator or the reader.
@@ -356,6 +361,10 @@ impl VerdictModel {
                 let verdict = self.decide_verdict(read);
                 state.is_verified |= verdict == Verdict::Verified;
                 state.has_lost_verdict |= read.was_verified && verdict == Verdict::Unproven;
+                let further_count = read.answered_slots.count_ones() - QUORUM_SIZE as u32;
+                state.has_raised_time |= read.was_verified
+                    && verdict != Verdict::Verified
+                    && read.timely_slots.count_ones() < self.earlier_listing_count + further_count;
             }
         }
         Some(())
@@ -425,6 +434,9 @@ impl Model for VerdictModel {
         vec![
             Property::always("verified is final", |_, state: &State| {
                 !state.has_lost_verdict
+            }),
+            Property::always("received_at does not rise", |_, state: &State| {
+                !state.has_raised_time
             }),
             Property::always(
                 "verified needs an honest timely receipt",

@@ -32,6 +32,13 @@ fn fewer_than_q_timely_listings_are_not_final() {
 }
 
 #[test]
+fn ignoring_one_earlier_listing_raises_received_at() {
+    assert_mutation_violates("received_at does not rise", |model| {
+        model.earlier_listing_count = 2
+    });
+}
+
+#[test]
 fn pruning_an_earlier_certificate_loses_a_verdict() {
     assert_mutation_violates(FINALITY, |model| model.keeps_earlier_certificate = false);
 }

@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{
-    Evaluation, Reading, Registry, SlotListing, VerdictContext, evaluate_sensor_with_facts,
+    Evaluation, Reading, ReadingFacts, Registry, SlotListing, UnstableReading, Verdict,
+    VerdictContext, evaluate_sensor_with_facts,
 };
 use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
@@ -13,7 +14,6 @@ use super::pool::Pool;
 use super::ranges::{AwaitedCertificates, MAX_MERGED_WEIGHT, OpenRange, merge_ranges};
 use super::slot::Slot;
 use super::{Proof, RangeUpdate};
-use crate::reader::is_awaited;
 
 /// The weight of a sealed leaf, and the bytes of a listing that count as one reading.
 const SEAL_WEIGHT: usize = 8;
@@ -102,7 +102,9 @@ impl Evaluator<'_> {
         let is_closable =
             |reading: &Reading| closable_ms == self.as_of_ms || reading.timestamp_ms < closable_ms;
         let parts = open.list_open_parts(has_neighbors, |reading| {
-            is_closable(reading) && self.is_anchor(reading)
+            let is_awaited = (open.awaited.as_ref())
+                .is_some_and(|awaited| awaited.unstable.contains(reading.timestamp_ms));
+            is_closable(reading) && self.is_anchor(reading) && !is_awaited
         });
         let is_reported = std::mem::replace(&mut open.is_reported, true);
         self.has_progress |= match is_whole {
@@ -247,6 +249,52 @@ impl Evaluator<'_> {
         best
     }
 
+    /// Gives `readings` the times with which `q` slots have listed them before, since a captured slot
+    /// can omit a reading later. Removes from `unstable_readings` those that then have their verdict.
+    fn restore_listed_times(
+        &self,
+        open: &OpenRange,
+        readings: &mut [Reading],
+        unstable_readings: &mut Vec<UnstableReading>,
+    ) {
+        for (index, reading) in readings.iter_mut().enumerate() {
+            let Some(facts) = (reading.facts.as_deref())
+                .filter(|facts| facts.listed_s.is_none() || facts.listed_s > facts.proven_s)
+            else {
+                continue;
+            };
+            let previous = open
+                .find_reading(reading)
+                .and_then(|old| old.facts.as_deref());
+            let Some(previous) = previous.filter(|previous| {
+                (previous.listed_s)
+                    .is_some_and(|old_s| facts.listed_s.is_none_or(|new_s| old_s < new_s))
+            }) else {
+                continue;
+            };
+            let offset =
+                unstable_readings.binary_search_by_key(&index, |unstable| unstable.reading_index);
+            let facts = match facts.proven_s {
+                Some(_) => ReadingFacts {
+                    listed_s: previous.listed_s,
+                    ..facts.clone()
+                },
+                None if offset.is_ok() => previous.clone(),
+                None => continue,
+            };
+            let was_verified = reading.verdict == Verdict::Verified;
+            *reading = VerdictContext::new(self.registry, open.range.sensor, self.as_of_ms)
+                .evaluate(&facts);
+            reading.facts = Some(Box::new(facts));
+            if let Ok(offset) = offset
+                && !was_verified
+                && !reading.verdict.is_pending()
+            {
+                unstable_readings.remove(offset);
+            }
+        }
+    }
+
     /// Stores the readings and the proof of `prefix` in `open`. Returns whether the readings changed.
     fn apply_evaluation(&self, open: &mut OpenRange, prefix: Prefix) -> bool {
         let Evaluation {
@@ -258,20 +306,22 @@ impl Evaluator<'_> {
         let record_count = self.registry.len();
         let has_new_records =
             std::mem::replace(&mut open.record_count, record_count) != record_count;
-        // A captured slot can omit a reading that `q` slots have listed.
-        unstable_readings.retain(|unstable| {
-            let reading = &mut readings[unstable.reading_index];
-            let previous = Reading::find_index(&open.readings, reading.as_reading_ref())
-                .and_then(|index| open.readings[index].facts.as_ref())
-                .filter(|previous| previous.is_anchored());
-            if let Some((mut facts, previous)) = reading.facts.clone().zip(previous) {
-                facts.merge(previous);
-                *reading = VerdictContext::new(self.registry, open.range.sensor, self.as_of_ms)
-                    .evaluate(&facts);
-                reading.facts = Some(facts);
-            }
-            reading.verdict.is_pending() && is_awaited(unstable, reading, self.as_of_ms)
-        });
+        // A certificate that no slot lists becomes overdue without any change of the listings.
+        let has_new_certificate = unstable_readings.iter().any(|unstable| unstable.is_new);
+        self.restore_listed_times(open, &mut readings, &mut unstable_readings);
+        unstable_readings.retain(|unstable| !unstable.is_new);
+        // The earlier proofs vouch for the earlier verdict, and not for the one that is unstable now.
+        if unstable_readings.iter().any(|unstable| {
+            let reading = &readings[unstable.reading_index];
+            unstable.listing_slots != 0
+                && open.find_reading(reading).is_some_and(|previous| {
+                    previous.is_certified()
+                        && !previous.verdict.is_pending()
+                        && previous.verdict != reading.verdict
+                })
+        }) {
+            open.proof = None;
+        }
         (open.counted_slots, open.weight) = (prefix.counted_slots, prefix.weight);
         if lacks_evidence && (has_new_records || !open.is_reported) {
             open.undelivered_slots |= prefix.counted_slots;
@@ -297,7 +347,9 @@ impl Evaluator<'_> {
                 Some(awaited) => (awaited.proof, awaited.indices),
                 None => {
                     let certified = readings.iter().filter(|reading| reading.is_certified());
-                    let indices = certified.map(|reading| reading.index).collect();
+                    let awaited = certified.chain(list_unstable());
+                    let mut indices = Vec::from_iter(awaited.map(|reading| reading.index));
+                    indices.sort_unstable();
                     (proof.expect("the evaluation has a quorum"), indices)
                 }
             };
@@ -323,10 +375,7 @@ impl Evaluator<'_> {
         let expiries_ms = (readings.iter().filter(|reading| !reading.is_certified()))
             .map(|reading| reading.timestamp_ms.saturating_add(retention_ms))
             .filter(|expiry_ms| *expiry_ms >= prefix.evaluation.as_of_ms);
-        // A certificate that no slot lists becomes overdue without any change of the listings.
-        let is_unlisted =
-            |reading: &Reading| reading.is_certified() && reading.verdict.is_pending();
-        let unlisted_ms = readings.iter().any(is_unlisted).then_some(self.as_of_ms);
+        let unlisted_ms = has_new_certificate.then_some(self.as_of_ms);
         open.expiry_ms = expiries_ms.chain(unlisted_ms).min().unwrap_or(u64::MAX);
         // The other facts of an uncertified reading change its row only through a declaration.
         let sensor = open.range.sensor;

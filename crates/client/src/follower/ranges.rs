@@ -82,6 +82,12 @@ impl OpenRange {
         }
     }
 
+    /// Returns the latest evaluation of the same reading as `reading`.
+    pub fn find_reading(&self, reading: &Reading) -> Option<&Reading> {
+        Reading::find_index(&self.readings, reading.as_reading_ref())
+            .map(|index| &self.readings[index])
+    }
+
     /// Returns whether the view is complete only as of a proof older than `proof`.
     pub fn is_lagging(&self, proof: &Proof) -> bool {
         (self.proof).is_none_or(|own| own.requested_at_ms < proof.requested_at_ms)

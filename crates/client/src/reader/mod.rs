@@ -21,7 +21,6 @@ use rand_chacha::ChaCha20Rng;
 
 pub(crate) use self::evidence_pool::{estimate_transfer_ms, get_size_bytes};
 pub(crate) use self::extent::get_remainder;
-pub(crate) use self::page_evaluation::is_awaited;
 use self::page_fetch::PageFetch;
 pub(crate) use self::slot::MAX_EVIDENCE_RESPONSES;
 use crate::operation::{RequestTable, decode_outcome};

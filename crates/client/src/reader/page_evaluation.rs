@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pastnet_evidence::read::{Selection, SensorRange, Summary};
 use pastnet_evidence::{
-    Evaluation, Excerpt, Reading, Record, Registry, SlotListing, UnstableReading, evaluate_sensor,
+    Evaluation, Excerpt, Record, Registry, SlotListing, UnstableReading, evaluate_sensor,
 };
 use pastnet_protocol::SensorId;
 
@@ -12,17 +12,6 @@ use super::evidence_pool::EvidencePool;
 
 /// Identifies a reading by sensor, index and timestamp.
 pub(super) type ReadingKey = (SensorId, u32, u64);
-
-/// Slots normally list a certificate within this time after the reading's receipt.
-const MAX_LISTING_DELAY_MS: u64 = 90_000;
-
-/// Returns whether a reader writes the certificate of `reading` back before it answers. One that
-/// no counted slot lists is newer than every verdict of an earlier reader. It is awaited only once it
-/// is overdue, because a captured slot may then have given its testimony to this reader alone.
-pub(crate) fn is_awaited(unstable: &UnstableReading, reading: &Reading, as_of_ms: u64) -> bool {
-    let received_ms = u64::from(reading.received_at_s.unwrap_or(0)) * 1000;
-    unstable.listing_slots != 0 || received_ms + MAX_LISTING_DELAY_MS < as_of_ms
-}
 
 pub(super) struct PageEvaluation {
     /// One for each sensor of the selection.
@@ -108,7 +97,8 @@ impl PageEvaluation {
     }
 
     /// Returns, in ascending order, the readings that have a certificate or a seal, whatever their
-    /// verdict: more evidence or a new record can still make one unstable. See [`is_awaited`] for the exception.
+    /// verdict: more evidence or a new record can still make one unstable. A pending one with a new
+    /// certificate is left out, since no earlier reader has shown a verdict for it.
     pub(super) fn list_certified_readings(&self, selection: &Selection) -> Vec<ReadingKey> {
         let sensors = selection.sensors.iter().zip(&self.sensors);
         sensors
@@ -120,7 +110,7 @@ impl PageEvaluation {
                 certified.filter_map(|reading| {
                     let key = (range.sensor, reading.index, reading.timestamp_ms);
                     (self.unstable_readings.get(&key))
-                        .is_none_or(|unstable| is_awaited(unstable, reading, evaluation.as_of_ms))
+                        .is_none_or(|unstable| !unstable.is_new || !reading.verdict.is_pending())
                         .then_some(key)
                 })
             })

@@ -81,6 +81,8 @@ pub struct MockStation {
     pub has_certificates: bool,
     /// If set, the next summary lists this many certificates at most, and later ones list none.
     pub certificate_limit: Option<usize>,
+    /// Is added to the listed receive times until the next write-back.
+    pub listed_delay_s: u32,
     /// Replaces the cell's seals in the evidence that the station sends.
     pub seals: Option<Vec<Excerpt>>,
     pub session: Option<SummaryMirror>,
@@ -136,6 +138,7 @@ impl MockCell {
             page_leaf_count: 4,
             has_certificates: true,
             certificate_limit: None,
+            listed_delay_s: 0,
             seals: None,
             session: None,
         };
@@ -175,6 +178,25 @@ impl MockCell {
         let declaration = self.keys.add_fork_declaration(0..3, 0, at_ms);
         self.store_record(stations, &declaration);
         declaration
+    }
+
+    /// Declares [`SENSOR`] from after the unsealed readings, and dates their receipt after that.
+    pub fn receive_after_compromise(&mut self) {
+        let compromise_ms = self.unsealed[self.unsealed.len() - 1].timestamp_ms + 10_000;
+        for reading in &mut self.unsealed {
+            reading.received_s = (compromise_ms / 1000) as u32 + 1;
+        }
+        self.testimony = self.keys.sign_testimony(0..5, &self.unsealed);
+        let declaration = self.keys.declare_sensor(compromise_ms);
+        self.store_record(0..self.stations.len(), &declaration);
+    }
+
+    pub fn count_certificate_holders(&self) -> usize {
+        (self
+            .stations
+            .iter()
+            .filter(|station| station.has_certificates))
+        .count()
     }
 
     pub fn count_holders(&self, record: &Record) -> usize {
@@ -362,6 +384,7 @@ impl MockCell {
             true => station.certificate_limit.unwrap_or(usize::MAX),
             false => 0,
         };
+        (unsealed.iter_mut()).for_each(|reading| reading.received_s += station.listed_delay_s);
         (unsealed.iter_mut().skip(certified_count))
             .for_each(|reading| reading.received_s = UNCERTIFIED);
         match station.behavior {
@@ -508,7 +531,9 @@ impl MockStation {
     fn answer_request(&mut self, request: Request, testimony: &[Excerpt]) -> Response {
         match request {
             Request::WriteBack { excerpts, .. } => {
-                self.has_certificates |= testimony.iter().all(|excerpt| excerpts.contains(excerpt));
+                if testimony.iter().all(|excerpt| excerpts.contains(excerpt)) {
+                    (self.has_certificates, self.listed_delay_s) = (true, 0);
+                }
                 Response::Stored
             }
             // One record per response exercises fetches whose dependencies arrive late.

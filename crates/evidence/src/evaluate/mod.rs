@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pastnet_protocol::{ReadingRef, StationId};
 use smallvec::SmallVec;
 
+use crate::Verdict::{AwaitingWitnesses, Late, ReceivedAfterCompromise, Retired, Verified};
 use crate::read::{Listing, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
@@ -20,6 +21,12 @@ use crate::{
 use claims::{Claim, Claims, Source};
 use conflicts::{OrderedReading, find_conflicts};
 use delivery::find_undelivered_slots;
+
+/// Slots normally list a certificate within this time after the reading's receipt.
+const MAX_LISTING_DELAY_MS: u64 = 90_000;
+/// How far `received_at` may exceed what an earlier reader showed. With 0, the ordinary differences
+/// between the slots' certificates would each cost a write-back.
+const MAX_RECEIVE_TIME_RISE_S: u32 = 2;
 
 /// A reading with its verdict.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,7 +59,7 @@ impl Reading {
         self.is_anchored
             && matches!(
                 self.verdict,
-                Verdict::Verified | Verdict::AfterCompromise | Verdict::ClockUnknown
+                Verified | Verdict::AfterCompromise | Verdict::ClockUnknown
             )
     }
 
@@ -87,14 +94,17 @@ pub struct SlotListing<'a> {
     pub listing: &'a Listing,
 }
 
-/// A reading with a timely certificate that fewer than `q` slots list. An earlier reader may have
-/// reported it as verified.
+/// A reading with a certificate that fewer than `q` slots list, so that an earlier or a later reader
+/// may show another verdict or a much earlier `received_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnstableReading {
     /// The index in [`Evaluation::readings`].
     pub reading_index: usize,
-    /// The bitmap of the slots that list the reading with a timely receive time.
+    /// The bitmap of the slots that list the reading with a time that is early enough.
     pub listing_slots: u16,
+    /// Whether the certificate is so new that no slot lists any, and the reading is pending without
+    /// it. Otherwise a captured slot may have given its testimony to this reader alone.
+    pub is_new: bool,
 }
 
 /// The result of [`evaluate_sensor`].
@@ -129,10 +139,8 @@ pub fn evaluate_sensor(
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
-    let excerpts = &Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
-    let claims = Claims::collect(registry, range, listings, excerpts);
-    let undelivered = find_undelivered_slots(&claims, range, excerpts);
-    Evaluator::new(registry, range, &claims, undelivered).evaluate(false)
+    let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
+    Evaluator::new(registry, range, listings, &excerpts, true).evaluate(false)
 }
 
 /// Like [`evaluate_sensor`], and sets [`Reading::facts`]. The facts of a sealed reading need no listing.
@@ -142,9 +150,7 @@ pub fn evaluate_sensor_with_facts(
     listings: &[SlotListing<'_>],
     excerpts: &[ExcerptRef<'_>],
 ) -> Evaluation {
-    let claims = Claims::collect(registry, range, listings, excerpts);
-    let undelivered = find_undelivered_slots(&claims, range, excerpts);
-    Evaluator::new(registry, range, &claims, undelivered).evaluate(true)
+    Evaluator::new(registry, range, listings, excerpts, true).evaluate(true)
 }
 
 /// Evaluates under a newer `registry` the listings that all counted under an older one. Evidence
@@ -155,14 +161,13 @@ pub fn reevaluate_sensor(
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
-    let excerpts = &Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
-    let claims = Claims::collect(registry, range, listings, excerpts);
-    Evaluator::new(registry, range, &claims, BTreeMap::new()).evaluate(false)
+    let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
+    Evaluator::new(registry, range, listings, &excerpts, false).evaluate(false)
 }
 
 struct Evaluator<'a> {
     range: SensorRange,
-    claims: &'a Claims<'a>,
+    claims: Claims<'a>,
     context: VerdictContext,
     /// The `q`-th latest `as_of_ms` of the listings that count, if there are that many.
     as_of_ms: Option<u64>,
@@ -176,9 +181,15 @@ impl<'a> Evaluator<'a> {
     fn new(
         registry: &Registry,
         range: SensorRange,
-        claims: &'a Claims<'a>,
-        undelivered: BTreeMap<u8, u64>,
+        listings: &[SlotListing<'a>],
+        excerpts: &[ExcerptRef<'a>],
+        checks_delivery: bool,
     ) -> Self {
+        let claims = Claims::collect(registry, range, listings, excerpts);
+        let undelivered = match checks_delivery {
+            true => find_undelivered_slots(&claims, range, excerpts),
+            false => BTreeMap::new(),
+        };
         let as_of_times = (claims.listings.iter())
             .filter(|listed| !undelivered.contains_key(&listed.slot))
             .map(|listed| Reverse(listed.as_of_ms));
@@ -196,7 +207,7 @@ impl<'a> Evaluator<'a> {
     }
 
     fn evaluate(self, keeps_facts: bool) -> Evaluation {
-        let (claims, context) = (self.claims, &self.context);
+        let (claims, context) = (&self.claims, &self.context);
         let (groups, ordered): (Vec<_>, Vec<_>) = (claims.list_groups())
             .filter_map(|group| Some((group, self.order_group(group)?)))
             .unzip();
@@ -217,26 +228,68 @@ impl<'a> Evaluator<'a> {
             let mut facts = self.collect_facts(group, keeps_facts || context.needs_proofs());
             facts.is_refuted = conflicts.binary_search(&group_index).is_ok();
             let mut reading = context.evaluate(&facts);
-            match (reading.verdict, facts.proven_s) {
-                _ if !evaluation.has_quorum => reading.verdict = Verdict::NoQuorum,
-                (Verdict::NotariesCompromised, _) => evaluation.lacks_evidence = true,
-                (Verdict::AwaitingWitnesses, Some(_)) => {
-                    let timely = self.list_times(group).filter(|(_, listed_s)| {
-                        context.classify(facts.timestamp_ms, *listed_s) == Timeliness::Timely
-                    });
-                    evaluation.unstable_readings.push(UnstableReading {
-                        reading_index: evaluation.readings.len(),
-                        listing_slots: timely.fold(0, |slots, (slot, _)| slots | 1 << slot),
-                    });
-                    write_back.extend(claims.list_testimony_indices(group));
+            if !evaluation.has_quorum {
+                reading.verdict = Verdict::NoQuorum;
+            }
+            evaluation.lacks_evidence |= reading.verdict == Verdict::NotariesCompromised;
+            if let Some(listing_slots) = self.find_listing_slots(group, &facts, reading.verdict) {
+                let received_ms = u64::from(reading.received_at_s.unwrap_or(0)) * 1000;
+                evaluation.unstable_readings.push(UnstableReading {
+                    reading_index: evaluation.readings.len(),
+                    listing_slots,
+                    is_new: evaluation.as_of_ms <= received_ms + MAX_LISTING_DELAY_MS
+                        && !context.is_expired(facts.timestamp_ms)
+                        && (facts.listed_s.is_none() && self.list_times(group).next().is_none()),
+                });
+                write_back.extend(claims.list_testimony_indices(group));
+                // Facts are shown before their write-back ends, and the next quorum may lack this proof.
+                if keeps_facts && !matches!(reading.verdict, Verified | AwaitingWitnesses) {
+                    (facts.proven_s, facts.proofs) = (None, SmallVec::new());
+                    self.add_listing_facts(group, &mut facts);
+                    reading = context.evaluate(&facts);
                 }
-                _ => {}
             }
             reading.facts = keeps_facts.then(|| Box::new(facts));
             evaluation.readings.push(reading);
         }
         evaluation.write_back.extend(write_back);
         evaluation
+    }
+
+    /// Returns [`UnstableReading::listing_slots`] if the reading of `group` is unstable.
+    #[inline]
+    fn find_listing_slots(
+        &self,
+        group: &[Claim<'_>],
+        facts: &ReadingFacts,
+        verdict: Verdict,
+    ) -> Option<u16> {
+        let (context, proven_s) = (&self.context, facts.proven_s?);
+        let select_slots = |is_early: &dyn Fn(u32) -> bool| {
+            let early = self
+                .list_times(group)
+                .filter(|(_, time_s)| is_early(*time_s));
+            early.fold(0, |slots, (slot, _)| slots | 1 << slot)
+        };
+        match (verdict, facts.listed_s) {
+            (AwaitingWitnesses, _) => Some(select_slots(&|time_s| {
+                context.classify(facts.timestamp_ms, time_s) == Timeliness::Timely
+            })),
+            (Late | Retired | ReceivedAfterCompromise, None) => Some(select_slots(&|_| true)),
+            // After the retention, slots take only a certificate that changes the timeliness.
+            (Verified, Some(listed_s))
+                if listed_s > proven_s && !context.is_expired(facts.timestamp_ms) =>
+            {
+                // Of the `q` slots that an earlier reader counted, `rank` are honest and count here.
+                let counted_count = self.claims.listings.len() - self.undelivered.len();
+                let rank = counted_count + 1 - self.claims.quorum.size();
+                let shown_s = get_nth_smallest(self.list_times(group).map(|time| time.1), rank)?;
+                let max_s = (shown_s.max(context.get_trusted_s(facts)?))
+                    .saturating_add(MAX_RECEIVE_TIME_RISE_S);
+                (listed_s > max_s).then(|| select_slots(&|time_s| time_s <= max_s))
+            }
+            _ => None,
+        }
     }
 
     /// Returns `None` if no proof, seal or counted listing holds the reading of `group`.
@@ -271,7 +324,7 @@ impl<'a> Evaluator<'a> {
 
     #[inline]
     fn collect_facts(&self, group: &[Claim<'_>], has_proofs: bool) -> ReadingFacts {
-        let (claims, reading) = (self.claims, group[0].reading);
+        let (claims, reading) = (&self.claims, group[0].reading);
         let mut facts = ReadingFacts {
             index: reading.index,
             timestamp_ms: reading.timestamp_ms,
@@ -286,8 +339,15 @@ impl<'a> Evaluator<'a> {
             if has_proofs {
                 facts.proofs = claims.collect_proofs(group);
             }
-            return facts;
+        } else {
+            self.add_listing_facts(group, &mut facts);
         }
+        facts
+    }
+
+    /// Sets the `facts` that only a reading without a proof has.
+    fn add_listing_facts(&self, group: &[Claim<'_>], facts: &mut ReadingFacts) {
+        let claims = &self.claims;
         let mismatches =
             (self.list_counted(group)).filter(|(_, marker)| *marker == WITNESS_MISMATCH);
         facts.has_witness_mismatch = mismatches.count() > usize::from(claims.quorum.k);
@@ -303,6 +363,5 @@ impl<'a> Evaluator<'a> {
         let listers = (claims.listings.iter()).filter(|listed| slots >> listed.slot & 1 == 1);
         (facts.listing_stations).extend(listers.map(|listed| listed.station));
         facts.listing_stations.sort_unstable();
-        facts
     }
 }

@@ -62,16 +62,18 @@ impl Listing {
         }
     }
 
-    /// Returns whether each end of `range` is unbounded or has a reading that is listed with a time.
-    /// Those refute whatever a certified reading outside the range does.
+    /// Returns whether each end of `range` is unbounded, or its outermost reading is listed with a time.
+    /// Those refute whatever a certified reading outside the range does. A reading with the same
+    /// timestamp and an index nearer to the middle would not.
     pub fn is_enclosed(&self, range: SensorRange) -> bool {
-        let has_certificate = |timestamp_ms| {
-            (list_leaf_entries(&self.unsealed)).any(|(reading, listed_s)| {
-                reading.timestamp_ms == timestamp_ms && is_listed_time(listed_s)
-            })
+        let list_times = |timestamp_ms| {
+            (list_leaf_entries(&self.unsealed))
+                .filter(move |(reading, _)| reading.timestamp_ms == timestamp_ms)
+                .map(|(_, listed_s)| listed_s)
         };
-        (range.from_ms == 0 || has_certificate(range.from_ms))
-            && (range.to_ms == u64::MAX || has_certificate(range.to_ms - 1))
+        (range.from_ms == 0 || list_times(range.from_ms).next().is_some_and(is_listed_time))
+            && (range.to_ms == u64::MAX
+                || (list_times(range.to_ms - 1).last()).is_some_and(is_listed_time))
     }
 
     pub fn get_size_bytes(&self) -> usize {
