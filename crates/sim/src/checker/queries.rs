@@ -198,7 +198,7 @@ impl QueryCheck<'_> {
             );
         }
         if row.verdict != Verdict::Pending {
-            self.log.record_verdict(self.query, key, row.verdict);
+            self.log.record_verdict(self.query, key, row);
         } else if self.query.is_complete && row.received_at_ms.is_some() {
             self.log.unsettled.entry(key).or_insert(self.query.at_ms);
         } else if self.query.is_complete {

@@ -67,6 +67,9 @@ pub struct Yield {
     pub verified_within_60s: u64,
     /// The same within two sample periods, taken as the shortest interval between two readings.
     pub verified_within_two_periods: u64,
+    /// Readings that never verified, and that a sweep reported `retired` at most 60 s after they were
+    /// taken. [`Rule::Soundness`] requires an end of service that covers each.
+    pub retired_within_60s: u64,
     /// Readings that a final query with a quorum did not return.
     pub lost: u64,
     /// Readings that no final query returned, for lack of a quorum. They may still be stored.
@@ -94,6 +97,9 @@ impl Yield {
                 u64::from(log.get_certification_delay(taken) <= VERIFICATION_DEADLINE);
             self.verified_within_60s += u64::from(seen_delay <= VERIFICATION_DEADLINE);
             self.verified_within_two_periods += u64::from(seen_delay <= Delay(2 * period_ms));
+            let retired_delay = Delay::between(taken.taken_ms, taken.seen_retired_ms);
+            self.retired_within_60s +=
+                u64::from(seen_delay == Delay::NEVER && retired_delay <= VERIFICATION_DEADLINE);
             self.lost += u64::from(!taken.is_stored && log.is_final_query_complete);
             self.unread += u64::from(!taken.is_stored && !log.is_final_query_complete);
         }

@@ -62,6 +62,8 @@ pub(super) struct TakenReading {
     pub certified_ms: u64,
     /// The end of the first sweep or final query that reported it verified; `u64::MAX` until then.
     pub seen_ms: u64,
+    /// Likewise for `retired`.
+    pub seen_retired_ms: u64,
     /// Whether the sensor removed the reading from a full buffer.
     is_evicted: bool,
     is_deferred: bool,
@@ -180,6 +182,7 @@ impl SensorLog {
             acked_ms: None,
             certified_ms: u64::MAX,
             seen_ms: u64::MAX,
+            seen_retired_ms: u64::MAX,
             is_evicted: false,
             is_deferred: false,
             is_stored: false,
@@ -240,9 +243,9 @@ impl SensorLog {
     }
 
     /// Records that `query` reported the reading `key` with a `verdict` other than `pending`.
-    pub fn record_verdict(&mut self, query: &Query, key: ReadingKey, verdict: Verdict) {
+    pub fn record_verdict(&mut self, query: &Query, key: ReadingKey, row: &Row) {
         self.unsettled.remove(&key);
-        if verdict == Verdict::Tainted && self.first_declaration.is_some() {
+        if row.verdict == Verdict::Tainted && self.first_declaration.is_some() {
             self.first_tainted_ms = self.first_tainted_ms.min(query.at_ms);
         }
         let offset = self.find_taken(key.index);
@@ -250,8 +253,10 @@ impl SensorLog {
             && taken.key == key
         {
             taken.has_verdict |= !query.is_point && !query.is_final;
-            if verdict == Verdict::Verified && !query.is_point {
+            if row.verdict == Verdict::Verified && !query.is_point {
                 taken.seen_ms = taken.seen_ms.min(query.at_ms);
+            } else if row.reason == "retired" && !query.is_point {
+                taken.seen_retired_ms = taken.seen_retired_ms.min(query.at_ms);
             }
         }
     }

@@ -177,6 +177,22 @@ fn correct_history_has_yield_and_latency() {
 }
 
 #[test]
+fn only_a_prompt_retired_verdict_counts_as_timely() {
+    for (reason, at_s, expected_count) in
+        [("retired", 150, 1), ("retired", 170, 0), ("late", 150, 0)]
+    {
+        let mut checker = start_checker();
+        let answer = create_single_answer(at_s, Verdict::Unverifiable, reason, 120);
+        checker.observe_event(&answer).unwrap();
+        let all = checker.finish().unwrap().all_sensors;
+        assert_eq!(
+            (all.retired_within_60s, all.verified_within_60s),
+            (expected_count, 0)
+        );
+    }
+}
+
+#[test]
 fn taint_delay_counts_from_the_start_of_the_declaration() {
     for (verdict, expected) in [
         (Verdict::Tainted, Delay(5010)),

@@ -69,7 +69,7 @@ impl Expectations {
         let (queries, lost_count) = (&report.queries, all.lost + all.unread + all.skipped);
         #[rustfmt::skip]
         let minimums = [
-            ("min_timely_percent", self.min_timely_percent, healthy.to_percent(healthy.verified_within_60s)),
+            ("min_timely_percent", self.min_timely_percent, healthy.to_percent(healthy.verified_within_60s + healthy.retired_within_60s)),
             ("min_certified_percent", self.min_certified_percent, healthy.to_percent(healthy.certified_within_60s)),
             ("min_two_period_percent", self.min_two_period_percent, all.to_percent(all.verified_within_two_periods)),
             ("min_cut_off_queries", to_float(self.min_cut_off_queries), queries.cut_off as f64),
