@@ -168,6 +168,18 @@ impl History {
         Self { cell, seals }
     }
 
+    /// Adds a fork declaration that `stations` signed with their keys in `signing_cell`.
+    pub fn declare_fork(
+        &mut self,
+        mut signing_cell: TestCell,
+        stations: std::ops::Range<usize>,
+        at_ms: u64,
+    ) -> pastnet_evidence::Record {
+        let record = signing_cell.add_fork_declaration(stations, 0, at_ms);
+        self.cell.registry.insert_all(vec![record.clone()]).unwrap();
+        record
+    }
+
     /// Signs all seals again with the present keys.
     pub fn sign_again(&mut self) {
         self.seals = (0..DAY_COUNT)

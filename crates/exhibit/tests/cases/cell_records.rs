@@ -137,14 +137,8 @@ fn read_header(directory: &Path) -> pastnet_verify::Header {
 
 fn add_declaration_cases(cases: &mut CaseWriter<'_>) {
     let declare_sensor = |history: &mut History, stations| {
-        let record = create_earlier_cell().add_fork_declaration(stations, 0, AT_MS);
         history.cell.migrate_registry(&[]);
-        history
-            .cell
-            .registry
-            .insert_all(vec![record.clone()])
-            .unwrap();
-        record
+        history.declare_fork(create_earlier_cell(), stations, AT_MS)
     };
     cases.add_case(
         "listed-declaration",

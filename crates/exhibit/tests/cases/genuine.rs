@@ -18,21 +18,6 @@ pub fn add_cases(cases: &mut CaseWriter<'_>) {
     add_stale_record_cases(cases);
 }
 
-/// Adds a declaration that `stations` signed with their keys of the first hour.
-fn declare_fork(
-    history: &mut History,
-    stations: std::ops::Range<usize>,
-    at_ms: u64,
-) -> pastnet_evidence::Record {
-    let record = TestCell::new(1).add_fork_declaration(stations, 0, at_ms);
-    history
-        .cell
-        .registry
-        .insert_all(vec![record.clone()])
-        .unwrap();
-    record
-}
-
 fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
     let mut add_case = |name, text, build: &dyn Fn(&Path, History)| {
         cases.add_case(name, (0, text), |directory, history| {
@@ -74,7 +59,7 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
         "declared-by-cell",
         "1 verified, 71 tainted",
         &|directory, mut history| {
-            declare_fork(&mut history, 0..3, START_MS + 60_000);
+            history.declare_fork(TestCell::new(1), 0..3, START_MS + 60_000);
             history.write(directory);
         },
     );
@@ -82,8 +67,8 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
         "withdrawn-from-cell",
         "72 verified",
         &|directory, mut history| {
-            let declaration = declare_fork(&mut history, 0..3, START_MS + 60_000);
-            declare_fork(&mut history, 2..5, START_MS + 65_000);
+            let declaration = history.declare_fork(TestCell::new(1), 0..3, START_MS + 60_000);
+            history.declare_fork(TestCell::new(1), 2..5, START_MS + 65_000);
             history.cell.withdraw_declaration(&declaration);
             history.write(directory);
         },
