@@ -160,10 +160,10 @@ proptest! {
 
     /// Whatever still verifies after a corruption must state what the original stated.
     #[test]
-    fn corrupted_message_proves_nothing_new(message in 0..5_usize, position: prop::sample::Index, mask in 1..=255_u8) {
+    fn corrupted_message_proves_nothing_new(message in 0..5_usize, byte_index: prop::sample::Index, mask in 1..=255_u8) {
         let (registry, mut verifier) = (&TEST_CELL.registry, SignatureVerifier::default());
         let mut bytes = MESSAGES[message].clone();
-        *position.get_mut(&mut bytes) ^= mask;
+        *byte_index.get_mut(&mut bytes) ^= mask;
         let mut excerpts = match Request::decode(&bytes) {
             Ok(Request::WriteBack { excerpts, .. }) => excerpts,
             _ => Vec::new(),
@@ -371,7 +371,7 @@ fn batch_verification_rejects_exactly_the_bad_excerpts() {
     ] {
         for cache_state in ["cold", "warm"] {
             let results = verify_excerpts(&TEST_CELL.registry, &mut verifier, excerpts.clone());
-            let rejected = (0..results.len()).filter(|position| results[*position].is_err());
+            let rejected = (0..results.len()).filter(|index| results[*index].is_err());
             assert_eq!(
                 Vec::from_iter(rejected),
                 [1, 40, 41, 42, 82],

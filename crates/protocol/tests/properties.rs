@@ -164,11 +164,11 @@ proptest! {
     #[test]
     fn payloads_are_canonical(
         mut bytes in create_payload_strategy(),
-        position: prop::sample::Index,
+        byte_index: prop::sample::Index,
         byte in prop_oneof![any::<u8>(), 0u8..16],
         suffix in vec(0u8..2, 0..2),
     ) {
-        *position.get_mut(&mut bytes) = byte;
+        *byte_index.get_mut(&mut bytes) = byte;
         bytes.extend(suffix);
         if let Ok(payload) = Payload::decode(&bytes) {
             let values: Vec<_> = payload.values().collect();
@@ -271,7 +271,7 @@ proptest! {
         readings in prop_oneof![Just(1), 0usize..30].prop_flat_map(|count| {
             vec((prop_oneof![Just(0), Just(10_000), 0u64..1 << 33], create_payload_strategy()), count)
         }),
-        position: prop::sample::Index,
+        byte_index: prop::sample::Index,
         mask in 1u8..,
     ) {
         let header = FrameHeader { origin: layout.slot_count - 1, ..header };
@@ -295,7 +295,7 @@ proptest! {
         prop_assert_eq!(decoded, expected);
         prop_assert!(frame.verify_link_tag(&link_key));
 
-        *position.get_mut(&mut output[..encoded.length]) ^= mask;
+        *byte_index.get_mut(&mut output[..encoded.length]) ^= mask;
         if let Ok(frame) = Frame::parse(&output[..encoded.length]) {
             prop_assert!(!frame.verify_link_tag(&link_key));
             check_decoded_blocks(&frame, &layout);

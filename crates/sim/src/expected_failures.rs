@@ -11,11 +11,11 @@ use crate::scenario::Scenario;
 
 /// By the stem of a scenario file, or by `seed-N`.
 #[derive(Default, Deserialize)]
-pub struct ExpectedFailures(BTreeMap<String, Entry>);
+pub struct ExpectedFailures(BTreeMap<String, ExpectedFailure>);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Entry {
+struct ExpectedFailure {
     /// The rules that the run may violate, and the `[expect]` keys that it may miss.
     fails: Vec<String>,
     cause: String,

@@ -123,14 +123,14 @@ impl Topology {
             .unwrap_or_else(PoisonError::into_inner) = registry;
     }
 
-    /// Returns the position of `sensor` in `sensors`.
+    /// Returns the index of `sensor` in `sensors`.
     pub fn find_sensor(&self, sensor: SensorId) -> Option<usize> {
         self.sensors
             .binary_search_by_key(&sensor, |plan| plan.id)
             .ok()
     }
 
-    /// Returns the position of `cell` among the deployment's cells.
+    /// Returns the index of `cell` among the deployment's cells.
     pub fn find_cell(&self, cell: CellId) -> usize {
         self.registry
             .list_cells()

@@ -84,8 +84,8 @@ pub fn form_cells(
     }
     // Round-robin assignment gives each cell at most ceil(size / cell_count) of a region's stations.
     let mut cells = vec![Vec::with_capacity(slot_count); cell_count];
-    for (position, station_index) in groups.into_iter().flatten().enumerate() {
-        cells[position % cell_count].push(station_index);
+    for (rank, station_index) in groups.into_iter().flatten().enumerate() {
+        cells[rank % cell_count].push(station_index);
     }
     for cell in &mut cells {
         cell.sort_unstable();

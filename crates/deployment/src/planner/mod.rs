@@ -160,11 +160,11 @@ impl<'a> Topology<'a> {
             .stations
             .iter()
             .any(|station| station.coordinates.is_some());
-        let find_sensor_relays = |(position, sensor): (usize, &SensorSpec)| {
+        let find_sensor_relays = |(sensor_index, sensor): (usize, &SensorSpec)| {
             if sensor.audible_stations.is_empty() {
                 let point = match sensor.coordinates.filter(|_| has_coordinates) {
                     Some(coordinates) => convert_to_point(coordinates),
-                    None => points[(self.sensor_count + position) % points.len()].1,
+                    None => points[(self.sensor_count + sensor_index) % points.len()].1,
                 };
                 return Ok(spatial_index
                     .find_nearest(point, sensor.audible_station_count)

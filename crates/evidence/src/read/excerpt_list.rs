@@ -89,7 +89,7 @@ struct SignedStatement {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Entry {
+struct ListedExcerpt {
     statement_index: u32,
     leaf_index: u32,
     #[serde(with = "serde_bytes")]
@@ -102,7 +102,7 @@ struct Entry {
 pub struct ExcerptList {
     keys: KeyTable,
     statements: Vec<SignedStatement>,
-    entries: Vec<Entry>,
+    entries: Vec<ListedExcerpt>,
 }
 
 /// Returns the index of `item` in `items`, appending it if it is new.
@@ -135,7 +135,7 @@ impl From<Vec<Excerpt>> for ExcerptList {
                 signatures,
             };
             let statement_index = intern_item(&mut list.statements, &mut statement_indices, signed);
-            list.entries.push(Entry {
+            list.entries.push(ListedExcerpt {
                 statement_index,
                 leaf_index,
                 leaf,
@@ -161,7 +161,7 @@ impl ExcerptList {
     /// dangling index or at 256 MiB of signatures; the reader treats the rest as not delivered.
     pub fn into_vec(self) -> Vec<Excerpt> {
         let mut remaining_bytes = MAX_EXPANDED_BYTES;
-        let expand_entry = |Entry {
+        let expand_entry = |ListedExcerpt {
                                 statement_index,
                                 leaf_index,
                                 leaf,

@@ -234,14 +234,14 @@ proptest! {
     }
 
     #[test]
-    fn corrupted_acks_save_nothing(position in 0usize..24, mask in 1u8..) {
+    fn corrupted_acks_save_nothing(byte_index in 0usize..24, mask in 1u8..) {
         let mut harness = Harness::new();
         harness.loss = 1.0;
         harness.run_for(0);
         let mut ack = harness.cell.handle_frame(harness.wall_ms, &harness.frames[0]).unwrap();
-        ack[position] ^= mask;
+        ack[byte_index] ^= mask;
         prop_assert_ne!(harness.deliver_datagram(&ack), ReplyOutcome::Acked);
-        ack[position] ^= mask;
+        ack[byte_index] ^= mask;
         prop_assert_eq!(harness.deliver_datagram(&ack), ReplyOutcome::Acked);
     }
 }

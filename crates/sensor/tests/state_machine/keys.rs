@@ -130,9 +130,9 @@ fn rekey_messages_apply_only_in_order_and_intact() {
         harness.deliver_datagram(&messages[1]),
         ReplyOutcome::Ignored
     );
-    for position in 0..messages[0].len() {
+    for byte_index in 0..messages[0].len() {
         let mut corrupted = messages[0].clone();
-        corrupted[position] ^= 1;
+        corrupted[byte_index] ^= 1;
         assert_eq!(harness.deliver_datagram(&corrupted), ReplyOutcome::Ignored);
     }
     assert_eq!(

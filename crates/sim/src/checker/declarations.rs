@@ -82,7 +82,7 @@ impl Declarations {
         stored_ms: Option<u64>,
         started_ms: u64,
     ) {
-        let position = self.entries.len();
+        let entry_index = self.entries.len();
         self.entries.push(Declaration {
             compromise_ms,
             stored_ms,
@@ -92,20 +92,23 @@ impl Declarations {
             withdrawal_started_ms: None,
             withdrawal_acked_ms: None,
         });
-        self.by_id.insert(id.to_owned(), position);
-        let (positions, name) = match subject {
+        self.by_id.insert(id.to_owned(), entry_index);
+        let (entry_indices, name) = match subject {
             Subject::Sensor(name) => (&mut self.by_sensor, name),
             Subject::Station(name) => (&mut self.by_station, name),
         };
-        positions.entry(name.clone()).or_default().push(position);
+        entry_indices
+            .entry(name.clone())
+            .or_default()
+            .push(entry_index);
     }
 
     pub fn get_mut(&mut self, id: &str) -> Result<&mut Declaration> {
-        let position = self
+        let entry_index = self
             .by_id
             .get(id)
             .with_context(|| format!("declaration {id} has no declaring event"))?;
-        Ok(&mut self.entries[*position])
+        Ok(&mut self.entries[*entry_index])
     }
 
     pub fn get_compromise_bounds(&self, query: &Query) -> CompromiseBounds {
@@ -158,14 +161,14 @@ impl Declarations {
     /// Returns the declarations of the query's sensor and of `stations` that the query saw, unless
     /// one was being made or withdrawn meanwhile.
     pub fn list_seen(&self, stations: &[String], query: &Query) -> Option<RecordSet> {
-        let station_positions = stations.iter().map(|station| self.by_station.get(station));
-        let positions = station_positions.chain([self.by_sensor.get(&query.sensor)]);
-        (positions.flatten().flatten())
-            .filter(|position| self.entries[**position].is_possible(query))
-            .map(|position| {
-                self.entries[*position]
+        let station_indices = stations.iter().map(|station| self.by_station.get(station));
+        let entry_indices = station_indices.chain([self.by_sensor.get(&query.sensor)]);
+        (entry_indices.flatten().flatten())
+            .filter(|entry_index| self.entries[**entry_index].is_possible(query))
+            .map(|entry_index| {
+                self.entries[*entry_index]
                     .is_certain(query)
-                    .then_some(*position)
+                    .then_some(*entry_index)
             })
             .chain(query.cell_declarations_ms.iter().map(|time_ms| {
                 time_ms
@@ -188,11 +191,11 @@ impl Declarations {
 
     fn list_entries<'a>(
         &'a self,
-        positions: Option<&'a Vec<usize>>,
+        entry_indices: Option<&'a Vec<usize>>,
     ) -> impl Iterator<Item = &'a Declaration> {
-        positions
+        entry_indices
             .into_iter()
             .flatten()
-            .map(|position| &self.entries[*position])
+            .map(|entry_index| &self.entries[*entry_index])
     }
 }

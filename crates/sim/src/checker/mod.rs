@@ -31,10 +31,10 @@ const MAX_REQUEST_MS: u64 = 20_000;
 /// Checks the history file at `path`.
 pub fn check_history(path: &std::path::Path) -> Result<Report> {
     let mut checker = Checker::default();
-    for (position, event) in read_history(path)?.enumerate() {
+    for (event_index, event) in read_history(path)?.enumerate() {
         checker
             .observe_event(&event?)
-            .with_context(|| format!("{} event {}", path.display(), position + 1))?;
+            .with_context(|| format!("{} event {}", path.display(), event_index + 1))?;
     }
     checker.finish().with_context(|| path.display().to_string())
 }
@@ -218,9 +218,9 @@ impl Checker {
         self.sensors.get(sensor).is_none_or(|log| {
             log.unsettled.is_empty()
                 && !log.awaits_alarm(self.last_event_ms)
-                && (0..log.taken.len()).rev().all(|position| {
-                    log.taken[position].has_verdict
-                        || log.may_lack_verdict(position, self.last_event_ms)
+                && (0..log.taken.len()).rev().all(|offset| {
+                    log.taken[offset].has_verdict
+                        || log.may_lack_verdict(offset, self.last_event_ms)
                 })
         })
     }

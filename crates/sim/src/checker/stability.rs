@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::sensor_log::ReadingKey;
 use crate::history::{Query, Row, Verdict};
 
-/// The positions of the declarations in force for a sensor and its cell, and the time of the cell's own.
+/// The indices of the declarations in force for a sensor and its cell, and the time of the cell's own.
 pub(super) type RecordSet = Vec<usize>;
 
 /// The final verdicts that complete answers have given for one sensor's readings.

@@ -53,7 +53,7 @@ pub fn provision_deployment(
         directory.display()
     );
     let mut spec = create_deployment_spec(scenario)?;
-    for (position, (station, host)) in spec
+    for (station_index, (station, host)) in spec
         .stations
         .iter_mut()
         .zip(hosts.iter().cycle())
@@ -62,7 +62,7 @@ pub fn provision_deployment(
         let create_address = |offset: usize| {
             anyhow::Ok(SocketAddr::new(
                 *host,
-                u16::try_from(FIRST_PORT + 3 * (position / hosts.len()) + offset)?,
+                u16::try_from(FIRST_PORT + 3 * (station_index / hosts.len()) + offset)?,
             ))
         };
         station.addresses = Some(StationAddresses {

@@ -43,7 +43,7 @@ struct StationProcess {
 }
 
 enum Action {
-    /// Copies the data directories for the `old_disk` fault at this position.
+    /// Copies the data directories for the `old_disk` fault at this index.
     Snapshot(usize),
     StartFault(usize),
 }
@@ -93,16 +93,16 @@ impl Supervisor {
             processes.insert(process.directory.station, process);
         }
         let mut actions = Schedule::default();
-        for (position, fault) in timeline
+        for (fault_index, fault) in timeline
             .faults
             .iter()
             .enumerate()
             .filter(|(_, fault)| fault.start_ms >= get_wall_time_ms())
         {
             if let FaultKind::OldDisk { age } = fault.kind {
-                actions.push(fault.start_ms - age.ms, Action::Snapshot(position));
+                actions.push(fault.start_ms - age.ms, Action::Snapshot(fault_index));
             }
-            actions.push(fault.start_ms, Action::StartFault(position));
+            actions.push(fault.start_ms, Action::StartFault(fault_index));
         }
         Ok(Self {
             executable: executable.to_owned(),
@@ -161,8 +161,8 @@ impl Supervisor {
     }
 
     fn perform_action(&mut self, action: Action) -> Result<()> {
-        let (Action::Snapshot(position) | Action::StartFault(position)) = action;
-        let fault = &self.timeline.faults[position];
+        let (Action::Snapshot(fault_index) | Action::StartFault(fault_index)) = action;
+        let fault = &self.timeline.faults[fault_index];
         if matches!(
             (&action, &fault.kind),
             (
@@ -184,7 +184,7 @@ impl Supervisor {
             let snapshot_directory = process
                 .directory
                 .get_directory()
-                .join(format!("data-snapshot-{position}"));
+                .join(format!("data-snapshot-{fault_index}"));
             if matches!(action, Action::Snapshot(_)) {
                 process.set_paused(true)?;
                 copy_directory(&data_directory, &snapshot_directory)?;

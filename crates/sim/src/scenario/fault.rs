@@ -42,7 +42,7 @@ pub struct StationSelector {
     pub region: Option<String>,
     /// Whether the station is among the deployment's `unreliable_stations`.
     pub unreliable: Option<bool>,
-    /// Members of the cell with this position in the deployment.
+    /// Members of the cell with this index in the deployment.
     pub cell: Option<usize>,
     /// Holders of these slots.
     pub slots: Option<Vec<usize>>,

@@ -234,9 +234,9 @@ impl Scenario {
                 "spreading_factor is {spreading_factor}, expected 7 to 12"
             );
         }
-        for (position, fault) in self.faults.iter().enumerate() {
+        for (fault_index, fault) in self.faults.iter().enumerate() {
             self.validate_fault(fault)
-                .with_context(|| format!("fault {}", position + 1))?;
+                .with_context(|| format!("fault {}", fault_index + 1))?;
         }
         Ok(())
     }

@@ -55,7 +55,7 @@ pub struct Host {
     pub successor: Option<StationId>,
     /// Whether a corrupted byte excuses a fatal error.
     is_corrupted: bool,
-    /// The data directories that `old_disk` faults restore, by fault position.
+    /// The data directories that `old_disk` faults restore, by fault index.
     snapshots: BTreeMap<usize, MemorySnapshot>,
     inbox: VecDeque<Packet>,
     /// The peers whose packets did not fit in `inbox`.
@@ -275,9 +275,10 @@ impl Host {
         }
     }
 
-    /// Copies the data directory for the `old_disk` fault at `position`.
-    pub fn take_snapshot(&mut self, position: usize) {
-        self.snapshots.insert(position, self.data.take_snapshot());
+    /// Copies the data directory for the `old_disk` fault at `fault_index`.
+    pub fn take_snapshot(&mut self, fault_index: usize) {
+        self.snapshots
+            .insert(fault_index, self.data.take_snapshot());
     }
 
     /// Starts or ends a fault of this host.
@@ -286,11 +287,11 @@ impl Host {
             return;
         }
         let timeline = self.context.timeline.clone();
-        let kind = &timeline.faults[transition.position].kind;
+        let kind = &timeline.faults[transition.fault_index].kind;
         if transition.is_end {
             self.end_fault(kind);
         } else {
-            self.start_fault(kind, transition.position);
+            self.start_fault(kind, transition.fault_index);
         }
         let has_fault = |predicate: fn(&FaultKind) -> bool| {
             timeline
@@ -308,7 +309,7 @@ impl Host {
         self.next_timeout_ms = now_ms;
     }
 
-    fn start_fault(&mut self, kind: &FaultKind, position: usize) {
+    fn start_fault(&mut self, kind: &FaultKind, fault_index: usize) {
         if kind.stops_station() {
             self.stop_process();
         }
@@ -343,7 +344,7 @@ impl Host {
             }
             FaultKind::OldDisk { .. } => self
                 .data
-                .restore_snapshot(&self.snapshots.remove(&position).unwrap_or_default()),
+                .restore_snapshot(&self.snapshots.remove(&fault_index).unwrap_or_default()),
             _ => {}
         }
     }

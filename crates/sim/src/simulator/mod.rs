@@ -56,7 +56,7 @@ enum Event {
     Respond(u64, Option<Vec<u8>>),
     Reply(StationId, Vec<u8>),
     Transition(Transition),
-    /// Copies the data directories for the `old_disk` fault at this position.
+    /// Copies the data directories for the `old_disk` fault at this index.
     Snapshot(usize),
     CheckCompletion,
 }
@@ -121,9 +121,9 @@ impl World {
         probes::record_assured_quorums(&context);
 
         let mut events = Schedule::default();
-        for (position, fault) in timeline.faults.iter().enumerate() {
+        for (fault_index, fault) in timeline.faults.iter().enumerate() {
             if let FaultKind::OldDisk { age } = fault.kind {
-                events.push(fault.start_ms - age.ms, Event::Snapshot(position));
+                events.push(fault.start_ms - age.ms, Event::Snapshot(fault_index));
             }
         }
         for transition in timeline.list_transitions().into_iter().rev() {
@@ -170,13 +170,13 @@ impl World {
             self.handle_event(event);
         }
         let mut outputs = Vec::new();
-        for position in 0..self.hosts.len() {
-            if std::mem::take(&mut self.hosts[position].has_lost_connections) {
-                self.close_connections(self.hosts[position].station);
+        for host_index in 0..self.hosts.len() {
+            if std::mem::take(&mut self.hosts[host_index].has_lost_connections) {
+                self.close_connections(self.hosts[host_index].station);
             }
-            if self.hosts[position].get_next_timeout() <= now_ms {
-                self.hosts[position].run(now_ms, &mut outputs);
-                let sender = self.hosts[position].station;
+            if self.hosts[host_index].get_next_timeout() <= now_ms {
+                self.hosts[host_index].run(now_ms, &mut outputs);
+                let sender = self.hosts[host_index].station;
                 outputs
                     .drain(..)
                     .for_each(|output| self.send_output(sender, output));
@@ -195,7 +195,7 @@ impl World {
                 self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
             }
         }
-        (0..=self.readers.len()).for_each(|position| self.run_client(position));
+        (0..=self.readers.len()).for_each(|client_index| self.run_client(client_index));
         while let Some(change) = self.operator.poll_installation() {
             self.install_successors(&change)?;
         }
@@ -230,8 +230,8 @@ impl World {
                 }
             }
             Event::Respond(id, response) => {
-                if let Some((position, request_id, _)) = self.requests.remove(&id) {
-                    self.get_client(position).handle_response(
+                if let Some((client_index, request_id, _)) = self.requests.remove(&id) {
+                    self.get_client(client_index).handle_response(
                         now_ms,
                         request_id,
                         response.as_deref(),
@@ -240,13 +240,13 @@ impl World {
             }
             Event::Reply(station, datagram) => self.field.handle_reply(now_ms, station, &datagram),
             Event::Transition(transition) => {
-                for station in &timeline.faults[transition.position].stations {
+                for station in &timeline.faults[transition.fault_index].stations {
                     self.hosts[usize::from(station.0)].apply_transition(now_ms, transition);
                 }
             }
-            Event::Snapshot(position) => {
-                for station in &timeline.faults[position].stations {
-                    self.hosts[usize::from(station.0)].take_snapshot(position);
+            Event::Snapshot(fault_index) => {
+                for station in &timeline.faults[fault_index].stations {
+                    self.hosts[usize::from(station.0)].take_snapshot(fault_index);
                 }
             }
             Event::CheckCompletion
@@ -264,8 +264,8 @@ impl World {
     }
 
     /// Numbers the readers first, then the operator.
-    fn get_client(&mut self, position: usize) -> &mut dyn Operation {
-        match self.readers.get_mut(position) {
+    fn get_client(&mut self, client_index: usize) -> &mut dyn Operation {
+        match self.readers.get_mut(client_index) {
             Some(reader) => reader,
             None => &mut self.operator,
         }
@@ -294,32 +294,32 @@ impl World {
         Ok(())
     }
 
-    fn run_client(&mut self, position: usize) {
+    fn run_client(&mut self, client_index: usize) {
         let now_ms = self.now_ms;
-        let client = self.get_client(position);
+        let client = self.get_client(client_index);
         if client
             .get_next_timeout()
             .is_some_and(|due_ms| due_ms <= now_ms)
         {
             client.handle_timeout(now_ms);
         }
-        while let Some(request) = self.get_client(position).poll_request() {
+        while let Some(request) = self.get_client(client_index).poll_request() {
             self.request_count += 1;
             // Each client's followers share one connection, and so do its one-off reads.
-            let connection = 2 * position as u64 + u64::from(request.is_follower);
+            let connection = 2 * client_index as u64 + u64::from(request.is_follower);
             let number = RequestNumber::new(self.request_count, request.is_follower);
             let id = connection << 32 | u64::from(number.0);
             (self.events).push(now_ms + REQUEST_IDLE_TIMEOUT_MS, Event::CheckRequest(id));
-            (self.requests).insert(id, (position, request.request_id, request.station));
+            (self.requests).insert(id, (client_index, request.request_id, request.station));
             let packet = Packet::Request(id, request.message);
             self.send_event(Event::Deliver(request.station, packet));
         }
-        if let Some(readers) = self.readers.get_mut(position)
+        if let Some(readers) = self.readers.get_mut(client_index)
             && !readers.cancelled_ids.is_empty()
         {
             let cancelled_ids = std::mem::take(&mut readers.cancelled_ids);
             let cancelled = Vec::from_iter(self.requests.extract_if(.., |_, request| {
-                request.0 == position && cancelled_ids.contains(&request.1)
+                request.0 == client_index && cancelled_ids.contains(&request.1)
             }));
             for (id, (.., station)) in cancelled {
                 let id = id | u64::from(RequestNumber(id as u32).to_cancellation().0);

@@ -170,9 +170,9 @@ impl Adversary {
 
 fn tamper_with_leaf(leaf: LeafRef<'_>, tampering: Tampering) -> Vec<u8> {
     let mut writer = LeafWriter::new(leaf.sensor());
-    for (position, (reading, received_s)) in leaf.iter().enumerate() {
+    for (entry_index, (reading, received_s)) in leaf.iter().enumerate() {
         match tampering {
-            Tampering::ForgeValue if position == 0 => {
+            Tampering::ForgeValue if entry_index == 0 => {
                 writer.push(
                     OwnedReading::forge(reading.index, reading.timestamp_ms, 0).as_reading(),
                     received_s,
@@ -180,8 +180,8 @@ fn tamper_with_leaf(leaf: LeafRef<'_>, tampering: Tampering) -> Vec<u8> {
             }
             Tampering::ReceiveEarlier => writer.push(reading, received_s.saturating_sub(3_600)),
             Tampering::ReceiveLater => writer.push(reading, received_s.saturating_add(3_600)),
-            Tampering::Fragment if position > 0 => {}
-            Tampering::Thin if position % 2 == 1 => {}
+            Tampering::Fragment if entry_index > 0 => {}
+            Tampering::Thin if entry_index % 2 == 1 => {}
             _ => writer.push(reading, received_s),
         }
     }

@@ -124,7 +124,7 @@ impl Adversary {
                 self.send_cell_message(peer, cell, message);
             }
         }
-        for (position, (leaf, parsed)) in leaves.iter().zip(&parsed).enumerate() {
+        for (leaf_index, (leaf, parsed)) in leaves.iter().zip(&parsed).enumerate() {
             let excerpts = self.testimony.excerpts.entry(parsed.sensor()).or_default();
             if excerpts.len() == MAX_EXCERPTS_PER_SENSOR {
                 excerpts.pop_front();
@@ -133,9 +133,9 @@ impl Adversary {
             excerpts.push_back(Excerpt {
                 statement,
                 signatures,
-                leaf_index: position as u32,
+                leaf_index: leaf_index as u32,
                 leaf: leaf.clone(),
-                proof: tree.prove(position),
+                proof: tree.prove(leaf_index),
             });
         }
     }

@@ -65,11 +65,11 @@ impl ScheduledFault {
     }
 }
 
-/// The start or the end of the fault at `position` in [`Timeline::faults`].
+/// The start or the end of the fault at `fault_index` in [`Timeline::faults`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Transition {
     pub at_ms: u64,
-    pub position: usize,
+    pub fault_index: usize,
     pub is_end: bool,
 }
 
@@ -108,12 +108,12 @@ impl Timeline {
             link.delay_ms += scenario.backhaul.delay.ms + extra_ms;
             timeline.links.insert(station.id, link);
         }
-        let occurrences = (scenario.faults.iter().enumerate()).flat_map(|(position, fault)| {
+        let occurrences = (scenario.faults.iter().enumerate()).flat_map(|(fault_index, fault)| {
             fault
                 .list_start_times_ms(scenario.duration.ms)
-                .map(move |at_ms| (position, fault, start_ms + at_ms))
+                .map(move |at_ms| (fault_index, fault, start_ms + at_ms))
         });
-        for (position, fault, start_ms) in occurrences {
+        for (fault_index, fault, start_ms) in occurrences {
             let mut scheduled = ScheduledFault {
                 start_ms,
                 end_ms: fault
@@ -123,7 +123,7 @@ impl Timeline {
                 stations: BTreeSet::new(),
                 sensors: BTreeSet::new(),
             };
-            let describe = || format!("fault {}", position + 1);
+            let describe = || format!("fault {}", fault_index + 1);
             if let Some(selector) = &fault.stations {
                 scheduled.stations = timeline
                     .select_stations(selector, &scheduled, topology, &mut random)
@@ -151,10 +151,10 @@ impl Timeline {
     /// Returns the starts and ends of all faults, latest first, so that `pop` yields the next one.
     pub fn list_transitions(&self) -> Vec<Transition> {
         let mut transitions: Vec<_> = (self.faults.iter().enumerate())
-            .flat_map(|(position, fault)| {
+            .flat_map(|(fault_index, fault)| {
                 [(fault.start_ms, false), (fault.end_ms, true)].map(|(at_ms, is_end)| Transition {
                     at_ms,
-                    position,
+                    fault_index,
                     is_end,
                 })
             })
@@ -166,7 +166,7 @@ impl Timeline {
 
     /// Describes `transition` in one line, for the history and for logs.
     pub fn describe_transition(&self, transition: Transition, topology: &Topology) -> String {
-        let fault = &self.faults[transition.position];
+        let fault = &self.faults[transition.fault_index];
         let stations = fault
             .stations
             .iter()

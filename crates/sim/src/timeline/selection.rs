@@ -31,7 +31,7 @@ impl Timeline {
             cells
                 .iter()
                 .enumerate()
-                .filter(|(position, _)| selector.cell.is_none_or(|cell| cell == *position))
+                .filter(|(cell_index, _)| selector.cell.is_none_or(|cell| cell == *cell_index))
                 .any(|(_, cell)| {
                     let slot = registry.get_slot(*cell, station);
                     slot.is_some_and(|slot| {
@@ -123,7 +123,7 @@ pub(super) fn select_sensors(
         .filter(|sensor| {
             selector
                 .cell
-                .is_none_or(|position| cells.get(position) == Some(&sensor.id.cell()))
+                .is_none_or(|cell_index| cells.get(cell_index) == Some(&sensor.id.cell()))
         })
         .map(|sensor| sensor.id)
         .collect();

@@ -58,7 +58,7 @@ pub fn create_submissions(
     } = context;
     let fingerprint = topology.registry.fingerprint();
     let is_first_cell = topology.sensors[0].id.cell() == cell;
-    for (position, fault) in timeline.faults.iter().enumerate() {
+    for (fault_index, fault) in timeline.faults.iter().enumerate() {
         if let FaultKind::Retire {} = fault.kind {
             for sensor in (topology.list_cell_sensors(cell).iter())
                 .filter(|sensor| fault.sensors.contains(&sensor.id))
@@ -95,7 +95,7 @@ pub fn create_submissions(
                 Subject::Sensors(sensors) => sensors.clone(),
                 _ => Vec::new(),
             };
-            let reason = format!("fault {}", position + 1);
+            let reason = format!("fault {}", fault_index + 1);
             let body = RecordBody::Declaration(Declaration {
                 subject,
                 at_ms: compromise_ms,

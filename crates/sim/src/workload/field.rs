@@ -131,11 +131,12 @@ impl Field {
                 .extend(frames.filter_map(|(station, frame)| Some((station?, frame))));
         }
         for _ in 0..MAX_DEVICES_PER_CALL {
-            let Some(&(_, position)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms)
+            let Some(&(_, device_index)) =
+                self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms)
             else {
                 break;
             };
-            self.drive_device(now_ms, position, |device, environment| {
+            self.drive_device(now_ms, device_index, |device, environment| {
                 device.handle_timeout(now_ms, environment)
             });
         }
@@ -147,8 +148,8 @@ impl Field {
         {
             if let Some(station) = receiver {
                 self.delivered_frames.push_back((station, datagram));
-            } else if let Some(position) = self.find_device(sensor) {
-                self.drive_device(now_ms, position, |device, environment| {
+            } else if let Some(device_index) = self.find_device(sensor) {
+                self.drive_device(now_ms, device_index, |device, environment| {
                     device.handle_reply(now_ms, &datagram, environment)
                 });
             }
@@ -194,7 +195,7 @@ impl Field {
             })
             .flat_map(|fault| &fault.sensors)
             .filter_map(|sensor| self.find_device(*sensor))
-            .any(|position| !self.devices[position].is_drained())
+            .any(|device_index| !self.devices[device_index].is_drained())
     }
 
     /// Returns the index in `devices`.
@@ -206,10 +207,10 @@ impl Field {
     fn drive_device(
         &mut self,
         now_ms: u64,
-        position: usize,
+        device_index: usize,
         drive: impl FnOnce(&mut Device, &mut Environment<'_>),
     ) {
-        let device = &mut self.devices[position];
+        let device = &mut self.devices[device_index];
         let mut frames = Vec::new();
         drive(
             device,
@@ -224,10 +225,10 @@ impl Field {
         }
         let due_ms = device.get_next_timeout().max(now_ms + 1);
         self.timers.remove(&(
-            std::mem::replace(&mut self.timeouts_ms[position], due_ms),
-            position,
+            std::mem::replace(&mut self.timeouts_ms[device_index], due_ms),
+            device_index,
         ));
-        self.timers.insert((due_ms, position));
+        self.timers.insert((due_ms, device_index));
     }
 
     /// Records every transition, including those of stations, and applies those of sensors.
@@ -249,52 +250,57 @@ impl Field {
                 at_ms: now_ms,
             });
         }
-        let fault = &timeline.faults[transition.position];
+        let fault = &timeline.faults[transition.fault_index];
         for sensor in &fault.sensors {
-            let Some(position) = self.find_device(*sensor) else {
+            let Some(device_index) = self.find_device(*sensor) else {
                 continue;
             };
             if transition.is_end {
-                self.end_fault(now_ms, position, fault)?;
+                self.end_fault(now_ms, device_index, fault)?;
             } else {
-                self.start_fault(now_ms, position, fault)?;
+                self.start_fault(now_ms, device_index, fault)?;
             }
         }
         Ok(())
     }
 
-    fn start_fault(&mut self, now_ms: u64, position: usize, fault: &ScheduledFault) -> Result<()> {
+    fn start_fault(
+        &mut self,
+        now_ms: u64,
+        device_index: usize,
+        fault: &ScheduledFault,
+    ) -> Result<()> {
         match fault.kind {
             FaultKind::SensorPowerLoss {
                 after_steps: None, ..
-            } => self.devices[position].power_off(),
+            } => self.devices[device_index].power_off(),
             FaultKind::SensorPowerLoss { after_steps, .. } => {
-                self.devices[position].steps_until_power_loss = after_steps
+                self.devices[device_index].steps_until_power_loss = after_steps
             }
-            FaultKind::Destroy {} => self.destroy_device(now_ms, position),
+            FaultKind::Destroy {} => self.destroy_device(now_ms, device_index),
             FaultKind::Burst { count } => {
-                self.drive_device(now_ms, position, |device, environment| {
+                self.drive_device(now_ms, device_index, |device, environment| {
                     device.take_burst(now_ms, count, environment)
                 });
             }
             FaultKind::Steal { attack } => {
-                self.steal_device(now_ms, position, Strategy::Attack(attack), fault)?
+                self.steal_device(now_ms, device_index, Strategy::Attack(attack), fault)?
             }
             FaultKind::Clone { offset } => {
                 let start_ms = now_ms.saturating_add_signed(-offset.ms);
-                self.steal_device(now_ms, position, Strategy::Clone { start_ms }, fault)?
+                self.steal_device(now_ms, device_index, Strategy::Clone { start_ms }, fault)?
             }
             FaultKind::Plant {} => {
-                self.destroy_device(now_ms, position);
+                self.destroy_device(now_ms, device_index);
                 let RunContext {
                     topology, timeline, ..
                 } = &self.context;
                 let origin = topology
-                    .list_members(self.devices[position].plan.id.cell())
+                    .list_members(self.devices[device_index].plan.id.cell())
                     .position(|station| timeline.list_behaviours(station, now_ms).next().is_some());
                 self.start_thief(
                     now_ms,
-                    position,
+                    device_index,
                     Strategy::Plant {
                         origin: origin.unwrap_or(0) as u8,
                     },
@@ -306,8 +312,13 @@ impl Field {
         Ok(())
     }
 
-    fn end_fault(&mut self, now_ms: u64, position: usize, fault: &ScheduledFault) -> Result<()> {
-        let device = &mut self.devices[position];
+    fn end_fault(
+        &mut self,
+        now_ms: u64,
+        device_index: usize,
+        fault: &ScheduledFault,
+    ) -> Result<()> {
+        let device = &mut self.devices[device_index];
         match fault.kind {
             FaultKind::SensorPowerLoss {
                 resets_clock,
@@ -325,19 +336,19 @@ impl Field {
                 {
                     let clock_ms = if resets_clock { 0 } else { now_ms };
                     device.power_on(now_ms, clock_ms.saturating_add_signed(clock_offset.ms))?;
-                    self.drive_device(now_ms, position, |device, environment| {
+                    self.drive_device(now_ms, device_index, |device, environment| {
                         device.handle_timeout(now_ms, environment)
                     });
                 }
             }
-            FaultKind::Plant {} => self.record_theft(now_ms, position),
+            FaultKind::Plant {} => self.record_theft(now_ms, device_index),
             _ => {}
         }
         Ok(())
     }
 
-    fn destroy_device(&mut self, now_ms: u64, position: usize) {
-        let device = &mut self.devices[position];
+    fn destroy_device(&mut self, now_ms: u64, device_index: usize) {
+        let device = &mut self.devices[device_index];
         device.power_off();
         device.is_destroyed = true;
         self.context.recorder.record_event(Event::Destroyed {
@@ -346,8 +357,8 @@ impl Field {
         });
     }
 
-    fn record_theft(&self, now_ms: u64, position: usize) {
-        let device = &self.devices[position];
+    fn record_theft(&self, now_ms: u64, device_index: usize) {
+        let device = &self.devices[device_index];
         let event = Event::Stolen {
             sensor: device.plan.name.clone(),
             last_sample_ms: device.erased_until_ms,
@@ -373,11 +384,11 @@ impl Field {
     fn start_thief(
         &mut self,
         now_ms: u64,
-        position: usize,
+        device_index: usize,
         strategy: Strategy,
         fault: &ScheduledFault,
     ) -> Result<()> {
-        let device = &self.devices[position];
+        let device = &self.devices[device_index];
         let members = self
             .context
             .topology

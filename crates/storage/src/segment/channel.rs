@@ -44,7 +44,7 @@ pub(super) fn encode_channel(values: &[Option<Decimal>], writer: &mut StreamWrit
             .collect()
     });
     let (dictionary, series) = build_dictionary(&mantissas).unwrap_or((Vec::new(), mantissas));
-    writer.write_unsigned((dictionary.len() as u64) << SCALE_BITS | u64::from(common_scale));
+    writer.write_varint((dictionary.len() as u64) << SCALE_BITS | u64::from(common_scale));
     writer.write_sparse_column(&shapes);
     encode_series(&dictionary, writer);
     encode_series(&series, writer);
@@ -55,7 +55,7 @@ pub(super) fn decode_channel(
     count: usize,
     reader: &mut StreamReader<'_>,
 ) -> Result<Vec<Option<Decimal>>> {
-    let prefix: usize = reader.read_unsigned()?;
+    let prefix: usize = reader.read_varint()?;
     let (dictionary_length, common_scale) =
         (prefix >> SCALE_BITS, (prefix % (1 << SCALE_BITS)) as u8);
     let shapes = reader.read_sparse_column(count)?;
@@ -172,7 +172,7 @@ fn encode_series(values: &[i64], writer: &mut StreamWriter) {
     }
     let second_differences = compute_differences(&differences);
     let is_second_order = estimate_bits(&second_differences) < estimate_bits(&differences[1..]);
-    writer.write_unsigned((divisor as u64) << 1 | u64::from(is_second_order));
+    writer.write_varint((divisor as u64) << 1 | u64::from(is_second_order));
     writer.write_residual(encode_zigzag(first_difference / divisor));
     for &residual in if is_second_order {
         &second_differences
@@ -189,7 +189,7 @@ fn decode_series(count: usize, reader: &mut StreamReader<'_>) -> Result<Vec<i64>
         values.push(reader.read_signed()?);
     }
     if count > 1 {
-        let prefix: u64 = reader.read_unsigned()?;
+        let prefix: u64 = reader.read_varint()?;
         let (divisor, is_second_order) = ((prefix >> 1) as i64, prefix & 1 == 1);
         if divisor == 0 {
             return Err(Error::Malformed);

@@ -82,9 +82,9 @@ fn encode_leaf(leaf: &LeafRef<'_>, writer: &mut StreamWriter) -> Result<(u64, u6
         }
         previous = reading;
     }
-    writer.write_unsigned((leaf.len() as u64) << 1 | u64::from(is_certified));
-    writer.write_unsigned(first.index.into());
-    writer.write_unsigned(first.timestamp_ms);
+    writer.write_varint((leaf.len() as u64) << 1 | u64::from(is_certified));
+    writer.write_varint(first.index.into());
+    writer.write_varint(first.timestamp_ms);
     writer.write_sparse_column(&columns.index_steps[1..]);
     writer.write_sparse_column(&columns.timestamp_steps[1..]);
     writer.write_sparse_column(&columns.receipt_delays);
@@ -106,12 +106,12 @@ struct LeafColumns {
 }
 
 fn decode_columns(reader: &mut StreamReader<'_>) -> Result<LeafColumns> {
-    let prefix: usize = reader.read_unsigned()?;
+    let prefix: usize = reader.read_varint()?;
     let count = prefix >> 1;
     if !(1..=MAX_LEAF_READINGS).contains(&count) {
         return Err(Error::Malformed);
     }
-    let (first_index, first_timestamp_ms) = (reader.read_unsigned()?, reader.read_unsigned()?);
+    let (first_index, first_timestamp_ms) = (reader.read_varint()?, reader.read_varint()?);
     let mut columns = Columns {
         index_steps: reader.read_sparse_column(count - 1)?,
         timestamp_steps: reader.read_sparse_column(count - 1)?,
@@ -200,7 +200,7 @@ fn create_leaf(sensor: SensorId, leaf: &LeafColumns) -> Result<Leaf> {
 pub(super) fn encode_group(leaves: &[LeafRef<'_>], output: &mut Vec<u8>) -> io::Result<(u64, u64)> {
     let mut writer = StreamWriter::default();
     for pair in leaves.windows(2) {
-        writer.write_unsigned((pair[1].sensor().0 - pair[0].sensor().0).into());
+        writer.write_varint((pair[1].sensor().0 - pair[0].sensor().0).into());
     }
     let (mut first_ms, mut last_ms) = (u64::MAX, 0);
     for leaf in leaves {
@@ -239,7 +239,7 @@ impl Group {
             let mut sensors = vec![self.first_sensor];
             for index in 1..self.leaf_count {
                 sensors.push(SensorId(
-                    sensors[index - 1].0.wrapping_add(reader.read_unsigned()?),
+                    sensors[index - 1].0.wrapping_add(reader.read_varint()?),
                 ));
             }
             let is_selected =

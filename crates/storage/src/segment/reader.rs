@@ -16,12 +16,12 @@ use crate::file_system::{File, create_data_error};
 /// The most memory that the testimony of one call may take as excerpts.
 const MAX_TESTIMONY_EXCERPT_BYTES: usize = 64 << 20;
 
-enum Source<'a> {
+enum SegmentSource<'a> {
     File(Box<dyn File>),
     Bytes(&'a [u8]),
 }
 
-impl Source<'_> {
+impl SegmentSource<'_> {
     fn read_range(&self, offset: usize, length: usize) -> io::Result<Vec<u8>> {
         let result = match self {
             Self::File(file) => file.read_range(offset as u64, length),
@@ -51,7 +51,7 @@ impl Source<'_> {
 /// as stated: use [`Segment::parse`](super::Segment::parse) on a file from another party, or
 /// verify each excerpt.
 pub struct SegmentReader<'a> {
-    source: Source<'a>,
+    source: SegmentSource<'a>,
     header: Header,
     body_offset: usize,
     group_tree: OnceCell<MerkleTree>,
@@ -62,15 +62,15 @@ pub struct SegmentReader<'a> {
 impl<'a> SegmentReader<'a> {
     /// Reads the header of a segment in memory.
     pub fn from_bytes(bytes: &'a [u8]) -> io::Result<Self> {
-        Self::from_source(Source::Bytes(bytes))
+        Self::from_source(SegmentSource::Bytes(bytes))
     }
 
     /// Reads the header of a segment file.
     pub fn from_file(file: Box<dyn File>) -> io::Result<Self> {
-        Self::from_source(Source::File(file))
+        Self::from_source(SegmentSource::File(file))
     }
 
-    fn from_source(source: Source<'a>) -> io::Result<Self> {
+    fn from_source(source: SegmentSource<'a>) -> io::Result<Self> {
         let mut prefix = [0; PREFIX_BYTES];
         prefix.copy_from_slice(&source.read_range(0, PREFIX_BYTES)?);
         let (version, length, checksum) = Header::decode_prefix(prefix)?;

@@ -49,12 +49,12 @@ pub(super) struct StreamWriter {
 }
 
 impl StreamWriter {
-    pub fn write_unsigned(&mut self, value: u64) {
+    pub fn write_varint(&mut self, value: u64) {
         push_varint(&mut self.structure, value);
     }
 
     pub fn write_signed(&mut self, value: i64) {
-        self.write_unsigned(encode_zigzag(value));
+        self.write_varint(encode_zigzag(value));
     }
 
     /// Writes a column in which most elements equal one constant, or else their predecessor, as
@@ -67,7 +67,7 @@ impl StreamWriter {
             .filter(|(a, b)| a != b)
             .count();
         if change_count == 0 {
-            self.write_unsigned(0);
+            self.write_varint(0);
             return self.write_signed(first);
         }
         let majority = find_majority(values);
@@ -75,12 +75,12 @@ impl StreamWriter {
         let follows_previous = change_count < outlier_count;
         let exception_count = change_count.min(outlier_count);
         let mut expected = if follows_previous { first } else { majority };
-        self.write_unsigned((exception_count as u64) << 1 | u64::from(follows_previous));
+        self.write_varint((exception_count as u64) << 1 | u64::from(follows_previous));
         self.write_signed(expected);
         let mut run_start = 0;
         for (index, &value) in values.iter().enumerate() {
             if value != expected {
-                self.write_unsigned((index - run_start) as u64);
+                self.write_varint((index - run_start) as u64);
                 self.write_signed(value.wrapping_sub(expected));
                 run_start = index + 1;
                 if follows_previous {
@@ -186,12 +186,12 @@ pub(super) struct StreamReader<'a> {
 }
 
 impl StreamReader<'_> {
-    pub fn read_unsigned<T: TryFrom<u64>>(&mut self) -> Result<T> {
+    pub fn read_varint<T: TryFrom<u64>>(&mut self) -> Result<T> {
         self.structure.read_varint()
     }
 
     pub fn read_signed(&mut self) -> Result<i64> {
-        self.read_unsigned().map(decode_zigzag)
+        self.read_varint().map(decode_zigzag)
     }
 
     pub fn read_sparse_column(&mut self, length: usize) -> Result<Vec<i64>> {
@@ -199,10 +199,10 @@ impl StreamReader<'_> {
         if length == 0 {
             return Ok(values);
         }
-        let prefix: u64 = self.read_unsigned()?;
+        let prefix: u64 = self.read_varint()?;
         let mut expected = self.read_signed()?;
         for _ in 0..prefix >> 1 {
-            let run_length: usize = self.read_unsigned()?;
+            let run_length: usize = self.read_varint()?;
             if run_length >= length - values.len() {
                 return Err(Error::Malformed);
             }
