@@ -74,19 +74,25 @@ pub struct ReceiveTime {
 impl ReceiveTime {
     /// Returns the receive time of the testimony of `slots`, which has one item for each slot that
     /// testified, or `None` if those are fewer than `q`.
+    #[inline]
     pub fn compute(quorum: Quorum, slots: impl Iterator<Item = SlotTimes>) -> Option<Self> {
-        let mut times = SmallVec::<[u32; MAX_SLOTS]>::new();
-        let (mut undeclared_count, mut undeclared_s) = (0, u32::MAX);
+        // The `k + 1` smallest times in ascending order, kept without a branch.
+        let mut buffer = [u32::MAX; MAX_SLOTS];
+        let smallest_s = buffer.get_mut(..=usize::from(quorum.k))?;
+        let (mut slot_count, mut undeclared_count, mut undeclared_s) = (0, 0, u32::MAX);
         for slot in slots {
-            times.push(slot.earliest_s);
+            let mut time_s = slot.earliest_s;
+            for kept_s in smallest_s.iter_mut() {
+                (*kept_s, time_s) = (time_s.min(*kept_s), time_s.max(*kept_s));
+            }
+            slot_count += 1;
             undeclared_count += u8::from(slot.undeclared_s.is_some());
             undeclared_s = undeclared_s.min(slot.undeclared_s.unwrap_or(u32::MAX));
         }
-        if times.len() < quorum.size() {
+        if slot_count < quorum.size() {
             return None;
         }
-        times.sort_unstable();
-        let signed_s = times[usize::from(quorum.k)];
+        let signed_s = smallest_s[usize::from(quorum.k)];
         Some(Self {
             signed_s,
             trusted_s: (undeclared_count > quorum.k).then_some(signed_s.max(undeclared_s)),

@@ -17,8 +17,9 @@ const ROTATION_BYTES: u32 = 256 << 20;
 const MIN_PREALLOCATION_BYTES: u32 = 8 << 10;
 const MAX_PREALLOCATION_BYTES: u32 = 256 << 10;
 const PAGE_BYTES: usize = 4096;
-/// Larger commits append, because preallocation would double the bytes written.
-const MAX_PREALLOCATED_COMMIT_BYTES: usize = 64 << 10;
+/// Commits with a larger mean size append, because preallocation would double the bytes written.
+const MAX_PREALLOCATED_COMMIT_BYTES: usize = 16 << 10;
+const MIN_BUFFER_CAPACITY: usize = 64 << 10;
 
 /// The position of a record. Locations are ordered as their records were appended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,6 +67,8 @@ pub struct Log {
     /// The lowest file number that has not been removed on purpose.
     first_number: u32,
     allocated_length: u32,
+    /// A moving average over about 8 commits.
+    mean_commit_bytes: usize,
     /// Encoded records that follow `active.length`.
     buffer: Vec<u8>,
     sequence: u64,
@@ -209,8 +212,9 @@ impl Log {
         let file = &self.active.file;
         let end = self.active.length + self.buffer.len() as u32;
         file.write_at(self.active.length.into(), &self.buffer)?;
+        self.mean_commit_bytes = (7 * self.mean_commit_bytes + self.buffer.len()) / 8;
         if end + MARKER_BYTES as u32 > self.allocated_length
-            && self.buffer.len() <= MAX_PREALLOCATED_COMMIT_BYTES
+            && self.mean_commit_bytes <= MAX_PREALLOCATED_COMMIT_BYTES
         {
             let length = end.clamp(MIN_PREALLOCATION_BYTES, MAX_PREALLOCATION_BYTES);
             // One large write would get one large folio in the page cache, which every commit dirties.
@@ -223,7 +227,7 @@ impl Log {
         file.sync()?;
         self.active.length = end;
         // Keep enough capacity for a similar commit, but release the memory of a burst.
-        let capacity = (2 * self.buffer.len()).max(MAX_PREALLOCATED_COMMIT_BYTES);
+        let capacity = (2 * self.buffer.len()).max(MIN_BUFFER_CAPACITY);
         self.buffer.clear();
         if self.buffer.capacity() > 4 * capacity {
             self.buffer.shrink_to(capacity);

@@ -140,6 +140,7 @@ impl Log {
             active,
             first_number,
             allocated_length: 0,
+            mean_commit_bytes: 0,
             buffer: Vec::new(),
             sequence,
             has_failed: false,
