@@ -107,8 +107,8 @@ impl fmt::Debug for TransportKey {
     }
 }
 
-/// Returns the default algorithms with X25519 first. The default order starts with P-384, whose
-/// handshakes take several times as long.
+/// Returns the default algorithms with X25519 as the only key exchange. If P-384 is listed at all,
+/// a handshake computes its key share, which takes several times as long as the rest.
 fn create_provider() -> CryptoProvider {
     #[allow(
         deprecated,
@@ -117,7 +117,7 @@ fn create_provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     provider
         .kx_groups
-        .sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+        .retain(|group| group.name() == rustls::NamedGroup::X25519);
     provider
 }
 
