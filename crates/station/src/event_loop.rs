@@ -42,6 +42,8 @@ pub struct RuntimeConfig {
     pub radio_address: SocketAddr,
     pub backhaul_address: SocketAddr,
     pub metrics_address: SocketAddr,
+    /// See [`pastnet_notary::Tuning::batch_window_ms`].
+    pub batch_window_ms: u64,
     pub lora: Option<LoraSettings>,
 }
 
@@ -70,8 +72,13 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
     pub fn bind(config: RuntimeConfig, logic: L, clock: C) -> Result<Self> {
         let poll = Poll::new().context("cannot create the event queue")?;
         let registry = poll.registry();
-        let mut radio = Radio::bind(config.radio_address, registry, RADIO_TOKEN)
-            .with_context(|| format!("cannot bind the radio address {}", config.radio_address))?;
+        let mut radio = Radio::bind(
+            config.radio_address,
+            config.batch_window_ms,
+            registry,
+            RADIO_TOKEN,
+        )
+        .with_context(|| format!("cannot bind the radio address {}", config.radio_address))?;
         radio.forwarders =
             Forwarders::new(config.lora).context("[lora] in station.toml is invalid")?;
         let address = config.backhaul_address;
@@ -136,11 +143,17 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
                     token => self.serve_http(token),
                 }
             }
-            // A polled radio is read at every wake-up, so that no frame misses the end of a window.
-            self.radio.socket.is_readable |= self.radio.get_poll_timeout(now).is_some();
+            // A polled radio is also read before each timeout, so that no frame misses the end of a window.
+            if let Some(timeout) = self.radio.get_poll_timeout(Instant::now()) {
+                self.radio.socket.is_readable |= timeout.is_zero() || self.is_timeout_due();
+            }
             self.radio.socket.is_readable &= stop_deadline.is_none();
             self.process_inputs()?;
         }
+    }
+
+    fn is_timeout_due(&self) -> bool {
+        self.clock.get_now().monotonic_ms >= self.logic.get_next_timeout()
     }
 
     fn get_poll_timeout(&self, now: Instant) -> Duration {
@@ -167,7 +180,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
                 .handle_input(self.clock.get_now(), Input::Unreachable { station })?;
         }
         self.process_datagrams()?;
-        if self.clock.get_now().monotonic_ms >= self.logic.get_next_timeout() {
+        if self.is_timeout_due() {
             if self.is_deferring {
                 self.backhaul.poll_deferred_peers();
                 self.process_messages()?;

@@ -92,6 +92,7 @@ pub fn run_station_with<L: StationLogic>(
             .or_else(|| choose_listen_address(&station.backhaul_addresses))
             .context("set `backhaul` under [listen] in station.toml")?,
         metrics_address: directory.listen.metrics.unwrap_or(station.metrics_address),
+        batch_window_ms: tuning.batch_window_ms,
         lora: directory.lora,
     };
     let runtime = Runtime::bind(config.clone(), logic, clock)?;

@@ -17,24 +17,31 @@ use crate::report::RadioCounters;
 
 /// The kernel caps this at `net.core.rmem_max` and drops what exceeds it; sensors retransmit.
 const SOCKET_BUFFER_BYTES: usize = 2 << 20;
-/// While only a few streamed frames arrive, which no sensor waits for, the socket is polled at this
-/// interval instead of waking the station for each.
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// While only a few frames arrive, which wait for a batch window anyway, the socket is polled this
+/// many times per window instead of waking the station for each.
+const POLLS_PER_WINDOW: u64 = 5;
 const MAX_POLLED_FRAMES: usize = 24;
+const MAX_POLLED_FRAME_BYTES: usize = 256;
 
 pub(crate) struct Radio {
     pub socket: BatchSocket,
     pub counters: RadioCounters,
     pub forwarders: Forwarders,
     token: Token,
+    poll_interval: Duration,
     /// When to read next, while the socket is not in the event queue.
     poll_at: Option<Instant>,
     /// Since the last [`Self::update_polling`]. Any other datagram counts as too many.
-    streamed_frame_count: usize,
+    batched_frame_count: usize,
 }
 
 impl Radio {
-    pub fn bind(address: SocketAddr, registry: &mio::Registry, token: Token) -> io::Result<Self> {
+    pub fn bind(
+        address: SocketAddr,
+        batch_window_ms: u64,
+        registry: &mio::Registry,
+        token: Token,
+    ) -> io::Result<Self> {
         let socket = BatchSocket::bind(address, SOCKET_BUFFER_BYTES)?;
         registry.register(
             &mut SourceFd(&socket.as_fd().as_raw_fd()),
@@ -46,16 +53,17 @@ impl Radio {
             counters: RadioCounters::default(),
             forwarders: Forwarders::default(),
             token,
+            poll_interval: Duration::from_millis(batch_window_ms / POLLS_PER_WINDOW),
             poll_at: None,
-            streamed_frame_count: 0,
+            batched_frame_count: 0,
         })
     }
 
     /// Switches between polling and readiness events, by what has arrived since the last call.
     pub fn update_polling(&mut self, registry: &mio::Registry, now: Instant) -> io::Result<()> {
-        let poll_at = match std::mem::take(&mut self.streamed_frame_count) {
+        let poll_at = match std::mem::take(&mut self.batched_frame_count) {
             0 => self.poll_at.filter(|poll_at| *poll_at > now),
-            1..=MAX_POLLED_FRAMES => Some(now + POLL_INTERVAL),
+            1..=MAX_POLLED_FRAMES => Some(now + self.poll_interval),
             _ => None,
         };
         let source = &mut SourceFd(&self.socket.as_fd().as_raw_fd());
@@ -84,13 +92,10 @@ impl Radio {
         for (source, datagram) in datagrams {
             self.counters.received_datagrams += 1;
             self.counters.received_bytes += datagram.len() as u64;
-            if self.streamed_frame_count <= MAX_POLLED_FRAMES {
-                let is_streamed = !is_forwarder_datagram(datagram)
-                    && Frame::parse(datagram).is_ok_and(|frame| !frame.requests_ack());
-                self.streamed_frame_count += if is_streamed {
-                    1
-                } else {
-                    MAX_POLLED_FRAMES + 1
+            if self.batched_frame_count <= MAX_POLLED_FRAMES {
+                self.batched_frame_count += match is_batched_frame(datagram) {
+                    true => 1,
+                    false => MAX_POLLED_FRAMES + 1,
                 };
             }
             if is_forwarder_datagram(datagram) {
@@ -127,6 +132,14 @@ impl Radio {
     }
 }
 
+/// Returns false for what must not wait: a forwarder's datagram, whose receive windows are fixed,
+/// and the frames for which an origin ends its batch window early.
+fn is_batched_frame(datagram: &[u8]) -> bool {
+    datagram.len() < MAX_POLLED_FRAME_BYTES
+        && !is_forwarder_datagram(datagram)
+        && Frame::parse(datagram).is_ok_and(|frame| !frame.is_empty())
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::UdpSocket;
@@ -134,16 +147,20 @@ mod tests {
     use super::*;
     use crate::SystemClock;
 
-    /// The vector `streamed_frame` of `docs/radio-protocol.md`.
+    const POLL_INTERVAL: Duration = Duration::from_millis(200);
+    /// The vectors `compact_frame`, `empty_frame` and `streamed_frame` of `docs/radio-protocol.md`.
+    const REQUEST_FRAME: &[u8] = b"\x43\x2a\x2a\x07\x08\x00\x00\x30\x28\x44\x0c\x52\xa4\
+        \x09\x2a\x41\xe1\x60\x44\xf4\x68\x7b\x41\xc6\x4b\xf7";
+    const EMPTY_FRAME: &[u8] = b"\x63\x95\x03\xa0\x02\x08\x01\x73\x42\x64\x92";
     const STREAMED_FRAME: &[u8] = b"\x83\x2a\x2a\x07\x08\x00\x00\x30\x28\x44\x0c\x3a\x52\xa4\
         \x09\x2a\x41\xe1\x60\x44\xf4\x68\x7b\x8c\xef\x24\x6b";
 
     #[test]
-    fn only_streamed_frames_suspend_the_events() {
+    fn only_batched_frames_suspend_the_events() {
         let mut poll = mio::Poll::new().unwrap();
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = "127.0.0.1:0".parse().unwrap();
-        let mut radio = Radio::bind(address, poll.registry(), Token(0)).unwrap();
+        let mut radio = Radio::bind(address, 1000, poll.registry(), Token(0)).unwrap();
         let socket = UdpSocket::from(radio.socket.as_fd().try_clone_to_owned().unwrap());
         sender.connect(socket.local_addr().unwrap()).unwrap();
         let start = Instant::now();
@@ -164,6 +181,8 @@ mod tests {
         assert_eq!(deliver_datagram(STREAMED_FRAME, zero), (true, true));
         assert_eq!(deliver_datagram(STREAMED_FRAME, zero), (false, true));
         assert_eq!(deliver_datagram(b"other", zero), (false, false));
+        assert_eq!(deliver_datagram(REQUEST_FRAME, zero), (true, true));
+        assert_eq!(deliver_datagram(EMPTY_FRAME, zero), (false, false));
         assert_eq!(deliver_datagram(STREAMED_FRAME, zero), (true, true));
         assert_eq!(deliver_datagram(b"", zero), (false, true));
         assert_eq!(deliver_datagram(b"", POLL_INTERVAL), (false, false));

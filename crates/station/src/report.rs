@@ -55,15 +55,20 @@ pub struct ProcessUsage {
 impl ProcessUsage {
     /// Measures the calling process.
     pub fn measure() -> Self {
-        let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
         Self {
-            cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
+            cpu_seconds: read_cpu_seconds(),
             resident_bytes: read_memory_bytes("VmRSS:"),
             peak_resident_bytes: read_memory_bytes("VmHWM:"),
             open_descriptors: std::fs::read_dir("/proc/self/fd").map_or(0, Iterator::count) as u64,
             fsyncs: pastnet_storage::get_os_sync_count(),
         }
     }
+}
+
+/// Returns the user and system time of the calling process.
+pub fn read_cpu_seconds() -> f64 {
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+    cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9
 }
 
 /// Returns a memory figure of `/proc/self/status`, or 0.
