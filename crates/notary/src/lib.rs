@@ -20,6 +20,7 @@ mod node;
 mod notary;
 pub mod packed;
 mod read;
+mod recent;
 mod registry_store;
 mod relay;
 mod replacement;

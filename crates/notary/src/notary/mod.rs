@@ -342,7 +342,7 @@ impl Notary {
         if (!context.is_caught_up && uptime_ms < START_UP_MS) || !context.is_clock_confirmed {
             self.broadcast_heartbeat(context, true);
         }
-        self.saver.run_maintenance(context.now);
+        self.saver.run_maintenance();
         let (store, actions) = (&mut self.store, &mut self.actions);
         (self.sync).run_maintenance(&mut SlotIo::new(context, store, actions))?;
         self.testifier.schedule_vouching(context.now.monotonic_ms);
@@ -450,7 +450,7 @@ impl Notary {
             damaged_segments: self.store.segments().list_damaged().len() as u64,
             unreviewed_sensors: (context.registry).count_unreviewed_sensors(self.membership.cell),
             log_bytes: self.store.log().size_bytes(),
-            sensors_awaiting_rekey: self.saver.rekeys.count_awaiting_sensors(),
+            sensors_awaiting_rekey: self.saver.rekeys.count_awaiting_sensors(now),
             off_schedule_sensors: (0..)
                 .zip(series)
                 .filter(|(_, series)| series.is_off_schedule(now.wall_ms))

@@ -3,7 +3,7 @@
 //! puts a relay on standby when it forwards a duplicate, and ends that by pulling a frame.
 //! See `journal/broadcast-reception.md`.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 
 use pastnet_protocol::{CellId, Frame, LinkTag, SensorId, StationId, encode_gap_report};
@@ -12,16 +12,17 @@ use smallvec::SmallVec;
 use crate::FORWARDER_IP;
 use crate::frame_list::{Receiver, compress_frames};
 use crate::message::PeerMessage;
-use crate::packed::push_item;
+use crate::packed::{iterate_items, push_item};
+use crate::recent::RecentMap;
 use crate::shared::Shared;
 
-/// How long a frame is held for a pull or a reply, and recognized when its sensor repeats it.
+/// The least time for which a frame is held for a pull or a reply, and recognized if it is repeated.
 const HOLD_MS: u64 = 15_000;
-/// Beyond either limit the oldest held frame is dropped.
-const MAX_HELD_FRAMES: usize = 32_768;
-const MAX_HELD_BYTES: usize = 4 << 20;
-/// One more sensor ends the standby for all.
-const MAX_STANDBY_SENSORS: usize = 1 << 18;
+/// The frames that are held per `HOLD_MS`. A frame counts once per started [`FRAME_UNIT_BYTES`].
+const MAX_HELD_FRAMES: usize = 16_384;
+const FRAME_UNIT_BYTES: usize = 128;
+/// A sensor's turn is forgotten after frames of one to two times this many other sensors.
+const MAX_SENSORS: usize = 1 << 17;
 /// A batch leaves this long before the end of its cell's batch window, to arrive within it.
 const BATCH_LEAD_MS: u64 = 300;
 /// A batch of this size leaves at once.
@@ -34,44 +35,38 @@ struct HeldFrame {
     bytes: SmallVec<[u8; 48]>,
     sensor: SensorId,
     origin: StationId,
-    /// Tells this frame from an earlier one with the same link tag.
-    sequence: u64,
     is_forwarded: bool,
     /// The answer, which is sent again if the sensor repeats the frame.
     reply: SmallVec<[u8; MAX_HINT_REPLY_BYTES]>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Turn {
+    is_standby: bool,
+    /// The link tag of the sensor's last frame.
+    latest_tag: LinkTag,
+}
+
+#[derive(Default)]
 struct Batch {
     flush_ms: u64,
     frames: Vec<u8>,
     link_tags: Vec<LinkTag>,
-    /// The link tags of `frames`.
-    forwarded_tags: Vec<LinkTag>,
 }
 
 #[derive(Default)]
 pub struct Broadcasts {
-    held: HashMap<LinkTag, HeldFrame>,
-    /// The time and the link tag of each held frame. The first has the sequence `first_sequence`.
-    arrivals: VecDeque<(u64, LinkTag)>,
-    first_sequence: u64,
-    held_bytes: usize,
-    /// The link tag of each sensor's last held frame, until it sends a request.
-    latest_frames: HashMap<SensorId, LinkTag>,
-    standby_sensors: HashSet<SensorId>,
+    held: RecentMap<LinkTag, HeldFrame, MAX_HELD_FRAMES>,
+    turns: RecentMap<SensorId, Turn, MAX_SENSORS>,
     batches: BTreeMap<(StationId, CellId), Batch>,
-    /// The link tags of the frames in the last batch for each origin.
-    last_batches: HashMap<StationId, Vec<LinkTag>>,
+    /// The packed frames of the last batch for each origin.
+    last_batches: HashMap<StationId, Vec<u8>>,
 }
 
 impl Broadcasts {
     pub fn set_standby(&mut self, sensor: SensorId, is_standby: bool) {
-        if !is_standby {
-            self.standby_sensors.remove(&sensor);
-        } else if self.standby_sensors.insert(sensor)
-            && self.standby_sensors.len() > MAX_STANDBY_SENSORS
-        {
-            self.standby_sensors.clear();
+        if let Some(turn) = self.turns.get_mut(sensor) {
+            turn.is_standby = is_standby;
         }
     }
 
@@ -84,67 +79,57 @@ impl Broadcasts {
         origin: StationId,
         frame: &Frame<'_>,
     ) -> bool {
-        let (sensor, link_tag) = (frame.sensor(), frame.link_tag());
-        let is_standby = self.standby_sensors.contains(&sensor);
-        if frame.requests_ack() && (!is_standby || frame.ack_request().is_retry) {
-            self.latest_frames.remove(&sensor);
-            return false;
-        }
-        if let Some(held) =
-            (self.held.get_mut(&link_tag)).filter(|held| *held.bytes == *frame.as_bytes())
-        {
+        let (sensor, link_tag, bytes) = (frame.sensor(), frame.link_tag(), frame.as_bytes());
+        if let Some(held) = (self.held.get_mut(link_tag)).filter(|held| *held.bytes == *bytes) {
             held.address = address;
             if !held.reply.is_empty() {
                 shared.outbox.transmit(address, &held.reply);
             }
             return true;
         }
+        let mut turn = self.turns.get_mut(sensor).copied().unwrap_or_default();
+        turn.latest_tag = link_tag;
+        self.turns.insert(sensor, turn, 0);
+        let is_forwarded = !turn.is_standby || frame.ack_request().is_retry;
         let held = HeldFrame {
             address,
-            bytes: SmallVec::from_slice(frame.as_bytes()),
+            bytes: SmallVec::from_slice(bytes),
             sensor,
             origin,
-            sequence: self.first_sequence + self.arrivals.len() as u64,
-            is_forwarded: !is_standby,
+            is_forwarded,
             reply: SmallVec::new(),
         };
-        self.held_bytes += held.bytes.len();
-        self.held_bytes -= self
-            .held
-            .insert(link_tag, held)
-            .map_or(0, |replaced| replaced.bytes.len());
-        self.arrivals.push_back((shared.now.monotonic_ms, link_tag));
-        self.latest_frames.insert(sensor, link_tag);
-        self.expire_frames(shared.now.monotonic_ms);
-        self.add_to_batch(shared, origin, frame, is_standby);
-        true
+        (self.held).insert(link_tag, held, bytes.len() / FRAME_UNIT_BYTES);
+        self.add_to_batch(shared, origin, frame, is_forwarded)
     }
 
+    /// Adds `frame` to the batch for `origin`, or only its link tag unless `is_forwarded`. Returns
+    /// false for a request to forward, which waits for no batch.
     fn add_to_batch(
         &mut self,
         shared: &mut Shared,
         origin: StationId,
         frame: &Frame<'_>,
-        is_announcement: bool,
-    ) {
+        is_forwarded: bool,
+    ) -> bool {
+        if is_forwarded && frame.requests_ack() {
+            return false;
+        }
         let (cell, now) = (frame.sensor().cell(), shared.now);
         let batch = self.batches.entry((origin, cell)).or_insert_with(|| Batch {
             flush_ms: now.monotonic_ms
                 + (shared.tuning).compute_window_delay_ms(cell, now.wall_ms + BATCH_LEAD_MS),
-            frames: Vec::new(),
-            link_tags: Vec::new(),
-            forwarded_tags: Vec::new(),
+            ..Batch::default()
         });
-        if is_announcement {
-            batch.link_tags.push(frame.link_tag());
-        } else {
-            push_item(&mut batch.frames, frame.as_bytes());
-            batch.forwarded_tags.push(frame.link_tag());
+        match is_forwarded {
+            true => push_item(&mut batch.frames, frame.as_bytes()),
+            false => batch.link_tags.push(frame.link_tag()),
         }
         if batch.frames.len() + batch.link_tags.as_flattened().len() >= MAX_BATCH_BYTES {
             batch.flush_ms = now.monotonic_ms;
             self.flush_batches(shared);
         }
+        true
     }
 
     pub fn get_next_timeout(&self) -> u64 {
@@ -172,36 +157,16 @@ impl Broadcasts {
                     link_tags,
                 },
             );
-            self.last_batches.insert(origin, batch.forwarded_tags);
+            self.last_batches.insert(origin, batch.frames);
         }
     }
 
     pub fn expire_frames(&mut self, now_ms: u64) {
-        while let Some(&(heard_ms, link_tag)) = self.arrivals.front()
-            && (now_ms - heard_ms >= HOLD_MS
-                || self.arrivals.len() > MAX_HELD_FRAMES
-                || self.held_bytes > MAX_HELD_BYTES)
-        {
-            if (self.held.get(&link_tag)).is_some_and(|held| held.sequence == self.first_sequence)
-                && let Some(held) = self.held.remove(&link_tag)
-            {
-                self.held_bytes -= held.bytes.len();
-                if self.latest_frames.get(&held.sensor) == Some(&link_tag) {
-                    self.latest_frames.remove(&held.sensor);
-                }
-            }
-            self.arrivals.pop_front();
-            self.first_sequence += 1;
-        }
-        if self.latest_frames.len() > 2 * MAX_HELD_FRAMES {
-            self.latest_frames.clear();
-        }
+        self.held.expire_entries(now_ms, HOLD_MS);
     }
 
     fn find_frame(&mut self, origin: StationId, link_tag: LinkTag) -> Option<&mut HeldFrame> {
-        self.held
-            .get_mut(&link_tag)
-            .filter(|held| held.origin == origin)
+        (self.held.get_mut(link_tag)).filter(|held| held.origin == origin)
     }
 
     /// Forwards a held frame that `origin` lacks, and ends the standby. Returns a request, which
@@ -219,11 +184,7 @@ impl Broadcasts {
         let (address, bytes) = (held.address, held.bytes.to_vec());
         let frame = Frame::parse(&bytes).ok()?;
         self.set_standby(frame.sensor(), false);
-        if frame.requests_ack() {
-            return Some((address, bytes));
-        }
-        self.add_to_batch(shared, origin, &frame, false);
-        None
+        (!self.add_to_batch(shared, origin, &frame, true)).then_some((address, bytes))
     }
 
     /// Starts or ends the standby for the sensor of a frame that was held for `origin`.
@@ -242,12 +203,12 @@ impl Broadcasts {
         link_tag: LinkTag,
         reply: &[u8],
     ) {
-        if let Some(held) = self.held.get_mut(&link_tag)
+        if let Some(held) = self.held.get_mut(link_tag)
             && held.origin == origin
             && held.reply.is_empty()
             && (held.is_forwarded || held.address.ip() != FORWARDER_IP)
             && reply.len() <= MAX_HINT_REPLY_BYTES
-            && self.latest_frames.get(&held.sensor) == Some(&link_tag)
+            && (self.turns.get_mut(held.sensor)).is_some_and(|turn| turn.latest_tag == link_tag)
         {
             held.reply = SmallVec::from_slice(reply);
             shared.outbox.transmit(held.address, reply);
@@ -262,17 +223,14 @@ impl Broadcasts {
         origin: StationId,
         is_isolated: impl Fn(&Shared, CellId) -> bool,
     ) {
-        for link_tag in self.last_batches.remove(&origin).unwrap_or_default() {
-            let frame = (self.held.get(&link_tag)).and_then(|held| Frame::parse(&held.bytes).ok());
-            let Some((sensor, Some(index))) =
-                frame.map(|frame| (frame.sensor(), frame.first_index()))
-            else {
-                continue;
-            };
+        let frames = self.last_batches.remove(&origin).unwrap_or_default();
+        for frame in iterate_items(&frames).filter_map(|bytes| Frame::parse(bytes).ok()) {
+            let sensor = frame.sensor();
             if is_isolated(shared, sensor.cell()) {
                 self.set_standby(sensor, true);
-            } else {
-                self.handle_reply(shared, origin, link_tag, &encode_gap_report(sensor, index));
+            } else if let Some(index) = frame.first_index() {
+                let report = encode_gap_report(sensor, index);
+                self.handle_reply(shared, origin, frame.link_tag(), &report);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Decides which streamed frames an origin answers with a gap report. See `journal/cumulative-acks.md`.
 
-use pastnet_protocol::{BlockDigest, Frame, GapCheck};
+use pastnet_protocol::{BlockDigest, Frame, FrameMode, GapCheck};
 
 use super::streamed::{Candidates, StreamedBlocks, list_selections};
 use crate::ledger::Ledger;
@@ -30,7 +30,8 @@ impl GapReporter {
         frame: &Frame<'_>,
         check: GapCheck,
     ) -> Option<u32> {
-        let (gap_index, first_index) = (find_gap(ledger, frame, check), frame.first_index()?);
+        let first_index = frame.first_index()?;
+        let gap_index = find_gap(ledger, frame, check.block_count());
         if check.block_count() == 0 || streamed_blocks.is_repeated(frame.sensor(), first_index) {
             return gap_index;
         }
@@ -40,63 +41,45 @@ impl GapReporter {
     }
 }
 
-/// Returns the first of the `block_count` indices before `frame` that has no credible block.
-pub fn find_hole(ledger: &Ledger, frame: &Frame<'_>, block_count: u8) -> Option<u32> {
-    let (first_index, candidates) = list_credible_candidates(ledger, frame, block_count)?;
-    get_first_hole(first_index, &candidates)
-}
-
-/// Returns the first hole that `check` covers, or its first index if the candidates fail it.
-fn find_gap(ledger: &Ledger, frame: &Frame<'_>, check: GapCheck) -> Option<u32> {
-    let (first_index, candidates) = list_credible_candidates(ledger, frame, check.block_count())?;
-    get_first_hole(first_index, &candidates).or_else(|| {
-        let candidates: Vec<Candidates> = candidates.into_iter().collect::<Option<_>>()?;
-        let link_key = ledger.get_series(frame.sensor())?.link_key();
-        let is_intact = list_selections(&candidates)
-            .any(|digests| GapCheck::compute(link_key, digests) == check);
-        (!is_intact).then_some(first_index)
-    })
-}
-
-fn get_first_hole(first_index: u32, candidates: &[Option<Candidates>]) -> Option<u32> {
-    let is_hole = |candidates: &Option<Candidates>| candidates.as_deref() == Some(&[]);
-    Some(first_index + candidates.iter().position(is_hole)? as u32)
-}
-
-/// Returns the first of the `block_count` indices before `frame`, and the candidates of each, or
-/// `None` for one that is settled. It leaves out the slots that the ledger suspects and that
-/// contradict another source about this sensor: 5 bits of a gap check would let their junk pass.
-fn list_credible_candidates(
-    ledger: &Ledger,
-    frame: &Frame<'_>,
-    block_count: u8,
-) -> Option<(u32, Vec<Option<Candidates>>)> {
-    let end_index = frame.first_index()?;
+/// Returns the first of the `block_count` indices before `frame` that has no credible block, or else
+/// the first of all if `frame` is streamed and the candidates fail its gap check.
+pub fn find_gap(ledger: &Ledger, frame: &Frame<'_>, block_count: u8) -> Option<u32> {
+    let (sensor, end_index) = (frame.sensor(), frame.first_index()?);
     let first_index = end_index.checked_sub(block_count.into())?;
-    let list_candidates = |index| -> Option<Candidates> {
-        let blocks = ledger.list_block_candidates(frame.sensor(), index)?;
-        Some((blocks.map(|(slot, block)| (slot, BlockDigest::compute(block)))).collect())
-    };
-    let mut candidates: Vec<_> = (first_index..end_index).map(list_candidates).collect();
-    let suspected_slots = ledger.get_suspected_slots();
-    if !suspected_slots.is_empty() {
-        let list_slots = |index| {
-            let blocks = ledger.list_block_candidates(frame.sensor(), index);
-            Vec::from_iter(blocks.into_iter().flatten().map(|(slot, _)| slot))
-        };
-        // A block at the index of a new frame contradicts that frame.
-        let contradicted_slots: SlotSet = (end_index.saturating_sub(CONFLICT_INDICES)..=end_index)
-            .map(|index| (index, list_slots(index)))
-            .filter(|(index, slots)| {
-                slots.len() > 1 || (*index == end_index && !frame.requests_ack())
-            })
-            .flat_map(|(_, slots)| slots)
-            .collect();
-        for candidates in candidates.iter_mut().flatten() {
-            candidates.retain(|(slot, _)| {
-                !(suspected_slots.contains(*slot) && contradicted_slots.contains(*slot))
-            });
+    let (junk_slots, mut candidates) = (list_junk_slots(ledger, frame, end_index), Vec::new());
+    for index in first_index..end_index {
+        // A settled index has no candidates, and no witnesses for a gap check.
+        if let Some(blocks) = ledger.list_block_candidates(sensor, index) {
+            let blocks = blocks.filter(|(slot, _)| !junk_slots.contains(*slot));
+            let digests: Candidates = blocks
+                .map(|(slot, block)| (slot, BlockDigest::compute(block)))
+                .collect();
+            if digests.is_empty() {
+                return Some(index);
+            }
+            candidates.push(digests);
         }
     }
-    Some((first_index, candidates))
+    let link_key = ledger.get_series(sensor)?.link_key();
+    let is_intact = frame.requests_ack()
+        || candidates.len() < block_count.into()
+        || list_selections(&candidates).any(|digests| {
+            frame.mode() == FrameMode::Streamed(GapCheck::compute(link_key, digests))
+        });
+    (!is_intact).then_some(first_index)
+}
+
+/// Returns the slots that the ledger suspects and that contradict another source near `end_index`,
+/// the first index of `frame`. The 5 bits of a gap check would let their junk pass.
+fn list_junk_slots(ledger: &Ledger, frame: &Frame<'_>, end_index: u32) -> SlotSet {
+    let suspected_slots = ledger.get_suspected_slots();
+    let indices = end_index.saturating_sub(CONFLICT_INDICES)..=end_index;
+    let contradicted_slots = (indices.filter(|_| !suspected_slots.is_empty())).flat_map(|index| {
+        let blocks = ledger.list_block_candidates(frame.sensor(), index);
+        let slots = Vec::from_iter(blocks.into_iter().flatten().map(|(slot, _)| slot));
+        // A block at the index of a new frame contradicts that frame.
+        let is_contradicted = slots.len() > 1 || (index == end_index && !frame.requests_ack());
+        slots.into_iter().filter(move |_| is_contradicted)
+    });
+    suspected_slots & contradicted_slots.collect()
 }

@@ -8,6 +8,7 @@ use pastnet_protocol::{Frame, LinkTag, SensorId, StationId, encode_gap_report};
 use super::Route;
 use crate::context::{Actions, Context};
 use crate::message::{PeerMessage, RelayHint};
+use crate::recent::RecentMap;
 
 /// How long an announced frame may take to arrive from another relay, which batches for a window.
 const PULL_DELAY_MS: u64 = 1_500;
@@ -43,9 +44,7 @@ struct Recipients {
 
 #[derive(Default)]
 pub struct Intake {
-    /// The present generation and the previous one.
-    sightings: [HashMap<LinkTag, Sighting>; 2],
-    generation_end_ms: u64,
+    sightings: RecentMap<LinkTag, Sighting, MAX_GENERATION_FRAMES>,
     /// When to examine each announcement, with its relay.
     announcements: VecDeque<(u64, StationId, LinkTag)>,
     announcement_counts: HashMap<StationId, usize>,
@@ -53,11 +52,8 @@ pub struct Intake {
 
 impl Intake {
     fn find_frame(&mut self, frame: &Frame<'_>) -> Option<&mut Sighting> {
-        (self.find_link_tag(frame.link_tag())).filter(|sighting| sighting.sensor == frame.sensor())
-    }
-
-    fn find_link_tag(&mut self, link_tag: LinkTag) -> Option<&mut Sighting> {
-        (self.sightings.iter_mut()).find_map(|sightings| sightings.get_mut(&link_tag))
+        (self.sightings.get_mut(frame.link_tag()))
+            .filter(|sighting| sighting.sensor == frame.sensor())
     }
 
     /// Records the first copy of the authentic `frame`, and the gap that was reported in answer.
@@ -68,11 +64,7 @@ impl Intake {
         frame: &Frame<'_>,
         gap_index: Option<u32>,
     ) {
-        if now_ms >= self.generation_end_ms || self.sightings[0].len() >= MAX_GENERATION_FRAMES {
-            self.generation_end_ms = now_ms + GENERATION_MS;
-            self.sightings.swap(0, 1);
-            self.sightings[0].clear();
-        }
+        self.sightings.expire_entries(now_ms, GENERATION_MS);
         let sighting = Sighting {
             arrival_ms: now_ms,
             sensor: frame.sensor(),
@@ -80,7 +72,7 @@ impl Intake {
             gap_index,
             recipients: None,
         };
-        self.sightings[0].insert(frame.link_tag(), sighting);
+        self.sightings.insert(frame.link_tag(), sighting, 0);
     }
 
     /// Returns true if the streamed `frame` has arrived before, and then puts `relay` on standby
@@ -130,10 +122,7 @@ impl Intake {
                     send_saved(actions, route, window_index, reply);
                 }
             }
-            _ => {
-                send_hint(actions, relay, frame.link_tag(), RelayHint::Duplicate);
-                actions.send_to_station(relay, &PeerMessage::Duplicate { token });
-            }
+            _ => actions.send_to_station(relay, &PeerMessage::Duplicate { token }),
         }
         false
     }
@@ -185,7 +174,7 @@ impl Intake {
             self.announcements.pop_front_if(|entry| entry.0 <= now_ms)
         {
             *self.announcement_counts.entry(relay).or_default() -= 1;
-            match self.find_link_tag(link_tag) {
+            match self.sightings.get_mut(link_tag) {
                 None => send_hint(actions, relay, link_tag, RelayHint::Pull),
                 Some(&mut Sighting {
                     sensor,

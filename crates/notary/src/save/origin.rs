@@ -10,7 +10,7 @@ use pastnet_protocol::{
 use smallvec::SmallVec;
 
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
-use super::gaps::{GapReporter, find_hole};
+use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, get_relay_rank, send_gap_report};
 use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
@@ -291,7 +291,7 @@ impl Origin {
             return;
         }
         let gap_index = frame.ack_request().range.and_then(|range| {
-            find_hole(input.ledger, frame, range.block_count)
+            find_gap(input.ledger, frame, range.block_count)
                 .or(frame.first_index()?.checked_sub(range.block_count.into()))
         });
         self.requests.push(Some(Request { route, gap_index }));

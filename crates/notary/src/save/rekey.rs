@@ -1,8 +1,8 @@
 //! Holds the authority's rekey messages, which a notary can deliver but not read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pastnet_evidence::{RecordBody, Registry, Scope};
+use pastnet_evidence::{Hash, RecordBody, Registry, Scope};
 use pastnet_protocol::{CellId, Frame, SensorId, get_rekey_epoch};
 
 use crate::Now;
@@ -14,47 +14,29 @@ const REACHABLE_MS: u64 = 600_000;
 pub struct Rekeys {
     /// By sensor and the key epoch that the message applies to.
     messages: BTreeMap<(SensorId, u16), Vec<u8>>,
-    record_count: usize,
+    /// The records that [`Self::load`] has read.
+    record_ids: BTreeSet<Hash>,
     /// The first key epoch in which sensors hold this notary's keys.
     first_own_epoch: u16,
-    /// When each sensor whose last frame had an outdated key epoch was heard.
-    awaiting: BTreeMap<SensorId, u64>,
-    /// The greatest key epoch above 0 in each sensor's frames. An older frame is a replay.
-    epochs: BTreeMap<SensorId, u16>,
+    /// For each sensor with a message, the greatest key epoch in its frames and when that last arrived.
+    epochs: BTreeMap<SensorId, (u16, u64)>,
 }
 
 impl Rekeys {
     pub fn load(&mut self, registry: &Registry, cell: CellId, slot: u8) {
-        let bodies = registry
-            .list_scope_records(Scope::Cell(cell))
-            .map(|record| record.get_body());
-        let records: Vec<_> = bodies
-            .filter_map(|body| {
-                if let RecordBody::Rekeys(rekeys) = body {
-                    Some(rekeys)
-                } else {
-                    None
+        let records = registry.list_scope_records(Scope::Cell(cell));
+        for record in records.filter(|record| self.record_ids.insert(record.id())) {
+            let RecordBody::Rekeys(rekeys) = record.get_body() else {
+                continue;
+            };
+            for entry in &rekeys.messages {
+                if let Some(epoch) = get_rekey_epoch(&entry.message) {
+                    (self.messages).insert((entry.sensor, epoch), entry.message.clone());
+                    if rekeys.slot == slot {
+                        self.first_own_epoch = self.first_own_epoch.max(epoch.saturating_add(1));
+                    }
                 }
-            })
-            .collect();
-        if std::mem::replace(&mut self.record_count, records.len()) != records.len() {
-            let messages = records.iter().flat_map(|rekeys| &rekeys.messages);
-            self.messages = messages
-                .filter_map(|entry| {
-                    Some((
-                        (entry.sensor, get_rekey_epoch(&entry.message)?),
-                        entry.message.clone(),
-                    ))
-                })
-                .collect();
-            let own_messages = records
-                .iter()
-                .filter(|rekeys| rekeys.slot == slot)
-                .filter_map(|rekeys| rekeys.messages.first());
-            self.first_own_epoch = own_messages
-                .filter_map(|entry| get_rekey_epoch(&entry.message)?.checked_add(1))
-                .max()
-                .unwrap_or(0);
+            }
         }
     }
 
@@ -70,27 +52,22 @@ impl Rekeys {
             .map(Vec::as_slice)
     }
 
+    /// Records the key epoch of `frame`, unless it is lower than an earlier one and thus a replay.
     pub fn record_frame(&mut self, frame: &Frame<'_>, now: Now) {
         let (sensor, epoch) = (frame.sensor(), frame.key_epoch());
-        if self.epochs.get(&sensor).is_some_and(|seen| epoch < *seen) {
-            return;
-        }
-        if epoch > 0 && self.messages.contains_key(&(sensor, epoch - 1)) {
-            self.epochs.insert(sensor, epoch);
-        }
-        if self.get_message(frame).is_some() {
-            self.awaiting.insert(frame.sensor(), now.monotonic_ms);
-        } else {
-            self.awaiting.remove(&frame.sensor());
+        let known_epochs = (sensor, epoch.saturating_sub(1))..=(sensor, epoch);
+        if self.messages.range(known_epochs).next().is_some() {
+            let latest = self.epochs.entry(sensor).or_default();
+            *latest = (epoch, now.monotonic_ms).max(*latest);
         }
     }
 
-    pub fn remove_silent_sensors(&mut self, now: Now) {
-        self.awaiting
-            .retain(|_, heard_ms| now.monotonic_ms - *heard_ms < REACHABLE_MS);
-    }
-
-    pub fn count_awaiting_sensors(&self) -> u64 {
-        self.awaiting.len() as u64
+    /// Counts the reachable sensors whose last frame had an outdated key epoch.
+    pub fn count_awaiting_sensors(&self, now: Now) -> u64 {
+        let sensors = self.epochs.iter().filter(|(sensor, (epoch, heard_ms))| {
+            now.monotonic_ms - heard_ms < REACHABLE_MS
+                && self.messages.contains_key(&(**sensor, *epoch))
+        });
+        sensors.count() as u64
     }
 }

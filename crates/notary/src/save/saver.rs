@@ -58,10 +58,9 @@ pub struct Saver {
 
 impl Saver {
     /// Runs once a second.
-    pub fn run_maintenance(&mut self, now: Now) {
+    pub fn run_maintenance(&mut self) {
         self.lookup_bytes = [0; MAX_SLOTS];
         self.pacing.start_second();
-        self.rekeys.remove_silent_sensors(now);
     }
 
     /// Stores the frames of `batch`, and holds their shares until [`Self::release_shares`].

@@ -105,17 +105,10 @@ impl StreamedBlocks {
 pub fn list_selections(
     candidates: &[Candidates],
 ) -> impl Iterator<Item = impl Iterator<Item = BlockDigest>> {
-    let mut conflict_counts = [0u8; MAX_SLOTS];
-    for candidates in candidates {
-        if candidates
-            .iter()
-            .any(|(_, digest)| *digest != candidates[0].1)
-        {
-            for (slot, _) in candidates {
-                let count = &mut conflict_counts[usize::from(*slot)];
-                *count = count.saturating_add(1);
-            }
-        }
+    let mut conflict_counts = [0usize; MAX_SLOTS];
+    let has_conflict = |pairs: &&Candidates| pairs.iter().any(|pair| pair.1 != pairs[0].1);
+    for (slot, _) in candidates.iter().filter(has_conflict).flatten() {
+        conflict_counts[usize::from(*slot)] += 1;
     }
     let mut suspects: SmallVec<[u8; MAX_SLOTS]> = (0..MAX_SLOTS as u8)
         .filter(|slot| conflict_counts[usize::from(*slot)] > 0)
