@@ -12,6 +12,18 @@ const ALERT_FRAMES: u8 = 32;
 pub(crate) const MIN_FRAME_INTERVAL_MS: u64 = 5_000;
 const RECORDED_ORIGINS: u32 = u32::BITS / 4;
 
+/// What a repetition needs besides the sensor's other state.
+#[derive(Clone, Copy)]
+pub(crate) enum NewestFrame {
+    Streamed {
+        block_count: u8,
+    },
+    Request {
+        is_retry: bool,
+        is_retransmission: bool,
+    },
+}
+
 #[derive(Clone, Copy)]
 #[repr(Rust, packed)]
 pub(crate) struct Stream {
@@ -19,12 +31,11 @@ pub(crate) struct Stream {
     pub end_index: u32,
     /// The origins of the last streamed blocks, four bits each, with the newest in the low bits.
     origins: u32,
-    /// The local time at which to repeat the newest block's frame, or `u64::MAX`.
+    /// The local time at which to repeat `newest_frame`, or `u64::MAX`.
     pub repeat_at: u64,
     /// Counts streamed frames down after a loss. Those above [`ALERT_FRAMES`] are repeated.
     loss_countdown: u8,
-    /// The number of blocks in the newest frame.
-    frame_block_count: u8,
+    pub newest_frame: NewestFrame,
     /// The local time of the last reading off the grid, in seconds modulo 2^16.
     burst_reading_s: u16,
     /// Whether any block has been acked since the restart.
@@ -37,23 +48,25 @@ impl Stream {
         origins: 0,
         repeat_at: u64::MAX,
         loss_countdown: 0,
-        frame_block_count: 0,
+        newest_frame: NewestFrame::Streamed { block_count: 0 },
         burst_reading_s: u16::MAX / 2,
         has_acked_block: false,
     };
 
     /// Records the frame of the blocks at `indices`, to be repeated at `repeat_at` while losses last.
     pub fn push(&mut self, indices: Range<u32>, origin: u8, repeat_at: u64) {
-        (self.end_index, self.frame_block_count) = (indices.end, indices.len() as u8);
+        let block_count = indices.len() as u8;
+        self.schedule_repetition(NewestFrame::Streamed { block_count }, repeat_at);
+        self.end_index = indices.end;
         self.origins = indices.fold(self.origins, |origins, _| origins << 4 | u32::from(origin));
-        let is_repeated = self.loss_countdown > ALERT_FRAMES;
-        self.repeat_at = if is_repeated { repeat_at } else { u64::MAX };
         self.loss_countdown = self.loss_countdown.saturating_sub(1);
     }
 
-    /// The indices of the newest frame, unless [`Self::truncate`] or [`Self::extend`] followed it.
-    pub fn get_frame_indices(&self) -> Range<u32> {
-        self.end_index.saturating_sub(self.frame_block_count.into())..self.end_index
+    /// Makes `frame` the newest, to be repeated at `repeat_at` while losses last.
+    pub fn schedule_repetition(&mut self, frame: NewestFrame, repeat_at: u64) {
+        let is_repeated = self.loss_countdown > ALERT_FRAMES;
+        self.repeat_at = if is_repeated { repeat_at } else { u64::MAX };
+        self.newest_frame = frame;
     }
 
     /// Records a reading off the grid. Returns whether it closely follows another.

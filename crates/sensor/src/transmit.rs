@@ -13,10 +13,12 @@ use crate::Sensor;
 use crate::buffer::{Entry, FLAG_ACKED, FLAG_IN_CUSTODY};
 use crate::link::{Attempt, AttemptKind};
 use crate::route::ORIGIN_TURN_MS;
-use crate::stream::MIN_FRAME_INTERVAL_MS;
+use crate::stream::{MIN_FRAME_INTERVAL_MS, NewestFrame};
 
 /// A frame is repeated at least this long after its first transmission, and up to 40% later.
 const REPEAT_DELAY_MS: u32 = 1_250;
+/// A longer request would count as a backlog at the stations, which would save both copies.
+const MAX_REPEATED_REQUEST_BYTES: usize = 255;
 /// An older block is part of the backlog, which yields to fresh blocks at the sensor and at the stations.
 const MAX_FRESH_AGE_MS: u64 = 40_000;
 /// Closing blocks are sent this long after the last streamed sample.
@@ -255,24 +257,50 @@ impl Sensor {
         }
     }
 
-    /// Sends the newest streamed frame again, byte for byte, so that relays drop a second copy.
+    /// Sends the newest frame again, byte for byte, so that relays drop a second copy.
     fn repeat_frame(
         &mut self,
         now: u64,
         output: &mut [u8; MAX_FRAME_BYTES],
     ) -> Option<Transmission> {
         self.stream.repeat_at = u64::MAX;
-        let index = self.stream.end_index.checked_sub(1)?;
-        if self.get_streamed_count() == 0 || !self.duty_cycle.has_spare_airtime(now) {
+        if !self.duty_cycle.has_spare_airtime(now) {
             return None;
         }
-        let origin = self.stream.get_origin(index)?;
-        let frame = self.encode_streamed_frame(self.stream.get_frame_indices(), origin, output);
+        let (frame, streamed_index) = match self.stream.newest_frame {
+            NewestFrame::Streamed { block_count } => {
+                let end_index = self.stream.end_index;
+                let index = (end_index.checked_sub(1)).filter(|_| self.get_streamed_count() > 0)?;
+                let indices = end_index.saturating_sub(block_count.into())..end_index;
+                let origin = self.stream.get_origin(index)?;
+                (
+                    self.encode_streamed_frame(indices, origin, output),
+                    Some(index),
+                )
+            }
+            NewestFrame::Request {
+                is_retry,
+                is_retransmission,
+            } => {
+                let mut attempts = self
+                    .link
+                    .attempts
+                    .iter()
+                    .filter(|attempt| attempt.is_active());
+                // The link tag differs for an earlier request, or if a reply has changed the header.
+                let frame = attempts.find_map(|attempt| {
+                    let (frame, _) =
+                        self.encode_request(attempt, is_retry, is_retransmission, output);
+                    (frame.link_tag == attempt.link_tag).then_some(frame)
+                });
+                (frame?, None)
+            }
+        };
         self.charge_airtime(now, &output[..frame.length]);
         Some(Transmission {
             length: frame.length,
             is_retransmission: true,
-            streamed_index: Some(index),
+            streamed_index,
         })
     }
 
@@ -329,46 +357,23 @@ impl Sensor {
             self.attempt += 1;
             self.reserved_attempt_count -= 1;
         }
-        let range_digest = (self.get_streamed_count() > 0 && first_index == self.stream.end_index)
-            .then(|| RangeDigest::from_iter(self.iter_block_digests(0..first_index)));
-        let range = range_digest.map(RangeDigest::to_range);
-        let header = FrameHeader {
-            sensor: self.config.sensor,
-            origin,
-            attempt: match (has_challenge, is_retransmission) {
-                (true, _) => self.rekey_chain.derive_challenge(self.attempt),
-                (false, true) => self.attempt,
-                (false, false) => 0,
-            },
-            excluded_slots: self.link.get_excluded_slots(),
-            requests_individual_shares: self.link.requests_individual_shares,
-            key_epoch: self.rekey_chain.key_epoch,
-            mode: FrameMode::Request(AckRequest {
-                range,
-                is_retry: self.link.is_retrying()
-                    || (selection.is_backlog && self.link.is_backlog_failing()),
-                needs_fragments: self.can_reassemble(),
-            }),
-        };
-        let mut writer = FrameWriter::new(output, header);
-        writer.set_max_length(self.config.max_frame_bytes.into());
-        let (mut scratch, withheld_index) = ([0; MAX_PAYLOAD_BYTES], self.get_withheld_index());
+        let withheld_index = self.get_withheld_index();
         let block_count = (self
             .iter_buffer()
-            .take_while(|entry| entry.index < withheld_index))
-        .skip_while(|entry| entry.index < first_index)
+            .skip_while(|entry| entry.index < first_index))
         .take(selection.max_block_count.into())
-        .take_while(|entry| self.is_pending(entry) && writer.push(entry.to_block(&mut scratch)))
+        .take_while(|entry| entry.index < withheld_index && self.is_pending(entry))
         .count() as u8;
-        let frame = writer.finish(&self.get_link_key(origin));
-        self.unsent_index = self.unsent_index.max(first_index + u32::from(block_count));
-        let attempt = Attempt {
-            digest: range_digest.map_or(frame.digest, |range| range.bind_frame(&frame.digest)),
-            link_tag: frame.link_tag,
+        let has_range = first_index == self.stream.end_index;
+        let planned_attempt = Attempt {
             sent_at: now,
             first_index,
             block_count,
-            range_count: range.map_or(0, |range| range.block_count),
+            range_count: if has_range {
+                self.get_streamed_count() as u8
+            } else {
+                0
+            },
             origin,
             kind: match (has_challenge, selection.is_backlog) {
                 (true, _) => AttemptKind::Challenge,
@@ -377,14 +382,78 @@ impl Sensor {
             },
             ..Attempt::UNUSED
         };
+        let is_retry =
+            self.link.is_retrying() || (selection.is_backlog && self.link.is_backlog_failing());
+        let (frame, attempt) =
+            self.encode_request(&planned_attempt, is_retry, is_retransmission, output);
+        self.unsent_index = self.unsent_index.max(attempt.indices().end);
         let window_ms = self.charge_airtime(now, &output[..frame.length]);
         self.link.start_attempt(attempt, window_ms, &self.config);
-        self.stream.repeat_at = u64::MAX;
+        // A timeout can take a quarter of the 60 s in which a reading should verify.
+        let may_repeat = self.config.spreading_factor == 0
+            && frame.length <= MAX_REPEATED_REQUEST_BYTES
+            && !(selection.is_backlog
+                || self.link.is_failing()
+                || self.config.emulates_release_0_2);
+        let repeat_at = match may_repeat {
+            true => now + u64::from(REPEAT_DELAY_MS + 2 * u32::from(frame.link_tag[0])),
+            false => u64::MAX,
+        };
+        (self.stream).schedule_repetition(
+            NewestFrame::Request {
+                is_retry,
+                is_retransmission,
+            },
+            repeat_at,
+        );
         Transmission {
             length: frame.length,
             is_retransmission,
             streamed_index: None,
         }
+    }
+
+    /// Encodes as many blocks of `attempt` as fit. Returns the frame, and the attempt that awaits its ack.
+    fn encode_request(
+        &self,
+        attempt: &Attempt,
+        is_retry: bool,
+        is_retransmission: bool,
+        output: &mut [u8; MAX_FRAME_BYTES],
+    ) -> (EncodedFrame, Attempt) {
+        let (first_index, indices) = (attempt.first_index, attempt.indices());
+        let range_digest = (attempt.range_count > 0)
+            .then(|| RangeDigest::from_iter(self.iter_block_digests(indices.start..first_index)));
+        let header = FrameHeader {
+            sensor: self.config.sensor,
+            origin: attempt.origin,
+            attempt: match attempt.kind {
+                AttemptKind::Challenge => self.rekey_chain.derive_challenge(self.attempt),
+                _ => self.attempt * u64::from(is_retransmission),
+            },
+            excluded_slots: self.link.get_excluded_slots(),
+            requests_individual_shares: self.link.requests_individual_shares,
+            key_epoch: self.rekey_chain.key_epoch,
+            mode: FrameMode::Request(AckRequest {
+                range: range_digest.map(RangeDigest::to_range),
+                is_retry,
+                needs_fragments: self.can_reassemble(),
+            }),
+        };
+        let mut writer = FrameWriter::new(output, header);
+        writer.set_max_length(self.config.max_frame_bytes.into());
+        let block_count = (self.iter_buffer())
+            .filter(|entry| (first_index..indices.end).contains(&entry.index))
+            .take_while(|entry| writer.push(entry.to_block(&mut [0; MAX_PAYLOAD_BYTES])))
+            .count() as u8;
+        let frame = writer.finish(&self.get_link_key(attempt.origin));
+        let attempt = Attempt {
+            digest: range_digest.map_or(frame.digest, |range| range.bind_frame(&frame.digest)),
+            link_tag: frame.link_tag,
+            block_count,
+            ..*attempt
+        };
+        (frame, attempt)
     }
 
     /// Charges `frame` to the duty cycle. Returns the time until the end of its last receive
