@@ -254,13 +254,19 @@ impl Link {
 
     /// Records a transmitted frame and sets its timeout, replacing the least useful attempt. On
     /// LoRa the frame's last receive window ends after `window_ms`, which is 0 otherwise.
-    pub fn start_attempt(&mut self, attempt: Attempt, window_ms: u32, config: &SensorConfig) {
+    pub fn start_attempt(
+        &mut self,
+        attempt: Attempt,
+        window_ms: u32,
+        is_lossy: bool,
+        config: &SensorConfig,
+    ) {
         // With its jitter the timeout still ends before the next sample.
         let period_ms = get_backoff_period_ms(config);
         let max_window_ms = (period_ms * 3 / 4).max(window_ms);
         let min_timeout_ms =
             (window_ms << self.failure_count.min(OUTAGE_FAILURES)).min(max_window_ms);
-        let base_ms = self.round_trip.get_timeout_ms()
+        let base_ms = self.round_trip.get_timeout_ms(is_lossy)
             + INDIVIDUAL_SHARES_DELAY_MS * u32::from(self.requests_individual_shares);
         let backoff_limit_ms = match attempt.block_count {
             0 if config.emulates_release_0_2 => MAX_BACKOFF_TIMEOUT_MS,

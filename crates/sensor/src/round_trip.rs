@@ -37,14 +37,13 @@ impl RoundTrip {
     }
 
     /// The timeout before any backoff. It allows a second round trip, because a backhaul packet
-    /// that TCP must repeat costs one.
-    pub fn get_timeout_ms(self) -> u32 {
+    /// that TCP must repeat costs one. If `is_lossy`, a late ack is more likely lost than delayed.
+    pub fn get_timeout_ms(self, is_lossy: bool) -> u32 {
+        let deviation_ms = u32::from(self.variation_ms) * if is_lossy { 2 } else { 4 };
         match u32::from(self.smoothed_ms) {
             0 => INITIAL_TIMEOUT_MS,
-            smoothed_ms => {
-                (smoothed_ms + smoothed_ms.max(4 * u32::from(self.variation_ms)) + MARGIN_MS)
-                    .clamp(MIN_TIMEOUT_MS, MAX_TIMEOUT_MS)
-            }
+            smoothed_ms => (smoothed_ms + smoothed_ms.max(deviation_ms) + MARGIN_MS)
+                .clamp(MIN_TIMEOUT_MS, MAX_TIMEOUT_MS),
         }
     }
 }

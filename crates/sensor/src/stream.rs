@@ -62,10 +62,14 @@ impl Stream {
         self.loss_countdown = self.loss_countdown.saturating_sub(1);
     }
 
+    /// Whether a loss is so recent that frames are repeated.
+    pub fn is_lossy(&self) -> bool {
+        self.loss_countdown > ALERT_FRAMES
+    }
+
     /// Makes `frame` the newest, to be repeated at `repeat_at` while losses last.
     pub fn schedule_repetition(&mut self, frame: NewestFrame, repeat_at: u64) {
-        let is_repeated = self.loss_countdown > ALERT_FRAMES;
-        self.repeat_at = if is_repeated { repeat_at } else { u64::MAX };
+        self.repeat_at = if self.is_lossy() { repeat_at } else { u64::MAX };
         self.newest_frame = frame;
     }
 

@@ -388,7 +388,8 @@ impl Sensor {
             self.encode_request(&planned_attempt, is_retry, is_retransmission, output);
         self.unsent_index = self.unsent_index.max(attempt.indices().end);
         let window_ms = self.charge_airtime(now, &output[..frame.length]);
-        self.link.start_attempt(attempt, window_ms, &self.config);
+        let is_lossy = self.stream.is_lossy() && !self.config.emulates_release_0_2;
+        (self.link).start_attempt(attempt, window_ms, is_lossy, &self.config);
         // A timeout can take a quarter of the 60 s in which a reading should verify.
         let may_repeat = self.config.spreading_factor == 0
             && frame.length <= MAX_REPEATED_REQUEST_BYTES
