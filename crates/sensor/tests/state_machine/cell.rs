@@ -1,11 +1,11 @@
 //! A mock cell that stores frames, checks witnesses and answers with configurable faults.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use pastnet_protocol::{
-    BlockDigest, BlockRef, Frame, FrameDigest, FrameMode, GapCheck, MAX_REPLY_BYTES, Payload,
-    RangeDigest, ReadingRef, STATED_TIME_UNIT_MS, SlotSecret, compute_share, encode_ack,
-    encode_custody_receipt, encode_gap_report,
+    BlockDigest, BlockRef, Frame, FrameMode, GapCheck, MAX_REPLY_BYTES, Payload, RangeDigest,
+    ReadingRef, STATED_TIME_UNIT_MS, SlotSecret, compute_share, encode_ack, encode_custody_receipt,
+    encode_gap_report,
 };
 use pastnet_sensor::SensorConfig;
 
@@ -41,7 +41,6 @@ pub struct MockCell {
     pub is_spooling: bool,
     /// The same for the frames whose first block is over a minute old.
     pub spools_backlog: bool,
-    digests: HashSet<FrameDigest>,
 }
 
 impl MockCell {
@@ -58,15 +57,12 @@ impl MockCell {
             corrupt_slots: 0,
             is_spooling: false,
             spools_backlog: false,
-            digests: HashSet::new(),
         }
     }
 
-    /// Panics if the sensor repeats a request or issues two blocks under one index.
+    /// Panics if the sensor issues two blocks under one index.
     pub fn handle_frame(&mut self, wall_ms: u64, datagram: &[u8]) -> Option<Vec<u8>> {
         let frame = Frame::parse(datagram).unwrap();
-        let is_new = self.digests.insert(frame.digest());
-        assert!(is_new || !frame.requests_ack(), "a request was repeated");
         let get_link_key =
             |slot: u8| self.secrets[usize::from(slot)].derive_link_key(frame.sensor());
         if self.dead_slots >> frame.origin() & 1 != 0

@@ -1,6 +1,6 @@
 //! The driver, flash memory and radio of the sensor under test.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use pastnet_protocol::{
     CellId, Decimal, Frame, MAX_FRAME_BYTES, Quorum, RekeySecret, SensorId, split_datagram,
@@ -86,6 +86,9 @@ pub struct Harness {
     unpersisted: Vec<TakenReading>,
     taken_at_ms: BTreeMap<u32, u64>,
     replies: BTreeSet<(u64, Vec<u8>)>,
+    requests: HashSet<Vec<u8>>,
+    /// When the last frame was sent, if it was a new request and no restart has followed.
+    new_request_ms: Option<u64>,
 }
 
 impl Harness {
@@ -124,6 +127,8 @@ impl Harness {
             request_timer: RequestTimer::default(),
             unpersisted: Vec::new(),
             replies: BTreeSet::new(),
+            requests: HashSet::new(),
+            new_request_ms: None,
         };
         harness.persist_state();
         harness
@@ -145,6 +150,7 @@ impl Harness {
     pub fn restart(&mut self, downtime_ms: u64) {
         self.sensor = Sensor::load_state(&self.flash).unwrap();
         self.unpersisted.clear();
+        self.new_request_ms = None;
         self.wall_ms += downtime_ms;
         self.boot_ms = self.wall_ms;
     }
@@ -201,6 +207,20 @@ impl Harness {
             })
     }
 
+    /// Panics if `frame` is an earlier request, other than one copy of the last frame within 2 s.
+    fn record_frame(&mut self, frame: &[u8]) {
+        let is_request = Frame::parse(frame).unwrap().requests_ack();
+        let is_new_request = is_request && self.requests.insert(frame.to_vec());
+        let is_prompt_copy = self.frames.last().is_some_and(|last| last == frame)
+            && (self.new_request_ms).is_some_and(|sent_ms| self.wall_ms < sent_ms + 2_000);
+        assert!(
+            !is_request || is_new_request || is_prompt_copy,
+            "a request was reused"
+        );
+        self.new_request_ms = is_new_request.then_some(self.wall_ms);
+        self.frames.push(frame.to_vec());
+    }
+
     /// Persists and transmits all that is due.
     fn flush_frames(&mut self) {
         let mut frame = [0; MAX_FRAME_BYTES];
@@ -217,7 +237,7 @@ impl Harness {
             self.request_timer
                 .record_transmission(&transmission, self.wall_ms);
             let frame = &frame[..transmission.length];
-            self.frames.push(frame.to_vec());
+            self.record_frame(frame);
             let mut is_lost = false;
             self.sensor.split_frame(frame, |packet| {
                 self.packets.push((self.wall_ms, packet.len()));

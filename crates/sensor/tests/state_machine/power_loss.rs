@@ -1,4 +1,4 @@
-//! Restarts from the stored state. The mock cell rejects any reused index or repeated frame.
+//! Restarts from the stored state. The harness rejects any reused index or request.
 
 use pastnet_sensor::{Error, Sensor, SensorConfig};
 use proptest::prelude::*;
