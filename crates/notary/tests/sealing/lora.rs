@@ -49,7 +49,8 @@ fn ack_of_a_retry_is_transmitted_by_every_relay_or_by_one_on_lora() {
     ] {
         let mut cell = start_quiet_cell();
         let (source, datagram) = (SocketAddr::new(ip, 0), &create_retry(&cell));
-        for relay in 0..STATION_COUNT {
+        // A sensor on a lossy radio sends each frame twice.
+        for relay in (0..STATION_COUNT).chain(0..STATION_COUNT) {
             cell.handle_input(relay, Input::Radio { source, datagram });
         }
         cell.deliver_outputs();

@@ -116,6 +116,23 @@ fn a_burst_is_streamed_in_frames_that_are_5_s_apart() {
 }
 
 #[test]
+fn a_lost_repair_is_repeated_before_its_timeout() {
+    let mut harness = create_harness();
+    harness.reply_delay_ms = 4_000;
+    harness.run_for(100_000);
+    let index = harness.sensor.next_index() - 2;
+    harness.cell.blocks.remove(&index);
+    harness.deliver_datagram(&encode_gap_report(harness.sensor.config().sensor, index));
+    harness.loss = 1.0;
+    harness.run_for(0);
+    harness.loss = 0.0;
+    harness.run_for(1_800);
+    assert!(harness.cell.blocks.contains_key(&index));
+    harness.run_for(4_000);
+    assert!(harness.acked.contains(&index));
+}
+
+#[test]
 fn repetition_ends_after_the_losses() {
     let mut harness = create_harness();
     harness.loss = 0.1;
