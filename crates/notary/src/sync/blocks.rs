@@ -276,8 +276,14 @@ pub struct BlockId {
     witness_hash: Option<[u8; 4]>,
 }
 
-/// Blocks on which peers often differ have this bit in their keys, and so buckets of their own.
-const VOLATILE_KEY: u64 = 1 << 63;
+/// The first bits of a key. Peers differ in each class for other reasons, so each has its own buckets.
+#[derive(Clone, Copy, PartialEq)]
+enum BlockClass {
+    Recent,
+    /// Earlier blocks with witnesses. A notary that missed a seal has many that its peers have pruned.
+    Witnessed,
+    Volatile,
+}
 
 fn get_block_id(mut block: Block<'_>) -> BlockId {
     BlockId {
@@ -323,22 +329,29 @@ impl ItemSet for BlockSet {
         let is_recent = |row: &Row| (recent_ms..cutoff_ms).contains(&row.timestamp_ms);
         // Variants can have equal ids, which must not count towards the end of a page.
         let mut ids = BTreeSet::new();
-        for prefix in [0, VOLATILE_KEY] {
+        for class in [
+            BlockClass::Recent,
+            BlockClass::Witnessed,
+            BlockClass::Volatile,
+        ] {
             for series in ledger.list_series() {
-                let base_key = prefix | u64::from(series.sensor().number()) << 32;
+                let base_key = (class as u64) << 62 | u64::from(series.sensor().number()) << 32;
                 if ids.len() > PAGE_IDS || base_key | u64::from(u32::MAX) < query.from_key {
                     continue;
                 }
-                let view = (prefix == 0).then(|| series.view_timestamps(recent_ms, cutoff_ms));
+                let view = (class == BlockClass::Recent)
+                    .then(|| series.view_timestamps(recent_ms, cutoff_ms));
                 let recent = (view.iter().flat_map(|view| view.rows()))
                     .filter(|row| is_recent(row) && !row.is_unsupported_testimony());
                 let unsettled = ledger.list_unsettled_rows(series);
                 for row in unsettled.filter(|row| !is_recent(row)).chain(recent) {
                     let block = Block::offer_row(series.sensor(), row, ledger.rules());
-                    let has_witnesses = row.timestamp_ms < cutoff_ms && block.witnesses.is_some();
-                    let is_listed = match is_recent(row) || has_witnesses {
-                        true => prefix == 0,
-                        false => prefix != 0 && u64::from(row.stored_s) <= started_s,
+                    let is_listed = if is_recent(row) {
+                        class == BlockClass::Recent
+                    } else if row.timestamp_ms < cutoff_ms && block.witnesses.is_some() {
+                        class == BlockClass::Witnessed
+                    } else {
+                        class == BlockClass::Volatile && u64::from(row.stored_s) <= started_s
                     };
                     let key = base_key | u64::from(row.index);
                     if is_listed && key >= query.from_key {
