@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use super::SlotIo;
-use super::message::{CHUNK_BYTES, SetKind, compute_digest};
 use super::reconciler::*;
 use crate::Result;
 use crate::ledger::{Admission, IndexRange, RepairBudget, Row, Series, Source};
@@ -149,6 +148,8 @@ impl ItemSet for ReadingSet {
     type Io<'a> = SlotIo<'a>;
     type Id = usize;
     const KIND: SetKind = SetKind::Readings;
+    /// A cell has about as many groups as peers, whose uplinks are the limit.
+    const OPEN_REQUESTS: usize = 1;
 
     fn is_needed(&self, _: &SlotIo<'_>, group: usize) -> Result<bool> {
         Ok(self.cursors.contains_key(&group))
@@ -302,8 +303,10 @@ impl BlockSet {
         // A backfill has brought the witnesses from then on.
         let recent_ms =
             wall_ms.saturating_sub(WITNESS_AGE_MS) + context.parameters().clock_tolerance_ms;
-        let cutoff_ms = wall_ms.saturating_sub(2 * context.get_transit_ms());
-        (recent_ms, cutoff_ms, context.now.monotonic_ms - started_ms)
+        let age_ms = context.now.monotonic_ms - started_ms;
+        // Later blocks may be in flight, so that their digests would differ.
+        let cutoff_ms = wall_ms.saturating_sub(age_ms + context.get_transit_ms());
+        (recent_ms.min(cutoff_ms), cutoff_ms, age_ms)
     }
 }
 
@@ -315,10 +318,10 @@ impl ItemSet for BlockSet {
     const REQUEST_IDS: usize = 512;
     const ITEM_BYTES: usize = 40;
 
-    fn list_ids(&mut self, io: &SlotIo<'_>, query: Query<'_>) -> Result<Listing<Self>> {
+    fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
         let (context, ledger) = (io.context, io.store.ledger());
         let (recent_ms, cutoff_ms, age_ms): (u64, u64, u64) =
-            decode_value(query.filter).unwrap_or_default();
+            decode_value(&query.filter).unwrap_or_default();
         let latest_ms = context.now.wall_ms + context.parameters().clock_tolerance_ms;
         let started_s = match context.is_clock_confirmed {
             true => latest_ms.saturating_sub(age_ms) / 1000,

@@ -34,16 +34,22 @@ pub struct SyncMessage {
     pub body: SyncBody,
 }
 
+/// Selects the ids that match `filter` and whose key is at least `from_key`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Query {
+    #[serde(with = "serde_bytes")]
+    pub filter: Vec<u8>,
+    pub from_key: u64,
+    /// The peer that is asked. It is `None` at that peer.
+    #[serde(skip)]
+    pub peer: Option<u16>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SyncBody {
-    /// Asks for the ids that `filter` selects, in consecutive ranges of keys from `from_key` on.
-    /// Each of `buckets` has the distance from its first key to its last, and the sender's digest.
-    List {
-        #[serde(with = "serde_bytes")]
-        filter: Vec<u8>,
-        from_key: u64,
-        buckets: Vec<(u64, Digest)>,
-    },
+    /// Asks for the ids that the query selects, in consecutive buckets of keys. Each has the
+    /// distance from its first key to its last, and the sender's digest.
+    List(Query, Vec<(u64, Digest)>),
     /// The packed ids before `next_key` in the buckets whose digests differ.
     Ids {
         #[serde(with = "serde_bytes")]
@@ -86,16 +92,15 @@ impl SyncBody {
 
     /// Iterates over each id and hint of [`Self::Get`].
     pub fn list_requests(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let mut fields = iterate_items(if let Self::Get(list) = self {
-            list
-        } else {
-            &[]
-        });
+        let mut fields = match self {
+            Self::Get(list) => iterate_items(list),
+            _ => iterate_items(&[]),
+        };
         std::iter::from_fn(move || fields.next().zip(fields.next()))
     }
 }
 
-pub(crate) fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
+pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
     let hash = hash_leaf(&encode_value(value));
     std::array::from_fn(|index| hash[index])
 }

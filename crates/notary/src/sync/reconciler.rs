@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::message::{CHUNK_BYTES, Digest, SetKind, SyncBody, SyncMessage, compute_digest};
+pub use super::message::{CHUNK_BYTES, Query, SetKind, SyncMessage, compute_digest};
+use super::message::{Digest, SyncBody};
 use crate::Result;
 use crate::message::{decode_value, encode_value};
 use crate::packed::{compress, iterate_items, push_item};
@@ -22,8 +23,6 @@ pub const LAST_BUCKET_IDS: usize = 16;
 const MAX_QUEUED_ITEMS: usize = 16_384;
 const MAX_POSTPONED_ITEMS: usize = 256;
 const POSTPONEMENT_MS: u64 = 10_000;
-/// Two requests keep a peer's uplink busy across a round trip.
-const MAX_OPEN_REQUESTS: usize = 2;
 /// The size, before compression, at which an answer ends.
 const ANSWER_BYTES: usize = 2 * CHUNK_BYTES;
 /// A peer is overdue after this time, two round trips and the transmission at this rate.
@@ -57,12 +56,14 @@ pub trait ItemSet: Default {
     /// The most ids under one digest, and in one request for items.
     const BUCKET_IDS: usize = 0;
     const REQUEST_IDS: usize = 1;
+    /// Two requests for items keep a peer's uplink busy across a round trip.
+    const OPEN_REQUESTS: usize = 2;
     /// The expected size of an item.
     const ITEM_BYTES: usize = CHUNK_BYTES;
 
     /// Returns at least the ids that `query` selects. It may end with any key after more than
     /// [`PAGE_IDS`] distinct ones.
-    fn list_ids(&mut self, _io: &Self::Io<'_>, _query: Query<'_>) -> Result<Listing<Self>> {
+    fn list_ids(&mut self, _io: &Self::Io<'_>, _query: &Query) -> Result<Listing<Self>> {
         Ok(Vec::new())
     }
 
@@ -78,6 +79,11 @@ pub trait ItemSet: Default {
         0
     }
 
+    /// Returns true if the request for `batch` is better sent without `next_id`.
+    fn is_batch_complete(_batch: &[Fetch<Self>], _next_id: Self::Id) -> bool {
+        false
+    }
+
     /// Returns what the peer needs to know to leave out the parts that are held.
     fn create_hint(&self, _io: &Self::Io<'_>, fetch: &Fetch<Self>, _token: u32) -> Vec<u8> {
         fetch.progress.clone()
@@ -87,14 +93,6 @@ pub trait ItemSet: Default {
     fn read_item(io: &mut Self::Io<'_>, id: Self::Id, hint: &[u8]) -> Result<Vec<u8>>;
 
     fn store_item(&mut self, io: &mut Self::Io<'_>, reply: Reply<'_, Self>) -> Result<Outcome>;
-}
-
-/// Selects the ids that match `filter` and whose key is at least `from_key`.
-pub struct Query<'a> {
-    pub filter: &'a [u8],
-    pub from_key: u64,
-    /// The peer to which the digests go, or `None` if the ids answer a peer's request.
-    pub peer: Option<Peer>,
 }
 
 /// An item that one peer is to deliver.
@@ -125,23 +123,17 @@ pub enum Outcome {
     Postponed,
 }
 
-/// A request that awaits its answer. One for ids has no `fetches`.
+/// A request that awaits its answer.
 struct Request<S: ItemSet> {
     token: u32,
     sent_ms: u64,
     fetches: Vec<Fetch<S>>,
 }
 
-/// One comparison of ids with a peer.
-struct Pass<S: ItemSet> {
-    filter: Vec<u8>,
-    from_key: u64,
-    request: Option<Request<S>>,
-}
-
 #[derive(Default)]
 struct PeerState<S: ItemSet> {
-    pass: Option<Pass<S>>,
+    /// The next page of the running comparison.
+    pass: Option<Query>,
     queue: VecDeque<Fetch<S>>,
     requests: Vec<Request<S>>,
 }
@@ -181,10 +173,12 @@ impl<S: ItemSet> Reconciler<S> {
 
     /// Starts a comparison with `peer`, in place of a running one.
     pub fn start_pass(&mut self, peer: Peer, filter: &impl Serialize) {
-        self.peers.entry(peer).or_default().pass = Some(Pass {
+        let state = self.peers.entry(peer).or_default();
+        state.requests.retain(|request| !request.is_for_ids());
+        state.pass = Some(Query {
             filter: encode_value(filter),
             from_key: 0,
-            request: None,
+            peer: Some(peer),
         });
     }
 
@@ -222,7 +216,6 @@ impl<S: ItemSet> Reconciler<S> {
         let Some(state) = self.peers.get_mut(&peer) else {
             return;
         };
-        state.pass.iter_mut().for_each(|pass| pass.request = None);
         for fetch in (state.requests.drain(..).flat_map(|request| request.fetches)).rev() {
             state.queue.push_front(fetch);
         }
@@ -240,12 +233,9 @@ impl<S: ItemSet> Reconciler<S> {
     /// Forgets old claims, and returns the peers that have stalled. Runs once a second.
     pub fn find_stalled_peers(&mut self, now_ms: u64) -> Vec<Peer> {
         (self.claims).retain(|_, claim| now_ms < claim.deadline_ms + MAX_CLAIM_MS);
-        let is_stalled = |state: &PeerState<S>| {
-            let listing = state.pass.iter().flat_map(|pass| &pass.request);
-            (listing.chain(&state.requests)).any(|open| now_ms > open.sent_ms + STALL_TIMEOUT_MS)
-        };
+        let is_stalled = |request: &Request<S>| now_ms > request.sent_ms + STALL_TIMEOUT_MS;
         (self.peers.iter())
-            .filter_map(|(peer, state)| is_stalled(state).then_some(*peer))
+            .filter_map(|(peer, state)| state.requests.iter().any(is_stalled).then_some(*peer))
             .collect()
     }
 
@@ -257,37 +247,31 @@ impl<S: ItemSet> Reconciler<S> {
     /// Asks each of `peers` that has a pass for its next page.
     pub fn request_ids(&mut self, io: &mut S::Io<'_>, peers: &[Peer]) -> Result<()> {
         for (&peer, state) in &mut self.peers {
-            let is_ready = peers.contains(&peer) && state.queue.len() < MAX_QUEUED_ITEMS / 2;
-            let Some(pass @ Pass { request: None, .. }) = state.pass.as_mut().filter(|_| is_ready)
-            else {
-                continue;
-            };
-            let (filter, from_key) = (pass.filter.clone(), pass.from_key);
-            let page = Page::read(&mut self.set, io, &filter, from_key, Some(peer))?;
-            let body = SyncBody::List {
-                filter,
-                from_key,
-                buckets: page.hash_buckets(),
-            };
-            self.last_token = self.last_token.wrapping_add(1);
-            pass.request = Some(Request::send(io, peer, self.last_token, body));
+            if let Some(query) = &state.pass
+                && peers.contains(&peer)
+                && state.queue.len() < MAX_QUEUED_ITEMS / 2
+                && !state.requests.iter().any(Request::is_for_ids)
+            {
+                let buckets = Page::read(&mut self.set, io, query)?.hash_buckets();
+                self.last_token = self.last_token.wrapping_add(1);
+                let body = SyncBody::List(query.clone(), buckets);
+                (state.requests).push(Request::send(io, peer, self.last_token, body));
+            }
         }
         Ok(())
     }
 
     /// Asks `peers`, in turn, for the items that no other peer is about to deliver.
     pub fn request_items(&mut self, io: &mut S::Io<'_>, peers: &[Peer]) -> Result<()> {
-        for max_open_count in 0..MAX_OPEN_REQUESTS {
+        for max_open_count in 0..S::OPEN_REQUESTS {
             for &peer in peers {
-                let state = self
+                let requests = self
                     .peers
                     .get(&peer)
-                    .filter(|state| !state.queue.is_empty());
-                let open_count = state.map_or(usize::MAX, |state| state.requests.len());
-                if open_count <= max_open_count
-                    && !self.request_batch(io, peer, false)?
-                    && open_count == 0
-                {
+                    .map_or(&[][..], |state| &state.requests);
+                let open_count = requests.iter().filter(|open| !open.is_for_ids()).count();
+                let is_sent = open_count > max_open_count || self.request_batch(io, peer, false)?;
+                if !is_sent && open_count == 0 {
                     self.request_batch(io, peer, true)?;
                 }
             }
@@ -311,6 +295,8 @@ impl<S: ItemSet> Reconciler<S> {
             };
             if now_ms < fetch.due_ms || !self.claims.get(&fetch.id).is_none_or(is_available) {
                 index += 1;
+            } else if S::is_batch_complete(&fetches, fetch.id) {
+                break;
             } else {
                 let is_needed = self.set.is_needed(io, fetch.id)?;
                 fetches.extend(state.queue.remove(index).filter(|_| is_needed));
@@ -352,18 +338,11 @@ impl<S: ItemSet> Reconciler<S> {
         peer: Peer,
         message: &SyncMessage,
     ) -> Result<()> {
-        let SyncMessage {
-            set,
-            token,
-            ref body,
-        } = *message;
+        let (set, token, body) = (message.set, message.token, &message.body);
         let body = match body {
-            SyncBody::List {
-                filter,
-                from_key,
-                buckets,
-            } => Page::read(&mut self.set, io, filter, *from_key, None)?
-                .list_differences(io, buckets),
+            SyncBody::List(query, buckets) => {
+                Page::read(&mut self.set, io, query)?.list_differences(io, buckets)
+            }
             SyncBody::Get(_) => {
                 let mut items = Vec::new();
                 for (id, hint) in body.list_requests().take(S::REQUEST_IDS) {
@@ -378,62 +357,50 @@ impl<S: ItemSet> Reconciler<S> {
                     _ => compress(&items),
                 })
             }
-            SyncBody::Ids { ids, next_key } => {
-                return self.queue_listed_ids(io, (peer, token), ids, *next_key);
+            SyncBody::Ids { ids, .. } if iterate_items(ids).count() > MAX_QUEUED_ITEMS => {
+                return Ok(());
             }
-            SyncBody::Items(_) => return self.store_items(io, (peer, token), &body.unpack_items()),
+            SyncBody::Ids { .. } | SyncBody::Items(_) => {
+                return self.handle_answer(io, peer, message);
+            }
         };
         io.send(peer, SyncMessage { set, token, body });
         Ok(())
     }
 
-    fn queue_listed_ids(
+    fn handle_answer(
         &mut self,
-        io: &S::Io<'_>,
-        (peer, token): (Peer, u32),
-        ids: &[u8],
-        next_key: Option<u64>,
+        io: &mut S::Io<'_>,
+        peer: Peer,
+        answer: &SyncMessage,
     ) -> Result<()> {
-        let is_answered = |pass: &mut Pass<S>| {
-            pass.request
-                .as_ref()
-                .is_some_and(|open| open.token == token)
-                && iterate_items(ids).count() <= MAX_QUEUED_ITEMS
+        let has_ids = matches!(answer.body, SyncBody::Ids { .. });
+        let is_answered =
+            |open: &mut Request<S>| open.token == answer.token && open.is_for_ids() == has_ids;
+        let Some(state) = self.peers.get_mut(&peer) else {
+            return Ok(());
         };
-        if let Some(state) = self.peers.get_mut(&peer)
-            && let Some(mut pass) = state.pass.take_if(is_answered)
-        {
-            if let Some(next_key) = next_key.filter(|key| *key > pass.from_key) {
-                (pass.from_key, pass.request) = (next_key, None);
-                state.pass = Some(pass);
+        let Some(request) = state.requests.extract_if(.., is_answered).next() else {
+            return Ok(());
+        };
+        let queue = &mut state.queue;
+        if let SyncBody::Ids { ids, next_key } = &answer.body {
+            match (&mut state.pass, *next_key) {
+                (Some(query), Some(key)) if key > query.from_key => query.from_key = key,
+                _ => state.pass = None,
             }
             let mut needed_ids = Vec::new();
             for id in iterate_items(ids).filter_map(decode_value) {
                 needed_ids.extend(self.set.is_needed(io, id)?.then_some(id));
             }
             let due_ms = S::schedule_ids(io, &mut needed_ids);
-            (state.queue).extend(needed_ids.iter().map(|id| Fetch::new(*id, due_ms, true)));
+            queue.extend(needed_ids.iter().map(|id| Fetch::new(*id, due_ms, true)));
         }
-        Ok(())
-    }
-
-    fn store_items(
-        &mut self,
-        io: &mut S::Io<'_>,
-        (peer, token): (Peer, u32),
-        list: &[u8],
-    ) -> Result<()> {
-        let Some(PeerState {
-            queue, requests, ..
-        }) = self.peers.get_mut(&peer)
-        else {
-            return Ok(());
-        };
+        let list = answer.body.unpack_items();
         // Only a full answer may leave items out, or a short one could cause a long request again.
         let padding = std::iter::repeat(&[][..]).take_while(|_| list.len() < ANSWER_BYTES);
-        let (mut items, mut repeated_count) = (iterate_items(list).chain(padding), 0);
-        let answered = requests.extract_if(.., |request| request.token == token);
-        for mut fetch in answered.flat_map(|request| request.fetches) {
+        let (mut items, mut repeated_count) = (iterate_items(&list).chain(padding), 0);
+        for mut fetch in request.fetches {
             let outcome = match (items.next(), &mut fetch) {
                 (Some(item), fetch) => self.set.store_item(io, Reply { peer, fetch, item })?,
                 (None, _) => Outcome::Partial,
@@ -481,6 +448,10 @@ impl<S: ItemSet> Request<S> {
             fetches: Vec::new(),
         }
     }
+
+    fn is_for_ids(&self) -> bool {
+        self.fetches.is_empty()
+    }
 }
 
 /// All ids with the keys from `from_key` to `last_key`, in order: about [`PAGE_IDS`] at most.
@@ -491,21 +462,8 @@ struct Page<S: ItemSet> {
 }
 
 impl<S: ItemSet> Page<S> {
-    fn read(
-        set: &mut S,
-        io: &S::Io<'_>,
-        filter: &[u8],
-        from_key: u64,
-        peer: Option<Peer>,
-    ) -> Result<Self> {
-        let mut ids = set.list_ids(
-            io,
-            Query {
-                filter,
-                from_key,
-                peer,
-            },
-        )?;
+    fn read(set: &mut S, io: &S::Io<'_>, query: &Query) -> Result<Self> {
+        let (mut ids, from_key) = (set.list_ids(io, query)?, query.from_key);
         ids.retain(|(key, _)| *key >= from_key);
         ids.sort_unstable();
         ids.dedup();

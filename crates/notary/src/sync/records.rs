@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use pastnet_evidence::{Hash, Record, Scope, decode_records, encode_records};
 use pastnet_protocol::{CellId, StationId};
 
-use super::message::{SetKind, SyncMessage};
 use super::reconciler::*;
 use crate::Result;
 use crate::message::{PeerMessage, RegistryMessage, decode_value};
@@ -125,8 +124,8 @@ impl ItemSet for RecordSet {
     const REQUEST_IDS: usize = 256;
     const ITEM_BYTES: usize = 256;
 
-    fn list_ids(&mut self, io: &RecordIo<'_>, query: Query<'_>) -> Result<Listing<Self>> {
-        let scopes: Vec<Scope> = decode_value(query.filter).unwrap_or_default();
+    fn list_ids(&mut self, io: &RecordIo<'_>, query: &Query) -> Result<Listing<Self>> {
+        let scopes: Vec<Scope> = decode_value(&query.filter).unwrap_or_default();
         let ids = (scopes.into_iter().take(MAX_FILTER_SCOPES))
             .flat_map(|scope| io.store.registry().list_record_ids(scope));
         let add_key = |id: Hash| (u32::from_be_bytes([id[0], id[1], id[2], id[3]]).into(), id);

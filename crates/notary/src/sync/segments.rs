@@ -11,7 +11,6 @@ use pastnet_storage::MAX_SEGMENT_BYTES;
 use serde_bytes::Bytes;
 
 use super::SlotIo;
-use super::message::{CHUNK_BYTES, SetKind};
 use super::reconciler::*;
 use crate::Result;
 use crate::message::{decode_value, encode_value};
@@ -149,8 +148,11 @@ impl ItemSet for SegmentSet {
     const ITEM_BYTES: usize = CHUNK_BYTES / 2;
 
     /// A notary compares its intact copies with all that its peer knows of.
-    fn list_ids(&mut self, io: &SlotIo<'_>, query: Query<'_>) -> Result<Listing<Self>> {
-        let (segments, from_ms) = (io.store.segments(), decode_value(query.filter).unwrap_or(0));
+    fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
+        let (segments, from_ms) = (
+            io.store.segments(),
+            decode_value(&query.filter).unwrap_or(0),
+        );
         let after = query.from_key.checked_sub(1).map(|first_ms| SegmentId {
             first_ms,
             last_ms: u64::MAX,

@@ -5,8 +5,7 @@ use pastnet_evidence::{Excerpt, Signature, Statement};
 use pastnet_protocol::{SensorId, StationId};
 
 use super::SlotIo;
-use super::message::SetKind;
-use super::reconciler::{Fetch, ItemSet, Listing, Outcome, Peer, Query, Reply};
+use super::reconciler::*;
 use crate::Result;
 use crate::message::{EvidenceId, decode_value, encode_value};
 use crate::read::{MAX_REQUESTED_RANGES, collect_certificates, store_certificate_page};
@@ -79,8 +78,8 @@ impl ItemSet for StatementSet {
     const REQUEST_IDS: usize = 64;
     const ITEM_BYTES: usize = 128;
 
-    fn list_ids(&mut self, io: &SlotIo<'_>, query: Query<'_>) -> Result<Listing<Self>> {
-        let signer = decode_value(query.filter).unwrap_or(StationId(0));
+    fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
+        let signer = decode_value(&query.filter).unwrap_or(StationId(0));
         let add_key = |id: EvidenceId| (u64::from_be_bytes(id.root_prefix) >> 32, id);
         Ok(io
             .store

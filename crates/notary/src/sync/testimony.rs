@@ -8,7 +8,6 @@ use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
 
 use super::SlotIo;
-use super::message::SetKind;
 use super::reconciler::*;
 use crate::Result;
 use crate::ledger::{ResolvedLeaves, encode_compact_leaves};
@@ -183,9 +182,9 @@ impl ItemSet for TestimonySet {
     const REQUEST_IDS: usize = 32;
     const ITEM_BYTES: usize = 1024;
 
-    fn list_ids(&mut self, io: &SlotIo<'_>, query: Query<'_>) -> Result<Listing<Self>> {
+    fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
         let (incarnation, from): (Option<u32>, u32) =
-            decode_value(query.filter).unwrap_or_default();
+            decode_value(&query.filter).unwrap_or_default();
         let from = match query.peer {
             Some(peer) => {
                 // Between two pages, a checkpoint may replace testimony with excerpts of a lower key.
@@ -214,6 +213,11 @@ impl ItemSet for TestimonySet {
             ids.sort_by_key(|id| id.signer);
         }
         get_due_ms(io, 0) * u64::from(ids.len() > LAST_BUCKET_IDS)
+    }
+
+    /// A request ends with a signer, which also spreads a short list over several peers.
+    fn is_batch_complete(batch: &[Fetch<Self>], next_id: EvidenceId) -> bool {
+        4 * batch.len() >= Self::REQUEST_IDS && batch[batch.len() - 1].id.signer != next_id.signer
     }
 
     fn read_item(io: &mut SlotIo<'_>, id: EvidenceId, hint: &[u8]) -> Result<Vec<u8>> {

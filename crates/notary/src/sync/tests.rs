@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use super::SyncBody;
 use super::reconciler::*;
-use super::{SetKind, SyncBody, SyncMessage};
 use crate::Result;
 use crate::message::{decode_value, encode_value};
 
@@ -37,7 +37,7 @@ impl ItemSet for NumberSet {
     const REQUEST_IDS: usize = 100;
     const ITEM_BYTES: usize = 0;
 
-    fn list_ids(&mut self, io: &TestIo, _: Query<'_>) -> Result<Listing<Self>> {
+    fn list_ids(&mut self, io: &TestIo, _: &Query) -> Result<Listing<Self>> {
         Ok(io.numbers.iter().map(|id| (id / 4, *id)).collect())
     }
 
