@@ -59,7 +59,7 @@ pub(crate) struct Buffer {
 
 /// A decoded entry.
 #[derive(Clone, Copy)]
-pub(crate) struct Entry<'a> {
+pub(crate) struct BufferEntry<'a> {
     pub index: u32,
     flags: u8,
     pub timestamp_ms: u64,
@@ -71,7 +71,7 @@ pub(crate) struct Entry<'a> {
     pub is_deferred: bool,
 }
 
-impl<'a> Entry<'a> {
+impl<'a> BufferEntry<'a> {
     pub fn has_flag(&self, flag: u8) -> bool {
         self.flags & flag != 0
     }
@@ -120,7 +120,11 @@ impl Cursor {
     /// Decodes the next entry of `bytes`. Returns `None`, without moving, at the end or if the
     /// entry is malformed.
     #[inline]
-    fn read_entry<'a>(&mut self, bytes: &'a [u8], layout: &WindowLayout) -> Option<Entry<'a>> {
+    fn read_entry<'a>(
+        &mut self,
+        bytes: &'a [u8],
+        layout: &WindowLayout,
+    ) -> Option<BufferEntry<'a>> {
         let mut reader = ByteReader::new(&bytes[self.offset..]);
         let mut context = self.context;
         let flags = reader.read_u8().ok()?;
@@ -148,7 +152,7 @@ impl Cursor {
         context.timestamp_ms = context.timestamp_ms.checked_add(context.interval_ms)?;
         let witness_bytes = layout.get_witness_bytes(index);
         let is_deferred = context.is_deferring && layout.can_defer(index);
-        let entry = Entry {
+        let entry = BufferEntry {
             is_deferred,
             index,
             flags,
@@ -203,7 +207,7 @@ impl Buffer {
         &self,
         memory: &'a [u8],
         layout: WindowLayout,
-    ) -> impl Iterator<Item = Entry<'a>> + Clone + use<'a> {
+    ) -> impl Iterator<Item = BufferEntry<'a>> + Clone + use<'a> {
         let bytes = &memory[..self.used_bytes.into()];
         let mut cursor = self.get_front_cursor();
         core::iter::from_fn(move || cursor.read_entry(bytes, &layout))
@@ -273,7 +277,7 @@ impl Buffer {
         memory: &mut [u8],
         layout: &WindowLayout,
         (indices, flag): (core::ops::Range<u32>, u8),
-        mut on_change: impl FnMut(&Entry<'_>),
+        mut on_change: impl FnMut(&BufferEntry<'_>),
     ) {
         let bytes = &mut memory[..self.used_bytes.into()];
         let mut cursor = self.get_front_cursor();

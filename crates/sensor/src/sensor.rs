@@ -6,7 +6,7 @@ use pastnet_protocol::{
     SensorId, SlotKeys, SlotSecret, get_time_period,
 };
 
-use crate::buffer::{Buffer, Context, Entry};
+use crate::buffer::{Buffer, BufferEntry, Context};
 use crate::clock::Clock;
 use crate::link::Link;
 use crate::memory::{MEMORY_BYTES, Memory, REASSEMBLY_BYTES, get_secret_bytes};
@@ -292,7 +292,7 @@ impl Sensor {
         self.has_small_radio() && usize::from(self.buffer.used_bytes) <= self.get_buffer_capacity()
     }
 
-    pub(crate) fn iter_buffer(&self) -> impl Iterator<Item = Entry<'_>> + Clone {
+    pub(crate) fn iter_buffer(&self) -> impl Iterator<Item = BufferEntry<'_>> + Clone {
         let layout = self.config.layout();
         self.buffer.iter(self.memory.split(&layout).buffer, layout)
     }

@@ -1,4 +1,4 @@
-//! Selection and encoding of the next frame.
+//! FrameBlocks and encoding of the next frame.
 
 use core::ops::Range;
 
@@ -10,7 +10,7 @@ use pastnet_protocol::{
 };
 
 use crate::Sensor;
-use crate::buffer::{Entry, FLAG_ACKED, FLAG_IN_CUSTODY};
+use crate::buffer::{BufferEntry, FLAG_ACKED, FLAG_IN_CUSTODY};
 use crate::link::{Attempt, AttemptKind};
 use crate::route::ORIGIN_TURN_MS;
 use crate::stream::{MIN_FRAME_INTERVAL_MS, NewestFrame};
@@ -64,7 +64,7 @@ impl RequestTimer {
 }
 
 /// The blocks that a frame starts with and may at most hold.
-struct Selection {
+struct FrameBlocks {
     first_index: u32,
     max_block_count: u8,
     is_backlog: bool,
@@ -219,7 +219,7 @@ impl Sensor {
     }
 
     /// Whether `selection` is the new blocks that follow the streamed ones, and needs no ack yet.
-    fn can_stream(&self, selection: &Selection) -> bool {
+    fn can_stream(&self, selection: &FrameBlocks) -> bool {
         let new_count = self.next_index() - self.unsent_index;
         self.buffer.block_count() < self.get_blocks_per_ack()
             && self.get_streamed_count() + new_count == self.buffer.block_count()
@@ -334,7 +334,7 @@ impl Sensor {
     fn request_ack(
         &mut self,
         now: u64,
-        selection: &Selection,
+        selection: &FrameBlocks,
         output: &mut [u8; MAX_FRAME_BYTES],
     ) -> Transmission {
         let first_index = selection.first_index;
@@ -490,17 +490,17 @@ impl Sensor {
         .map(|entry| BlockDigest::compute(entry.to_block(&mut [0; MAX_PAYLOAD_BYTES])))
     }
 
-    fn is_pending(&self, entry: &Entry<'_>) -> bool {
+    fn is_pending(&self, entry: &BufferEntry<'_>) -> bool {
         entry.index >= self.stream.end_index
             && !entry.has_flag(FLAG_ACKED)
             && !self.link.is_in_flight(entry.index)
     }
 
-    fn select_blocks(&self, now: u64) -> Option<Selection> {
+    fn select_blocks(&self, now: u64) -> Option<FrameBlocks> {
         if !self.link.has_capacity() {
             return None;
         }
-        let select = |first_index, max_block_count, is_backlog| Selection {
+        let select = |first_index, max_block_count, is_backlog| FrameBlocks {
             first_index,
             max_block_count,
             is_backlog,
@@ -526,7 +526,7 @@ impl Sensor {
             false => self.config.max_blocks_per_frame,
         };
         let fresh_ms = (self.clock.get_estimate_ms(now)).saturating_sub(MAX_FRESH_AGE_MS);
-        let is_old = |entry: &Entry<'_>| {
+        let is_old = |entry: &BufferEntry<'_>| {
             has_priorities
                 && entry.timestamp_ms < fresh_ms
                 && (entry.index < self.unsent_index || self.config.min_blocks_per_frame == 1)

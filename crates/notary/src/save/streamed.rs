@@ -19,7 +19,7 @@ const REPEATED_BLOCKS: u32 = 66;
 /// The digests that slots supplied for one index.
 pub type Candidates = SmallVec<[(u8, BlockDigest); 2]>;
 
-struct Entry {
+struct SuppliedDigest {
     index: u32,
     origin: u8,
     digest: BlockDigest,
@@ -29,7 +29,7 @@ struct Entry {
 /// ledger cannot serve for this, because packing and sealing drop the witnesses.
 #[derive(Default)]
 pub struct StreamedBlocks {
-    entries: HashMap<SensorId, Vec<Entry>>,
+    entries: HashMap<SensorId, Vec<SuppliedDigest>>,
     /// The index from which each sensor last retransmitted streamed blocks.
     repaired_indices: HashMap<SensorId, u32>,
 }
@@ -70,7 +70,7 @@ impl StreamedBlocks {
                 entries.reserve_exact(8);
             }
             let digest = BlockDigest::compute(block);
-            entries.push(Entry {
+            entries.push(SuppliedDigest {
                 index,
                 origin,
                 digest,

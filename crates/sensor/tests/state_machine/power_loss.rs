@@ -29,15 +29,15 @@ fn corrupt_and_truncated_states_are_rejected() {
     let mut harness = Harness::new();
     harness.loss = 1.0;
     harness.run_for(200_000);
-    for position in 0..harness.flash.len() {
+    for byte_index in 0..harness.flash.len() {
         let mut corrupted = harness.flash.clone();
-        corrupted[position] ^= 0x10;
+        corrupted[byte_index] ^= 0x10;
         assert_eq!(
             Sensor::load_state(&corrupted).err(),
             Some(Error::CorruptState)
         );
         assert_eq!(
-            Sensor::load_state(&harness.flash[..position]).err(),
+            Sensor::load_state(&harness.flash[..byte_index]).err(),
             Some(Error::CorruptState)
         );
     }
@@ -50,7 +50,7 @@ proptest! {
     ) {
         let mut bytes = include_bytes!("state-v1.bin").to_vec();
         bytes.truncate(bytes.len() - 4);
-        changes.into_iter().for_each(|(position, byte)| bytes[position] = byte);
+        changes.into_iter().for_each(|(byte_index, byte)| bytes[byte_index] = byte);
         bytes.extend(crc::Crc::<u32>::new(&crc::CRC_32_ISCSI).checksum(&bytes).to_le_bytes());
         if let Ok(mut sensor) = Sensor::load_state(&bytes) {
             sensor.handle_timeout(0);

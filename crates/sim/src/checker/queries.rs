@@ -315,10 +315,10 @@ impl QueryCheck<'_> {
 
     /// Checks that `received_at` does not rise past a time that an earlier `verified` answer rules out.
     fn check_received_limit(&mut self, key: ReadingKey, row: &Row) {
-        let Ok(position) = self.log.find_verified(key.index) else {
+        let Ok(offset) = self.log.find_verified(key.index) else {
             return;
         };
-        let verified = &mut self.log.verified[position];
+        let verified = &mut self.log.verified[offset];
         if verified.key != key || self.is_cell_declared || !self.query.is_complete {
             return;
         }
@@ -391,9 +391,9 @@ impl QueryCheck<'_> {
     }
 
     fn check_ordering(&mut self, key: ReadingKey, row: &Row) {
-        let position = match self.log.find_verified(key.index) {
-            Ok(position) if self.log.verified[position].key == key => {
-                return self.log.verified[position]
+        let offset = match self.log.find_verified(key.index) {
+            Ok(offset) if self.log.verified[offset].key == key => {
+                return self.log.verified[offset]
                     .lower_receipt(get_latest_time_ms(row), self.query.at_ms);
             }
             Ok(_) => {
@@ -403,9 +403,9 @@ impl QueryCheck<'_> {
                     "is verified, and so was another reading with its index",
                 );
             }
-            Err(position) => position,
+            Err(offset) => offset,
         };
-        let (before, after) = self.log.verified.split_at(position);
+        let (before, after) = self.log.verified.split_at(offset);
         let inverted = (before
             .last()
             .filter(|other| other.key.timestamp_ms > key.timestamp_ms))
@@ -426,7 +426,7 @@ impl QueryCheck<'_> {
             received_limit_ms: self.query.at_ms + self.get_clock_slack_ms() + 1,
             limited_ms: self.query.at_ms,
         };
-        self.log.verified.insert(position, verified);
+        self.log.verified.insert(offset, verified);
     }
 
     /// Returns whether a declaration that the query may have seen covers `time_ms`.
@@ -479,8 +479,8 @@ impl QueryCheck<'_> {
     /// Checks that the answer holds every reading that was acked or verified before the query started.
     fn check_completeness(&mut self, rows: &[(ReadingKey, &Row)]) {
         let query = self.query;
-        for position in find_time_range(&self.log.taken, query, |taken| taken.key) {
-            let taken = &self.log.taken[position];
+        for offset in find_time_range(&self.log.taken, query, |taken| taken.key) {
+            let taken = &self.log.taken[offset];
             if let Some(acked_ms) = taken
                 .acked_ms
                 .filter(|acked_ms| *acked_ms < query.started_ms)
@@ -493,8 +493,8 @@ impl QueryCheck<'_> {
                 );
             }
         }
-        for position in find_time_range(&self.log.verified, query, |verified| verified.key) {
-            let verified = &self.log.verified[position];
+        for offset in find_time_range(&self.log.verified, query, |verified| verified.key) {
+            let verified = &self.log.verified[offset];
             let (key, first_verified_ms) = (verified.key, verified.first_verified_ms);
             let Some(received_until_ms) = verified.get_receipt_ms(query.started_ms) else {
                 continue;
@@ -600,10 +600,10 @@ fn get_latest_time_ms(row: &Row) -> u64 {
 fn find_row<'a>(rows: &[(ReadingKey, &'a Row)], key: ReadingKey) -> Option<&'a Row> {
     rows.binary_search_by_key(&key, |(key, _)| *key)
         .ok()
-        .map(|position| rows[position].1)
+        .map(|offset| rows[offset].1)
 }
 
-/// Returns the positions of the `entries`, ordered by timestamp, that lie in the query's range.
+/// Returns the offsets of the `entries`, ordered by timestamp, that lie in the query's range.
 fn find_time_range<T>(
     entries: &[T],
     query: &Query,

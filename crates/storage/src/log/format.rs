@@ -89,7 +89,7 @@ fn compute_checksum(length_field: u32, payload: &[u8]) -> u32 {
 
 /// An entry of a log file.
 #[derive(Clone, Copy)]
-pub(super) enum Entry<'a> {
+pub(super) enum LogEntry<'a> {
     Record(&'a [u8]),
     /// Written after a sync: proves that all bytes before it were durable.
     Marker {
@@ -97,7 +97,7 @@ pub(super) enum Entry<'a> {
     },
 }
 
-impl<'a> Entry<'a> {
+impl<'a> LogEntry<'a> {
     pub fn get_size(&self) -> usize {
         match self {
             Self::Record(payload) => HEADER_BYTES + payload.len(),
@@ -181,13 +181,13 @@ impl<'a> EntryReader<'a> {
     }
 
     /// Returns the entry at `offset`, if it is intact.
-    pub fn read_entry(&mut self, offset: usize) -> io::Result<Option<Entry<'_>>> {
+    pub fn read_entry(&mut self, offset: usize) -> io::Result<Option<LogEntry<'_>>> {
         let salt = self.salt;
         let header = self.fill_buffer(offset, HEADER_BYTES)?;
-        let Some(size) = Entry::peek_size(salt, offset as u32, header) else {
+        let Some(size) = LogEntry::peek_size(salt, offset as u32, header) else {
             return Ok(None);
         };
-        Ok(Entry::decode(
+        Ok(LogEntry::decode(
             salt,
             offset as u32,
             self.fill_buffer(offset, size)?,
@@ -208,7 +208,7 @@ impl<'a> EntryReader<'a> {
                 Some((_, candidate)) => {
                     offset = candidate as usize;
                     match self.read_entry(offset)? {
-                        Some(Entry::Record(_)) if requires_marker => offset += 1,
+                        Some(LogEntry::Record(_)) if requires_marker => offset += 1,
                         Some(_) => return Ok(Some(offset)),
                         None => offset += 1,
                     }

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use crate::file_system::{File, FileSystem, create_data_error, join_path};
-use format::{Entry, FileName, HEADER_BYTES, MANIFEST_NAME, MARKER_BYTES};
+use format::{FileName, HEADER_BYTES, LogEntry, MANIFEST_NAME, MARKER_BYTES};
 
 /// A commit that leaves the file longer than this starts a new file.
 const ROTATION_BYTES: u32 = 256 << 20;
@@ -80,7 +80,7 @@ impl Log {
     /// At most 3 GiB may be appended between commits.
     pub fn append(&mut self, record: &[u8]) -> Location {
         let offset = self.active.length + self.buffer.len() as u32;
-        Entry::Record(record).encode(self.active.name.salt, offset, &mut self.buffer);
+        LogEntry::Record(record).encode(self.active.name.salt, offset, &mut self.buffer);
         self.sequence += 1;
         Location {
             file_number: self.active.name.number,
@@ -140,7 +140,7 @@ impl Log {
         } else {
             file.file.read_range(offset.into(), size)?
         };
-        if Entry::decode(file.name.salt, offset, &bytes).is_none() {
+        if LogEntry::decode(file.name.salt, offset, &bytes).is_none() {
             let message = format!(
                 "corrupt record at offset {offset} of log file {}",
                 file.name
@@ -238,7 +238,7 @@ impl Log {
     /// Records that everything written so far is synced. The next sync makes this durable.
     fn write_marker(&mut self) -> io::Result<()> {
         let mut bytes = Vec::with_capacity(MARKER_BYTES);
-        let marker = Entry::Marker {
+        let marker = LogEntry::Marker {
             sequence: self.sequence,
         };
         marker.encode(self.active.name.salt, self.active.length, &mut bytes);

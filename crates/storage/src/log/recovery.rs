@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use super::format::{self, Entry, EntryReader, FileName, MANIFEST_NAME};
+use super::format::{self, EntryReader, FileName, LogEntry, MANIFEST_NAME};
 use super::{Location, Log, LogFile, Recovery, create_log_file};
 use crate::file_system::{FileSystem, join_path};
 
@@ -42,7 +42,7 @@ fn replay_file(
             continue;
         };
         match entry {
-            Entry::Record(record) => {
+            LogEntry::Record(record) => {
                 let (file_number, length) = (file.name.number, record.len() as u32);
                 replay(
                     Location {
@@ -54,7 +54,7 @@ fn replay_file(
                 );
                 scan.end_sequence += 1;
             }
-            Entry::Marker { sequence } => {
+            LogEntry::Marker { sequence } => {
                 scan.is_damaged |= sequence != scan.end_sequence;
                 scan.end_sequence = sequence;
                 scan.marker_offset = offset as u32;
