@@ -90,7 +90,10 @@ impl Broadcasts {
         let mut turn = self.turns.get_mut(sensor).copied().unwrap_or_default();
         turn.latest_tag = link_tag;
         self.turns.insert(sensor, turn, 0);
-        let is_forwarded = !turn.is_standby || frame.ack_request().is_retry;
+        // A request that this station is the origin of crosses no link on its way in or out.
+        let is_forwarded = !turn.is_standby
+            || frame.ack_request().is_retry
+            || (frame.requests_ack() && origin == shared.station);
         let held = HeldFrame {
             address,
             bytes: SmallVec::from_slice(bytes),

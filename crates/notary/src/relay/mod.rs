@@ -303,7 +303,10 @@ impl Relay {
                     (Outcome::Answered(reply, window_index), _)
                         if reply.len() <= MAX_REPLY_BYTES =>
                     {
-                        if pending.backlog_bytes == 0 && window_index == Some(0) {
+                        if pending.backlog_bytes == 0
+                            && window_index == Some(0)
+                            && origin != shared.station
+                        {
                             self.broadcasts.set_standby(sensor, false);
                         }
                         if window_index == Some(0) || address.ip() != FORWARDER_IP {
@@ -318,12 +321,6 @@ impl Relay {
                         if let Ok(frame) = Frame::parse(&frame) {
                             self.spool_frame(shared, address, &frame);
                         }
-                    }
-                    // Every relay forwards a retry, so its duplicates say nothing about turns.
-                    (Outcome::Duplicate, FrameMode::Request(request))
-                        if !request.is_retry && pending.backlog_bytes == 0 =>
-                    {
-                        self.broadcasts.set_standby(sensor, true);
                     }
                     _ => {}
                 }

@@ -94,7 +94,7 @@ impl Intake {
     /// must save. A later copy is answered here or by [`Self::send_reply`].
     pub fn admit_request(
         &mut self,
-        now_ms: u64,
+        context: &Context<'_>,
         actions: &mut Actions,
         route: Route,
         frame: &Frame<'_>,
@@ -102,7 +102,7 @@ impl Intake {
     ) -> bool {
         let Route { relay, token, .. } = route;
         let Some(sighting) = self.find_frame(frame) else {
-            self.record_frame(now_ms, relay, frame, None);
+            self.record_frame(context.now.monotonic_ms, relay, frame, None);
             if (is_backlog || frame.ack_request().is_retry)
                 && let Some(sighting) = self.find_frame(frame)
             {
@@ -122,7 +122,13 @@ impl Intake {
                     send_saved(actions, route, window_index, reply);
                 }
             }
-            _ => actions.send_to_station(relay, &PeerMessage::Duplicate { token }),
+            _ => {
+                actions.send_to_station(relay, &PeerMessage::Duplicate { token });
+                // This station forwards its own requests even on standby, so they decide no turn.
+                if ![relay, context.membership.get_own_station()].contains(&sighting.relay) {
+                    send_hint(actions, relay, frame.link_tag(), RelayHint::Duplicate);
+                }
+            }
         }
         false
     }

@@ -282,11 +282,10 @@ impl Origin {
             self.spool_routes.push(route);
             return self.add_frame(input, actions, frame);
         }
-        let now_ms = input.context.now.monotonic_ms;
         let is_backlog = self.is_backlog();
         if frame.mode() != FrameMode::Unicast
             && !is_spooled
-            && !(self.intake).admit_request(now_ms, actions, route, frame, is_backlog)
+            && !(self.intake).admit_request(context, actions, route, frame, is_backlog)
         {
             return;
         }

@@ -60,6 +60,29 @@ fn ack_of_a_retry_is_transmitted_by_every_relay_or_by_one_on_lora() {
 }
 
 #[test]
+fn origin_on_standby_takes_a_request_from_its_own_radio_without_a_pull() {
+    let mut cell = start_quiet_cell();
+    let (mut sensor, mut buffer) = (cell.sensors[0].clone(), [0; MAX_FRAME_BYTES]);
+    let mut create_request = |now_ms| {
+        sensor.take_reading(now_ms, &[None]).unwrap();
+        sensor.skip_persist();
+        let length = sensor.poll_transmit(now_ms, &mut buffer).unwrap().length;
+        let frame = Frame::parse(&buffer[..length]).unwrap();
+        (usize::from(frame.origin()), frame.as_bytes().to_vec())
+    };
+    let [(first_origin, first), (second_origin, second)] =
+        [cell.now_ms; 2].map(&mut create_request);
+    let other_slot = (0..).find(|slot| ![first_origin, second_origin].contains(slot));
+    let [forwarder, standby] =
+        [other_slot.unwrap(), second_origin].map(|slot| cell.find_holder(slot));
+    deliver_packet(&mut cell, forwarder, &first);
+    deliver_packet(&mut cell, standby, &first);
+    deliver_packet(&mut cell, standby, &second);
+    cell.run_for(1_400);
+    assert_eq!(cell.transmission_times_ms.len(), 2);
+}
+
+#[test]
 fn lorawan_uplink_that_parses_as_a_frame_is_neither_spooled_nor_answered() {
     let mut cell = start_quiet_cell();
     // An unconfirmed uplink whose device address reads as an unknown sensor of this cell.
