@@ -91,10 +91,8 @@ pub enum PeerMessage<'a> {
 pub enum RelayHint<'a> {
     /// No relay has forwarded the frame.
     Pull,
-    /// Another relay forwarded it first, or could have.
-    Duplicate,
-    /// The relay that forwarded it is slower, so this one forwards the sensor's next frames.
-    TakeOver,
+    /// Whether the relay leaves the sensor's next frames to another, which is faster.
+    Standby(bool),
     /// A gap report for its sensor.
     Reply(#[serde(with = "serde_bytes")] &'a [u8]),
 }

@@ -28,12 +28,24 @@ impl<K: Eq + Hash, V, const CAPACITY: usize> RecentMap<K, V, CAPACITY> {
     }
 
     /// Inserts an entry that counts as `1 + extra_count` against `CAPACITY`.
-    pub fn insert(&mut self, key: K, value: V, extra_count: usize) {
+    pub fn insert(&mut self, key: K, value: V, extra_count: usize) -> &mut V {
         if self.generations[0].len() + self.extra_count >= CAPACITY {
             self.start_generation();
         }
         self.extra_count += extra_count;
-        self.generations[0].insert(key, value);
+        self.generations[0]
+            .entry(key)
+            .insert_entry(value)
+            .into_mut()
+    }
+
+    /// Moves the entry of `key`, or a default one, to the present generation.
+    pub fn refresh_entry(&mut self, key: K) -> &mut V
+    where
+        V: Default,
+    {
+        let value = (self.generations.iter_mut()).find_map(|generation| generation.remove(&key));
+        self.insert(key, value.unwrap_or_default(), 0)
     }
 
     /// Starts a generation if `period_ms` has passed since this function last did.
@@ -61,7 +73,7 @@ mod tests {
         let list_keys = |map: &mut RecentMap<u8, u8, 3>| {
             Vec::from_iter((0..9).filter(|key| map.get_mut(*key).is_some()))
         };
-        (0..7).for_each(|key| map.insert(key, 0, 0));
+        (0..7).for_each(|key| *map.refresh_entry(key) = key);
         assert_eq!(list_keys(&mut map), [3, 4, 5, 6]);
         map.insert(3, 1, 1);
         assert_eq!(map.get_mut(3), Some(&mut 1));
@@ -70,5 +82,8 @@ mod tests {
         map.expire_entries(10, 10);
         map.expire_entries(19, 10);
         assert_eq!(list_keys(&mut map), [7]);
+        *map.refresh_entry(7) += 1;
+        map.expire_entries(20, 10);
+        assert_eq!(*map.refresh_entry(7), 1);
     }
 }

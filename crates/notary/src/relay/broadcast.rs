@@ -3,15 +3,16 @@
 //! puts a relay on standby when it forwards a duplicate, and ends that by pulling a frame.
 //! See `journal/broadcast-reception.md`.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 
-use pastnet_protocol::{CellId, Frame, LinkTag, SensorId, StationId, encode_gap_report};
+use pastnet_protocol::{CellId, Fragment, Frame, LinkTag, SensorId, StationId, encode_gap_report};
 use smallvec::SmallVec;
 
 use crate::FORWARDER_IP;
 use crate::frame_list::{Receiver, compress_frames};
-use crate::message::PeerMessage;
+use crate::message::{PeerMessage, RelayHint};
 use crate::packed::{iterate_items, push_item};
 use crate::recent::RecentMap;
 use crate::shared::Shared;
@@ -23,6 +24,8 @@ const MAX_HELD_FRAMES: usize = 16_384;
 const FRAME_UNIT_BYTES: usize = 128;
 /// A sensor's turn is forgotten after frames of one to two times this many other sensors.
 const MAX_SENSORS: usize = 1 << 17;
+/// The same for its fragments, of at most 709 bytes.
+const MAX_FRAGMENTED_SENSORS: usize = 2_048;
 /// A batch leaves this long before the end of its cell's batch window, to arrive within it.
 const BATCH_LEAD_MS: u64 = 300;
 /// A batch of this size leaves at once.
@@ -40,7 +43,7 @@ struct HeldFrame {
     reply: SmallVec<[u8; MAX_HINT_REPLY_BYTES]>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Turn {
     is_standby: bool,
     /// The link tag of the sensor's last frame.
@@ -58,6 +61,7 @@ struct Batch {
 pub struct Broadcasts {
     held: RecentMap<LinkTag, HeldFrame, MAX_HELD_FRAMES>,
     turns: RecentMap<SensorId, Turn, MAX_SENSORS>,
+    fragments: RecentMap<SensorId, Vec<u8>, MAX_FRAGMENTED_SENSORS>,
     batches: BTreeMap<(StationId, CellId), Batch>,
     /// The packed frames of the last batch for each origin.
     last_batches: HashMap<StationId, Vec<u8>>,
@@ -68,6 +72,16 @@ impl Broadcasts {
         if let Some(turn) = self.turns.get_mut(sensor) {
             turn.is_standby = is_standby;
         }
+    }
+
+    /// Returns `packet`, or if it is a fragment, the frame that it completes.
+    pub fn reassemble_frame<'a>(&mut self, packet: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        let Ok(fragment) = Fragment::parse(packet) else {
+            return Some(packet.into());
+        };
+        let buffer = self.fragments.refresh_entry(fragment.sensor);
+        buffer.resize(fragment.get_buffer_bytes(), 0);
+        Some(fragment.reassemble(buffer)?.to_vec().into())
     }
 
     /// Takes a broadcast frame from the radio. Returns false if it is a request that the caller
@@ -87,9 +101,8 @@ impl Broadcasts {
             }
             return true;
         }
-        let mut turn = self.turns.get_mut(sensor).copied().unwrap_or_default();
+        let turn = self.turns.refresh_entry(sensor);
         turn.latest_tag = link_tag;
-        self.turns.insert(sensor, turn, 0);
         // A request that this station is the origin of crosses no link on its way in or out.
         let is_forwarded = !turn.is_standby
             || frame.ack_request().is_retry
@@ -168,54 +181,39 @@ impl Broadcasts {
         self.held.expire_entries(now_ms, HOLD_MS);
     }
 
-    fn find_frame(&mut self, origin: StationId, link_tag: LinkTag) -> Option<&mut HeldFrame> {
-        (self.held.get_mut(link_tag)).filter(|held| held.origin == origin)
-    }
-
-    /// Forwards a held frame that `origin` lacks, and ends the standby. Returns a request, which
-    /// the caller must forward.
-    pub fn handle_pull(
+    /// Applies the `hint` of `origin` to a held frame. Returns a pulled request, which the caller
+    /// must forward.
+    pub fn handle_hint(
         &mut self,
         shared: &mut Shared,
         origin: StationId,
         link_tag: LinkTag,
+        hint: RelayHint<'_>,
     ) -> Option<(SocketAddr, Vec<u8>)> {
-        let held = self
-            .find_frame(origin, link_tag)
-            .filter(|held| !held.is_forwarded)?;
-        held.is_forwarded = true;
-        let (address, bytes) = (held.address, held.bytes.to_vec());
-        let frame = Frame::parse(&bytes).ok()?;
-        self.set_standby(frame.sensor(), false);
-        (!self.add_to_batch(shared, origin, &frame, true)).then_some((address, bytes))
-    }
-
-    /// Starts or ends the standby for the sensor of a frame that was held for `origin`.
-    pub fn change_turn(&mut self, origin: StationId, link_tag: LinkTag, is_standby: bool) {
-        if let Some(sensor) = self.find_frame(origin, link_tag).map(|held| held.sensor) {
-            self.set_standby(sensor, is_standby);
+        let held = (self.held.get_mut(link_tag)).filter(|held| held.origin == origin)?;
+        let turn = self.turns.get_mut(held.sensor)?;
+        match hint {
+            RelayHint::Standby(is_standby) => turn.is_standby = is_standby,
+            RelayHint::Pull if !held.is_forwarded => {
+                (held.is_forwarded, turn.is_standby) = (true, false);
+                let (address, bytes) = (held.address, held.bytes.to_vec());
+                let is_batched =
+                    self.add_to_batch(shared, origin, &Frame::parse(&bytes).ok()?, true);
+                return (!is_batched).then_some((address, bytes));
+            }
+            // A later frame may be the sensor's reaction. On LoRa the copies of several relays would collide.
+            RelayHint::Reply(reply)
+                if held.reply.is_empty()
+                    && turn.latest_tag == link_tag
+                    && (held.is_forwarded || held.address.ip() != FORWARDER_IP)
+                    && reply.len() <= MAX_HINT_REPLY_BYTES =>
+            {
+                held.reply = SmallVec::from_slice(reply);
+                shared.outbox.transmit(held.address, reply);
+            }
+            _ => {}
         }
-    }
-
-    /// Transmits the answer to a held frame, unless its sensor has sent another frame since. On LoRa
-    /// only the relay that forwarded the frame answers.
-    pub fn handle_reply(
-        &mut self,
-        shared: &mut Shared,
-        origin: StationId,
-        link_tag: LinkTag,
-        reply: &[u8],
-    ) {
-        if let Some(held) = self.held.get_mut(link_tag)
-            && held.origin == origin
-            && held.reply.is_empty()
-            && (held.is_forwarded || held.address.ip() != FORWARDER_IP)
-            && reply.len() <= MAX_HINT_REPLY_BYTES
-            && (self.turns.get_mut(held.sensor)).is_some_and(|turn| turn.latest_tag == link_tag)
-        {
-            held.reply = SmallVec::from_slice(reply);
-            shared.outbox.transmit(held.address, reply);
-        }
+        None
     }
 
     /// Handles the loss of the last batch for `origin`. If other origins are reachable, the sensors
@@ -233,7 +231,7 @@ impl Broadcasts {
                 self.set_standby(sensor, true);
             } else if let Some(index) = frame.first_index() {
                 let report = encode_gap_report(sensor, index);
-                self.handle_reply(shared, origin, frame.link_tag(), &report);
+                self.handle_hint(shared, origin, frame.link_tag(), RelayHint::Reply(&report));
             }
         }
     }

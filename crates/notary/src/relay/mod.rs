@@ -5,7 +5,6 @@
 mod admission;
 mod broadcast;
 mod pacing;
-mod reassembly;
 mod spool;
 mod usage;
 
@@ -14,9 +13,8 @@ use std::net::SocketAddr;
 
 use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
 use pastnet_protocol::{
-    CellId, Fragment, Frame, FrameMode, LinkTag, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES,
-    MAX_REPLY_BYTES, SensorId, StationId, WindowLayout, encode_custody_receipt,
-    encode_negative_ack, split_datagram,
+    CellId, Frame, FrameMode, LinkTag, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES, MAX_REPLY_BYTES,
+    SensorId, StationId, WindowLayout, encode_custody_receipt, encode_negative_ack, split_datagram,
 };
 use pastnet_storage::Location;
 use smallvec::SmallVec;
@@ -24,7 +22,6 @@ use smallvec::SmallVec;
 use self::admission::Admission;
 use self::broadcast::Broadcasts;
 use self::pacing::BacklogPacer;
-use self::reassembly::Reassembly;
 use self::spool::{Destination, Spool, get_destination};
 use crate::backlog::{compress_backlog, is_backlog};
 use crate::frame_list::{MAX_LIST_FRAMES, Receiver};
@@ -89,7 +86,6 @@ pub(crate) struct Relay {
     first_token: u16,
     pending_bytes: usize,
     admission: Admission,
-    reassembly: Reassembly,
     broadcasts: Broadcasts,
     /// When each station was last reported as unreachable.
     unreachable_ms: BTreeMap<StationId, u64>,
@@ -113,7 +109,6 @@ impl Relay {
             first_token,
             pending_bytes: 0,
             admission: Admission::default(),
-            reassembly: Reassembly::default(),
             broadcasts: Broadcasts::default(),
             unreachable_ms: BTreeMap::new(),
             waiting_since_ms: BTreeMap::new(),
@@ -153,16 +148,8 @@ impl Relay {
     }
 
     pub fn handle_datagram(&mut self, shared: &mut Shared, address: SocketAddr, datagram: &[u8]) {
-        let reassembled;
-        let datagram = match Fragment::parse(datagram) {
-            Ok(fragment) => match self.reassembly.add_fragment(&fragment) {
-                Some(frame) => {
-                    reassembled = frame;
-                    &reassembled[..]
-                }
-                None => return,
-            },
-            Err(_) => datagram,
+        let Some(datagram) = &self.broadcasts.reassemble_frame(datagram) else {
+            return;
         };
         let frame = Frame::parse(datagram).ok();
         let Some((frame, origin)) = frame.and_then(|frame| {
@@ -190,20 +177,10 @@ impl Relay {
         link_tag: LinkTag,
         hint: RelayHint<'_>,
     ) {
-        match hint {
-            RelayHint::Pull => {
-                if let Some((address, bytes)) =
-                    self.broadcasts.handle_pull(shared, origin, link_tag)
-                    && let Ok(frame) = Frame::parse(&bytes)
-                {
-                    self.forward_request(shared, address, origin, &frame);
-                }
-            }
-            RelayHint::Duplicate => self.broadcasts.change_turn(origin, link_tag, true),
-            RelayHint::TakeOver => self.broadcasts.change_turn(origin, link_tag, false),
-            RelayHint::Reply(reply) => self
-                .broadcasts
-                .handle_reply(shared, origin, link_tag, reply),
+        if let Some((address, bytes)) = self.broadcasts.handle_hint(shared, origin, link_tag, hint)
+            && let Ok(frame) = Frame::parse(&bytes)
+        {
+            self.forward_request(shared, address, origin, &frame);
         }
     }
 

@@ -21,24 +21,17 @@ const MAX_GENERATION_FRAMES: usize = 16_384;
 const MAX_RELAY_ANNOUNCEMENTS: usize = 8_192;
 const MAX_ANNOUNCEMENTS: usize = 65_536;
 /// A deployment lists at most this many audible stations for a sensor.
-const MAX_RECIPIENTS: usize = 8;
+const MAX_ROUTES: usize = 8;
 
 /// An authentic frame that was added to a batch.
 struct Sighting {
     arrival_ms: u64,
     sensor: SensorId,
     relay: StationId,
-    /// The gap that was reported in answer.
-    gap_index: Option<u32>,
-    recipients: Option<Box<Recipients>>,
-}
-
-/// The relays that have forwarded a retry or a backlog frame. Each gets the reply, so that captured
-/// relays cannot withhold it.
-struct Recipients {
-    /// One per relay, and at most [`MAX_RECIPIENTS`].
+    /// The relays that have forwarded a retry or a backlog frame, once each. All get the reply, so
+    /// that captured relays cannot withhold it.
     routes: Vec<Route>,
-    /// Empty until the frame is answered.
+    /// That reply, or the gap report of a streamed frame. Empty while there is none.
     reply: Vec<u8>,
 }
 
@@ -56,84 +49,66 @@ impl Intake {
             .filter(|sighting| sighting.sensor == frame.sensor())
     }
 
-    /// Records the first copy of the authentic `frame`, and the gap that was reported in answer.
+    /// Records the first copy of the authentic `frame`. If it has a `route`, so may later copies.
     pub fn record_frame(
         &mut self,
         now_ms: u64,
         relay: StationId,
+        route: Option<Route>,
         frame: &Frame<'_>,
-        gap_index: Option<u32>,
     ) {
         self.sightings.expire_entries(now_ms, GENERATION_MS);
         let sighting = Sighting {
             arrival_ms: now_ms,
             sensor: frame.sensor(),
             relay,
-            gap_index,
-            recipients: None,
+            routes: Vec::from_iter(route),
+            reply: Vec::new(),
         };
         self.sightings.insert(frame.link_tag(), sighting, 0);
     }
 
-    /// Returns true if the streamed `frame` has arrived before, and then puts `relay` on standby
-    /// unless that copy was its own.
-    pub fn handle_streamed_duplicate(
-        &mut self,
-        actions: &mut Actions,
-        relay: StationId,
-        frame: &Frame<'_>,
-    ) -> bool {
-        let first_relay = self.find_frame(frame).map(|sighting| sighting.relay);
-        if first_relay.is_some_and(|first_relay| first_relay != relay) {
-            send_hint(actions, relay, frame.link_tag(), RelayHint::Duplicate);
-        }
-        first_relay.is_some()
-    }
-
-    /// Returns true if `route` has the first copy of the authentic request `frame`, which the caller
-    /// must save. A later copy is answered here or by [`Self::send_reply`].
-    pub fn admit_request(
+    /// Returns true if `frame` has arrived before, and then handles this copy. A request has a `route`.
+    pub fn handle_duplicate(
         &mut self,
         context: &Context<'_>,
         actions: &mut Actions,
-        route: Route,
+        relay: StationId,
+        route: Option<Route>,
         frame: &Frame<'_>,
-        is_backlog: bool,
     ) -> bool {
-        let Route { relay, token, .. } = route;
-        let Some(sighting) = self.find_frame(frame) else {
-            self.record_frame(context.now.monotonic_ms, relay, frame, None);
-            if (is_backlog || frame.ack_request().is_retry)
-                && let Some(sighting) = self.find_frame(frame)
-            {
-                let (routes, reply) = (vec![route], Vec::new());
-                sighting.recipients = Some(Box::new(Recipients { routes, reply }));
-            }
-            return true;
+        let Some(Sighting {
+            relay: first_relay,
+            routes,
+            reply,
+            ..
+        }) = self.find_frame(frame)
+        else {
+            return false;
         };
-        match sighting.recipients.as_deref_mut() {
-            Some(Recipients { routes, reply })
-                if routes.len() < MAX_RECIPIENTS
-                    && routes.iter().all(|route| route.relay != relay) =>
+        if let Some(route @ Route { token, .. }) = route {
+            if (1..MAX_ROUTES).contains(&routes.len())
+                && routes.iter().all(|route| route.relay != relay)
             {
                 routes.push(route);
                 if !reply.is_empty() {
                     let window_index = has_first_rank(frame, routes, relay).then_some(1);
                     send_saved(actions, route, window_index, reply);
                 }
+                return true;
             }
-            _ => {
-                actions.send_to_station(relay, &PeerMessage::Duplicate { token });
-                // This station forwards its own requests even on standby, so they decide no turn.
-                if ![relay, context.membership.get_own_station()].contains(&sighting.relay) {
-                    send_hint(actions, relay, frame.link_tag(), RelayHint::Duplicate);
-                }
-            }
+            actions.send_to_station(relay, &PeerMessage::Duplicate { token });
         }
-        false
+        // This station forwards its own requests even on standby, so they decide no turn.
+        let is_own_request =
+            route.is_some() && *first_relay == context.membership.get_own_station();
+        if *first_relay != relay && !is_own_request {
+            send_hint(actions, relay, frame.link_tag(), RelayHint::Standby(true));
+        }
+        true
     }
 
-    /// Sends `reply` to the recipients of `frame`, or else to the `route` of its first copy.
+    /// Sends `reply` to the recorded routes of the request `frame`, or else to its own `route`.
     pub fn send_reply(
         &mut self,
         actions: &mut Actions,
@@ -141,16 +116,30 @@ impl Intake {
         frame: &Frame<'_>,
         reply: &[u8],
     ) {
-        let sighting = self.find_frame(frame);
-        match sighting.and_then(|sighting| sighting.recipients.as_deref_mut()) {
-            Some(recipients) if recipients.reply.is_empty() => {
-                recipients.reply = reply.to_vec();
-                for route in &recipients.routes {
-                    let is_first = has_first_rank(frame, &recipients.routes, route.relay);
+        match self.find_frame(frame) {
+            Some(sighting) if !sighting.routes.is_empty() && sighting.reply.is_empty() => {
+                sighting.reply = reply.to_vec();
+                for route in &sighting.routes {
+                    let is_first = has_first_rank(frame, &sighting.routes, route.relay);
                     send_saved(actions, *route, is_first.then_some(0), reply);
                 }
             }
             _ => send_saved(actions, route, Some(0), reply),
+        }
+    }
+
+    /// Answers the streamed `frame` with a gap report, through `relay` and later through its announcers.
+    pub fn report_gap(
+        &mut self,
+        actions: &mut Actions,
+        relay: StationId,
+        frame: &Frame<'_>,
+        index: u32,
+    ) {
+        let report = encode_gap_report(frame.sensor(), index);
+        send_hint(actions, relay, frame.link_tag(), RelayHint::Reply(&report));
+        if let Some(sighting) = self.find_frame(frame) {
+            sighting.reply = report.to_vec();
         }
     }
 
@@ -182,20 +171,16 @@ impl Intake {
             *self.announcement_counts.entry(relay).or_default() -= 1;
             match self.sightings.get_mut(link_tag) {
                 None => send_hint(actions, relay, link_tag, RelayHint::Pull),
-                Some(&mut Sighting {
-                    sensor,
-                    gap_index: Some(index),
-                    ..
-                }) => {
-                    send_gap_report(actions, relay, link_tag, sensor, index);
+                Some(sighting) if sighting.routes.is_empty() && !sighting.reply.is_empty() => {
+                    send_hint(actions, relay, link_tag, RelayHint::Reply(&sighting.reply));
                 }
                 // This station's own announcement has crossed no link.
                 Some(sighting)
                     if sighting.arrival_ms + PULL_DELAY_MS >= due_ms + SLOW_RELAY_DELAY_MS
                         && relay != context.membership.get_own_station() =>
                 {
-                    send_hint(actions, sighting.relay, link_tag, RelayHint::Duplicate);
-                    send_hint(actions, relay, link_tag, RelayHint::TakeOver);
+                    send_hint(actions, sighting.relay, link_tag, RelayHint::Standby(true));
+                    send_hint(actions, relay, link_tag, RelayHint::Standby(false));
                 }
                 Some(_) => {}
             }
@@ -227,15 +212,4 @@ fn send_saved(actions: &mut Actions, route: Route, window_index: Option<u8>, ack
 
 fn send_hint(actions: &mut Actions, relay: StationId, link_tag: LinkTag, hint: RelayHint<'_>) {
     actions.send_to_station(relay, &PeerMessage::Hint { link_tag, hint });
-}
-
-pub fn send_gap_report(
-    actions: &mut Actions,
-    relay: StationId,
-    link_tag: LinkTag,
-    sensor: SensorId,
-    index: u32,
-) {
-    let report = encode_gap_report(sensor, index);
-    send_hint(actions, relay, link_tag, RelayHint::Reply(&report));
 }

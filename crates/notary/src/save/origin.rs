@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_gap};
-use super::intake::{Intake, get_relay_rank, send_gap_report};
+use super::intake::{Intake, get_relay_rank};
 use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
@@ -282,12 +282,12 @@ impl Origin {
             self.spool_routes.push(route);
             return self.add_frame(input, actions, frame);
         }
-        let is_backlog = self.is_backlog();
-        if frame.mode() != FrameMode::Unicast
-            && !is_spooled
-            && !(self.intake).admit_request(context, actions, route, frame, is_backlog)
-        {
-            return;
+        if frame.mode() != FrameMode::Unicast && !is_spooled {
+            if (self.intake).handle_duplicate(context, actions, relay, Some(route), frame) {
+                return;
+            }
+            let route = (frame.ack_request().is_retry || self.is_backlog()).then_some(route);
+            (self.intake).record_frame(context.now.monotonic_ms, relay, route, frame);
         }
         let gap_index = frame.ack_request().range.and_then(|range| {
             find_gap(input.ledger, frame, range.block_count)
@@ -314,15 +314,11 @@ impl Origin {
         self.intake.handle_announcements(now_ms, relay, link_tags);
         let frames = expand_frames(frames, Receiver::Origin).unwrap_or_default();
         for frame in iterate_items(&frames).filter_map(|bytes| Frame::parse(bytes).ok()) {
-            let (FrameMode::Streamed(check), link_tag) = (frame.mode(), frame.link_tag()) else {
+            let FrameMode::Streamed(check) = frame.mode() else {
                 continue;
             };
-            if frame.sensor().cell() != input.context.membership.cell {
-                continue;
-            }
-            if self
-                .intake
-                .handle_streamed_duplicate(actions, relay, &frame)
+            if frame.sensor().cell() != input.context.membership.cell
+                || (self.intake).handle_duplicate(input.context, actions, relay, None, &frame)
             {
                 continue;
             }
@@ -340,12 +336,12 @@ impl Origin {
                 .flatten())
             // The retransmission asks for an ack, and so gets the rekey message.
             .or_else(|| input.rekeys.get_message(&frame).and(frame.first_index()));
-            if let Some(index) = gap_index {
-                send_gap_report(actions, relay, link_tag, frame.sensor(), index);
-            }
             if is_authentic {
-                self.intake.record_frame(now_ms, relay, &frame, gap_index);
+                self.intake.record_frame(now_ms, relay, None, &frame);
                 self.add_frame(input, actions, &frame);
+            }
+            if let Some(index) = gap_index {
+                self.intake.report_gap(actions, relay, &frame, index);
             }
         }
     }
