@@ -9,8 +9,9 @@ send through the station's `&mut Shared`, and be tested only in a whole cell.
 | Each function returns a list of actions | Rejected: it allocates per frame, and nested calls must merge lists |
 | Own state, a read-only `Context`, the shared `Store`, and an `Actions` buffer | Built |
 
-`Notary` routes inputs, and is the only code that performs actions. The rule that shares, testimony and heartbeats leave only from a committed
-log therefore stands in one function, `perform_actions`.
+`Notary` routes inputs. The rule that shares, testimony and heartbeats leave only from a committed log stands in one function, `finish_input`.
+Each handler once confirmed the clock, built its context and performed its actions itself. `Node::run_notary` now does that for all, so a notary
+changes nothing outside its slot. The histories of 58 of 60 seeds stayed identical; in the others a notary learns of a new record one input later.
 
 The ledger's fields and rows are private. Code outside it reads rows through a `SeriesView`, which has unpacked the requested range, so no caller
 can overlook a packed row. Quota counters panic on underflow instead of saturating, and each pruning recounts the ledger's totals.

@@ -14,7 +14,9 @@ three sets without a listing use only that half.
 | Option | Outcome |
 |---|---|
 | Recursive ranges, as in Negentropy | Not built. Each level costs a round trip of up to 1.2 s, and the sets differ at their newest end |
-| Types for each set's ids | Not built. Each use would need a match over all sets. Ids are bytes, which the set decodes |
+| Ids as bytes, which each set decodes | The first version. It spared a match over all sets, but every method of every set decoded its id and handled a malformed one |
+| Types for each set's ids | Built later: 290 lines fewer. The match exists three times, with seven lines each |
+| One item format for the three sets of blocks | Not built. The backfill needs `LeafColumns`, whose eleven column headers would exceed the single block that the other two deliver |
 | A segment as one message | Not built. It could not resume, and would hold its class for minutes. One chunk per segment is in flight, where there were three |
 
 ## What went wrong
@@ -26,11 +28,21 @@ The code shrank far less than expected, from 3,100 to 2,600 lines without tests:
 
 ## Catch-up in the simulator
 
-One cell of 933 sensors at 10 s, on the `narrow` profile: 256 kbit/s uplinks, 200 ms round trip and 1% loss. Each row is one run of
-`simulate --file scenarios/catch-up.toml --log pastnet_notary::sync=info` with that outage; the station logs both figures.
+One cell of 933 sensors at 10 s, on the `narrow` profile: 256 kbit/s uplinks, 200 ms round trip and 1% loss. A member is off for 60 s. Each row is seeds 0 to 14 of
+`simulate --file scenarios/catch-up.toml --log pastnet_notary::sync=info`, and includes the changes above it. In seeds 1 and 3 the cell seals during the outage.
 [performance.md](../docs/performance.md) has the times of real processes.
 
-| Outage | Caught up after | Messages received |
-|---|---|---|
-| 60 s | 3.9 s | 145 KB |
-| 60 s, and six minutes of data erased | 11.9 s | 405 KB |
+| Version | Mean | Median | Worst |
+|---|---|---|---|
+| 0.3.0 | 4.9 s, 179 KB | 4.2 s, 148 KB | 10.0 s, 388 KB |
+| Typed ids; a request for testimony no longer ends with its signer | 5.1 s, 168 KB | 4.3 s, 147 KB | 11.2 s, 390 KB |
+| Older blocks have buckets of their own | 5.0 s, 159 KB | 4.5 s, 144 KB | 9.8 s, 245 KB |
+| The request ends with its signer again; one group of readings per peer | 4.2 s, 189 KB | 4.0 s, 173 KB | 7.4 s, 317 KB |
+| The recent blocks end before the copy began | 4.2 s, 169 KB | 3.8 s, 161 KB | 8.6 s, 270 KB |
+
+With 11 minutes off, seeds 0 to 4 took a mean of 9.5 s and 520 KB in 0.3.0, and take 9.1 s and 454 KB.
+
+- Ending a request with its signer looked like a matter of compression only. It also spreads the 42 testimonies of a minute over five peers instead of two.
+- With two open requests, the first three peers to connect took all six groups of readings.
+- A notary that missed a seal holds older blocks that its peers have pruned. They shared buckets with the recent blocks, so each peer listed 31 KB.
+- The faster backfill moved the comparison to a moment at which more blocks were in flight. Each peer still lists about 4 KB in most seeds, which is why the median bytes rose.
