@@ -4,25 +4,20 @@
 //! The slot then adds up the evidence of its adjacent windows and of its peers' overlapping ones.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::ops::Range;
 
 use pastnet_evidence::CompromiseCause::{Fork, Tamper};
-use pastnet_evidence::LeafRef;
 use pastnet_protocol::SensorId;
 use pastnet_storage::SegmentStore;
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_CASES_PER_RUN, Observation};
 use crate::context::{Actions, Context};
-use crate::ledger::{IndexRange, Ledger, PROOF_BITS, Series, SuspectWindow};
+use crate::ledger::{Ledger, PROOF_BITS, Series, SuspectWindow};
 use crate::message::CellMessage;
 use crate::read::find_certified_conflict;
 
-/// What one source's blocks can make [`restore_pruned_window`] read in a second.
-const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
-/// Skipped samples and bursts move a reading from its estimated time: by a minute, an hour or two days.
-const LOOKUP_MARGINS_MS: [u64; 3] = [60_000, 3_600_000, 172_800_000];
+/// What one lookup of [`Ledger::restore_pruned_windows`] reads. A slot can cause three in a second.
+const LOOKUP_BUDGET_BYTES: usize = 512 << 10;
 
 /// One slot's latest adjacent windows that each have a valid witness and a refuted reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,12 +109,18 @@ impl Detector {
     ) -> Vec<Observation> {
         let (registry, slot) = (context.registry, context.membership.slot);
         let is_undeclared = |sensor: SensorId| registry.find_cell_declaration(sensor).is_none();
-        while let Some((range, timestamps)) = ledger.pop_pruned_window() {
-            if is_undeclared(range.sensor) {
-                // Without the segment, a later window that lies wholly after the fork shows it.
-                _ = restore_pruned_window(ledger, segments, range, timestamps);
-            }
-        }
+        // Without the segment, a later window that lies wholly after the fork shows it.
+        ledger.restore_pruned_windows(|range| {
+            let scan = segments
+                .begin_scan(LOOKUP_BUDGET_BYTES)
+                .ok()
+                .filter(|_| is_undeclared(range.sensor));
+            let page = scan.and_then(|mut scan| {
+                scan.find_leaves(range.sensor, range.from_ms, range.to_ms)
+                    .ok()
+            });
+            page.unwrap_or_default().sealed
+        });
         let mut case_count = 0;
         while case_count < MAX_CASES_PER_RUN
             && let Some((sensor, windows)) = ledger.alarms_mut().suspects.pop_first()
@@ -182,37 +183,6 @@ impl Detector {
             })
         })
     }
-}
-
-/// Returns the sealed readings of `range` to `ledger`, because a fork can start inside a window.
-/// Segments are indexed by time, so the search widens the estimated `timestamps` until it finds them.
-fn restore_pruned_window(
-    ledger: &mut Ledger,
-    segments: &SegmentStore,
-    range: IndexRange,
-    timestamps: Range<u64>,
-) -> io::Result<()> {
-    let mut missing_indices = Vec::from_iter(range.first_index..=range.last_index);
-    let mut scan = segments.begin_scan(LOOKUP_BUDGET_BYTES)?;
-    for margin_ms in LOOKUP_MARGINS_MS {
-        let from_ms = timestamps.start.saturating_sub(margin_ms);
-        let page = scan.find_leaves(
-            range.sensor,
-            from_ms,
-            timestamps.end.saturating_add(margin_ms),
-        )?;
-        let leaves = (page.sealed.iter()).filter_map(|leaf| LeafRef::parse(&leaf.bytes).ok());
-        for (reading, _) in leaves.flat_map(|leaf| leaf.iter()) {
-            if let Ok(offset) = missing_indices.binary_search(&reading.index) {
-                missing_indices.remove(offset);
-                ledger.restore_sealed_reading(range.sensor, reading);
-            }
-        }
-        if missing_indices.is_empty() || scan.is_exhausted() {
-            break;
-        }
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -196,6 +196,8 @@ impl Store {
             return Ok(true);
         };
         if let Some(slot) = context.membership.find_slot(id.signer)
+            && resolved
+                .is_none_or(|leaves| leaves.max_lead_ms > context.parameters().clock_tolerance_ms)
             && let known @ None = &mut self.false_testimony[usize::from(slot)]
         {
             *known = evidence.find_false_testimony(context.registry);

@@ -4,14 +4,16 @@
 //! match must not declare an honest sensor, so each sensor counts the combinations that were tried.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use pastnet_protocol::{MAX_SLOTS, ReadingRef, SensorId};
+use pastnet_evidence::list_leaf_entries;
+use pastnet_evidence::read::SensorRange;
+use pastnet_protocol::{MAX_SLOTS, SensorId};
+use pastnet_storage::Leaf;
 
 use super::witness::{Branch, ValidWindow};
 use super::{OpenWindow, Series};
 use crate::ledger::row::{Row, flag};
-use crate::ledger::{Arrival, CellState, IndexRange, Ledger};
+use crate::ledger::{Arrival, CellState, Ledger};
 
 /// Up to this many guesses since the start of the process, one window suffices. 40,000 sensors with
 /// 7 notaries each and a start every day for ten years allow 2^44 guesses, of 2^64.
@@ -24,6 +26,8 @@ const MAX_QUEUED_WINDOWS: usize = 4;
 const MIN_WITNESS_LENGTH: u8 = 8;
 /// The pruned conflicts that are cached of each source. Its junk evicts no other's.
 const MAX_CACHED_CONFLICTS: usize = 128;
+/// Skipped samples and bursts move a reading from its estimated time: by a minute, an hour or two days.
+const LOOKUP_MARGINS_MS: [u64; 3] = [60_000, 3_600_000, 172_800_000];
 
 /// What the ledger has found for the alarm's detector, which removes it.
 #[derive(Default)]
@@ -88,10 +92,8 @@ impl Series {
             let mut row_offsets = self.find_range(*first, *last);
             row_offsets.any(|offset| self.get_witness(offset, state.rules.slot) == Some(0))
         });
-        for (first_index, last_index) in [(window.first_index, window.last_index)]
-            .into_iter()
-            .chain(double)
-        {
+        let single = (window.first_index, window.last_index);
+        for (first_index, last_index) in std::iter::once(single).chain(double) {
             if let Some(range) = self.find_complete_range(first_index, last_index)
                 && (self.rows[range.clone()].iter())
                     .any(|row| self.is_refuted_block(row, &state.rules))
@@ -133,6 +135,46 @@ impl Series {
         }
     }
 
+    /// Segments are indexed by time, so this widens an estimate until it has found each reading.
+    fn restore_window(
+        &mut self,
+        state: &mut CellState,
+        last_index: u32,
+        mut find_leaves: impl FnMut(SensorRange) -> Vec<Leaf>,
+    ) -> Option<()> {
+        let (closed, quorum) = (*self.closed.find(last_index)?, state.rules.quorum);
+        let first_index = closed
+            .first_index
+            .max(self.get_first_covered_index(last_index));
+        let [first_ms, last_ms] = [first_index, last_index].map(|index| {
+            let age_ms = u64::from(closed.last_index - index).saturating_mul(self.sample_period_ms);
+            closed.last_ms.saturating_sub(age_ms).max(closed.first_ms)
+        });
+        self.unpack_rows(first_index, last_index);
+        for margin_ms in LOOKUP_MARGINS_MS {
+            let is_settled = |row: &Row| row.is_settled(quorum);
+            (first_index..=last_index)
+                .find(|index| !self.get_index_rows(*index).iter().any(is_settled))?;
+            let leaves = find_leaves(SensorRange {
+                sensor: self.sensor,
+                from_ms: first_ms.saturating_sub(margin_ms),
+                to_ms: last_ms.saturating_add(margin_ms),
+            });
+            for (reading, _) in leaves
+                .iter()
+                .flat_map(|leaf| list_leaf_entries(&leaf.bytes))
+            {
+                if (first_index..=last_index).contains(&reading.index)
+                    && let Err(row_offset) = self.find_reading(reading)
+                {
+                    self.insert_reading(state, row_offset, reading, Arrival::default());
+                    self.rows[row_offset].mark_sealed();
+                }
+            }
+        }
+        None
+    }
+
     /// Caches the conflicts that are about to be pruned, because an uncertified seal holds no witness.
     pub(super) fn cache_conflicts(&self, state: &mut CellState) {
         for row in self.rows.iter().filter(|_| !self.has_forked) {
@@ -154,39 +196,17 @@ impl Ledger {
         self.update_series(sensor, |series, _| series.has_forked = true);
     }
 
-    /// Removes and returns a window that ends in a new block and lacks readings that were pruned,
-    /// with an estimate of its timestamps. Each source has at most one.
-    pub fn pop_pruned_window(&mut self) -> Option<(IndexRange, Range<u64>)> {
-        let mut arrivals = std::iter::from_fn(|| self.state.alarms.closed_arrivals.pop_first());
-        arrivals.find_map(|(_, (sensor, last_index))| {
-            let series = &self.series[sensor.number() as usize];
-            let closed = series.closed.find(last_index)?;
-            let first_index = series
-                .get_first_covered_index(last_index)
-                .max(closed.first_index);
-            let is_sealed = |row: &Row| row.has(flag::SEALED);
-            (first_index..=last_index)
-                .find(|index| !series.get_index_rows(*index).iter().any(is_sealed))?;
-            let [first_ms, last_ms] = [first_index, last_index].map(|index| {
-                let age_ms =
-                    u64::from(closed.last_index - index).saturating_mul(series.sample_period_ms);
-                closed.last_ms.saturating_sub(age_ms).max(closed.first_ms)
+    /// Gives rows, until the next pruning, to the sealed readings in the window of each slot's latest block
+    /// at a closed index: a fork can start inside a window. `find_leaves` reads the sealed leaves of a range.
+    pub fn restore_pruned_windows(
+        &mut self,
+        mut find_leaves: impl FnMut(SensorRange) -> Vec<Leaf>,
+    ) {
+        for (sensor, index) in std::mem::take(&mut self.state.alarms.closed_arrivals).into_values()
+        {
+            self.update_series(sensor, |series, state| {
+                series.restore_window(state, index, &mut find_leaves)
             });
-            Some((
-                series.create_range(first_index, last_index),
-                first_ms..last_ms,
-            ))
-        })
-    }
-
-    /// Gives the sealed `reading` of `sensor` a row again, until the next pruning.
-    pub fn restore_sealed_reading(&mut self, sensor: SensorId, reading: ReadingRef<'_>) {
-        self.update_series(sensor, |series, state| {
-            series.unpack_rows(reading.index, reading.index);
-            if let Err(row_offset) = series.find_reading(reading) {
-                series.insert_reading(state, row_offset, reading, Arrival::default());
-                series.rows[row_offset].mark_sealed();
-            }
-        });
+        }
     }
 }

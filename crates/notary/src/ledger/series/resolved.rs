@@ -36,6 +36,8 @@ pub struct ResolvedLeaves {
     /// For each leaf, its sensor number and the end of its entries.
     ends: Vec<(usize, usize)>,
     leaf_buffer: Vec<u8>,
+    /// The most by which a reading's timestamp exceeds its receive time.
+    pub max_lead_ms: u64,
 }
 
 impl ResolvedLeaves {
@@ -48,6 +50,7 @@ impl ResolvedLeaves {
         self.packed.clear();
         self.entries.clear();
         self.ends.clear();
+        self.max_lead_ms = 0;
     }
 
     /// Appends a leaf with the longest prefix of `entries` that the limits allow, and returns its
@@ -67,10 +70,10 @@ impl ResolvedLeaves {
             if leaf.as_bytes().len() + MAX_ENTRY_BYTES > MAX_TESTIMONY_LEAF_BYTES {
                 break;
             }
-            leaf.push(
-                series.rows[entry.row_offset as usize].reading(),
-                entry.received_s,
-            );
+            let reading = series.rows[entry.row_offset as usize].reading();
+            let lead_ms = (reading.timestamp_ms).saturating_sub(u64::from(entry.received_s) * 1000);
+            self.max_lead_ms = self.max_lead_ms.max(lead_ms);
+            leaf.push(reading, entry.received_s);
             entry_count += 1;
         }
         self.leaf_buffer = leaf.finish();
