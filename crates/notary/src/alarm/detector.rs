@@ -18,6 +18,9 @@ use crate::read::find_certified_conflict;
 
 /// What one lookup of [`Ledger::restore_pruned_windows`] reads. A slot can cause three in a second.
 const LOOKUP_BUDGET_BYTES: usize = 512 << 10;
+const RETRY_INTERVAL_MS: u64 = 10_000;
+/// The most windows of one sensor that await a certificate.
+const MAX_UNCONFIRMED_WINDOWS: usize = 8;
 
 /// One slot's latest adjacent windows that each have a valid witness and a refuted reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +80,10 @@ pub struct Detector {
     sensors: BTreeMap<SensorId, Suspicions>,
     /// Guesses are counted from this wall time on, so an earlier vouch proves nothing.
     opened_ms: u64,
+    /// Windows of forked sensors whose conflicts may count once they are certified.
+    unconfirmed: BTreeMap<SensorId, Vec<SuspectWindow>>,
+    /// The monotonic time at which `unconfirmed` is checked again.
+    retry_ms: u64,
 }
 
 impl Detector {
@@ -84,6 +91,8 @@ impl Detector {
         Self {
             sensors: BTreeMap::new(),
             opened_ms: wall_ms,
+            unconfirmed: BTreeMap::new(),
+            retry_ms: 0,
         }
     }
 
@@ -121,18 +130,33 @@ impl Detector {
             });
             page.unwrap_or_default().sealed
         });
+        let suspects = &mut ledger.alarms_mut().suspects;
+        if suspects.is_empty() && context.now.monotonic_ms >= self.retry_ms {
+            suspects.append(&mut self.unconfirmed);
+            self.retry_ms = context.now.monotonic_ms + RETRY_INTERVAL_MS;
+        }
         let mut case_count = 0;
         while case_count < MAX_CASES_PER_RUN
             && let Some((sensor, windows)) = ledger.alarms_mut().suspects.pop_first()
         {
-            if !is_undeclared(sensor) && ledger.get_series(sensor).is_some_and(Series::has_forked) {
+            let has_forked = ledger.get_series(sensor).is_some_and(Series::has_forked);
+            if has_forked && !is_undeclared(sensor) {
                 continue;
             }
             case_count += 1;
-            let mut changed = None;
+            let (since_ms, mut changed) = (registry.get_cleared_time_ms(sensor), None);
             for window in windows {
-                if let Some(new) = self.confirm_window(context, (ledger, segments), sensor, &window)
-                {
+                let Some(new) = self.confirm_window((ledger, segments), sensor, &window, since_ms)
+                else {
+                    if has_forked {
+                        let windows = self.unconfirmed.entry(sensor).or_default();
+                        windows.push(window);
+                        windows.truncate(MAX_UNCONFIRMED_WINDOWS);
+                    }
+                    continue;
+                };
+                ledger.mark_forked(sensor);
+                if new.conflict.1 > since_ms && new.bits > 0 {
                     let suspicions = self.sensors.entry(sensor).or_default();
                     changed = suspicions.add_window(slot, new).or(changed);
                 }
@@ -158,29 +182,28 @@ impl Detector {
         observations
     }
 
-    /// Marks `sensor` as forked if a reading of `window` has a conflict, and returns the suspicion if both
-    /// are dated after the last withdrawal. A closed index alone proves nothing: it may have expired.
+    /// Returns the suspicion of `window` if it has a conflict: the first that is dated after `since_ms`, or
+    /// else any. A closed index alone proves nothing: it may have expired.
     fn confirm_window(
         &self,
-        context: &Context<'_>,
-        (ledger, segments): (&mut Ledger, &SegmentStore),
+        (ledger, segments): (&Ledger, &SegmentStore),
         sensor: SensorId,
         SuspectWindow { rows, bits }: &SuspectWindow,
+        since_ms: u64,
     ) -> Option<Suspicion> {
-        let since_ms = context.registry.get_cleared_time_ms(sensor);
-        rows.iter().find_map(|(row, vouched_ms)| {
+        let conflicts = rows.iter().filter_map(|(row, vouched_ms)| {
             // A damaged segment must not stop the station. The other slots hold the same windows.
             let certified_ms = find_certified_conflict(ledger, segments, sensor, row)
                 .inspect_err(|error| tracing::warn!(sensor = sensor.0, %error, "a suspected fork cannot be checked"));
             let vouched_ms = vouched_ms.filter(|time_ms| *time_ms >= self.opened_ms);
-            let dated_ms = vouched_ms.max(certified_ms.ok()?)?.min(row.timestamp_ms);
-            ledger.mark_forked(sensor);
-            (dated_ms > since_ms && *bits > 0).then_some(Suspicion {
-                first_index: rows[0].0.index,
-                last_index: rows.last()?.0.index,
-                conflict: (row.index, dated_ms),
-                bits: *bits,
-            })
+            let conflict_ms = vouched_ms.max(certified_ms.ok()?)?;
+            Some((row.index, conflict_ms.min(row.timestamp_ms)))
+        });
+        Some(Suspicion {
+            first_index: rows[0].0.index,
+            last_index: rows.last()?.0.index,
+            conflict: conflicts.min_by_key(|(_, dated_ms)| *dated_ms <= since_ms)?,
+            bits: *bits,
         })
     }
 }
