@@ -22,6 +22,14 @@ The second seal needs signers that have already pruned the reading. We first pla
 disputed readings, but captured slots could object forever and the readings would never leave memory. Signers now fetch the
 certificates from the proposer, through the path that readers use for write-backs.
 
+## Answers that outlive their proposal
+
+In seeds 67510 and 94476 a station that had been captured held 83 and 60 certificates that were earlier than their seals. Its answers to
+the signers had 78 to 104 KB each, since every excerpt repeated its key proof, and took 15 to 19 s on `narrow`. A proposal lasts 12 s at
+the shortest interval, and the answer was dropped with it, so all attempts failed alike. A longer lifetime would only move the limit. The
+request now belongs to the peer, and its answer is stored whenever it arrives. The answer is also an `EvidenceBundle` now. The two changes
+were not measured apart.
+
 ## Locks
 
 Signing one proposal at a time would prevent overlapping seals, but a captured proposer could lock different signers on different

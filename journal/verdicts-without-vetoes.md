@@ -48,6 +48,8 @@ therefore lost the earlier certificate.
 | Seals with attached testimony for all of them | Not built. The root does not cover the testimony, so a copy would need its own verification. Sparse testimony takes up to about 3 KB per reading (estimated), so such seals need their own size limit and turns. |
 | The log for all of them | Built for every certificate that no seal replaces. A cell that is dark every night would fill it with the testimony of overdue seals, so that stays in the seal's file. |
 
+[kept-certificates.md](kept-certificates.md) continues this.
+
 ## Closed indices
 
 An expired vouch closed its index in a range that no peer copied. Comparing those ranges in catch-up needs `k + 1` matching reports,

@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use pastnet_archive::Archive;
+use pastnet_archive::{Archive, CheckpointId};
 use pastnet_client::SegmentDelivery;
-use pastnet_evidence::read::SegmentId;
+use pastnet_evidence::read::{Request, Response, SegmentId};
 use pastnet_evidence::{Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
@@ -21,10 +21,13 @@ pub struct RestoreReport {
     pub restored_count: usize,
     /// One message for each archived seal that is unreadable or that no quorum accepted.
     pub failures: Vec<String>,
+    /// The same for each checkpoint of certificates that no seal can replace.
+    pub certificate_failures: Vec<String>,
 }
 
 impl Session {
-    /// Gives the running members of every cell the archived records and seals that they lack.
+    /// Gives the running members of every cell the archived records, seals and unsealable
+    /// certificates that they lack.
     /// Stations verify each seal, and repeating the call is harmless. `on_seal` reports progress.
     pub fn restore_from_archive(
         &self,
@@ -105,6 +108,41 @@ impl Session {
                 report.failures.push(format!("the archived seal {} of cell {cell} is unreadable, corrupt or lacks valid signatures", hex::encode(id.root)));
             }
             on_seal();
+        }
+        for id in archive.list_certificate_checkpoints(cell).await? {
+            if let Err(error) = self.restore_certificates(archive, cell, &id).await {
+                let range = format!("{} to {} ms", id.first_ms, id.last_ms);
+                (report.certificate_failures).push(format!("cell {cell}, {range}: {error:#}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes back the testimony in the checkpoint `id`, for one sensor at a time.
+    async fn restore_certificates(
+        &self,
+        archive: &Archive,
+        cell: CellId,
+        id: &CheckpointId,
+    ) -> Result<()> {
+        let registry = self.get_registry();
+        let members = registry.get_members(cell).unwrap_or_default();
+        let testimony = archive.read_checkpoint(cell, id).await?.into_testimony();
+        for excerpts in testimony.chunk_by(|left, right| left.get_sensor() == right.get_sensor()) {
+            let request = Request::WriteBack {
+                cell,
+                excerpts: excerpts.to_vec(),
+            };
+            let responses =
+                (members.iter()).map(|member| self.client.request(member.station, &request));
+            let responses = join_all(responses).await.into_iter();
+            let stored_count = responses
+                .filter(|response| matches!(response, Ok(Response::Stored)))
+                .count();
+            ensure!(
+                stored_count >= registry.parameters().quorum.size(),
+                "only {stored_count} members accepted them"
+            );
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::io::Read;
 
 use anyhow::{Result, bail, ensure};
+use pastnet_evidence::Excerpt;
 use pastnet_evidence::read::{ExcerptList, Summary};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,15 @@ pub struct CheckpointPage {
 }
 
 impl Checkpoint {
+    /// Returns the testimony of all pages, unverified. Each page's ascends by sensor.
+    pub fn into_testimony(self) -> Vec<Excerpt> {
+        (self
+            .pages
+            .into_iter()
+            .flat_map(|page| page.testimony.into_vec()))
+        .collect()
+    }
+
     /// Returns a version byte followed by the zstd-compressed postcard encoding.
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
         let content = postcard::to_stdvec(self)?;

@@ -173,6 +173,15 @@ impl Archive {
             .with_context(|| format!("cannot decode {path}"))
     }
 
+    /// Returns the checkpoints of `cell` that were taken for certificates which no seal can replace.
+    pub async fn list_certificate_checkpoints(&self, cell: CellId) -> Result<Vec<CheckpointId>> {
+        let seals = self.list_segments(cell, 0..u64::MAX).await?;
+        let roots: HashSet<_> = seals.iter().map(|id| id.root).chain([[0; 32]]).collect();
+        let mut ids = self.list_checkpoints(cell, 0..u64::MAX).await?;
+        ids.retain(|id| !roots.contains(&id.seal_root));
+        Ok(ids)
+    }
+
     /// Stores the `token` of `authority` for `seal`, beside any other token of that seal.
     pub async fn save_token(
         &self,

@@ -333,6 +333,7 @@ impl Node {
             Request::WriteBack { cell, .. }
             | Request::ListStatements(StatementQuery { cell, .. })
             | Request::ListSegments { cell, .. }
+            | Request::ListUnsealable { cell, .. }
             | Request::PutSegment { cell, .. }
             | Request::GetSegment { cell, .. } => cell,
         };

@@ -51,8 +51,8 @@ impl Session {
         Ok(())
     }
 
-    /// Adds the archived seals of `cell` to the history of each lost station. Without this, a seal
-    /// that no survivor holds would lose the signatures of their last key period.
+    /// Adds the archived seals and unsealable certificates of `cell` to the history of each lost station.
+    /// Without this, one that no survivor holds would lose the signatures of their last key period.
     pub(crate) fn collect_archived_statements(
         &self,
         archive: &Archive,
@@ -72,6 +72,12 @@ impl Session {
             )
         };
         let mut verifier = SignatureVerifier::default();
+        let mut add_statements = |successions: &mut [Succession], statements: &[_]| {
+            for succession in successions {
+                let history = &mut succession.history;
+                history.add_statements(&registry, &mut verifier, succession.retired, statements);
+            }
+        };
         let ids = self
             .runtime
             .block_on(archive.list_segments(cell, 0..u64::MAX))?;
@@ -103,12 +109,14 @@ impl Session {
                 .iter()
                 .map(|signature| (reader.statement(), signature.clone()))
                 .collect();
-            for Succession {
-                retired, history, ..
-            } in &mut *successions
-            {
-                history.add_statements(&registry, &mut verifier, *retired, &statements);
-            }
+            add_statements(successions, &statements);
+        }
+        for id in (self.runtime).block_on(archive.list_certificate_checkpoints(cell))? {
+            let checkpoint = self.runtime.block_on(archive.read_checkpoint(cell, &id));
+            let checkpoint = checkpoint.inspect_err(|error| tracing::warn!("skipping: {error:#}"));
+            let statements = (checkpoint.unwrap_or_default().into_testimony().into_iter())
+                .filter_map(|mut excerpt| Some((excerpt.statement, excerpt.signatures.pop()?)));
+            add_statements(successions, &Vec::from_iter(statements));
         }
         Ok(())
     }

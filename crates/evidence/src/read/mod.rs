@@ -46,6 +46,17 @@ pub struct SensorRange {
 }
 
 impl SensorRange {
+    /// Returns the shortest range with every reading of the canonical `leaf`, unless that is empty.
+    pub fn from_leaf(leaf: &[u8]) -> Option<Self> {
+        let list_timestamps =
+            || crate::list_leaf_entries(leaf).map(|(reading, _)| reading.timestamp_ms);
+        Some(Self {
+            sensor: crate::get_leaf_sensor(leaf)?,
+            from_ms: list_timestamps().min()?,
+            to_ms: list_timestamps().max()?.saturating_add(1),
+        })
+    }
+
     /// Returns whether the range includes `timestamp_ms`.
     pub fn contains(&self, timestamp_ms: u64) -> bool {
         (self.from_ms..self.to_ms).contains(&timestamp_ms)
@@ -187,6 +198,11 @@ pub enum Request {
     },
     /// The response is [`Response::Stored`] if the station's clock agrees with the operator's.
     ConfirmTime(crate::TimeConfirmation),
+    /// Asks where, before `to_ms`, the station keeps certificates that no seal can replace.
+    ListUnsealable {
+        cell: CellId,
+        to_ms: u64,
+    },
 }
 
 /// Names a stored segment.
@@ -248,6 +264,9 @@ pub enum Response {
         /// no further signature of the signer.
         is_final: bool,
     },
+    /// The latest ranges with such certificates, each one aligned seal interval long, and a score that
+    /// grows when one is added or becomes better in a way that can change a verdict.
+    Unsealable(Vec<(SensorRange, u32)>),
 }
 
 /// Why a station does not serve a request.

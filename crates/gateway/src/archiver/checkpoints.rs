@@ -8,7 +8,7 @@ use pastnet_archive::{Checkpoint, CheckpointId, CheckpointPage};
 use pastnet_client::Query;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::{SegmentId, SensorRange};
-use pastnet_evidence::{Hash, LeafRef, StatementKind};
+use pastnet_evidence::{Hash, StatementKind};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
 
@@ -45,54 +45,71 @@ impl Archiver {
             .seal_interval_ms;
         // Until the next seal, the end of a seal's range has unsealed readings, whose testimony is
         // many times larger than the segment.
-        let is_settled = |id: &SegmentId| {
-            id.last_ms < newest_ms
-                || id.last_ms + 2 * seal_interval_ms + SETTLING_DELAY_MS < get_wall_time_ms()
-        };
-        seals.retain(|id| !finished_roots.contains(&id.root) && is_settled(id));
+        let settled_ms =
+            get_wall_time_ms().saturating_sub(2 * seal_interval_ms + SETTLING_DELAY_MS);
+        seals.retain(|id| {
+            !finished_roots.contains(&id.root) && id.last_ms < newest_ms.max(settled_ms)
+        });
         if checkpoints.is_empty() && !seals.is_empty() {
             checkpoints = self.archive.list_checkpoints(cell, 0..u64::MAX).await?;
         }
-        let mut covered_until_ms = checkpoints
-            .iter()
-            .map(|id| id.last_ms + 1)
-            .max()
-            .unwrap_or(0);
+        let mut covered_until_ms = get_coverage_end_ms(&checkpoints);
         seals.sort_by_key(|id| id.last_ms);
         for seal in seals {
             let leaves = self.list_leaf_ranges(cell, &seal).await?;
             // An uncertified seal has few sensors, so a time that is covered is read for those only.
             let overlap_ms = seal_interval_ms * u64::from(seal.is_signed);
-            let (late, main_range_ms) = plan_reads(&leaves, covered_until_ms, overlap_ms);
-            let late_queries = late
-                .iter()
-                .map(|range| Query::new(vec![range.sensor], range.from_ms, range.to_ms));
-            // Only the last checkpoint written names the seal, so an interrupted seal is repeated.
-            let late_root = if main_range_ms.is_empty() {
-                seal.root
-            } else {
-                Hash::default()
-            };
-            self.take_checkpoint(cell, late_root, late_queries.collect())
+            covered_until_ms = self
+                .cover_ranges(cell, seal.root, &leaves, covered_until_ms, overlap_ms)
                 .await?;
-            if !main_range_ms.is_empty() {
-                let sensors = self
-                    .gateway
-                    .client
-                    .get_registry()
-                    .list_cell_sensors(cell)
-                    .map(|(id, _)| id)
-                    .collect();
-                self.take_checkpoint(
-                    cell,
-                    seal.root,
-                    vec![Query::new(sensors, main_range_ms.start, main_range_ms.end)],
-                )
+        }
+        self.cover_unsealable_ranges(cell, settled_ms).await
+    }
+
+    /// Takes a checkpoint of each range before `to_ms` whose unsealable certificates have changed.
+    async fn cover_unsealable_ranges(&self, cell: CellId, to_ms: u64) -> Result<()> {
+        let ranges = self.list_unsealable_ranges(cell, to_ms).await?;
+        if ranges.is_empty() {
+            return Ok(());
+        }
+        let checkpoints = self.archive.list_checkpoints(cell, 0..u64::MAX).await?;
+        let names = BTreeSet::from_iter(checkpoints.iter().map(|id| id.seal_root));
+        let mut covered_until_ms = get_coverage_end_ms(&checkpoints);
+        for (range, name) in ranges.into_iter().filter(|(_, name)| !names.contains(name)) {
+            // This overlap keeps a range that ends after the coverage in the one checkpoint with `name`.
+            let overlap_ms =
+                (range.to_ms - range.from_ms) * u64::from(range.to_ms > covered_until_ms);
+            covered_until_ms = self
+                .cover_ranges(cell, name, &[range], covered_until_ms, overlap_ms)
                 .await?;
-                covered_until_ms = covered_until_ms.max(main_range_ms.end);
-            }
         }
         Ok(())
+    }
+
+    /// Takes the checkpoints that [`plan_reads`] plans, and returns the new `covered_until_ms`.
+    async fn cover_ranges(
+        &self,
+        cell: CellId,
+        root: Hash,
+        ranges: &[SensorRange],
+        covered_until_ms: u64,
+        overlap_ms: u64,
+    ) -> Result<u64> {
+        let (late, main_range_ms) = plan_reads(ranges, covered_until_ms, overlap_ms);
+        let create_query =
+            |range: &SensorRange| Query::new(vec![range.sensor], range.from_ms, range.to_ms);
+        let late_queries = late.iter().map(create_query).collect();
+        if main_range_ms.is_empty() {
+            self.take_checkpoint(cell, root, late_queries).await?;
+            return Ok(covered_until_ms);
+        }
+        // Only the last checkpoint written names `root`, so an interrupted call is repeated.
+        (self.take_checkpoint(cell, Hash::default(), late_queries)).await?;
+        let registry = self.gateway.client.get_registry();
+        let sensors = registry.list_cell_sensors(cell).map(|(id, _)| id).collect();
+        let query = Query::new(sensors, main_range_ms.start, main_range_ms.end);
+        self.take_checkpoint(cell, root, vec![query]).await?;
+        Ok(covered_until_ms.max(main_range_ms.end))
     }
 
     /// Repeats the checkpoints that have a summary which no longer counts since its signer was replaced.
@@ -140,23 +157,12 @@ impl Archiver {
 
     async fn list_leaf_ranges(&self, cell: CellId, seal: &SegmentId) -> Result<Vec<SensorRange>> {
         let bytes = self.archive.read_segment(cell, seal).await?;
-        let compute_range = |leaf: &Vec<u8>| {
-            let leaf = LeafRef::parse(leaf)?;
-            let (from_ms, to_ms) = (leaf.iter().map(|(reading, _)| reading.timestamp_ms))
-                .fold((u64::MAX, 0), |(from_ms, to_ms), time_ms| {
-                    (from_ms.min(time_ms), to_ms.max(time_ms + 1))
-                });
-            Ok(SensorRange {
-                sensor: leaf.sensor(),
-                from_ms,
-                to_ms,
-            })
-        };
-        SegmentReader::from_bytes(&bytes)?
-            .read_all_leaves()?
-            .iter()
-            .map(compute_range)
-            .collect()
+        let leaves = SegmentReader::from_bytes(&bytes)?.read_all_leaves()?;
+        Ok(Vec::from_iter(
+            leaves
+                .iter()
+                .filter_map(|leaf| SensorRange::from_leaf(leaf)),
+        ))
     }
 
     /// Runs `queries` and stores their evidence as one checkpoint, if there are any.
@@ -242,6 +248,10 @@ impl Archiver {
         }
         Ok(false)
     }
+}
+
+fn get_coverage_end_ms(checkpoints: &[CheckpointId]) -> u64 {
+    (checkpoints.iter().map(|id| id.last_ms + 1).max()).unwrap_or(0)
 }
 
 /// Returns what to read for a seal with `leaves`: the old ranges of single sensors with late readings,

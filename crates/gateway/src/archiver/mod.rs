@@ -7,6 +7,7 @@
 mod anchoring;
 mod checkpoints;
 mod segments;
+mod unsealable;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -5,9 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use pastnet_archive::SensorReader;
 use pastnet_client::{SegmentDelivery, get_station_name};
 use pastnet_evidence::read::{Request, Response, SegmentId};
-use pastnet_evidence::{Registry, SignatureVerifier, Statement};
+use pastnet_evidence::{
+    Registry, SignatureVerifier, Statement, StatementKind, VerifiedExcerpt, get_leaf_sensor,
+    list_leaf_entries, verify_excerpts,
+};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
 use tokio::time::timeout;
@@ -173,6 +177,7 @@ impl Archiver {
         bail!("the station's list has more than {MAX_LIST_PAGES} pages")
     }
 
+    /// Returns the first valid copy that has all its testimony, or else the one with the most.
     async fn download_from_any(
         &self,
         cell: CellId,
@@ -180,6 +185,7 @@ impl Archiver {
         stations: &[StationId],
         failure_counts: &mut BTreeMap<StationId, usize>,
     ) -> Option<Segment> {
+        let mut best: Option<(Segment, usize)> = None;
         for &station in stations {
             let failure_count = failure_counts.entry(station).or_default();
             if *failure_count >= MAX_STATION_FAILURES {
@@ -189,7 +195,8 @@ impl Archiver {
                 .await
                 .unwrap_or_else(|elapsed| Err(elapsed.into()))
             {
-                Ok(segment) => return Some(segment),
+                Ok((segment, 0)) => return Some(segment),
+                Ok(copy) => best = best.into_iter().chain([copy]).min_by_key(|copy| copy.1),
                 Err(error) => {
                     *failure_count += 1;
                     let name = get_station_name(&self.gateway.client.get_registry(), station);
@@ -200,15 +207,16 @@ impl Archiver {
                 }
             }
         }
-        None
+        best.map(|(segment, _)| segment)
     }
 
+    /// Returns the result of [`verify_segment`].
     async fn download_segment(
         &self,
         station: StationId,
         cell: CellId,
         id: SegmentId,
-    ) -> Result<Segment> {
+    ) -> Result<(Segment, usize)> {
         let mut file = Vec::new();
         loop {
             let request = Request::GetSegment {
@@ -246,13 +254,14 @@ pub(super) fn is_near_replacement(registry: &Registry, cell: CellId, time_ms: u6
 }
 
 /// Parses `file`, recomputes its root, and keeps only the signatures that are valid and count.
+/// Also returns the number of readings whose testimony an overdue seal lacks.
 fn verify_segment(
     registry: &Registry,
     cell: CellId,
     id: SegmentId,
     file: &[u8],
-) -> Result<Segment> {
-    let (mut segment, _) = Segment::parse(file).context("the segment is malformed")?;
+) -> Result<(Segment, usize)> {
+    let (mut segment, leaves) = Segment::parse(file).context("the segment is malformed")?;
     let statement = segment.statement();
     ensure!(
         segment.id() == id && statement.cell == cell,
@@ -278,5 +287,93 @@ fn verify_segment(
         "the seal has {slot_count} valid signatures; it needs {required_count}"
     );
     segment.set_signatures(signatures);
-    Ok(segment)
+    let mut missing_count = 0;
+    if segment.is_overdue(&leaves, registry.parameters()) {
+        // The root does not cover the testimony, so a station can omit or replace it.
+        let reader = SegmentReader::from_bytes(file)?;
+        for leaves in leaves.chunks(SensorReader::MAX_SENSOR_COUNT) {
+            let sensors = leaves.iter().filter_map(|leaf| get_leaf_sensor(leaf));
+            let excerpts = reader.read_testimony(&sensors.collect())?;
+            let excerpts = verify_excerpts(registry, &mut verifier, excerpts);
+            missing_count += count_unproven_readings(registry, leaves, excerpts.iter().flatten());
+        }
+    }
+    Ok((segment, missing_count))
+}
+
+/// Counts the readings of a seal's `leaves` for which `testimony` is not a certificate with the sealed
+/// time or an earlier one.
+fn count_unproven_readings<'a>(
+    registry: &Registry,
+    leaves: &'a [Vec<u8>],
+    testimony: impl Iterator<Item = &'a VerifiedExcerpt>,
+) -> usize {
+    let list_entries = |leaf: &'a [u8]| {
+        list_leaf_entries(leaf)
+            .map(move |(reading, time_s)| ((get_leaf_sensor(leaf), reading), time_s))
+    };
+    // For each reading, its sealed time and the bitmaps of the slots that signed it, and no later time.
+    let entries = leaves.iter().flat_map(|leaf| list_entries(leaf));
+    let mut readings =
+        BTreeMap::from_iter(entries.map(|(key, sealed_s)| (key, (sealed_s, 0_u16, 0_u16))));
+    for excerpt in testimony.filter(|excerpt| excerpt.statement.kind == StatementKind::Testimony) {
+        let Statement { cell, root, .. } = excerpt.statement;
+        let scopes = (excerpt.signatures.iter())
+            .filter_map(|signature| registry.get_testimony_scope(cell, signature, &root));
+        for scope in scopes {
+            for (key, received_s) in list_entries(&excerpt.leaf) {
+                if let Some((sealed_s, slots, early_slots)) = readings.get_mut(&key)
+                    && scope.timestamps.contains(&key.1.timestamp_ms)
+                {
+                    *slots |= 1 << scope.slot;
+                    *early_slots |=
+                        u16::from(received_s.max(scope.earliest_s) <= *sealed_s) << scope.slot;
+                }
+            }
+        }
+    }
+    let quorum = registry.parameters().quorum;
+    let is_unproven = |(_, slots, early_slots): &&(u32, u16, u16)| {
+        (slots.count_ones() as usize) < quorum.size() || early_slots.count_ones() <= quorum.k.into()
+    };
+    readings.values().filter(is_unproven).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::KEY_PERIOD_MS;
+    use pastnet_evidence::read::EvidenceBundle;
+    use pastnet_evidence::test_support::{
+        CELL, SENSOR, START_MS, TestCell, create_readings, encode_leaf,
+    };
+
+    use super::*;
+
+    #[test]
+    fn readings_of_an_overdue_seal_are_counted_unless_its_testimony_proves_their_times() {
+        let (mut cell, readings) = (TestCell::new(0), create_readings(0..4));
+        let later = Vec::from_iter(
+            (readings.iter().cloned()).map(|reading| reading.with_received_s(u32::MAX - 1)),
+        );
+        let mut forged = cell.sign_testimony(0..5, &readings);
+        forged[0].signatures[0].bytes[0] ^= 1;
+        let cases = [
+            (cell.sign_testimony(0..5, &readings), 0),
+            (cell.sign_testimony(0..5, &readings[..3]), 1),
+            (cell.sign_testimony(0..5, &later), 4),
+            (forged, 4),
+            (Vec::new(), 4),
+        ];
+        cell.evolve_keys(START_MS + 3 * KEY_PERIOD_MS);
+        let mut segment = Segment::build(CELL, &[encode_leaf(SENSOR, &readings)]).unwrap();
+        let digest = segment.statement().digest(&cell.registry.fingerprint());
+        segment.set_signatures(Vec::from_iter(
+            cell.signers[..5].iter().map(|signer| signer.sign(&digest)),
+        ));
+        for (testimony, expected_count) in cases {
+            (segment.set_testimony(EvidenceBundle::from(testimony).encode())).unwrap();
+            let result = verify_segment(&cell.registry, CELL, segment.id(), &segment.to_bytes());
+            assert_eq!(result.unwrap().1, expected_count);
+        }
+    }
 }

@@ -18,7 +18,9 @@ impl Notary {
         store.commit_testimony()?;
         let (holdings, cell) = (Holdings { context, store }, context.membership.cell.0);
         let response = match request {
-            Request::Summary { .. } | Request::Poll(_) if !context.is_caught_up => {
+            Request::Summary { .. } | Request::Poll(_) | Request::ListUnsealable { .. }
+                if !context.is_caught_up =>
+            {
                 Ok(Response::Refused(Refusal::CatchingUp))
             }
             Request::Summary {
@@ -43,6 +45,9 @@ impl Notary {
                     has_more: segments.len() == MAX_LISTED_SEGMENTS,
                     segments,
                 }),
+            Request::ListUnsealable { to_ms, .. } => Ok(Response::Unsealable(
+                crate::seal::list_unsealable(context, store.ledger(), to_ms),
+            )),
             Request::ListStatements(query) => {
                 crate::replacement::list_statements(context, store, &query)
             }

@@ -22,6 +22,7 @@ use self::proposal::{Contents, Proposal, ProposerLimits};
 use self::proposer::Proposer;
 use self::schedule::Schedule;
 use self::selection::is_enough_covered;
+pub use self::selection::{compare_leaves, list_unsealable};
 use crate::Result;
 use crate::read::{collect_certificates, store_certificate_page};
 use crate::store::{Store, checkpoint, seals};

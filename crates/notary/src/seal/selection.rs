@@ -1,11 +1,14 @@
 //! Which readings go into a segment, and how a signer checks another notary's choice.
 
+use std::collections::BTreeMap;
+
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{LeafRef, LeafWriter, Parameters, get_key_period, list_leaf_entries};
-use pastnet_protocol::{MAX_PAYLOAD_BYTES, ReadingRef};
+use pastnet_protocol::{MAX_PAYLOAD_BYTES, Quorum, ReadingRef};
 use pastnet_storage::{MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES};
 
-use crate::ledger::{Ledger, Series};
+use crate::context::Context;
+use crate::ledger::{Ledger, Row, Series};
 use crate::read::MAX_REQUESTED_RANGES;
 use crate::sync::SlotIo;
 
@@ -13,12 +16,54 @@ use crate::sync::SlotIo;
 pub(super) const TARGET_SEGMENT_BYTES: usize = 6 << 20;
 /// The largest canonical size of one reading: four varints and the payload.
 const MAX_READING_BYTES: usize = 25 + MAX_PAYLOAD_BYTES;
+/// About 1 MB in a response.
+const MAX_UNSEALABLE_RANGES: usize = 65_536;
 
 /// A witness that is later than this gives a later receive time, so its testimony changes nothing.
 const WITNESS_DELAY_MS: u64 = 60_000;
 
 /// Canonical leaves in ascending order of sensor.
 pub(super) type Leaves = Vec<Vec<u8>>;
+
+/// Returns the `received_at` with which a seal can replace the certificate of `row`, if its signatures
+/// count for the timestamps from `earliest_ms` on.
+fn get_new_seal_time(series: &Series, row: &Row, quorum: Quorum, earliest_ms: u64) -> Option<u32> {
+    (row.get_sealable_time(quorum))
+        .filter(|_| row.timestamp_ms >= earliest_ms && !series.is_awaiting_withdrawal(row, quorum))
+}
+
+/// Answers `Request::ListUnsealable`.
+pub fn list_unsealable(
+    context: &Context<'_>,
+    ledger: &Ledger,
+    to_ms: u64,
+) -> Vec<(SensorRange, u32)> {
+    let (quorum, length_ms) = (
+        context.quorum(),
+        context.parameters().seal_interval_ms.max(1),
+    );
+    let earliest_ms = (context.registry).get_earliest_timestamp_ms(context.signer.period());
+    let (to_ms, mut scores) = (to_ms - to_ms % length_ms, BTreeMap::<_, u32>::new());
+    for series in (ledger.list_series().iter()).map(|series| series.view_timestamps(0, to_ms)) {
+        for row in series.rows().iter().filter(|row| row.timestamp_ms < to_ms) {
+            if let Some(time) = row.get_receive_time(quorum)
+                && get_new_seal_time(&series, row, quorum, earliest_ms).is_none()
+            {
+                let timeliness = series.classify_time(row.timestamp_ms, time.get_received_s());
+                let key = (row.timestamp_ms / length_ms, series.sensor());
+                *scores.entry(key).or_default() +=
+                    4 - timeliness as u32 + u32::from(time.trusted_s.is_some());
+            }
+        }
+    }
+    let create_range = |(number, sensor): (u64, _)| SensorRange {
+        sensor,
+        from_ms: number * length_ms,
+        to_ms: (number + 1) * length_ms,
+    };
+    let latest = scores.into_iter().rev().take(MAX_UNSEALABLE_RANGES);
+    Vec::from_iter(latest.map(|(key, score)| (create_range(key), score)))
+}
 
 /// Iterates over leaves of the certified readings that have all the testimony that they are likely to
 /// get: that of every live slot, or what arrives within `delay_ms`. Sealing sooner is safe, but
@@ -28,18 +73,19 @@ pub(super) fn select_leaves(
     turn_ms: u64,
     delay_ms: u64,
 ) -> impl Iterator<Item = Vec<u8>> {
-    let (context, quorum) = (io.context, io.context.quorum());
+    let context = io.context;
     let aged_until_s = (context.now.wall_ms.saturating_sub(delay_ms) / 1000) as u32;
     // Signers may already be in the next key period.
     let period = get_key_period(context.now.wall_ms + turn_ms);
-    let earliest_ms = context.registry.get_earliest_timestamp_ms(period);
+    let (quorum, earliest_ms) = (
+        context.quorum(),
+        context.registry.get_earliest_timestamp_ms(period),
+    );
     let encode_leaf = move |series: &Series| {
         series.view_all_rows().encode_leaf(|row| {
-            row.get_sealable_time(quorum).filter(|received_s| {
-                ((context.live_slots - row.attested).is_empty() || *received_s <= aged_until_s)
-                    && row.timestamp_ms >= earliest_ms
-                    && !series.is_awaiting_withdrawal(row, quorum)
-            })
+            let has_all_testimony = (context.live_slots - row.attested).is_empty();
+            get_new_seal_time(series, row, quorum, earliest_ms)
+                .filter(|received_s| has_all_testimony || *received_s <= aged_until_s)
         })
     };
     let leaves = (io.store.ledger().list_series().iter()).filter_map(encode_leaf);
@@ -86,10 +132,7 @@ pub(super) fn is_enough_covered(
 ///
 /// Returns the number of readings whose `received_at` equals the local one, which the seal would prune,
 /// and the first ranges of those without a local certificate of the proposed time or an earlier one.
-pub(super) fn compare_leaves(
-    ledger: &Ledger,
-    leaves: &Leaves,
-) -> Option<(usize, Vec<SensorRange>)> {
+pub fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<(usize, Vec<SensorRange>)> {
     let (mut exact_count, mut ranges) = (0, Vec::new());
     for leaf in leaves {
         let leaf = LeafRef::parse(leaf).ok().filter(LeafRef::is_certifiable)?;

@@ -128,11 +128,11 @@ pub fn store_seal(io: &mut SlotIo<'_>, segment: &Segment, leaves: &[Vec<u8>]) ->
         store.commit()?;
         store.logged_seal_count += 1;
     }
-    let attached = attach_testimony(io.context, store, io.actions, segment, leaves);
-    (store.segments).insert(attached.as_ref().unwrap_or(segment))?;
+    let attached = attach_testimony(io, segment, leaves);
+    (io.store.segments).insert(attached.as_ref().unwrap_or(segment))?;
     if id.is_signed {
         let stored_ms = io.context.now.wall_ms;
-        store.record_last_seal(StoredSeal { id, stored_ms });
+        io.store.record_last_seal(StoredSeal { id, stored_ms });
     }
     let sealed_count = apply_leaves(io, id.is_signed, leaves);
     // A stale disk may copy years of seals that change no row.

@@ -12,7 +12,7 @@ use pastnet_evidence::{
 };
 use pastnet_notary::message::{CellMessage, SealMessage, SetKind};
 use pastnet_protocol::{Decimal, ReadingRef, StationId};
-use pastnet_storage::{FileSystem, MemoryFileSystem};
+use pastnet_storage::{FileSystem, MemoryFileSystem, Segment};
 
 use crate::captured::{MISSING_VALUE, SENSOR, offer_excerpt};
 use crate::cell::{CELL, STATION_COUNT, TestCell};
@@ -256,6 +256,67 @@ fn earlier_certificate_is_kept_after_the_retention_only_if_it_changes_a_verdict(
     send_to_all(&mut cell, &write_back);
     wipe_each_disk(&mut cell);
     assert_eq!(get_first_listed_s(&mut cell, 0), Some(sealed_s - 1));
+}
+
+#[test]
+fn only_certificates_that_no_seal_can_replace_are_listed_as_unsealable() {
+    let mut cell = TestCell::start(Parameters {
+        witness_retention_ms: 12 * INTERVAL_MS,
+        ..*start_cell().provisioned.registry.parameters()
+    });
+    let list_scores = |cell: &mut TestCell| {
+        let to_ms = u64::MAX;
+        match cell.send_request(0, &Request::ListUnsealable { cell: CELL, to_ms }) {
+            Response::Unsealable(scores) => scores,
+            response => panic!("expected ranges, found {response:?}"),
+        }
+    };
+    cell.run_for(3 * INTERVAL_MS + 5000);
+    assert!(cell.get_status(0).unsealed_readings > 0);
+    assert_eq!(list_scores(&mut cell), []);
+    assert_all_sealed(&mut cell, 0..STATION_COUNT);
+    let (id, sealed_s) = (
+        cell.list_segments(0)[0],
+        cell.read_segments(0, true)[&(SENSOR, 0)][0],
+    );
+    let write_backs =
+        [-1, -3].map(|offset_s| create_twin_write_back(&cell, &cell, &[id], &[offset_s; 5]));
+    cell.run_for(KEY_PERIOD_MS);
+    declare_sensor(&mut cell, sealed_s);
+    let [first, second] = write_backs.map(|write_back| {
+        send_to_all(&mut cell, &write_back);
+        let [(range, score)] = list_scores(&mut cell)[..] else {
+            panic!("expected one range");
+        };
+        assert!(range.sensor == SENSOR && range.contains(id.first_ms));
+        score
+    });
+    // The earlier times make more readings timely.
+    assert!(first < second);
+}
+
+#[test]
+fn copy_of_an_overdue_seal_does_not_replace_the_testimony_that_a_station_holds() {
+    let mut cell = start_cell();
+    block_proposals(&mut cell);
+    cell.run_for(INTERVAL_MS);
+    cell.is_sampling = false;
+    cell.run_for(KEY_PERIOD_MS);
+    let mut segment = Segment::build(CELL, &[cell.list_unsealed(0, SENSOR)]).unwrap();
+    let signatures = (1..=5).map(|signer| cell.sign_statement(signer, &segment.statement()));
+    segment.set_signatures(signatures.collect());
+    // A captured station attaches as much as a copy may have.
+    (segment.set_testimony(vec![0; 4096 * segment.reading_count() as usize])).unwrap();
+    let (id, bytes) = (segment.id(), segment.to_bytes());
+    let request = Request::PutSegment {
+        cell: CELL,
+        id,
+        bytes,
+    };
+    assert_eq!(cell.send_request(0, &request), Response::Stored);
+    let testimony =
+        (cell.open_store(0)).read_segment(&id, |reader| reader.read_testimony(&[SENSOR].into()));
+    assert!(!testimony.unwrap().is_empty());
 }
 
 #[test]

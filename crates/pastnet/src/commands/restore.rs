@@ -11,7 +11,7 @@ use pastnet_deployment::Deployment;
 use crate::archive_location::find_gateway_archive;
 use crate::arguments::DeploymentArgument;
 
-/// Copy the archive's seals and registry records to the stations that lack them
+/// Copy the archive's seals, unsealable certificates and registry records to the stations that lack them
 ///
 /// Run it after `recover-cell`, or when every copy of a segment is damaged or deleted; a running
 /// gateway does the same in its passes. The stations must be
@@ -51,6 +51,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "{} seals were not restored:\n{}",
         report.failures.len(),
         report.failures.join("\n")
+    );
+    ensure!(
+        report.certificate_failures.is_empty(),
+        "some certificates were not restored:\n{}",
+        report.certificate_failures.join("\n")
     );
     Ok(ExitCode::SUCCESS)
 }

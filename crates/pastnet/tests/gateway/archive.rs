@@ -2,6 +2,15 @@
 
 use std::fs;
 
+use pastnet_archive::Archive;
+use pastnet_client::Client;
+use pastnet_evidence::read::{Request, Response as StationResponse};
+use pastnet_evidence::{
+    Excerpt, LeafWriter, MerkleTree, Signer, Statement, StatementKind, hash_leaf,
+};
+use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef};
+use pastnet_storage::key_files::SIGNER_FILE;
+
 use super::common::wait_for;
 use super::*;
 
@@ -22,7 +31,7 @@ fn verify_archived_exhibit(cluster: &Cluster, root: &str) -> Result<usize, Strin
     for arguments in [&export[..], &["verify", "exhibit", "--root", root]] {
         let output = cluster.run_command(arguments);
         if !output.status.success() {
-            return Err(String::from_utf8_lossy(&output.stderr).into());
+            return Err(String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into());
         }
     }
     Ok(fs::read_to_string(cluster.get_path("exhibit/readings.csv"))
@@ -88,4 +97,121 @@ fn an_exhibit_from_the_archive_verifies_after_a_replacement_and_with_the_whole_c
     cluster.run_ok(&["down"]);
     fs::remove_dir_all(cluster.get_path("deployment/stations")).unwrap();
     assert_eq!(verify_archived_exhibit(&cluster, &root), Ok(second_count));
+}
+
+/// Has `station-0` to `station-4` sign a reading of sensor `a`, and gives every station the certificate.
+fn write_back_reading(cluster: &Cluster, index: u32, timestamp_ms: u64) {
+    let deployment = cluster.open_deployment();
+    let registry = deployment.load_registry().unwrap();
+    let cell = CellId(0);
+    let mut sensors = registry.list_cell_sensors(cell);
+    let (sensor, _) = sensors.find(|(_, sensor)| sensor.name == "a").unwrap();
+    let payload =
+        Payload::encode(ClockError::from_ms(1000), 0, &[Some(Decimal::new(1, 0)); 2]).unwrap();
+    let mut leaf = LeafWriter::new(sensor);
+    let reading = ReadingRef {
+        index,
+        timestamp_ms,
+        payload: &payload,
+    };
+    leaf.push(reading, (timestamp_ms / 1000) as u32);
+    let leaf = leaf.finish();
+    let tree = MerkleTree::from_leaf_hashes(vec![hash_leaf(&leaf)]);
+    let statement = Statement::from_tree(StatementKind::Testimony, cell, &tree);
+    let create_excerpt = |number| {
+        let station = deployment
+            .open_station(&format!("station-{number}"))
+            .unwrap();
+        let path = station.get_keys_directory().join(SIGNER_FILE);
+        let signer = Signer::from_bytes(&fs::read(path).unwrap()).unwrap();
+        Excerpt {
+            statement,
+            signatures: vec![signer.sign(&statement.digest(&registry.fingerprint()))],
+            leaf_index: 0,
+            leaf: leaf.clone(),
+            proof: Vec::new(),
+        }
+    };
+    let excerpts = (0..5).map(create_excerpt).collect();
+    let request = Request::WriteBack { cell, excerpts };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::open(&deployment).unwrap();
+        for member in registry.get_members(cell).unwrap() {
+            let response = client.request(member.station, &request).await;
+            assert_eq!(response.unwrap(), StationResponse::Stored);
+        }
+    });
+}
+
+#[test]
+fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
+    let cluster = start_cluster();
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    wait_until_archived(&cluster, &root);
+    let count_rows = |csv: &str| {
+        [",verified,", ",conflict", ",notaries_compromised"].map(|text| csv.matches(text).count())
+    };
+    let query_counts = || count_rows(&cluster.run_ok(&["query", "--sensor", "a"]));
+    let [verified_count, ..] = query_counts();
+
+    // Three of the five signers of each certificate are declared, so no signer would seal it.
+    for station in ["station-0", "station-1", "station-2"] {
+        cluster.run_ok(&[
+            "declare",
+            "--station",
+            station,
+            "--at",
+            "now",
+            "--reason",
+            "stolen",
+            "--yes",
+        ]);
+    }
+    // The first is in a time that has its checkpoint, and the second follows the last checkpoint.
+    let deployment = cluster.open_deployment();
+    let seals = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let location = cluster.get_path("deployment/gateway/archive");
+        let archive = Archive::open(
+            location.to_str().unwrap(),
+            deployment.get_root_fingerprint(),
+        );
+        archive
+            .unwrap()
+            .list_segments(CellId(0), 0..u64::MAX)
+            .await
+            .unwrap()
+    });
+    write_back_reading(&cluster, 1000, seals[0].first_ms + 1);
+    write_back_reading(&cluster, 2000, pastnet_deployment::time::get_wall_time_ms());
+    // Every further checkpoint then has the summaries of all three declared stations.
+    cluster.kill_station("station-5");
+    cluster.kill_station("station-6");
+    let expected = query_counts();
+    // Each reading has a row for each of the two variables.
+    assert_eq!(expected, [verified_count, 2, 2]);
+    wait_for("the archive to have both certificates", || {
+        // The rows match the evidence, and the only finding is that of the declared signers.
+        match verify_archived_exhibit(&cluster, &root) {
+            Err(output) if output.contains("completeness is unproven") => {}
+            result => return Err(format!("{result:?}")),
+        }
+        match count_rows(&fs::read_to_string(cluster.get_path("exhibit/readings.csv")).unwrap()) {
+            counts if counts == expected => Ok(()),
+            counts => Err(format!("it has the row counts {counts:?}")),
+        }
+    });
+
+    cluster.run_ok(&["down"]);
+    let names = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
+    for name in &names {
+        fs::remove_dir_all(deployment.open_station(name).unwrap().get_data_directory()).unwrap();
+    }
+    let mut recovery = vec!["recover-cell", "--reason", "flood", "--yes", "--lost"];
+    recovery.extend(names.iter().map(String::as_str));
+    cluster.run_ok(&recovery);
+    wait_until("the new stations have a quorum", || {
+        cluster.query_rows(&["--all", "--from", "now"]).1
+    });
+    cluster.run_ok(&["restore"]);
+    assert_eq!(query_counts(), expected);
 }

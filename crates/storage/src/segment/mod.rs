@@ -11,7 +11,10 @@ mod streams;
 use std::io;
 
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Hash, LeafRef, MerkleTree, Signature, Statement, hash_leaf, is_certified};
+use pastnet_evidence::{
+    Hash, KEY_PERIOD_MS, LeafRef, MerkleTree, Parameters, Signature, Statement, get_key_period,
+    hash_leaf, is_certified, list_leaf_entries,
+};
 use pastnet_protocol::{CellId, SensorId};
 
 use crate::file_system::create_data_error;
@@ -159,6 +162,17 @@ impl Segment {
     /// Replaces the signatures.
     pub fn set_signatures(&mut self, signatures: Vec<Signature>) {
         self.header.signatures = signatures;
+    }
+
+    /// Returns true if the seal, whose canonical leaves are `leaves`, was signed in a later key period
+    /// than its interval required. A declaration could then void its signatures and not the testimony.
+    pub fn is_overdue(&self, leaves: &[Vec<u8>], parameters: &Parameters) -> bool {
+        let entries = leaves.iter().flat_map(|leaf| list_leaf_entries(leaf));
+        let received_s = entries.map(|(_, received_s)| received_s).min().unwrap_or(0);
+        let due_ms = u64::from(received_s) * 1000 + parameters.seal_interval_ms + KEY_PERIOD_MS / 4;
+        let is_late = |signature: &&Signature| signature.period > get_key_period(due_ms);
+        !self.is_uncertified()
+            && self.signatures().iter().filter(is_late).count() > parameters.quorum.k.into()
     }
 
     /// Returns the encoded [`EvidenceBundle`](pastnet_evidence::read::EvidenceBundle) of the testimony

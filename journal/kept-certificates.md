@@ -1,0 +1,35 @@
+# Certificates that a seal cannot replace
+
+**Problem.** A certificate is kept if it turns up after `witness_retention`, if a declaration of more than `k` stations has raised or
+voided it, or if its seal is overdue. The archive took a checkpoint only after a seal, so it never saw the first two kinds once their
+time had its checkpoint. It took the third from whichever station it asked first, although the root does not cover the testimony.
+
+## One location
+
+| Option | Outcome |
+|---|---|
+| The log for all | Rejected on paper: a cell that is dark every night keeps an hour of testimony per day in memory, and copies it at every checkpoint |
+| Seals for all, with a verdict rule that takes `listed` from a seal whose signatures have expired | Rejected on paper: it needs a new exhibit format, and cannot hold a voided certificate, which a seal would give fresh signatures |
+| A new kind of segment whose root covers the testimony | Not built. It would be one location, but summaries, conflicts, sessions and write-back would each have to derive times from it |
+| Uncertified seals as the trigger of a checkpoint | Rejected on paper: a withheld reading is usually in one already, and the same leaves have the same root |
+| The log, and the seal's file for an overdue seal, with the archive carrying both | Built. There are still two locations |
+
+## Finding them
+
+The gateway asks each station for the aligned ranges with such certificates, and a score for each. The name of the checkpoint is a hash of
+the range, the score and the sensor's records, so the archiver still has no state.
+
+| Name from | Outcome |
+|---|---|
+| A digest that `k + 1` stations agree on | Rejected: honest slots keep different times after the retention, and would never agree |
+| The `(k + 1)`-th best sum of receive times | Rejected: captured stations can choose a new value in every pass, and each costs a checkpoint |
+| The `(k + 1)`-th highest score of at most 5 per reading | Built. Captured stations can cause at most that many checkpoints |
+
+Certificates that merely wait for a seal are not listed. A dark cell would otherwise send an hour of testimony to the gateway each morning.
+
+## Wrong guesses
+
+- That a copy with twice the testimony is the better one. A captured proposer that withholds its signature makes every notary fetch its
+  file, and padding then replaced their own testimony. A notary now prefers its own if it holds every certificate.
+- That `verify` accepts the test's exhibit. It failed in one of six runs. With three declared stations, completeness is unproven whenever
+  all three are among the five that answered. The test now stops two other stations, which makes that case certain.
