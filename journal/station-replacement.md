@@ -116,6 +116,10 @@ The tenure therefore ends after the record has probably spread, which also repla
 The notary's part went from 632 to 383 lines, and the whole from about 1,700 to 1,640, including the root lists and a list format of 104 instead of
 808 bytes per entry.
 
+Seed 1124025 stopped a cell with three stale members: the successor, a voided member, and one that had been captured. The replacement
+reopens every notary, and that one's catch-up found the testimony of its captor, which it took as proof of an old disk. A disk cannot become
+old within one process, so only the first catch-up of a process now draws that conclusion. A restart at that moment still does.
+
 ## The two open limits cost only time
 
 Both follow from the two-phase commit, so the model now bounds them instead. It reaches a refused write-back of a verified reading, and a

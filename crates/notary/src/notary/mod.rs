@@ -167,6 +167,7 @@ impl Notary {
     /// process, unless it has data to restore.
     pub fn skip_straggler_wait(&mut self) {
         self.sync.catch_up.skips_stragglers = !self.store.is_stale();
+        self.store.inherit_catch_up();
     }
 
     /// Fails the open requests to `peer`.

@@ -218,7 +218,7 @@ impl Store {
         if has_changed {
             // Own testimony is durable before anyone sees it, so a new one proves that the log lost it.
             // That does not hold at a closed index, whose testimony was pruned on purpose.
-            if self.ledger.counters().open_own_entries > open_own_entries && !context.is_caught_up {
+            if self.ledger.counters().open_own_entries > open_own_entries && !self.has_caught_up {
                 self.mark_stale()?;
             }
             self.append_evidence(evidence);

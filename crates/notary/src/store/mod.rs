@@ -43,6 +43,8 @@ pub struct Store {
     /// The monotonic time of the last checkpoint, or else of the replay.
     checkpoint_ms: u64,
     is_stale: bool,
+    /// True once a catch-up has completed in this process, after which the disk cannot be an old copy.
+    has_caught_up: bool,
     /// The log's sequence at the last [`Self::commit`].
     committed_sequence: u64,
     commit_count: u64,
@@ -73,6 +75,7 @@ impl Store {
             false_testimony: Default::default(),
             marks,
             is_stale: false,
+            has_caught_up: false,
             commit_count: 0,
         }
     }
@@ -190,10 +193,15 @@ impl Store {
     /// Commits, and records durably that the disk lacks nothing.
     pub fn mark_caught_up(&mut self) -> Result<()> {
         self.commit()?;
-        self.is_stale = false;
+        (self.is_stale, self.has_caught_up) = (false, true);
         self.marks.update_slot_mark(self.cell(), |mark| {
             (mark.is_stale, mark.has_served) = (false, true)
         })
+    }
+
+    /// Records that the previous store of this slot was caught up in this process.
+    pub fn inherit_catch_up(&mut self) {
+        self.has_caught_up = true;
     }
 
     /// Returns true if this station has ever completed a catch-up in the cell.

@@ -194,6 +194,40 @@ fn member_whose_testimony_is_voided_copies_from_a_quorum() {
 }
 
 #[test]
+fn testimony_that_a_captor_signed_makes_a_disk_stale_at_a_restart_but_not_at_a_replacement() {
+    for is_restarted in [false, true] {
+        let mut cell = start_cell();
+        cell.is_sampling = false;
+        cell.run_for(3000);
+        // Station 2 is among the signers, and learns of that only in its next catch-up.
+        cell.filter = Box::new(|_, receiver, message| match message {
+            CellMessage::Seal(_) => false,
+            _ => receiver != 2 || !crate::has_items(message, SetKind::Testimony),
+        });
+        let certificate = create_certificate(&cell, INDEX);
+        for station_index in [0, 1, 3, 4, 5] {
+            write_back(&mut cell, station_index, &certificate);
+        }
+        revoke_retiring_station(&mut cell);
+        cell.run_for(3000);
+        let records = create_replacement(&mut cell, StationId(RETIRING as u16), 0..5).records;
+        put_records(&mut cell, 0..RETIRING, &records);
+        if is_restarted {
+            cell.restart(2);
+        }
+        // Station 5 is down, so a stale disk lacks `q` intact peers.
+        cell.stations[5].node = None;
+        cell.filter = Box::new(|_, _, message| !matches!(message, CellMessage::Seal(_)));
+        cell.run_for(20_000);
+        let status = cell.get_status(2);
+        assert_eq!(
+            (status.is_disk_intact, status.is_caught_up),
+            (!is_restarted, !is_restarted)
+        );
+    }
+}
+
+#[test]
 fn seal_that_a_replacement_voids_is_discarded_and_its_readings_are_restored() {
     let mut cell = start_cell();
     // Only station 5 receives signatures, and only those of exactly `q` stations with the retiring one.
