@@ -178,6 +178,12 @@ impl Declarations {
             .collect()
     }
 
+    /// Returns whether a declaration of `sensor` has been withdrawn.
+    pub fn has_withdrawal(&self, sensor: &str) -> bool {
+        self.list_entries(self.by_sensor.get(sensor))
+            .any(|declaration| declaration.withdrawal_started_ms.is_some())
+    }
+
     /// Counts the `stations` that `query` may have seen declared.
     pub fn count_declared_stations(&self, stations: &[String], query: &Query) -> usize {
         stations

@@ -213,13 +213,16 @@ impl Checker {
         Ok(())
     }
 
-    /// Returns whether every reading of `sensor` that can reach a verdict has been seen with one.
+    /// Returns whether every reading of `sensor` that can reach a verdict has been seen with one,
+    /// other than a `tainted` that a withdrawal may have ended.
     pub fn is_settled(&self, sensor: &str) -> bool {
+        let has_withdrawal = self.declarations.has_withdrawal(sensor);
         self.sensors.get(sensor).is_none_or(|log| {
             log.unsettled.is_empty()
                 && !log.awaits_alarm(self.last_event_ms)
                 && (0..log.taken.len()).rev().all(|offset| {
-                    log.taken[offset].has_verdict
+                    let taken = &log.taken[offset];
+                    taken.has_verdict && !(taken.is_tainted && has_withdrawal)
                         || log.may_lack_verdict(offset, self.last_event_ms)
                 })
         })

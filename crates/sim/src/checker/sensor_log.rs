@@ -71,6 +71,8 @@ pub(super) struct TakenReading {
     pub is_stored: bool,
     /// Whether a sweep returned the reading with a verdict other than `pending`.
     pub has_verdict: bool,
+    /// Whether the latest such verdict is `tainted`, which a withdrawal ends.
+    pub is_tainted: bool,
 }
 
 pub(super) struct VerifiedReading {
@@ -187,6 +189,7 @@ impl SensorLog {
             is_deferred: false,
             is_stored: false,
             has_verdict: false,
+            is_tainted: false,
         });
         Ok(())
     }
@@ -252,7 +255,9 @@ impl SensorLog {
         if let Some(taken) = offset.map(|offset| &mut self.taken[offset])
             && taken.key == key
         {
-            taken.has_verdict |= !query.is_point && !query.is_final;
+            if !query.is_point && !query.is_final {
+                (taken.has_verdict, taken.is_tainted) = (true, row.verdict == Verdict::Tainted);
+            }
             if row.verdict == Verdict::Verified && !query.is_point {
                 taken.seen_ms = taken.seen_ms.min(query.at_ms);
             } else if row.reason == "retired" && !query.is_point {

@@ -596,6 +596,30 @@ fn create_single_answer(at_s: u64, verdict: Verdict, reason: &str, received_s: u
 }
 
 #[test]
+fn withdrawn_taint_does_not_settle_a_reading() {
+    let mut checker = start_checker();
+    let mut observe_events = |events: Vec<Event>| {
+        (events.iter()).for_each(|event| checker.observe_event(event).unwrap());
+        checker.is_settled(SENSOR)
+    };
+    assert!(!observe_events(create_declaration(90, 110)));
+    assert!(observe_events(vec![create_single_answer(
+        120,
+        Verdict::Tainted,
+        "after_compromise",
+        101
+    )]));
+    let (id, at_ms) = ("declaration".to_owned(), 130_000);
+    assert!(!observe_events(vec![Event::Withdrawing { id, at_ms }]));
+    assert!(observe_events(vec![create_single_answer(
+        140,
+        Verdict::Verified,
+        "",
+        101
+    )]));
+}
+
+#[test]
 fn only_a_verdict_about_time_may_become_verified() {
     let verified = || create_single_answer(140, Verdict::Verified, "", 101);
     let after = create_single_answer(130, Verdict::Unverifiable, "received_after_compromise", 120);
