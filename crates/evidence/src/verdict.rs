@@ -178,6 +178,11 @@ impl VerdictContext {
     }
 
     #[inline]
+    pub(crate) fn is_tainted(&self, timestamp_ms: u64) -> bool {
+        (self.deadlines.get_compromise_time_ms()).is_some_and(|time_ms| timestamp_ms >= time_ms)
+    }
+
+    #[inline]
     pub(crate) fn is_expired(&self, timestamp_ms: u64) -> bool {
         timestamp_ms < self.expiry_ms
     }
@@ -190,11 +195,8 @@ impl VerdictContext {
         let stable_s =
             (proven_s.zip(facts.listed_s)).map(|(proven_s, listed_s)| proven_s.max(listed_s));
         let classify = |received_s| self.classify(facts.timestamp_ms, received_s);
-        let compromise_time_ms = self.deadlines.get_compromise_time_ms();
         let verdict = match proven_s.map(classify) {
-            _ if compromise_time_ms.is_some_and(|time_ms| facts.timestamp_ms >= time_ms) => {
-                Verdict::AfterCompromise
-            }
+            _ if self.is_tainted(facts.timestamp_ms) => Verdict::AfterCompromise,
             Some(Timeliness::Compromised) => Verdict::ReceivedAfterCompromise,
             _ if facts.is_refuted => Verdict::Conflict,
             _ if get_clock_error_ms(&facts.payload).is_none() => Verdict::ClockUnknown,

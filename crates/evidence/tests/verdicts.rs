@@ -322,6 +322,44 @@ fn unlisted_certificate_is_new_only_if_the_reading_has_no_verdict_without_it() {
 }
 
 #[test]
+fn facts_lack_an_untimely_certificate_until_q_slots_list_it() {
+    let mut cell = TEST_CELL.clone();
+    cell.declare_sensor(START_MS + 50_000);
+    let verifier = &mut SignatureVerifier::default();
+    let results = verify_excerpts(&cell.registry, verifier, sign_delays(&cell, &[90; 5]));
+    let excerpts = Vec::from_iter(results.iter().map(|result| result.as_ref().unwrap().into()));
+    let mut forked = create_uncertified();
+    forked.push(forked[0].clone().with_values(&[None]));
+    forked.sort_by_key(|reading| reading.payload.clone());
+    let [certified, uncertified] =
+        [receive_after(90), forked].map(|readings| create_listing(&readings, &[]));
+    for (lister_count, mut expected) in [
+        (4, [AwaitingWitnesses; 2]),
+        (5, [ReceivedAfterCompromise, Conflict]),
+    ] {
+        let listings = Vec::from_iter((0..6).map(|slot| SlotListing {
+            slot,
+            station: pastnet_protocol::StationId(slot.into()),
+            as_of_ms: START_MS,
+            listing: if slot < lister_count {
+                &certified
+            } else {
+                &uncertified
+            },
+        }));
+        let evaluation = evaluate_sensor_with_facts(&cell.registry, ALL_TIME, &listings, &excerpts);
+        let mut verdicts = list_verdicts(&evaluation);
+        verdicts.sort();
+        expected.sort();
+        assert_eq!(verdicts, expected);
+        assert_eq!(
+            get_instability(&evaluation),
+            (lister_count < 5).then_some((0b1111, false))
+        );
+    }
+}
+
+#[test]
 fn listing_is_not_enclosed_by_a_certificate_that_shares_its_timestamp_with_an_outer_index() {
     let range = SensorRange {
         sensor: SENSOR,

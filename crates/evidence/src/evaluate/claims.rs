@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::HashMap;
-use std::ops::Range;
+use std::ops::{BitOr, Range};
 
 use pastnet_protocol::{MAX_SLOTS, Quorum, ReadingRef};
 use smallvec::SmallVec;
@@ -58,11 +58,10 @@ pub(super) enum Source {
     },
     /// A seal that `q` slots signed.
     Seal {
-        excerpt_index: usize,
         signers: Vec<CountedSigner>,
         /// The earliest timestamp for which `q` of the signatures are within the retention.
         valid_from_ms: u64,
-        /// The bitmap of the slots whose listing names the leaf.
+        /// In the first seal of a leaf, the bitmap of the slots whose listing names it.
         listing_slots: u16,
     },
 }
@@ -94,16 +93,19 @@ pub(super) struct Claims<'a> {
     pub listings: Vec<SlotListing<'a>>,
     /// The bitmap of the slots that list a reading as [`FORKED`].
     pub forked_slots: u16,
+    /// The bitmap of the slots that list a seal which the excerpts lack.
+    pub missing_seal_slots: u16,
     sources: Vec<Source>,
     claims: Vec<Claim<'a>>,
 }
 
 /// Returns what `excerpt` counts as under `registry`, or `None` if it counts for nothing.
+/// Removes the hash of a seal that counts from `listing_slots`.
 fn classify_excerpt(
     registry: &Registry,
     excerpt: &ExcerptRef<'_>,
     excerpt_index: usize,
-    listing_slots: &HashMap<Hash, u16>,
+    listing_slots: &mut HashMap<Hash, u16>,
 ) -> Option<Source> {
     let (cell, root) = (excerpt.statement.cell, &excerpt.statement.root);
     if excerpt.statement.kind == StatementKind::Testimony {
@@ -124,10 +126,9 @@ fn classify_excerpt(
     };
     let quorum_size = registry.parameters().quorum.size();
     Some(Source::Seal {
-        excerpt_index,
         signers: excerpt.signatures.iter().filter_map(count_signer).collect(),
         valid_from_ms: get_nth_smallest(earliest_by_slot.into_iter().flatten(), quorum_size)?,
-        listing_slots: (listing_slots.get(excerpt.sealed_hash?).copied()).unwrap_or(0),
+        listing_slots: listing_slots.remove(excerpt.sealed_hash?).unwrap_or(0),
     })
 }
 
@@ -173,7 +174,7 @@ impl<'a> Claims<'a> {
         for (excerpt_index, excerpt) in excerpts.iter().enumerate() {
             if get_leaf_sensor(excerpt.leaf) == Some(range.sensor)
                 && let Some(source) =
-                    classify_excerpt(registry, excerpt, excerpt_index, &listing_slots)
+                    classify_excerpt(registry, excerpt, excerpt_index, &mut listing_slots)
             {
                 leaves.push((source, excerpt.leaf));
             }
@@ -210,6 +211,7 @@ impl<'a> Claims<'a> {
             quorum,
             listings: slot_listings,
             forked_slots,
+            missing_seal_slots: listing_slots.into_values().fold(0, BitOr::bitor),
             sources,
             claims: Vec::new(),
         };
@@ -343,13 +345,5 @@ impl<'a> Claims<'a> {
                 Source::Testimony { excerpt_index, .. } => Some(*excerpt_index),
                 _ => None,
             })
-    }
-
-    /// Iterates over the indices of the excerpts of seals that `q` slots signed.
-    pub fn list_seal_indices(&self) -> impl Iterator<Item = usize> {
-        self.sources.iter().filter_map(|source| match source {
-            Source::Seal { excerpt_index, .. } => Some(*excerpt_index),
-            _ => None,
-        })
     }
 }

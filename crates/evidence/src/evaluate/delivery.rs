@@ -1,29 +1,22 @@
 //! Checks that the evidence proves everything that each listing names.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use pastnet_protocol::{MAX_SLOTS, ReadingRef};
 
 use super::claims::Claims;
+use crate::is_certified;
 use crate::read::SensorRange;
-use crate::{ExcerptRef, is_certified};
 
 /// How far a listed time may follow those of the evidence. It keeps a captured slot from raising
 /// `received_at`, and spares the reader a fetch from each honest slot that holds other testimony.
 const MAX_LISTING_EXCESS_S: u32 = 10;
 
 /// Returns the slots whose listing lacks evidence, each with the timestamp from which it does.
-pub(super) fn find_undelivered_slots(
-    claims: &Claims<'_>,
-    range: SensorRange,
-    excerpts: &[ExcerptRef<'_>],
-) -> BTreeMap<u8, u64> {
-    let seal_hashes: HashSet<_> = (claims.list_seal_indices())
-        .filter_map(|excerpt_index| excerpts[excerpt_index].sealed_hash)
-        .collect();
+pub(super) fn find_undelivered_slots(claims: &Claims<'_>, range: SensorRange) -> BTreeMap<u8, u64> {
     let mut slots: BTreeMap<u8, u64> = (claims.listings.iter())
-        .filter(|listed| !(listed.listing.sealed.iter()).all(|hash| seal_hashes.contains(hash)))
+        .filter(|listed| claims.missing_seal_slots >> listed.slot & 1 == 1)
         .map(|listed| (listed.slot, range.from_ms))
         .collect();
     // A certificate outside the range is needed only if it refutes a reading that its lister holds.
@@ -51,24 +44,20 @@ pub(super) fn find_undelivered_slots(
             })
     };
     for group in claims.list_groups() {
-        let mut certified = claims
-            .list_listed(group)
-            .filter(|(_, received_s)| is_certified(*received_s))
-            .peekable();
-        if certified.peek().is_some() {
-            let earliest_s = claims.get_proven_s(group);
-            let unproven = certified.filter(|&(slot, listed_s)| {
-                let is_proven = earliest_s.is_some_and(|proven_s| {
-                    let floor_s = listed_s.saturating_sub(MAX_LISTING_EXCESS_S);
-                    proven_s <= listed_s
-                        && (floor_s <= proven_s || floor_s <= claims.get_latest_s(group))
-                });
-                !is_proven && is_needed(slot, group[0].reading)
-            });
-            let from_ms = Some(group[0].reading.timestamp_ms)
-                .filter(|time_ms| range.contains(*time_ms))
-                .unwrap_or(range.from_ms);
-            for (slot, _) in unproven {
+        let (reading, proven_s) = (group[0].reading, claims.get_proven_s(group));
+        let is_proven = |listed_s: u32| {
+            let floor_s = listed_s.saturating_sub(MAX_LISTING_EXCESS_S);
+            proven_s.is_some_and(|proven_s| {
+                proven_s <= listed_s
+                    && (floor_s <= proven_s || floor_s <= claims.get_latest_s(group))
+            })
+        };
+        for (slot, listed_s) in claims.list_listed(group) {
+            if is_certified(listed_s) && !is_proven(listed_s) && is_needed(slot, reading) {
+                let from_ms = match range.contains(reading.timestamp_ms) {
+                    true => reading.timestamp_ms,
+                    false => range.from_ms,
+                };
                 let earliest_ms = slots.entry(slot).or_insert(from_ms);
                 *earliest_ms = from_ms.min(*earliest_ms);
             }

@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use pastnet_protocol::{ReadingRef, StationId};
 use smallvec::SmallVec;
 
-use crate::Verdict::{AwaitingWitnesses, Late, ReceivedAfterCompromise, Retired, Verified};
 use crate::read::{Listing, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
@@ -59,7 +58,7 @@ impl Reading {
         self.is_anchored
             && matches!(
                 self.verdict,
-                Verified | Verdict::AfterCompromise | Verdict::ClockUnknown
+                Verdict::Verified | Verdict::AfterCompromise | Verdict::ClockUnknown
             )
     }
 
@@ -140,17 +139,20 @@ pub fn evaluate_sensor(
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
     let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
-    Evaluator::new(registry, range, listings, &excerpts, true).evaluate(false)
+    Evaluator::new(registry, range, listings, &excerpts, true).evaluate()
 }
 
 /// Like [`evaluate_sensor`], and sets [`Reading::facts`]. The facts of a sealed reading need no listing.
+/// The caller shows the result before its write-back ends, so it lacks each provisional certificate.
 pub fn evaluate_sensor_with_facts(
     registry: &Registry,
     range: SensorRange,
     listings: &[SlotListing<'_>],
     excerpts: &[ExcerptRef<'_>],
 ) -> Evaluation {
-    Evaluator::new(registry, range, listings, excerpts, true).evaluate(true)
+    let mut evaluator = Evaluator::new(registry, range, listings, excerpts, true);
+    evaluator.keeps_facts = true;
+    evaluator.evaluate()
 }
 
 /// Evaluates under a newer `registry` the listings that all counted under an older one. Evidence
@@ -162,7 +164,7 @@ pub fn reevaluate_sensor(
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
     let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
-    Evaluator::new(registry, range, listings, &excerpts, false).evaluate(false)
+    Evaluator::new(registry, range, listings, &excerpts, false).evaluate()
 }
 
 struct Evaluator<'a> {
@@ -175,6 +177,7 @@ struct Evaluator<'a> {
     undelivered: BTreeMap<u8, u64>,
     /// The bitmap of the slots whose listings count.
     counted_slots: u16,
+    keeps_facts: bool,
 }
 
 impl<'a> Evaluator<'a> {
@@ -187,7 +190,7 @@ impl<'a> Evaluator<'a> {
     ) -> Self {
         let claims = Claims::collect(registry, range, listings, excerpts);
         let undelivered = match checks_delivery {
-            true => find_undelivered_slots(&claims, range, excerpts),
+            true => find_undelivered_slots(&claims, range),
             false => BTreeMap::new(),
         };
         let as_of_times = (claims.listings.iter())
@@ -203,10 +206,11 @@ impl<'a> Evaluator<'a> {
             as_of_ms,
             counted_slots: ignored_slots.fold(u16::MAX, |slots, slot| slots & !(1 << slot)),
             undelivered,
+            keeps_facts: false,
         }
     }
 
-    fn evaluate(self, keeps_facts: bool) -> Evaluation {
+    fn evaluate(self) -> Evaluation {
         let (claims, context) = (&self.claims, &self.context);
         let (groups, ordered): (Vec<_>, Vec<_>) = (claims.list_groups())
             .filter_map(|group| Some((group, self.order_group(group)?)))
@@ -225,31 +229,26 @@ impl<'a> Evaluator<'a> {
             if !self.range.contains(group[0].reading.timestamp_ms) {
                 continue;
             }
-            let mut facts = self.collect_facts(group, keeps_facts || context.needs_proofs());
-            facts.is_refuted = conflicts.binary_search(&group_index).is_ok();
+            let mut facts = self.collect_facts(group);
+            facts.is_refuted = conflicts.contains(&group_index);
             let mut reading = context.evaluate(&facts);
             if !evaluation.has_quorum {
                 reading.verdict = Verdict::NoQuorum;
-            }
-            evaluation.lacks_evidence |= reading.verdict == Verdict::NotariesCompromised;
-            if let Some(listing_slots) = self.find_listing_slots(group, &facts, reading.verdict) {
-                let received_ms = u64::from(reading.received_at_s.unwrap_or(0)) * 1000;
+            } else if let Some(proven_s) = claims.get_proven_s(group)
+                && let Some(listing_slots) = self.find_listing_slots(group, &facts, reading.verdict)
+            {
                 evaluation.unstable_readings.push(UnstableReading {
                     reading_index: evaluation.readings.len(),
                     listing_slots,
-                    is_new: evaluation.as_of_ms <= received_ms + MAX_LISTING_DELAY_MS
+                    is_new: evaluation.as_of_ms
+                        <= u64::from(proven_s) * 1000 + MAX_LISTING_DELAY_MS
                         && !context.is_expired(facts.timestamp_ms)
                         && (facts.listed_s.is_none() && self.list_times(group).next().is_none()),
                 });
                 write_back.extend(claims.list_testimony_indices(group));
-                // Facts are shown before their write-back ends, and the next quorum may lack this proof.
-                if keeps_facts && !matches!(reading.verdict, Verified | AwaitingWitnesses) {
-                    (facts.proven_s, facts.proofs) = (None, SmallVec::new());
-                    self.add_listing_facts(group, &mut facts);
-                    reading = context.evaluate(&facts);
-                }
             }
-            reading.facts = keeps_facts.then(|| Box::new(facts));
+            evaluation.lacks_evidence |= reading.verdict == Verdict::NotariesCompromised;
+            reading.facts = self.keeps_facts.then(|| Box::new(facts));
             evaluation.readings.push(reading);
         }
         evaluation.write_back.extend(write_back);
@@ -264,7 +263,7 @@ impl<'a> Evaluator<'a> {
         facts: &ReadingFacts,
         verdict: Verdict,
     ) -> Option<u16> {
-        let (context, proven_s) = (&self.context, facts.proven_s?);
+        let context = &self.context;
         let select_slots = |is_early: &dyn Fn(u32) -> bool| {
             let early = self
                 .list_times(group)
@@ -272,13 +271,13 @@ impl<'a> Evaluator<'a> {
             early.fold(0, |slots, (slot, _)| slots | 1 << slot)
         };
         match (verdict, facts.listed_s) {
-            (AwaitingWitnesses, _) => Some(select_slots(&|time_s| {
+            (_, None) if self.is_provisional(group) => Some(select_slots(&|_| true)),
+            (Verdict::AwaitingWitnesses, _) => Some(select_slots(&|time_s| {
                 context.classify(facts.timestamp_ms, time_s) == Timeliness::Timely
             })),
-            (Late | Retired | ReceivedAfterCompromise, None) => Some(select_slots(&|_| true)),
             // After the retention, slots take only a certificate that changes the timeliness.
-            (Verified, Some(listed_s))
-                if listed_s > proven_s && !context.is_expired(facts.timestamp_ms) =>
+            (Verdict::Verified, Some(listed_s))
+                if listed_s > facts.proven_s? && !context.is_expired(facts.timestamp_ms) =>
             {
                 // Of the `q` slots that an earlier reader counted, `rank` are honest and count here.
                 let counted_count = self.claims.listings.len() - self.undelivered.len();
@@ -292,6 +291,33 @@ impl<'a> Evaluator<'a> {
         }
     }
 
+    /// Returns whether the reading of `group` is unverifiable by a receive time that the next quorum may lack.
+    #[inline]
+    fn is_provisional(&self, group: &[Claim<'_>]) -> bool {
+        let (context, timestamp_ms) = (&self.context, group[0].reading.timestamp_ms);
+        (self.claims.get_proven_s(group))
+            .is_some_and(|proven_s| context.classify(timestamp_ms, proven_s) != Timeliness::Timely)
+            && !context.is_tainted(timestamp_ms)
+            && self.get_listed_s(group).is_none()
+    }
+
+    /// Returns [`ReadingFacts::proven_s`].
+    #[inline]
+    fn get_proven_s(&self, group: &[Claim<'_>]) -> Option<u32> {
+        (self.claims.get_proven_s(group))
+            .filter(|_| !self.keeps_facts || !self.is_provisional(group))
+    }
+
+    /// Returns [`ReadingFacts::listed_s`] of a reading with a proof.
+    #[inline]
+    fn get_listed_s(&self, group: &[Claim<'_>]) -> Option<u32> {
+        let times = self.list_times(group).map(|(_, listed_s)| listed_s);
+        get_earlier(
+            get_nth_smallest(times, self.claims.quorum.size()),
+            self.claims.get_sealed_s(group),
+        )
+    }
+
     /// Returns `None` if no proof, seal or counted listing holds the reading of `group`.
     #[inline]
     fn order_group(&self, group: &[Claim<'_>]) -> Option<OrderedReading> {
@@ -302,10 +328,8 @@ impl<'a> Evaluator<'a> {
                 index: group[0].reading.index,
                 timestamp_ms: group[0].reading.timestamp_ms,
                 is_certified: match self.context.needs_proofs() {
-                    true => {
-                        (self.context.get_trusted_s(&self.collect_facts(group, true))).is_some()
-                    }
-                    false => is_proven,
+                    true => (self.context.get_trusted_s(&self.collect_facts(group))).is_some(),
+                    false => self.get_proven_s(group).is_some(),
                 },
             })
     }
@@ -323,31 +347,22 @@ impl<'a> Evaluator<'a> {
     }
 
     #[inline]
-    fn collect_facts(&self, group: &[Claim<'_>], has_proofs: bool) -> ReadingFacts {
+    fn collect_facts(&self, group: &[Claim<'_>]) -> ReadingFacts {
         let (claims, reading) = (&self.claims, group[0].reading);
         let mut facts = ReadingFacts {
             index: reading.index,
             timestamp_ms: reading.timestamp_ms,
             payload: SmallVec::from_slice(reading.payload),
-            proven_s: claims.get_proven_s(group),
+            proven_s: self.get_proven_s(group),
             ..ReadingFacts::default()
         };
         if facts.proven_s.is_some() {
-            let times = self.list_times(group).map(|(_, listed_s)| listed_s);
-            let listed_s = get_nth_smallest(times, claims.quorum.size());
-            facts.listed_s = get_earlier(listed_s, claims.get_sealed_s(group));
-            if has_proofs {
+            facts.listed_s = self.get_listed_s(group);
+            if self.keeps_facts || self.context.needs_proofs() {
                 facts.proofs = claims.collect_proofs(group);
             }
-        } else {
-            self.add_listing_facts(group, &mut facts);
+            return facts;
         }
-        facts
-    }
-
-    /// Sets the `facts` that only a reading without a proof has.
-    fn add_listing_facts(&self, group: &[Claim<'_>], facts: &mut ReadingFacts) {
-        let claims = &self.claims;
         let mismatches =
             (self.list_counted(group)).filter(|(_, marker)| *marker == WITNESS_MISMATCH);
         facts.has_witness_mismatch = mismatches.count() > usize::from(claims.quorum.k);
@@ -363,5 +378,6 @@ impl<'a> Evaluator<'a> {
         let listers = (claims.listings.iter()).filter(|listed| slots >> listed.slot & 1 == 1);
         (facts.listing_stations).extend(listers.map(|listed| listed.station));
         facts.listing_stations.sort_unstable();
+        facts
     }
 }
