@@ -42,15 +42,14 @@ pub fn list_statements(
             continue;
         }
         for id in segments.list_partition(partition)? {
-            // The store records a damaged segment, and replaces it with a copy that is valid then.
-            let _ = segments.read_segment(&id, |reader| {
+            segments.read_undamaged_segment(&id, |reader| {
                 let signatures =
                     (reader.signatures().iter()).filter(|other| other.station == query.signer);
                 signed.extend(
                     signatures.map(|other| add_cursor((reader.statement(), other.clone()))),
                 );
                 Ok(())
-            });
+            })?;
         }
     }
     let first_period = get_first_period(&signed);

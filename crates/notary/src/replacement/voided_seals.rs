@@ -44,7 +44,11 @@ pub fn list_voided_seals(io: &SlotIo<'_>, tenures: &[&Tenure]) -> Result<Vec<Seg
         Ok(has_retired_signer && slot_count < io.context.quorum().size())
     };
     let from_ms = registry.get_earliest_timestamp_ms(first_period.unwrap_or(0));
-    let mut ids = segments.list_intact(from_ms, u64::MAX, None, usize::MAX)?;
-    ids.retain(|id| id.is_signed && segments.read_segment(id, is_voided).unwrap_or(false));
+    let mut ids = Vec::new();
+    for id in segments.list_intact(from_ms, u64::MAX, None, usize::MAX)? {
+        if id.is_signed && segments.read_undamaged_segment(&id, is_voided)? == Some(true) {
+            ids.push(id);
+        }
+    }
     Ok(ids)
 }

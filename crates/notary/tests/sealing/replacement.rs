@@ -132,6 +132,29 @@ fn testimony_of_a_revoked_member_is_refused_also_after_a_checkpoint_and_a_restar
 }
 
 #[test]
+fn failed_disk_read_gives_no_list_instead_of_one_without_a_seal() {
+    let mut cell = start_cell();
+    cell.run_for(4 * INTERVAL_MS);
+    revoke_retiring_station(&mut cell);
+    let request = Request::ListStatements(StatementQuery {
+        cell: CELL,
+        signer: StationId(RETIRING as u16),
+        from_period: 0,
+        after: None,
+    });
+    let expected = cell.send_request(0, &request);
+    let mut refusal_count = 0;
+    for call_count in 0..100 {
+        cell.stations[0].data.fail_call(call_count);
+        match cell.send_request(0, &request) {
+            Response::Refused(_) => refusal_count += 1,
+            response => assert!(response == expected, "after {call_count} calls"),
+        }
+    }
+    assert!((cell.list_segments(0).len()..100).contains(&refusal_count));
+}
+
+#[test]
 fn testimony_of_a_revoked_member_is_refused_from_peers_without_blaming_them() {
     let mut cell = start_cell();
     cell.is_sampling = false;

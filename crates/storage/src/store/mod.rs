@@ -205,6 +205,22 @@ impl SegmentStore {
         self.record_damage(id, result)
     }
 
+    /// Like [`Self::read_segment`], but returns `None` if the file is missing or its content is invalid.
+    /// After any other error the segment may be intact, so the caller must not treat it as absent.
+    pub fn read_undamaged_segment<T>(
+        &self,
+        id: &SegmentId,
+        read: impl FnOnce(SegmentReader<'static>) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        use ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        match self.read_segment(id, read) {
+            Err(error) if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) => {
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
     /// Starts the lookups of one request, which together decode about `budget_bytes`. That also
     /// bounds the size of their results; 4 MiB is a page of about 550 hourly segments.
     pub fn begin_scan(&self, budget_bytes: usize) -> io::Result<SegmentScan<'_>> {
