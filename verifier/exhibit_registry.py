@@ -82,6 +82,8 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         return record_id, document, convert_version_1(kind, value)
     ((kind, value),) = document["header"].items()
     version = 3 if kind == "migration" or list_listed_records(kind, value) else 2
+    if kind == "delivery_limit" and value.get("keeps_overdue"):
+        version = 4
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
     for text in texts:
@@ -450,7 +452,7 @@ class Registry:
         require(devices, f"the records have no site {site!r}")
         return sorted(devices, key=lambda item: (self.find_sensor(item).installed_at_ms, item))
 
-    def compute_deadlines(self, sensor: int) -> tuple[list[tuple[int, int]], list[tuple[int, int]]]:
+    def compute_deadlines(self, sensor: int) -> tuple[list[tuple[int, int]], list[tuple[int, Any]]]:
         """Returns the ends of service and the delivery limits, latest first, with stored times."""
         ends = [
             (stored_ms, record.value["at_ms"])
@@ -458,7 +460,7 @@ class Registry:
             if record.value["device"] == {"sensor": sensor}
         ]
         limits = self.list_stored("delivery_limit", sensor >> 20)[::-1]
-        return ends, [(stored_ms, record.value["max_delay_ms"]) for stored_ms, record in limits]
+        return ends, [(stored_ms, record.value) for stored_ms, record in limits]
 
     def classify(self, sensor: int, timestamp_ms: int, received_s: int) -> Timeliness:
         received_ms, (ends, limits) = received_s * 1000, self.list_deadlines(sensor)
@@ -466,8 +468,14 @@ class Registry:
             return Timeliness.COMPROMISED
         if any(stored_ms <= received_ms and at_ms <= timestamp_ms for stored_ms, at_ms in ends):
             return Timeliness.RETIRED
-        limit_ms = next((item for stored_ms, item in limits if stored_ms <= received_ms), NEVER)
-        return Timeliness.LATE if received_ms - timestamp_ms > limit_ms else Timeliness.TIMELY
+        while in_force := [item for item in limits if item[0] <= received_ms]:
+            stored_ms, limit = in_force[0]
+            if received_ms - timestamp_ms > limit["max_delay_ms"]:
+                return Timeliness.LATE
+            if not limit.get("keeps_overdue"):
+                break
+            received_ms = stored_ms - 1
+        return Timeliness.TIMELY
 
     def compute_tenures(self, cell: int) -> dict[int, Tenure]:
         """Returns the tenure of each station that holds or held a slot of cell."""

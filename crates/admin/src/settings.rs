@@ -54,8 +54,11 @@ impl Session {
         Ok(records)
     }
 
-    /// Sets the maximum delivery delay of the readings that arrive from now on. Needs the root key.
-    pub fn set_delivery_limit(&self, limit: DeliveryLimit) -> Result<()> {
+    /// Sets the maximum delivery delay of the readings that arrive from now on and are not overdue yet.
+    /// Needs the root key.
+    pub fn set_delivery_limit(&self, mut limit: DeliveryLimit) -> Result<()> {
+        limit.keeps_overdue = (self.get_registry().list_delivery_limits())
+            .any(|(_, earlier)| earlier.max_delay_ms < limit.max_delay_ms);
         self.publish_record(
             self.deployment.load_root_key()?,
             RecordBody::DeliveryLimit(limit),

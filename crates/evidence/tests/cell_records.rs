@@ -266,6 +266,24 @@ fn version_3_records_match_the_golden_file() {
     assert_eq!(stored.registry.get_compromise_time_ms(SENSOR), Some(AT_MS));
 }
 
+/// The file stands for stored data and must never be regenerated.
+#[test]
+fn version_4_record_matches_the_golden_file() {
+    let limit = DeliveryLimit {
+        max_delay_ms: 60_000,
+        keeps_overdue: true,
+    };
+    let record = (UNMIGRATED_CELL.clone()).add_root_record(RecordBody::DeliveryLimit(limit));
+    let bytes = include_bytes!("golden/registry-v4.txt");
+    assert!(encode_records([&record]) == bytes);
+    let mut registry = UNMIGRATED_CELL.registry.clone();
+    registry.insert_all(decode_records(bytes).unwrap()).unwrap();
+    assert_eq!(
+        *registry.list_delivery_limits().next_back().unwrap().1,
+        limit
+    );
+}
+
 #[test]
 fn withdrawal_ends_every_claim_from_before_it() {
     let mut cell = TEST_CELL.clone();

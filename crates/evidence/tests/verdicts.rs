@@ -532,7 +532,7 @@ fn delivery_limit_applies_only_to_readings_received_after_the_cell_stored_it() {
             compute_sealed_verdicts(cell, &[cell.sign_seal(0..5, &receive_after(delay_s))])[0]
         })
     };
-    let create_limit = |max_delay_ms| RecordBody::DeliveryLimit(DeliveryLimit { max_delay_ms });
+    let create_limit = |max_delay_ms| RecordBody::DeliveryLimit(DeliveryLimit::new(max_delay_ms));
     let limit = cell.add_root_record(create_limit(60_000));
     assert_eq!(list_delay_verdicts(&cell), [Verified; 7]);
     cell.activate_record(&limit, START_MS + 100_000);
@@ -546,6 +546,29 @@ fn delivery_limit_applies_only_to_readings_received_after_the_cell_stored_it() {
         list_delay_verdicts(&cell),
         [Verified, Verified, Verified, Late, Late, Verified, Late]
     );
+}
+
+#[test]
+fn earlier_testimony_makes_no_verified_reading_late_under_a_raised_limit() {
+    // The reading is overdue from 60 s on.
+    for (raised_ms, expected) in [(60_000, Verified), (100_000, Late)] {
+        let mut cell = TEST_CELL.clone();
+        let limit = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit::new(60_000)));
+        cell.activate_record(&limit, START_MS);
+        let limit = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit {
+            max_delay_ms: 300_000,
+            keeps_overdue: true,
+        }));
+        cell.activate_record(&limit, START_MS + raised_ms);
+        let delays_s = [90, 90, 110, 110, 110, 90];
+        for signer_count in [5, 6] {
+            let testimony = sign_delays(&cell, &delays_s[..signer_count]);
+            assert_eq!(
+                compute_verdicts(&cell, &receive_after(110), &testimony),
+                [expected]
+            );
+        }
+    }
 }
 
 #[test]

@@ -99,6 +99,6 @@ pub fn parse_reason(text: &str) -> Result<String, &'static str> {
 pub fn parse_delivery_limit(text: &str) -> Result<DeliveryLimit, String> {
     match parse_duration_ms(text)? {
         ..MIN_DELIVERY_DELAY_MS => Err("below 1m, honest readings would be late".to_owned()),
-        max_delay_ms => Ok(DeliveryLimit { max_delay_ms }),
+        max_delay_ms => Ok(DeliveryLimit::new(max_delay_ms)),
     }
 }

@@ -149,6 +149,17 @@ fn status_prints_the_commands_that_complete_an_upgrade() {
 }
 
 #[test]
+fn raised_delivery_limit_keeps_overdue_readings_late() {
+    let cluster = Cluster::start(7, 1, &[]);
+    for (delay, expected) in [("1d", false), ("2d", true)] {
+        cluster.run_ok(&["configure", "--max-delivery-delay", delay]);
+        let registry = cluster.open_deployment().load_registry().unwrap();
+        let (_, limit) = registry.list_delivery_limits().next_back().unwrap();
+        assert_eq!(limit.keeps_overdue, expected, "{delay}");
+    }
+}
+
+#[test]
 fn retirement_is_logged_and_can_be_withdrawn() {
     let cluster = Cluster::start(8, 2, &FAST_PARAMETERS);
     let retire = |option, name| {

@@ -117,13 +117,24 @@ pub type Attributes = BTreeMap<String, String>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeliveryLimit {
     pub max_delay_ms: u64,
+    /// Whether a reading that is overdue at the stored time stays late. Under a raised limit without
+    /// this, testimony of an earlier receipt can turn `verified` into `late`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_overdue: bool,
+}
+
+impl DeliveryLimit {
+    pub fn new(max_delay_ms: u64) -> Self {
+        Self {
+            max_delay_ms,
+            keeps_overdue: false,
+        }
+    }
 }
 
 impl Default for DeliveryLimit {
     fn default() -> Self {
-        Self {
-            max_delay_ms: 7 * 86_400_000,
-        }
+        Self::new(7 * 86_400_000)
     }
 }
 
@@ -342,10 +353,11 @@ impl RecordBody {
 
     /// Returns the least format version that can express this body.
     pub(super) fn get_version(&self) -> u8 {
-        let is_new_kind = matches!(self, Self::Migration(_) | Self::Attestation(_));
-        match is_new_kind || self.list_listed_records().next().is_some() {
-            true => 3,
-            false => 2,
+        match self {
+            Self::DeliveryLimit(limit) if limit.keeps_overdue => 4,
+            Self::Migration(_) | Self::Attestation(_) => 3,
+            _ if self.list_listed_records().next().is_some() => 3,
+            _ => 2,
         }
     }
 

@@ -29,7 +29,7 @@ pub(super) fn parse_version(text: &str) -> Result<u8> {
     Ok(field.version)
 }
 
-/// The content of version 2 or 3 without its entries.
+/// The content of version 2 or later without its entries.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Skeleton<H, B> {
@@ -172,7 +172,7 @@ impl<'a> ContentText<'a> {
         match version {
             1 if self.entries.is_empty() => version_1::parse(&self.skeleton).map_err(convert_error),
             1 => Err(Error::malformed(FORMAT, "version 1 has no entries")),
-            2 | 3 => {
+            2..=4 => {
                 let skeleton: Skeleton<RecordBody, IgnoredAny> =
                     serde_json::from_str(&self.skeleton).map_err(convert_error)?;
                 let mut body = skeleton.header;

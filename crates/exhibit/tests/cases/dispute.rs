@@ -64,9 +64,7 @@ fn add_records(cell: &mut TestCell) {
         cell: CELL,
         sites: vec![site],
     }));
-    let limit = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit {
-        max_delay_ms: 7 * DAY_MS,
-    }));
+    let limit = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit::new(7 * DAY_MS)));
     cell.activate_record(&limit, 0);
     let end = cell.add_operator_record(RecordBody::EndOfService(EndOfService {
         device: Device::Sensor(SENSORS[0]),

@@ -53,8 +53,13 @@ fn add_random_records(cell: &mut TestCell, random: &mut impl Rng) {
         cell.declare_sensor(at_ms);
     }
     if let Some(stored_ms) = draw_time_ms(0) {
+        let record = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit::new(20_000)));
+        attest_record(cell, &record, stored_ms);
+    }
+    if let Some(stored_ms) = draw_time_ms(30) {
         let record = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit {
-            max_delay_ms: 20_000,
+            max_delay_ms: 90_000,
+            keeps_overdue: stored_ms % 4 != 0,
         }));
         attest_record(cell, &record, stored_ms);
     }

@@ -23,7 +23,7 @@ pub struct Arguments {
     #[command(flatten)]
     deployment: DeploymentArgument,
     /// A reading that arrives later than this is `unverifiable,late`. It applies to readings that
-    /// arrive from now on. Needs the root key
+    /// arrive from now on and are not overdue yet. Needs the root key
     #[arg(long, value_name = "DURATION", value_parser = parse_delivery_limit)]
     max_delivery_delay: Option<DeliveryLimit>,
     /// The IANA zone of times that are typed without an offset
