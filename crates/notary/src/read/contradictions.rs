@@ -2,12 +2,12 @@
 //! it, so that a reader finds the same conflicts in every range.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
+use pastnet_evidence::list_leaf_entries;
 use pastnet_evidence::read::{SensorRange, is_listed_time};
-use pastnet_evidence::{LeafRef, LeafWriter, UNCERTIFIED};
-use pastnet_protocol::SensorId;
-use pastnet_storage::SegmentStore;
+use pastnet_protocol::{ReadingRef, SensorId};
+use pastnet_storage::{SegmentScan, SegmentStore};
 
 use crate::ledger::{Ledger, Row};
 
@@ -16,33 +16,48 @@ const SEARCH_BUDGET_BYTES: usize = 4 << 20;
 const SEARCH_STEP_MS: u64 = 3_600_000;
 
 /// Returns the ranges, each of one millisecond, of the nearest certified readings before and after
-/// `range` that contradict an uncertified reading of `unsealed`, which is the listing of `range`.
+/// `range` that contradict a reading in it with one of `indices`.
 pub fn find_contradictions(
     ledger: &Ledger,
     segments: &SegmentStore,
     range: SensorRange,
-    unsealed: &[u8],
+    indices: RangeInclusive<u32>,
 ) -> io::Result<Vec<SensorRange>> {
-    let mut indices = (LeafRef::parse(unsealed).into_iter())
-        .flat_map(|leaf| leaf.iter())
-        .filter(|(_, listed_s)| !is_listed_time(*listed_s))
-        .map(|(reading, _)| reading.index);
-    let (Some(first_index), Some(series)) = (indices.next(), ledger.get_series(range.sensor))
-    else {
-        return Ok(Vec::new());
-    };
-    let indices = first_index..=indices.last().unwrap_or(first_index);
-    let spans = series.find_contradicting_spans(range, indices, ledger.rules());
+    let series = ledger.get_series(range.sensor);
+    let spans =
+        series.map(|series| series.find_contradicting_spans(range, indices, ledger.rules()));
     let mut points = Vec::new();
-    for span in spans.into_iter().flatten() {
+    for span in spans.into_iter().flatten().flatten() {
         let timestamp_ms = find_nearest_timestamp(ledger, segments, range, span)?;
-        points.extend(timestamp_ms.map(|from_ms| SensorRange {
-            from_ms,
-            to_ms: from_ms + 1,
-            ..range
-        }));
+        points.extend(timestamp_ms.map(|time_ms| create_point(range.sensor, time_ms)));
     }
     Ok(points)
+}
+
+fn create_point(sensor: SensorId, from_ms: u64) -> SensorRange {
+    let to_ms = from_ms.saturating_add(1);
+    SensorRange {
+        sensor,
+        from_ms,
+        to_ms,
+    }
+}
+
+/// Returns the timestamps of the certified readings that `is_selected` accepts, in the leaves that overlap `range`.
+fn list_certified_timestamps(
+    ledger: &Ledger,
+    scan: &mut SegmentScan<'_>,
+    range: SensorRange,
+    is_selected: impl Fn(ReadingRef<'_>) -> bool,
+) -> io::Result<Vec<u64>> {
+    let sealed = (scan.find_leaves(range.sensor, range.from_ms, range.to_ms)?).sealed;
+    let unsealed = ledger.list_unsealed(range);
+    let entries = (sealed
+        .iter()
+        .flat_map(|leaf| list_leaf_entries(&leaf.bytes)))
+    .chain(list_leaf_entries(&unsealed))
+    .filter(|(reading, listed_s)| is_listed_time(*listed_s) && is_selected(*reading));
+    Ok(entries.map(|(reading, _)| reading.timestamp_ms).collect())
 }
 
 /// Returns the timestamp in `span` nearest to `range` of a certified or sealed reading.
@@ -63,16 +78,10 @@ fn find_nearest_timestamp(
             (step.from_ms, step.to_ms) = (span.start, span.start + step_ms);
             span.start += step_ms;
         }
-        let sealed = (scan.find_leaves(step.sensor, step.from_ms, step.to_ms)?).sealed;
-        let unsealed = ledger.list_unsealed(step);
-        let leaves = sealed.iter().map(|leaf| &leaf.bytes).chain([&unsealed]);
-        let nearest_ms = (leaves.filter_map(|leaf| LeafRef::parse(leaf).ok()))
-            .flat_map(|leaf| leaf.iter())
-            .filter(|(reading, listed_s)| {
-                is_listed_time(*listed_s) && step.contains(reading.timestamp_ms)
-            })
-            .map(|(reading, _)| reading.timestamp_ms)
-            .min_by_key(|timestamp_ms| timestamp_ms.abs_diff(range.from_ms));
+        let is_in_step = |reading: ReadingRef<'_>| step.contains(reading.timestamp_ms);
+        let times_ms = list_certified_timestamps(ledger, &mut scan, step, is_in_step)?;
+        let nearest_ms =
+            (times_ms.into_iter()).min_by_key(|time_ms| time_ms.abs_diff(range.from_ms));
         if nearest_ms.is_some() {
             return Ok(nearest_ms);
         }
@@ -87,28 +96,14 @@ pub fn find_certified_conflict(
     sensor: SensorId,
     suspect: &Row,
 ) -> io::Result<Option<u64>> {
-    let range = SensorRange {
-        sensor,
-        from_ms: suspect.timestamp_ms,
-        to_ms: suspect.timestamp_ms.saturating_add(1),
-    };
-    let mut listing = LeafWriter::new(sensor);
-    listing.push(suspect.reading(), UNCERTIFIED);
+    let range = create_point(sensor, suspect.timestamp_ms);
+    let points = find_contradictions(ledger, segments, range, suspect.index..=suspect.index)?;
     let mut conflict_ms = None;
-    for point in find_contradictions(ledger, segments, range, &listing.finish())?
-        .into_iter()
-        .chain([range])
-    {
-        let mut scan = segments.begin_scan(SEARCH_BUDGET_BYTES)?;
-        let sealed = scan.find_leaves(sensor, point.from_ms, point.to_ms)?.sealed;
-        let unsealed = ledger.list_unsealed(point);
-        let leaves = sealed.iter().map(|leaf| &leaf.bytes).chain([&unsealed]);
-        let conflicts = (leaves.filter_map(|leaf| LeafRef::parse(leaf).ok()))
-            .flat_map(|leaf| leaf.iter())
-            .filter(|(reading, listed_s)| {
-                is_listed_time(*listed_s) && suspect.contradicts(*reading)
-            });
-        conflict_ms = conflict_ms.max(conflicts.map(|(reading, _)| reading.timestamp_ms).max());
+    for point in points.into_iter().chain([range]) {
+        let scan = &mut segments.begin_scan(SEARCH_BUDGET_BYTES)?;
+        let times_ms =
+            list_certified_timestamps(ledger, scan, point, |other| suspect.contradicts(other))?;
+        conflict_ms = conflict_ms.max(times_ms.into_iter().max());
     }
     Ok(conflict_ms)
 }

@@ -12,7 +12,7 @@ use std::io;
 
 use pastnet_evidence::read::{
     Cursor, EvidenceBundle, Listing, Selection, SensorRange, Summary, SummaryBody,
-    TARGET_RESPONSE_BYTES,
+    TARGET_RESPONSE_BYTES, is_listed_time,
 };
 use pastnet_evidence::{LeafWriter, UNCERTIFIED, hash_leaf, list_leaf_entries};
 use pastnet_protocol::{ReadingRef, SensorId};
@@ -80,7 +80,7 @@ impl Holdings<'_> {
 
     /// Adds to the `listing` of `range` the nearest certified readings outside it that refute one in it.
     fn add_contradictions(&self, range: SensorRange, mut listing: Listing) -> io::Result<Listing> {
-        for point in self.find_contradictions(range, &listing.unsealed)? {
+        for point in self.list_refuting_ranges(range, &listing.unsealed)? {
             let mut scan = self.store.segments().begin_scan(SUMMARY_BUDGET_BYTES)?;
             for leaf in (scan.find_leaves(point.sensor, point.from_ms, point.to_ms)?).sealed {
                 let hash = hash_leaf(&leaf.bytes);
@@ -114,12 +114,19 @@ impl Holdings<'_> {
         )
     }
 
-    fn find_contradictions(
+    /// Applies [`find_contradictions`] to the uncertified readings of `leaf`, which lists `range`.
+    fn list_refuting_ranges(
         &self,
         range: SensorRange,
-        unsealed: &[u8],
+        leaf: &[u8],
     ) -> io::Result<Vec<SensorRange>> {
-        find_contradictions(self.store.ledger(), self.store.segments(), range, unsealed)
+        let uncertified = list_leaf_entries(leaf).filter(|entry| !is_listed_time(entry.1));
+        let mut indices = uncertified.map(|(reading, _)| reading.index);
+        let Some(first_index) = indices.next() else {
+            return Ok(Vec::new());
+        };
+        let indices = first_index..=indices.last().unwrap_or(first_index);
+        find_contradictions(self.store.ledger(), self.store.segments(), range, indices)
     }
 
     /// Returns the seals and certificates of `selection`, and how much of it they cover.
@@ -140,7 +147,7 @@ impl Holdings<'_> {
                 let unsealed = self.list_unsealed(range, &page.unsigned);
                 seals.extend(page.excerpts);
                 ranges.push(range);
-                for point in self.find_contradictions(range, &unsealed)? {
+                for point in self.list_refuting_ranges(range, &unsealed)? {
                     let mut scan = self.store.segments().begin_scan(budget_bytes)?;
                     seals.extend(
                         (scan.find_excerpts(point.sensor, point.from_ms, point.to_ms)?).excerpts,
@@ -175,19 +182,17 @@ impl Holdings<'_> {
     ) -> io::Result<Cursor> {
         let mut scan = self.store.segments().begin_scan(budget_bytes)?;
         for (range, sensor_index) in selection.sensors.iter().zip(0..) {
+            let create_cursor = |until_ms| Cursor {
+                sensor_index,
+                until_ms,
+            };
             if sensor_index > 0 && scan.is_exhausted() {
-                return Ok(Cursor {
-                    sensor_index,
-                    until_ms: 0,
-                });
+                return Ok(create_cursor(0));
             }
             let (to_ms, cost_bytes) = self.store.ledger().limit_range(*range, budget_bytes / 2);
             let until_ms = visit(&mut scan, SensorRange { to_ms, ..*range })?;
             if until_ms < range.to_ms {
-                return Ok(Cursor {
-                    sensor_index,
-                    until_ms,
-                });
+                return Ok(create_cursor(until_ms));
             }
             scan.charge(cost_bytes / BUNDLE_RATIO);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::{Excerpt, LeafRef};
+use pastnet_evidence::{Excerpt, LeafRef, list_leaf_entries};
 use pastnet_protocol::{ReadingRef, SensorId};
 
 use super::certificates::MAX_PAGE_EXCERPTS;
@@ -10,8 +10,7 @@ use crate::Result;
 use crate::context::{Actions, Context};
 use crate::ledger::{Row, Source};
 use crate::message::Evidence;
-use crate::store::LogRecord;
-use crate::store::Store;
+use crate::store::{LogRecord, Store};
 
 /// The decoding budget of a lookup of sealed readings.
 const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
@@ -75,14 +74,11 @@ pub fn store_certificates(
 /// A stale disk restores whatever a seal would not have pruned, since it may have listed that.
 fn find_new_certificates(
     context: &Context<'_>,
-    store: &mut Store,
+    store: &Store,
     sensor: SensorId,
     evidence_list: &[Evidence<'_>],
 ) -> Option<Vec<u8>> {
-    let (series, quorum) = (
-        store.ledger().get_series(sensor)?.view_all_rows(),
-        context.quorum(),
-    );
+    let series = store.ledger().get_series(sensor)?.view_all_rows();
     let mut rows = BTreeMap::<ReadingRef<'_>, Row>::new();
     for evidence in evidence_list {
         let attester = store.get_attester(context, evidence)?;
@@ -102,12 +98,12 @@ fn find_new_certificates(
     }
     let is_stale = store.is_stale();
     let get_time = |row: &Row| {
-        let time = row.get_receive_time(quorum)?;
-        Some(if is_stale {
-            time.signed_s
-        } else {
-            time.get_received_s()
-        })
+        let time = row.get_receive_time(context.quorum())?;
+        Some(
+            time.trusted_s
+                .filter(|_| !is_stale)
+                .unwrap_or(time.signed_s),
+        )
     };
     let is_better = |reading: &ReadingRef<'_>, received_s: u32, held_s: u32| {
         let classify = |time_s| series.classify_time(reading.timestamp_ms, time_s);
@@ -116,37 +112,25 @@ fn find_new_certificates(
             false => received_s < held_s,
         }
     };
-    let mut times = BTreeMap::new();
-    for (reading, row) in &rows {
-        let held = series.find_unsealed_row(*reading);
-        let held_s = held.and_then(get_time);
-        if let Some(received_s) = get_time(row)
-            && held_s.is_none_or(|held_s| is_better(reading, received_s, held_s))
-        {
-            times.insert(*reading, received_s);
+    let mut times = BTreeMap::from_iter(rows.iter().filter_map(|(reading, row)| {
+        let held_s = series.find_unsealed_row(*reading).and_then(get_time);
+        let is_new = |time_s: &u32| held_s.is_none_or(|held_s| is_better(reading, *time_s, held_s));
+        Some((*reading, get_time(row).filter(is_new)?))
+    }));
+    let closed = (times.keys()).filter(|reading| series.is_closed(reading.index));
+    let closed_ms = closed.map(|reading| reading.timestamp_ms);
+    let lookup = (closed_ms.clone().min().zip(closed_ms.max())).and_then(|(first_ms, last_ms)| {
+        let (segments, range_ms) = (store.segments(), first_ms..last_ms + 1);
+        (segments.find_leaves_cached(sensor, range_ms, LOOKUP_BUDGET_BYTES)).ok()
+    });
+    let leaves = lookup.unwrap_or_default().0.sealed;
+    for (reading, sealed_s) in leaves
+        .iter()
+        .flat_map(|leaf| list_leaf_entries(&leaf.bytes))
+    {
+        if (times.get(&reading)).is_some_and(|time_s| !is_better(&reading, *time_s, sealed_s)) {
+            times.remove(&reading);
         }
-    }
-    let closed = (times.keys())
-        .filter(|reading| series.is_closed(reading.index))
-        .map(|reading| reading.timestamp_ms);
-    if let (Some(first_ms), Some(last_ms)) = (closed.clone().min(), closed.max()) {
-        let lookup =
-            store
-                .segments()
-                .find_leaves_cached(sensor, first_ms..last_ms + 1, LOOKUP_BUDGET_BYTES);
-        let leaves = lookup.unwrap_or_default().0.sealed;
-        let entries = leaves
-            .iter()
-            .flat_map(|leaf| pastnet_evidence::list_leaf_entries(&leaf.bytes));
-        let mut sealed_times = BTreeMap::new();
-        for (reading, sealed_s) in entries.filter(|(reading, _)| rows.contains_key(reading)) {
-            let earliest_s = sealed_times.entry(reading).or_insert(sealed_s);
-            *earliest_s = sealed_s.min(*earliest_s);
-        }
-        times.retain(|reading, received_s| {
-            (sealed_times.get(reading))
-                .is_none_or(|sealed_s| is_better(reading, *received_s, *sealed_s))
-        });
     }
     (!times.is_empty()).then(|| super::encode_entries(sensor, times))
 }
