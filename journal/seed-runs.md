@@ -125,3 +125,13 @@ left failing, because excluding those readings would have been a new exemption w
 **One seed says little about a small scenario.** `radio-captured-relays` has five sensors, so one delayed repair costs 4%. It passed at
 964c2e7, and at 01d76ff fails with seed 0 and passes with seeds 1 to 4. `lora-long-range` began to fail between the same commits, so I
 suspected their change to how relays forward a backlog. That was wrong: an earlier build also fails one seed of five, only another one.
+
+# Seeds after tracing those 26
+
+[verdicts-without-vetoes.md](verdicts-without-vetoes.md) has the 16 that were faults of the readers. In the five with a retired sensor, every
+other reading verified within 60 s and each retired one was shown as such within 60 s. `min_timely_percent` now counts those as timely.
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| 1162773 | A range has no quorum for good | The disks of a quorum failed reads while they listed a retiring station's signatures. The list skipped unreadable seals and was still final, so the replacement voided a seal |
+| 1124253, 2152551 | A reading is pending in the final query | The run ended early, because a `tainted` that had been withdrawn counted as the reading's verdict |

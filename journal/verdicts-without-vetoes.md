@@ -11,8 +11,8 @@ that list a timely time, and every other verdict can yield to a timely proof. No
 ## The model
 
 `crates/model/src/verdict.rs` has `f = 2`, `k = 1`, two receive times, seals, any number of wipes, one replacement, the end of the
-retention, a fork, and reads that collect summaries one at a time. All properties hold in 3,652,862 states. Each of eight mutations violates one:
-the least time instead of the `(k + 1)`-th, signing an earlier seal, `q - 1` listings, pruning an earlier certificate, a catch-up or a
+retention, a fork, and reads that collect summaries one at a time. All properties hold in 3,652,862 states. Each of nine mutations violates one:
+ignoring one earlier listing, the least time instead of the `(k + 1)`-th, signing an earlier seal, `q - 1` listings, pruning an earlier certificate, a catch-up or a
 replacement list without it, refusing a better certificate, and dropping expired testimony. Release 0.2 had three of those: the catch-up,
 the refusal and the expired testimony.
 
@@ -64,9 +64,38 @@ reading with the testimony of `k + 1` slots closes all lower indices. Each senso
   which then showed `pending` for good (2 of the first 700 seeds of one run). Readers write it back once it is overdue.
 - **That the one-hour bound could apply to all testimony.** Release 0.2 signed stored vouches after any outage, so it starts with the migration record.
 
-## Not solved
+## What 100,000 seeds found in the readers
 
-Timeliness is not monotone when the delivery limit is raised: a receipt before the new record is late, and one after it is timely. Either
-monotone closure breaks a documented promise (a new limit changes no earlier verdict, or it applies to every later arrival). Ranking proofs
-by timeliness instead of time would put a deadline back into listing, pruning, write-back and sealing. The case needs an overdue reading that
-reaches `k + 1` slots, but no quorum, before the new limit; `docs/verdicts.md` lists it.
+The verdict function was right in all 16 seeds. The readers wrote back too little, or claimed completeness too early.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| Six of `received-at-rises` | `listed` is the `q`-th least time of one quorum. A later quorum has one honest slot with the early time, and others with later ones. The verdict needed no write-back, so none happened | Below |
+| 47235, `pending-after-declared-stations` | A record or new evidence made a row `pending` in a range that kept its proof. The follower had also overwritten the time that `q` slots had listed | It keeps that time, and otherwise drops the proof until the write-back ends |
+| `timely-proof-in-final-read` | A certificate that no slot lists as timely was left to the stations for 90 s, although the row had been `late` or `expired` | Only a row that is `pending` without it may wait |
+| 54101 | The follower showed `late` from pushed testimony that no station had certified yet | An untimely certificate is written back like a timely one. Until `q` slots list it, the follower evaluates without it |
+| 42792 | A station skipped the search for refuting readings if a certificate had the range's first timestamp. An uncertified lower index had the same timestamp | The outermost reading must be the certified one |
+
+| Option for `received_at` | Outcome |
+|---|---|
+| Show the proven time | Rejected on paper: the reading would not stay verified under a `T` just after it |
+| Write back whenever `listed` exceeds the proven time | Not built. Slots hold different testimony for seconds, so times that differ by 1 s are ordinary |
+| Make the row `pending` until the times agree | Rejected on paper: it changes the function of released exhibits, and never ends after the retention |
+| Write back if `listed` is over 2 s after the earliest time that a reader can have shown | Built. With `m` summaries that is the `(m - q + 1)`-th least listed time, so a captured slot alone forces no write-back once `q + k` answer. `one-injector` and `steady-satellite-acks` have the same latencies and bytes with and without it, on two and three seeds |
+
+The model had the case, but no property for it; it now checks that rank. A rise of up to 2 s remains, and any rise after the retention.
+
+**Wrong guesses.** The symptom said that a captured slot omits the row. With exactly `q` answers that causes a write-back anyway; the rise
+needs a slot that lists a later time. And hiding a provisional certificate only in its own row left the copies that it refuted as `conflict`,
+in 4 of about 72,000 seeds.
+
+## Raising the delivery limit
+
+Timeliness was not monotone: a receipt before the new record was late and one after it timely, so earlier testimony could turn `verified`
+into `late`, against I6 and I11. A cell that returns from a long outage while the operator raises the limit is such a case.
+
+| Option | Outcome |
+|---|---|
+| Rank proofs by timeliness instead of time | Rejected on paper: it puts a deadline back into listing, pruning, write-back, catch-up and sealing |
+| A raise also covers earlier receipts | Rejected: the observatory could verify `late` readings afterwards |
+| A reading that is overdue at the raise stays late | Built. The cost is that a raise rescues no overdue reading. The record says so in a new field, because old records must keep their verdicts |
