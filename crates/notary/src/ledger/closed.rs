@@ -3,6 +3,7 @@
 //! A range stands in for the rows that were pruned after sealing or expiry. Its end timestamps
 //! are all that the ordering rule needs of them.
 
+use pastnet_protocol::ReadingRef;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -34,33 +35,28 @@ impl ClosedRanges {
 
     /// Adds `range`, merging it with the ranges that it overlaps or touches.
     pub fn insert(&mut self, mut range: ClosedRange) {
-        let start = self
-            .0
-            .partition_point(|other| other.last_index.saturating_add(1) < range.first_index);
-        let end = self
-            .0
-            .partition_point(|other| other.first_index <= range.last_index.saturating_add(1));
-        for other in &self.0[start..end] {
-            range = ClosedRange {
-                first_index: range.first_index.min(other.first_index),
-                last_index: range.last_index.max(other.last_index),
-                first_ms: range.first_ms.min(other.first_ms),
-                last_ms: range.last_ms.max(other.last_ms),
-            };
+        let ends_before = |other: &ClosedRange, next: &ClosedRange| {
+            other.last_index.saturating_add(1) < next.first_index
+        };
+        let start = self.0.partition_point(|other| ends_before(other, &range));
+        let end = self.0.partition_point(|other| !ends_before(&range, other));
+        for other in self.0.drain(start..end) {
+            range.first_index = range.first_index.min(other.first_index);
+            range.last_index = range.last_index.max(other.last_index);
+            range.first_ms = range.first_ms.min(other.first_ms);
+            range.last_ms = range.last_ms.max(other.last_ms);
         }
-        self.0.drain(start..end);
         self.0.insert(start, range);
     }
 
     /// Returns the least and greatest timestamp that the closed ranges allow at the open `index`.
     pub fn get_timestamp_bounds(&self, index: u32) -> (u64, u64) {
-        let next = self.0.partition_point(|range| range.last_index < index);
-        let lower_ms = next
-            .checked_sub(1)
-            .map_or(0, |previous| self.0[previous].last_ms);
+        let (lower, higher) =
+            (self.0).split_at(self.0.partition_point(|range| range.last_index < index));
+        let lower_ms = lower.last().map_or(0, |range| range.last_ms);
         (
             lower_ms,
-            self.0.get(next).map_or(u64::MAX, |range| range.first_ms),
+            higher.first().map_or(u64::MAX, |range| range.first_ms),
         )
     }
 
@@ -77,6 +73,16 @@ impl ClosedRanges {
 }
 
 impl ClosedRange {
+    /// Returns the range from the reading `first` to the reading `last`.
+    pub fn new(first: ReadingRef<'_>, last: ReadingRef<'_>) -> Self {
+        Self {
+            first_index: first.index,
+            last_index: last.index,
+            first_ms: first.timestamp_ms,
+            last_ms: last.timestamp_ms,
+        }
+    }
+
     /// Returns true if a window of `window_length` can contain both `index` and an open index.
     pub fn is_near_edge(&self, index: u32, window_length: u8) -> bool {
         let reach = u32::from(window_length) - 1;

@@ -6,9 +6,10 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Excerpt, LeafRef};
 use pastnet_protocol::SensorId;
 
+use crate::Result;
 use crate::context::{Actions, Context};
-use crate::store::LogRecord;
-use crate::store::Store;
+use crate::store::{LogRecord, Store};
+use crate::sync::SlotIo;
 
 /// The most ranges in one request for certificates.
 pub const MAX_REQUESTED_RANGES: usize = 1024;
@@ -18,19 +19,20 @@ const PAGE_BUDGET_BYTES: usize = 32 << 10;
 const MAX_PAGE_LEAF_BYTES: usize = 8 << 20;
 pub const MAX_PAGE_EXCERPTS: usize = 4096;
 
-/// Returns the testimony that certifies the unsealed readings in the first of `ranges`, and the
-/// sensor and timestamp at which it ends unless it covers them all.
+/// The sensor and timestamp at which a page ends.
+type PageEnd = (SensorId, u64);
+
+/// Returns the testimony that certifies the unsealed readings in the first of `ranges`, and its end
+/// unless it covers them all.
 pub fn collect_certificates(
-    context: &Context<'_>,
-    store: &Store,
-    actions: &mut Actions,
+    io: &mut SlotIo<'_>,
     ranges: &[SensorRange],
-) -> (Vec<Excerpt>, Option<(SensorId, u64)>) {
+) -> Result<(Vec<Excerpt>, Option<PageEnd>)> {
+    io.store.commit_testimony()?;
     let (mut answered, mut budget_bytes, mut end) = (Vec::new(), PAGE_BUDGET_BYTES, None);
-    for range in
-        (ranges.iter().take(MAX_REQUESTED_RANGES)).filter(|range| range.from_ms < range.to_ms)
-    {
-        let (to_ms, cost_bytes) = store.ledger().limit_range(*range, budget_bytes);
+    let ranges = ranges.iter().take(MAX_REQUESTED_RANGES);
+    for range in ranges.filter(|range| range.from_ms < range.to_ms) {
+        let (to_ms, cost_bytes) = io.store.ledger().limit_range(*range, budget_bytes);
         answered.push(SensorRange { to_ms, ..*range });
         budget_bytes = budget_bytes.saturating_sub(cost_bytes);
         if budget_bytes == 0 {
@@ -40,7 +42,7 @@ pub fn collect_certificates(
     }
     answered.sort_by_key(|range| range.sensor);
     let mut excerpts = Vec::new();
-    visit_certificates(context, store, actions, &answered, |found| {
+    visit_certificates(io.context, io.store, io.actions, &answered, |found| {
         excerpts.extend(found)
     });
     // Cutting the list in sensor order leaves the first certificates whole.
@@ -51,7 +53,7 @@ pub fn collect_certificates(
         leaf_bytes += excerpt.leaf.len();
         leaf_bytes <= MAX_PAGE_LEAF_BYTES
     });
-    (excerpts, end)
+    Ok((excerpts, end))
 }
 
 /// Calls `visit` with the needed excerpts of each testimony that certifies an unsealed reading in
@@ -71,41 +73,26 @@ pub fn visit_certificates(
             to_ms: hull.to_ms.max(range.to_ms),
             ..hull
         });
-        let Some(series) = store.ledger().view_range(hull) else {
-            continue;
-        };
-        for number in ranges
-            .iter()
-            .flat_map(|range| series.list_evidence_numbers(*range, store.ledger().rules().quorum))
-        {
-            needed.entry(number).or_default().push(hull.sensor);
+        if let Some(series) = store.ledger().view_range(hull) {
+            let list_numbers = |range: &_| series.list_evidence_numbers(*range, context.quorum());
+            for number in ranges.iter().flat_map(list_numbers) {
+                needed.entry(number).or_default().push(hull.sensor);
+            }
+            views.insert(hull.sensor, series);
         }
-        views.insert(hull.sensor, series);
     }
     for (number, sensors) in needed {
-        let Some(bytes) = store.read_evidence(actions, number) else {
-            continue;
-        };
-        let Some(LogRecord::Evidence(evidence)) = LogRecord::decode(&bytes) else {
-            continue;
-        };
-        let Some(attester) = store.get_attester(context, &evidence) else {
-            continue;
-        };
-        let is_needed = |excerpt: &Excerpt| {
+        if let Some(bytes) = store.read_evidence(actions, number)
+            && let Some(LogRecord::Evidence(evidence)) = LogRecord::decode(&bytes)
+            && let Some(attester) = store.get_attester(context, &evidence)
+        {
             let has_recorded_time = |leaf: LeafRef<'_>| {
-                views
-                    .get(&leaf.sensor())
+                (views.get(&leaf.sensor()))
                     .is_some_and(|series| series.has_recorded_time(&leaf, &attester))
             };
-            LeafRef::parse(&excerpt.leaf).is_ok_and(has_recorded_time)
-        };
-        visit(
-            evidence
-                .extract_excerpts(&sensors)
-                .into_iter()
-                .filter(is_needed)
-                .collect(),
-        );
+            let mut excerpts = evidence.extract_excerpts(&sensors);
+            excerpts.retain(|excerpt| LeafRef::parse(&excerpt.leaf).is_ok_and(has_recorded_time));
+            visit(excerpts);
+        }
     }
 }

@@ -3,12 +3,14 @@
 //! An exhibit can carry that testimony, so the signer's replacement must still list its roots.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pastnet_evidence::{Hash, Signature, Statement, StatementKind, hash_leaf};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::FileSystem;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use crate::Result;
 use crate::context::Membership;
@@ -19,21 +21,12 @@ use crate::message::{EvidenceId, decode_versioned, encode_versioned};
 const MAX_STATEMENTS_PER_SIGNER: usize = 8704;
 const FILE_VERSION: u8 = 1;
 
-/// Each list is in ascending order of period.
-type GroupsBySigner = BTreeMap<StationId, Vec<StatementGroup>>;
+/// One signer's testimony statements by root, for each key period and key proof.
+type Groups = BTreeMap<(u32, ByteBuf), BTreeMap<Hash, SignedRoot>>;
 
-/// The file is the version byte, [`GroupsBySigner`] in postcard encoding, and a hash of both.
+/// The file is the version byte, the [`Groups`] of each signer in postcard encoding, and a hash of both.
 fn get_file_name(cell: CellId) -> String {
     format!("cell-{}/statements", cell.0)
-}
-
-/// Testimony statements that one signer signed with one key, by root.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct StatementGroup {
-    period: u32,
-    #[serde(with = "serde_bytes")]
-    key_proof: Vec<u8>,
-    entries: BTreeMap<Hash, SignedRoot>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,58 +36,20 @@ struct SignedRoot {
     signature_bytes: [u8; 64],
 }
 
-/// Iterates over the statements in `groups`, which `signer` signed for `cell`, whose roots start
-/// with `prefix`.
-fn expand_groups(
-    cell: CellId,
-    signer: StationId,
-    groups: &[StatementGroup],
-    prefix: &[u8],
-) -> impl Iterator<Item = (Statement, Signature)> {
-    let pad_prefix =
-        |byte| -> Hash { std::array::from_fn(|index| *prefix.get(index).unwrap_or(&byte)) };
-    let roots = pad_prefix(0)..=pad_prefix(u8::MAX);
-    groups.iter().flat_map(move |group| {
-        group
-            .entries
-            .range(roots.clone())
-            .map(move |(root, entry)| {
-                let statement = Statement {
-                    kind: StatementKind::Testimony,
-                    cell,
-                    leaf_count: entry.leaf_count,
-                    root: *root,
-                };
-                let signature = Signature {
-                    station: signer,
-                    period: group.period,
-                    key_proof: group.key_proof.clone(),
-                    bytes: entry.signature_bytes,
-                };
-                (statement, signature)
-            })
-    })
-}
-
 /// Keeps the latest `MAX_STATEMENTS_PER_SIGNER` entries of the signer's latest two periods up to
 /// `current_period` and of any later one, and those whose root `is_logged`.
-fn trim_groups(
-    groups: &mut Vec<StatementGroup>,
-    current_period: u32,
-    is_logged: impl Fn(&Hash) -> bool,
-) {
+fn trim_groups(groups: &mut Groups, current_period: u32, is_logged: impl Fn(&Hash) -> bool) {
     // A signature of a future period does not displace those of earlier periods.
-    let latest_period = (groups.last()).map_or(0, |group| group.period.min(current_period));
-    let first_period = latest_period.saturating_sub(1);
+    let latest_period = (groups.keys().next_back()).map_or(0, |key| key.0.min(current_period));
     let mut kept_count = 0;
-    for group in groups.iter_mut().rev() {
-        group.entries.retain(|root, _| {
+    for ((period, _), entries) in groups.iter_mut().rev() {
+        let is_recent = *period >= latest_period.saturating_sub(1);
+        entries.retain(|root, _| {
             kept_count += 1;
-            (group.period >= first_period && kept_count <= MAX_STATEMENTS_PER_SIGNER)
-                || is_logged(root)
+            (is_recent && kept_count <= MAX_STATEMENTS_PER_SIGNER) || is_logged(root)
         });
     }
-    groups.retain(|group| !group.entries.is_empty());
+    groups.retain(|_, entries| !entries.is_empty());
 }
 
 /// For each member, the verified statements of all its testimony in the log, and of the rest of its
@@ -102,26 +57,25 @@ fn trim_groups(
 pub struct RecentStatements {
     membership: Membership,
     data: Arc<dyn FileSystem>,
-    groups: GroupsBySigner,
+    groups: BTreeMap<StationId, Groups>,
 }
 
 impl RecentStatements {
     /// Loads the statements that the last checkpoint saved. The log holds the later ones.
     pub fn open(data: Arc<dyn FileSystem>, membership: Membership) -> Result<Self> {
-        let mut groups = GroupsBySigner::new();
-        if let Some(bytes) = data.read_file(&get_file_name(membership.cell))? {
-            let saved = (bytes.split_last_chunk())
-                .filter(|(encoded, checksum)| hash_leaf(encoded) == **checksum)
-                .and_then(|(encoded, _)| decode_versioned(FILE_VERSION, encoded));
-            groups = saved.unwrap_or_else(|| {
-                // The other members list the same statements.
-                tracing::warn!(
-                    cell = membership.cell.0,
-                    "the statements file is damaged or not of version {FILE_VERSION}; ignoring it"
-                );
-                GroupsBySigner::new()
-            });
+        let path = get_file_name(membership.cell);
+        let saved = data.read_file(&path)?.map(|bytes| {
+            let (encoded, checksum) = bytes.split_last_chunk()?;
+            decode_versioned(FILE_VERSION, encoded).filter(|_| hash_leaf(encoded) == *checksum)
+        });
+        if let Some(None) = saved {
+            // The other members list the same statements.
+            tracing::warn!(
+                path,
+                "ignoring a file that is damaged or of another version"
+            );
         }
+        let mut groups: BTreeMap<_, _> = saved.flatten().unwrap_or_default();
         groups.retain(|signer, _| membership.find_slot(*signer).is_some());
         Ok(Self {
             membership,
@@ -154,8 +108,26 @@ impl RecentStatements {
         signer: StationId,
         prefix: &[u8],
     ) -> impl Iterator<Item = (Statement, Signature)> {
-        let groups = self.groups.get(&signer).map_or(&[][..], Vec::as_slice);
-        expand_groups(self.membership.cell, signer, groups, prefix)
+        let pad_prefix = |byte| std::array::from_fn(|index| *prefix.get(index).unwrap_or(&byte));
+        let roots: RangeInclusive<Hash> = pad_prefix(0)..=pad_prefix(u8::MAX);
+        let groups = self.groups.get(&signer).into_iter().flatten();
+        groups.flat_map(move |((period, key_proof), entries)| {
+            entries.range(roots.clone()).map(move |(root, entry)| {
+                let statement = Statement {
+                    kind: StatementKind::Testimony,
+                    cell: self.membership.cell,
+                    leaf_count: entry.leaf_count,
+                    root: *root,
+                };
+                let signature = Signature {
+                    station: signer,
+                    period: *period,
+                    key_proof: key_proof.to_vec(),
+                    bytes: entry.signature_bytes,
+                };
+                (statement, signature)
+            })
+        })
     }
 
     pub fn list_ids(&self, signer: StationId) -> impl Iterator<Item = EvidenceId> {
@@ -173,29 +145,15 @@ impl RecentStatements {
             return;
         }
         let groups = self.groups.entry(signature.station).or_default();
-        let statement_count: usize = groups.iter().map(|group| group.entries.len()).sum();
-        if !is_logged && statement_count >= MAX_STATEMENTS_PER_SIGNER {
-            return;
-        }
-
-        let key = (signature.period, &signature.key_proof);
-        let existing_index =
-            (groups.iter()).rposition(|group| (group.period, &group.key_proof) == key);
-        let index = existing_index.unwrap_or_else(|| {
-            let index = groups.partition_point(|group| group.period <= signature.period);
-            let group = StatementGroup {
-                period: signature.period,
-                key_proof: signature.key_proof.clone(),
-                entries: BTreeMap::new(),
+        let statement_count: usize = groups.values().map(BTreeMap::len).sum();
+        if is_logged || statement_count < MAX_STATEMENTS_PER_SIGNER {
+            let entry = SignedRoot {
+                leaf_count: statement.leaf_count,
+                signature_bytes: signature.bytes,
             };
-            groups.insert(index, group);
-            index
-        });
-        let entry = SignedRoot {
-            leaf_count: statement.leaf_count,
-            signature_bytes: signature.bytes,
-        };
-        groups[index].entries.insert(statement.root, entry);
+            let key = (signature.period, signature.key_proof.clone().into());
+            groups.entry(key).or_default().insert(statement.root, entry);
+        }
     }
 }
 
@@ -215,21 +173,27 @@ mod tests {
             };
             (root, entry)
         };
-        let groups = counts
-            .iter()
-            .zip(10..)
-            .map(|(count, period)| StatementGroup {
-                period,
-                key_proof: Vec::new(),
-                entries: (0..*count).map(&mut create_entry).collect(),
-            });
+        let groups = counts.iter().zip(10..).map(|(count, period)| {
+            (
+                (period, ByteBuf::new()),
+                (0..*count).map(&mut create_entry).collect(),
+            )
+        });
         let mut groups = groups.collect();
         trim_groups(&mut groups, current_period, |root| {
             root.starts_with(&logged_number.to_be_bytes())
         });
-        expand_groups(CellId(0), StationId(3), &groups, &[])
-            .map(|(statement, _)| statement.leaf_count)
-            .collect()
+        let entries = groups.values().flat_map(BTreeMap::values);
+        entries.map(|entry| entry.leaf_count).collect()
+    }
+
+    #[test]
+    fn groups_have_the_encoding_of_version_1() {
+        // A list of one group: its period, its key proof, and a map with one root.
+        let bytes = [&[1, 1, 7, 2, 8, 9, 1][..], &[3; 32], &[5, 64], &[4; 64]].concat();
+        let groups: Groups = decode_versioned(FILE_VERSION, &bytes).unwrap();
+        assert_eq!(groups[&(7, vec![8, 9].into())][&[3; 32]].leaf_count, 5);
+        assert_eq!(encode_versioned(FILE_VERSION, &groups), bytes);
     }
 
     #[test]

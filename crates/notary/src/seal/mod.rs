@@ -134,17 +134,10 @@ impl Sealer {
                 return Ok(());
             }
             SealMessage::GetCertificates { ranges } => {
-                let ranges = if is_answered() && is_proposing {
-                    &ranges[..]
-                } else {
-                    &[]
-                };
-                io.store.commit_testimony()?;
-                let testimony = collect_certificates(io.context, io.store, io.actions, ranges)
-                    .0
-                    .into();
-                io.actions
-                    .send_seal(slot, SealMessage::Certificates { testimony });
+                let ranges = (is_answered() && is_proposing).then_some(ranges);
+                let (excerpts, _) = collect_certificates(io, &ranges.unwrap_or_default())?;
+                let testimony = excerpts.into();
+                (io.actions).send_seal(slot, SealMessage::Certificates { testimony });
                 return Ok(());
             }
             SealMessage::Leaves { segment } => {

@@ -1,6 +1,6 @@
 //! The index of the stored testimony. The bytes stay in the log, and memory holds their locations.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_storage::Location;
 
@@ -18,8 +18,8 @@ pub struct EvidenceTable {
     next_number: u32,
     /// Testimony from this number on may not be durable, and is shown to nobody.
     committed_count: u32,
-    redundant_ids: BTreeSet<EvidenceId>,
-    redundant_order: VecDeque<EvidenceId>,
+    /// Two generations of up to [`MAX_REDUNDANT_IDS`] each, the newer first.
+    redundant_ids: [BTreeSet<EvidenceId>; 2],
 }
 
 impl EvidenceTable {
@@ -77,7 +77,7 @@ impl EvidenceTable {
                 leaf_index: None,
                 ..*id
             })
-            || self.redundant_ids.contains(id)
+            || self.redundant_ids.iter().any(|ids| ids.contains(id))
     }
 
     /// Returns the number that the next [`Self::insert`] assigns.
@@ -97,13 +97,9 @@ impl EvidenceTable {
 
     /// Records that the testimony `id` changed no row.
     pub fn mark_redundant(&mut self, id: EvidenceId) {
-        if self.redundant_ids.insert(id) {
-            self.redundant_order.push_back(id);
+        if self.redundant_ids[0].len() == MAX_REDUNDANT_IDS {
+            self.redundant_ids[1] = std::mem::take(&mut self.redundant_ids[0]);
         }
-        if self.redundant_order.len() > MAX_REDUNDANT_IDS
-            && let Some(oldest) = self.redundant_order.pop_front()
-        {
-            self.redundant_ids.remove(&oldest);
-        }
+        self.redundant_ids[0].insert(id);
     }
 }

@@ -42,9 +42,8 @@ impl ItemSet for CertificateSet {
     }
 
     fn read_item(io: &mut SlotIo<'_>, _: Peer, hint: &[u8]) -> Result<Vec<u8>> {
-        io.store.commit_testimony()?;
         let ranges: Vec<SensorRange> = decode_value(hint).unwrap_or_default();
-        let (excerpts, end) = collect_certificates(io.context, io.store, io.actions, &ranges);
+        let (excerpts, end) = collect_certificates(io, &ranges)?;
         let end = end.or(ranges.last().map(|range| (range.sensor, u64::MAX)));
         Ok(encode_value(&(excerpts, end)))
     }

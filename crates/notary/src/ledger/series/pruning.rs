@@ -14,9 +14,15 @@ const MAX_RAISED_CERTIFICATES: usize = 100_000;
 
 impl Ledger {
     /// Sets the number of further raised certificates that [`Self::mark_sealed`] may keep.
+    ///
+    /// A declaration of more than `k` stations has raised or voided their `received_at`. They outlive
+    /// their seals, so that a withdrawal restores the time with which the reading was verified.
     pub fn renew_raised_quota(&mut self) {
-        let count = |series: &Series| series.count_raised_certificates(self.rules().quorum);
-        let kept_count = self.series.iter().map(count).sum();
+        let (quorum, mut kept_count) = (self.rules().quorum, 0);
+        for series in self.series.iter().map(Series::view_all_rows) {
+            let is_raised = |row: &&Row| series.is_awaiting_withdrawal(row, quorum);
+            kept_count += series.rows().iter().filter(is_raised).count();
+        }
         self.state.raised_quota = MAX_RAISED_CERTIFICATES.saturating_sub(kept_count);
     }
 
@@ -45,17 +51,26 @@ impl Ledger {
         self.assert_totals();
     }
 
-    /// Stops the station if a total differs from the rows. A restart rebuilds both from the log.
+    /// Stops the station if the order of rows or a total is wrong. A restart rebuilds both from the log.
     fn assert_totals(&self) {
-        let count_rows = |series: &Series| series.audit_rows(self.rules().quorum);
-        let totals = (self.series.iter().map(count_rows))
-            .fold((0, 0), |sum, counts| (sum.0 + counts.0, sum.1 + counts.1));
-        assert_eq!(
-            totals,
-            (self.row_count(), self.certified_count()),
-            "row and certificate totals"
-        );
+        let (quorum, mut row_count, mut uncertified_count) = (self.rules().quorum, 0, 0);
+        for series @ Series { sensor, rows, .. } in &self.series {
+            assert!(rows.is_sorted_by_key(Row::reading), "order of {sensor:?}");
+            let usage = SensorUsage::count_rows(rows, quorum);
+            assert!(series.usage == usage, "usage of {sensor:?}");
+            row_count += series.count_rows();
+            uncertified_count += rows.iter().filter(|row| !row.is_certified(quorum)).count();
+        }
+        assert_eq!(row_count, self.row_count());
+        assert_eq!(row_count - uncertified_count, self.certified_count());
     }
+}
+
+/// Stops counting `row` against any quota.
+fn release_row(state: &mut CellState, row: &mut Row, usage: &mut SensorUsage) {
+    state.quotas.release(row, usage);
+    let is_open_vouch = row.is_open_vouch(state.rules.quorum);
+    (state.quotas).add_open_vouches(-i32::from(is_open_vouch), usage);
 }
 
 impl Series {
@@ -63,28 +78,20 @@ impl Series {
     /// One that would be earlier without a declaration stays until that is withdrawn.
     fn mark_sealed(&mut self, state: &mut CellState, leaf: &LeafRef<'_>) {
         let quorum = state.rules.quorum;
+        let window_length = self.layout.get_max_window_length();
         let had_packed_rows = self.unpack_rows(0, u32::MAX);
         let previously_closed = self.closed.clone();
         let entries: Vec<_> = leaf.iter().collect();
         for run in
-            entries.chunk_by(|(left, _), (right, _)| left.index.checked_add(1) == Some(right.index))
+            entries.chunk_by(|left, right| left.0.index.checked_add(1) == Some(right.0.index))
         {
-            let (first, last) = (run[0].0, run[run.len() - 1].0);
-            let range = ClosedRange {
-                first_index: first.index,
-                last_index: last.index,
-                first_ms: first.timestamp_ms,
-                last_ms: last.timestamp_ms,
-            };
+            let range = ClosedRange::new(run[0].0, run[run.len() - 1].0);
             self.closed.insert(range);
             let mut next_row_offset = usize::MAX;
             for &(reading, sealed_s) in run {
                 let row_offset = match self.find_reading_near(reading, next_row_offset) {
                     Ok(row_offset) => row_offset,
-                    Err(row_offset)
-                        if range
-                            .is_near_edge(reading.index, self.layout.get_max_window_length()) =>
-                    {
+                    Err(row_offset) if range.is_near_edge(reading.index, window_length) => {
                         self.insert_reading(state, row_offset, reading, Arrival::default());
                         row_offset
                     }
@@ -93,13 +100,8 @@ impl Series {
                 next_row_offset = row_offset + 1;
                 let row = &mut self.rows[row_offset];
                 let time = row.get_receive_time(quorum);
-                if row.has(flag::SEALED) {
-                    continue;
-                }
-                if time
-                    .and_then(|time| time.trusted_s)
-                    .is_some_and(|time_s| time_s < sealed_s)
-                {
+                let trusted_s = time.and_then(|time| time.trusted_s);
+                if row.has(flag::SEALED) || trusted_s.is_some_and(|time_s| time_s < sealed_s) {
                     continue;
                 }
                 if time.is_some_and(|time| time.signed_s < sealed_s) {
@@ -109,13 +111,11 @@ impl Series {
                         continue;
                     }
                 }
-                state.certified_count =
-                    (state.certified_count).strict_sub(row.is_certified(quorum).into());
+                state.certified_count = state
+                    .certified_count
+                    .strict_sub(row.is_certified(quorum).into());
                 state.counters.sealed_readings += 1;
-                state.quotas.release(row, &mut self.usage);
-                state
-                    .quotas
-                    .add_open_vouches(-i32::from(row.is_open_vouch(quorum)), &mut self.usage);
+                release_row(state, row, &mut self.usage);
                 row.mark_sealed();
                 self.raise_binding_bounds(reading.index, reading.timestamp_ms);
             }
@@ -163,30 +163,17 @@ impl Series {
     /// timestamps then keeps every lower index closed on an empty disk too.
     fn remove_expired(&mut self, state: &mut CellState, expiry_ms: u64) {
         let quorum = state.rules.quorum;
-        let kept_row = self
-            .bind_expired_testimony(quorum, expiry_ms)
-            .map(|row_offset| self.rows[row_offset].clone());
+        let kept_offset = self.bind_expired_testimony(quorum, expiry_ms);
+        let kept_row = kept_offset.map(|row_offset| self.rows[row_offset].clone());
         let is_removed = |series: &Series, row: &Row| {
             series.is_expired(row, expiry_ms, quorum)
-                && kept_row
-                    .as_ref()
-                    .is_none_or(|kept| kept.reading() != row.reading())
+                && kept_row.as_ref().map(Row::reading) != Some(row.reading())
         };
         // An expired vouch may be part of a certificate elsewhere, so its index stays closed.
-        let vouched = self
-            .rows
-            .iter()
-            .filter(|row| row.has(flag::VOUCHED | flag::INHERITED) && is_removed(self, row));
-        for (index, timestamp_ms) in vouched
-            .map(|row| (row.index, row.timestamp_ms))
-            .collect::<Vec<_>>()
-        {
-            self.closed.insert(ClosedRange {
-                first_index: index,
-                last_index: index,
-                first_ms: timestamp_ms,
-                last_ms: timestamp_ms,
-            });
+        for row in &self.rows {
+            if row.has(flag::VOUCHED | flag::INHERITED) && is_removed(self, row) {
+                (self.closed).insert(ClosedRange::new(row.reading(), row.reading()));
+            }
         }
         self.closed.close_expired_holes(expiry_ms);
         self.remove_rows(state, is_removed);
@@ -204,11 +191,7 @@ impl Series {
                 is_reading_removed = is_removed(self, row);
             }
             if is_reading_removed {
-                state.quotas.release(row, &mut usage);
-                state.quotas.add_open_vouches(
-                    -i32::from(row.is_open_vouch(state.rules.quorum)),
-                    &mut usage,
-                );
+                release_row(state, row, &mut usage);
             }
             !is_reading_removed
         });
@@ -224,32 +207,19 @@ impl Series {
         self.last_index = rows.last().map(|row| row.index);
         (self.rows, self.usage) = (rows, usage);
         let references = self.evidence.iter().filter(|reference| {
-            self.has_packed_rows(reference.first_index, reference.last_index)
-                || self
-                    .get_rows(reference.first_index, reference.last_index)
-                    .iter()
-                    .any(|row| !row.attested.is_empty())
+            let indices = (reference.first_index, reference.last_index);
+            self.has_row(indices, |row| !row.attested.is_empty())
         });
         self.evidence = references.collect();
         // A notary that is catching up evaluates no window, so each seal would leave some behind.
         let mut windows = std::mem::take(&mut self.open_windows);
-        windows.retain(|window| {
-            self.has_packed_rows(window.first_index, window.last_index)
-                || !self
-                    .get_rows(window.first_index, window.last_index)
-                    .is_empty()
-        });
+        windows.retain(|window| self.has_row((window.first_index, window.last_index), |_| true));
         self.open_windows = windows;
     }
 
-    /// Counts the certificates at sealed indices whose `received_at` a declaration of more than `k`
-    /// stations has raised or voided. A seal carries the raised time. The certificate outlives it, so that
-    /// a withdrawal of the declaration restores the time with which the reading was verified.
-    fn count_raised_certificates(&self, quorum: Quorum) -> usize {
-        let view = self.view_all_rows();
-        let rows = view.rows().iter();
-        rows.filter(|row| self.is_awaiting_withdrawal(row, quorum))
-            .count()
+    /// Returns true if a row from the index `first` to `last` is packed or `is_match`.
+    fn has_row(&self, (first, last): (u32, u32), is_match: impl Fn(&Row) -> bool) -> bool {
+        self.has_packed_rows(first, last) || self.get_rows(first, last).iter().any(is_match)
     }
 
     /// Returns true if `row` is sealed, and no window can need it together with an open index.
@@ -273,20 +243,5 @@ impl Series {
             && !row.needs_uncertified_seal()
             && !row.is_settled(quorum)
             && (row.timestamp_ms < expiry_ms || is_stored_before)
-    }
-
-    /// Asserts the order and the usage of the rows. Returns their number, and that of the certified ones.
-    fn audit_rows(&self, quorum: Quorum) -> (usize, usize) {
-        let (sensor, rows) = (self.sensor, &self.rows);
-        assert!(
-            rows.is_sorted_by_key(Row::reading),
-            "order of the rows of {sensor:?}"
-        );
-        assert!(
-            self.usage == SensorUsage::count_rows(rows, quorum),
-            "usage of {sensor:?}"
-        );
-        let uncertified_count = rows.iter().filter(|row| !row.is_certified(quorum)).count();
-        (self.count_rows(), self.count_rows() - uncertified_count)
     }
 }

@@ -4,7 +4,6 @@
 use pastnet_evidence::{LeafRef, LeafWriter, WITNESS_MISMATCH};
 use pastnet_protocol::{Payload, SensorId};
 
-use super::Series;
 use crate::ledger::Ledger;
 use crate::ledger::row::{Row, Source, flag};
 use crate::slots::SlotSet;
@@ -58,43 +57,33 @@ impl Ledger {
         wall_ms: u64,
         rotation: u64,
     ) -> Vec<(SensorId, &Row)> {
-        let (table, rules) = (&self.series, self.rules());
+        let rules = self.rules();
         let get_stored_ms = |row: &Row| match row.stored_s {
             0 if row.timestamp_ms > wall_ms + rules.clock_tolerance_ms => 0,
             0 => row.timestamp_ms,
             stored_s => u64::from(stored_s) * 1000,
         };
         let mut rows = Vec::new();
-        for series in table {
+        for series in &self.series {
             let window_ms = (series.sample_period_ms)
                 .saturating_mul(u64::from(series.layout.window_length) - 1);
-            let origins =
-                SlotSet::from_iter(series.rows.iter().filter_map(|row| match row.source {
-                    Source::Origin(slot) if series.is_conflict(row) => Some(slot),
-                    _ => None,
-                }));
-            let conflict_delay_ms =
-                match origins.len() > rules.quorum.k.into() && !series.has_forked {
-                    true => SUSPECT_DELAY_MS,
-                    false => CONFLICT_DELAY_MS,
-                };
+            let is_origin_conflict =
+                |row: &&Row| matches!(row.source, Source::Origin(_)) && series.is_conflict(row);
+            let conflicts = series.rows.iter().filter(is_origin_conflict);
+            let origins = SlotSet::from_iter(conflicts.map(|row| row.source.get_slot()));
+            let is_suspect = origins.len() > rules.quorum.k.into() && !series.has_forked;
             let is_due = |row: &&Row| {
+                let due_ms = match series.is_conflict(row) {
+                    true if is_suspect => wall_ms.saturating_sub(SUSPECT_DELAY_MS),
+                    true => wall_ms.saturating_sub(CONFLICT_DELAY_MS),
+                    false => cutoff_ms,
+                };
                 !row.is_settled(rules.quorum)
                     && !row.has(flag::VARIANT)
                     && row.needs_uncertified_seal()
-                    && get_stored_ms(row).saturating_add(window_ms)
-                        < match series.is_conflict(row) {
-                            true => wall_ms.saturating_sub(conflict_delay_ms),
-                            false => cutoff_ms,
-                        }
+                    && get_stored_ms(row).saturating_add(window_ms) < due_ms
             };
-            rows.extend(
-                series
-                    .rows
-                    .iter()
-                    .filter(is_due)
-                    .map(|row| (series.sensor, row)),
-            );
+            rows.extend((series.rows.iter().filter(is_due)).map(|row| (series.sensor, row)));
         }
         let slot_count = rules.quorum.slot_count() as u64;
         rows.sort_by_key(|(_, row)| {
@@ -104,29 +93,21 @@ impl Ledger {
                 Source::Testimony(_) => 2,
             };
             let source_index = path_index * slot_count + u64::from(row.source.get_slot());
-            (
-                (source_index + rotation) % (3 * slot_count),
-                get_stored_ms(row),
-            )
+            let rank = (source_index + rotation) % (3 * slot_count);
+            (rank, get_stored_ms(row))
         });
         rows
     }
 
-    pub fn mark_in_uncertified_seal(&mut self, leaf: &LeafRef<'_>) {
-        self.update_series(leaf.sensor(), |series, _| {
-            series.mark_in_uncertified_seal(leaf)
-        });
-    }
-}
-
-impl Series {
     /// Records a leaf of an uncertified seal that is on this station's disk.
     pub fn mark_in_uncertified_seal(&mut self, leaf: &LeafRef<'_>) {
-        for (reading, marker) in leaf.iter() {
-            self.has_forked |= marker == FORK_MARKER;
-            if let Ok(row_index) = self.find_reading(reading) {
-                self.rows[row_index].flags |= flag::IN_UNCERTIFIED_SEAL;
+        self.update_series(leaf.sensor(), |series, _| {
+            for (reading, marker) in leaf.iter() {
+                series.has_forked |= marker == FORK_MARKER;
+                if let Ok(row_offset) = series.find_reading(reading) {
+                    series.rows[row_offset].flags |= flag::IN_UNCERTIFIED_SEAL;
+                }
             }
-        }
+        });
     }
 }
