@@ -280,9 +280,11 @@ pub struct BlockId {
 /// The first bits of a key. Peers differ in each class for other reasons, so each has its own buckets.
 #[derive(Clone, Copy, PartialEq)]
 enum BlockClass {
+    /// Certified or not, because peers learn that at different times.
     Recent,
     /// Earlier blocks with witnesses. A notary that missed a seal has many that its peers have pruned.
     Witnessed,
+    /// The latest blocks, and earlier readings without witnesses, which may only await a seal.
     Volatile,
 }
 
@@ -327,9 +329,6 @@ impl ItemSet for BlockSet {
             true => latest_ms.saturating_sub(age_ms) / 1000,
             false => u64::MAX,
         };
-        // Recent blocks count whether or not they are certified, because peers learn that at
-        // different times. An earlier reading without witnesses may only await a seal.
-        let is_recent = |row: &Row| (recent_ms..cutoff_ms).contains(&row.timestamp_ms);
         // Variants can have equal ids, which must not count towards the end of a page.
         let mut ids = BTreeSet::new();
         for class in [
@@ -342,15 +341,14 @@ impl ItemSet for BlockSet {
                 if ids.len() > PAGE_IDS || base_key | u64::from(u32::MAX) < query.from_key {
                     continue;
                 }
-                let view = (class == BlockClass::Recent)
-                    .then(|| series.view_timestamps(recent_ms, cutoff_ms));
-                let recent = (view.iter().flat_map(|view| view.rows()))
-                    .filter(|row| is_recent(row) && !row.is_unsupported_testimony());
-                let unsettled = ledger.list_unsettled_rows(series);
-                for row in unsettled.filter(|row| !is_recent(row)).chain(recent) {
+                let is_recent = class == BlockClass::Recent;
+                let view = is_recent.then(|| series.view_timestamps(recent_ms, cutoff_ms));
+                let unsettled = (!is_recent).then(|| ledger.list_unsettled_rows(series));
+                let rows = view.iter().flat_map(|view| view.rows());
+                for row in rows.chain(unsettled.into_iter().flatten()) {
                     let block = Block::offer_row(series.sensor(), row, ledger.rules());
-                    let is_listed = if is_recent(row) {
-                        class == BlockClass::Recent
+                    let is_listed = if (recent_ms..cutoff_ms).contains(&row.timestamp_ms) {
+                        is_recent && !row.is_unsupported_testimony()
                     } else if row.timestamp_ms < cutoff_ms && block.witnesses.is_some() {
                         class == BlockClass::Witnessed
                     } else {
