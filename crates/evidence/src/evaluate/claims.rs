@@ -49,7 +49,7 @@ impl CountedSigner {
 
 /// Where claims come from, with the registry's rules already applied to the signatures.
 #[derive(Debug)]
-pub(super) enum Source {
+pub(super) enum ClaimSource {
     /// The equal unsealed readings of the listings of the slots in a bitmap.
     Listing { listing_slots: u16 },
     Testimony {
@@ -95,7 +95,7 @@ pub(super) struct Claims<'a> {
     pub forked_slots: u16,
     /// The bitmap of the slots that list a seal which the excerpts lack.
     pub missing_seal_slots: u16,
-    sources: Vec<Source>,
+    sources: Vec<ClaimSource>,
     claims: Vec<Claim<'a>>,
 }
 
@@ -106,12 +106,12 @@ fn classify_excerpt(
     excerpt: &ExcerptRef<'_>,
     excerpt_index: usize,
     listing_slots: &mut HashMap<Hash, u16>,
-) -> Option<Source> {
+) -> Option<ClaimSource> {
     let (cell, root) = (excerpt.statement.cell, &excerpt.statement.root);
     if excerpt.statement.kind == StatementKind::Testimony {
         let signature = excerpt.signatures.first().filter(|_| excerpt.is_storable)?;
         let scope = registry.get_testimony_scope(cell, signature, root)?;
-        return Some(Source::Testimony {
+        return Some(ClaimSource::Testimony {
             excerpt_index,
             signer: CountedSigner::new(signature, scope.slot, scope.timestamps, scope.earliest_s),
         });
@@ -125,7 +125,7 @@ fn classify_excerpt(
         Some(CountedSigner::new(signature, slot, from_ms..u64::MAX, 0))
     };
     let quorum_size = registry.parameters().quorum.size();
-    Some(Source::Seal {
+    Some(ClaimSource::Seal {
         signers: excerpt.signatures.iter().filter_map(count_signer).collect(),
         valid_from_ms: get_nth_smallest(earliest_by_slot.into_iter().flatten(), quorum_size)?,
         listing_slots: listing_slots.remove(excerpt.sealed_hash?).unwrap_or(0),
@@ -140,7 +140,7 @@ impl<'a> Claims<'a> {
         excerpts: &[ExcerptRef<'a>],
     ) -> Self {
         let quorum = registry.parameters().quorum;
-        let mut leaves: Vec<(Source, &'a [u8])> =
+        let mut leaves: Vec<(ClaimSource, &'a [u8])> =
             Vec::with_capacity(listings.len() + excerpts.len());
         let mut listing_slots = HashMap::new();
         let mut slot_listings: Vec<SlotListing<'a>> = Vec::with_capacity(listings.len());
@@ -152,13 +152,13 @@ impl<'a> Claims<'a> {
                     .any(|earlier| earlier.slot == listed.slot)
             {
                 continue;
-            } else if let Some((Source::Listing { listing_slots }, _)) =
+            } else if let Some((ClaimSource::Listing { listing_slots }, _)) =
                 leaves.iter_mut().find(|(_, leaf)| *leaf == unsealed)
             {
                 *listing_slots |= 1 << listed.slot;
             } else if LeafRef::parse(unsealed).is_ok_and(|leaf| leaf.sensor() == range.sensor) {
                 leaves.push((
-                    Source::Listing {
+                    ClaimSource::Listing {
                         listing_slots: 1 << listed.slot,
                     },
                     unsealed,
@@ -191,7 +191,7 @@ impl<'a> Claims<'a> {
         let (mut claims, mut forked_slots) = (Vec::with_capacity(4 * leaves.len()), 0);
         for (source_index, (source, leaf)) in (0..).zip(leaves) {
             for (reading, mut received_s) in list_leaf_entries(leaf) {
-                if let (FORKED, Source::Listing { listing_slots }) = (received_s, &source) {
+                if let (FORKED, ClaimSource::Listing { listing_slots }) = (received_s, &source) {
                     forked_slots |= listing_slots;
                     received_s = UNCERTIFIED;
                 }
@@ -236,7 +236,7 @@ impl<'a> Claims<'a> {
     }
 
     #[inline]
-    pub fn get_source(&self, claim: &Claim<'_>) -> &Source {
+    pub fn get_source(&self, claim: &Claim<'_>) -> &ClaimSource {
         &self.sources[claim.source_index as usize]
     }
 
@@ -245,7 +245,7 @@ impl<'a> Claims<'a> {
     pub fn list_listed(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
         group.iter().flat_map(|claim| {
             let mut slots = match self.get_source(claim) {
-                Source::Listing { listing_slots } => *listing_slots,
+                ClaimSource::Listing { listing_slots } => *listing_slots,
                 _ => 0,
             };
             std::iter::from_fn(move || {
@@ -265,7 +265,7 @@ impl<'a> Claims<'a> {
         group
             .iter()
             .filter_map(|claim| match self.get_source(claim) {
-                Source::Seal {
+                ClaimSource::Seal {
                     signers,
                     valid_from_ms,
                     ..
@@ -280,7 +280,7 @@ impl<'a> Claims<'a> {
         group
             .iter()
             .filter_map(|claim| match self.get_source(claim) {
-                Source::Testimony { signer, .. } => signer.get_signed_time(claim),
+                ClaimSource::Testimony { signer, .. } => signer.get_signed_time(claim),
                 _ => None,
             })
     }
@@ -342,7 +342,7 @@ impl<'a> Claims<'a> {
         group
             .iter()
             .filter_map(|claim| match self.get_source(claim) {
-                Source::Testimony { excerpt_index, .. } => Some(*excerpt_index),
+                ClaimSource::Testimony { excerpt_index, .. } => Some(*excerpt_index),
                 _ => None,
             })
     }

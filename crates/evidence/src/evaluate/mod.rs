@@ -17,7 +17,7 @@ use crate::{
     ExcerptRef, ReadingFacts, Registry, Timeliness, Verdict, VerdictContext, VerifiedExcerpt,
     WITNESS_MISMATCH, is_certified,
 };
-use claims::{Claim, Claims, Source};
+use claims::{Claim, ClaimSource, Claims};
 use conflicts::{OrderedReading, find_conflicts};
 use delivery::find_undelivered_slots;
 
@@ -322,7 +322,7 @@ impl<'a> Evaluator<'a> {
     #[inline]
     fn order_group(&self, group: &[Claim<'_>]) -> Option<OrderedReading> {
         let is_proven = self.claims.get_proven_s(group).is_some();
-        let is_sealed = |claim| matches!(self.claims.get_source(claim), Source::Seal { .. });
+        let is_sealed = |claim| matches!(self.claims.get_source(claim), ClaimSource::Seal { .. });
         (is_proven || self.list_counted(group).next().is_some() || group.iter().any(is_sealed))
             .then(|| OrderedReading {
                 index: group[0].reading.index,
@@ -370,10 +370,9 @@ impl<'a> Evaluator<'a> {
         let slots = group
             .iter()
             .fold(0, |slots, claim| match *claims.get_source(claim) {
-                Source::Listing { listing_slots } | Source::Seal { listing_slots, .. } => {
-                    slots | listing_slots
-                }
-                Source::Testimony { .. } => slots,
+                ClaimSource::Listing { listing_slots }
+                | ClaimSource::Seal { listing_slots, .. } => slots | listing_slots,
+                ClaimSource::Testimony { .. } => slots,
             });
         let listers = (claims.listings.iter()).filter(|listed| slots >> listed.slot & 1 == 1);
         (facts.listing_stations).extend(listers.map(|listed| listed.station));

@@ -195,10 +195,10 @@ impl SensorLog {
     }
 
     pub fn record_ack(&mut self, index: u32, requested_ms: Option<u64>, at_ms: u64) -> Result<()> {
-        let position = self.find_taken(index).with_context(|| {
+        let offset = self.find_taken(index).with_context(|| {
             format!("{} index {index} is acked but not taken", self.facts.sensor)
         })?;
-        let taken = &mut self.taken[position];
+        let taken = &mut self.taken[offset];
         if taken.acked_ms.is_none() {
             (taken.requested_ms, taken.acked_ms) =
                 (requested_ms.unwrap_or(taken.taken_ms), Some(at_ms));
@@ -210,17 +210,17 @@ impl SensorLog {
     }
 
     pub fn record_deferral(&mut self, index: u32) {
-        if let Some(position) = self.find_taken(index) {
-            self.taken[position].is_deferred = true;
+        if let Some(offset) = self.find_taken(index) {
+            self.taken[offset].is_deferred = true;
         }
     }
 
     /// Records an eviction, unless the sensor holds too few later readings to have a full buffer.
     pub fn record_eviction(&mut self, index: u32) {
-        if let Some(position) = self.find_taken(index)
-            && self.taken.len() - position >= MIN_BUFFERED_READINGS
+        if let Some(offset) = self.find_taken(index)
+            && self.taken.len() - offset >= MIN_BUFFERED_READINGS
         {
-            self.taken[position].is_evicted = true;
+            self.taken[offset].is_evicted = true;
         }
     }
 
@@ -283,27 +283,27 @@ impl SensorLog {
         ))
     }
 
-    /// Returns whether a window of the reading at `position` may stay incomplete through no fault of
+    /// Returns whether a window of the reading at `offset` may stay incomplete through no fault of
     /// the stations, given the acks until `now_ms`.
     ///
     /// An evicted block without an ack may never arrive. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
     /// series that starts above index 0 has incomplete first windows, and a thief can fork windows. After a
     /// recovery, too few notaries remain for the windows that a sensor opened with its previous keys.
     /// A window that spans `witness_retention` loses its first blocks to expiry.
-    pub fn may_lack_verdict(&self, position: usize, now_ms: u64) -> bool {
+    pub fn may_lack_verdict(&self, offset: usize, now_ms: u64) -> bool {
         let reach = self.facts.window_length.saturating_sub(1) as usize;
         // A deferred block joins the window that it ends and the next one.
-        let deferred = (position.saturating_sub(reach + 1)..=position + reach).filter(|other| {
+        let deferred = (offset.saturating_sub(reach + 1)..=offset + reach).filter(|other| {
             self.taken
                 .get(*other)
                 .is_some_and(|taken| taken.is_deferred)
         });
-        let first_position = deferred
+        let first_offset = deferred
             .clone()
-            .fold(position, usize::min)
+            .fold(offset, usize::min)
             .saturating_sub(reach);
-        let last_needed = deferred.map(|other| other + 1).fold(position, usize::max) + reach;
-        let neighbours = first_position..self.taken.len().min(last_needed + 1);
+        let last_needed = deferred.map(|other| other + 1).fold(offset, usize::max) + reach;
+        let neighbours = first_offset..self.taken.len().min(last_needed + 1);
         let is_silenced = self.is_destroyed || self.facts.is_isolated;
         let is_truncated = (is_silenced || self.theft.is_some()) && last_needed >= self.taken.len();
         let has_hole = neighbours.into_iter().any(|neighbour| {
@@ -318,8 +318,8 @@ impl SensorLog {
                 None => is_silenced || self.theft.is_some() || self.taken[neighbour].is_evicted,
             }
         });
-        let lacks_predecessors = position < reach && self.taken[0].key.index > 0;
-        let first_needed = &self.taken[first_position];
+        let lacks_predecessors = offset < reach && self.taken[0].key.index > 0;
+        let first_needed = &self.taken[first_offset];
         let has_lost_notaries = self
             .rekeyed_ms
             .is_some_and(|time_ms| first_needed.taken_ms <= time_ms);
@@ -350,7 +350,7 @@ impl SensorLog {
         self.theft.is_some() && self.forged.keys().any(|forged| forged.contradicts(key))
     }
 
-    /// Returns the position of `index` in `taken`.
+    /// Returns the offset of `index` in `taken`.
     pub fn find_taken(&self, index: u32) -> Option<usize> {
         self.taken
             .binary_search_by_key(&index, |taken| taken.key.index)
@@ -360,11 +360,11 @@ impl SensorLog {
     /// Returns the reading that the sensor took, if `key` identifies one.
     pub fn get_genuine(&self, key: ReadingKey) -> Option<&TakenReading> {
         self.find_taken(key.index)
-            .map(|position| &self.taken[position])
+            .map(|offset| &self.taken[offset])
             .filter(|taken| taken.key == key)
     }
 
-    /// Returns the position of `index` in `verified`, or the position at which it belongs.
+    /// Returns the offset of `index` in `verified`, or the offset at which it belongs.
     pub fn find_verified(&self, index: u32) -> Result<usize, usize> {
         self.verified
             .binary_search_by_key(&index, |verified| verified.key.index)
@@ -372,12 +372,12 @@ impl SensorLog {
 
     /// Returns when a query first reported a neighbour of `key` verified that contradicts it.
     pub fn get_refutation_ms(&self, key: ReadingKey) -> Option<u64> {
-        let position = self.find_verified(key.index).unwrap_or_else(|next| next);
+        let offset = self.find_verified(key.index).unwrap_or_else(|next| next);
         (self
             .verified
             .iter()
-            .take(position + 1)
-            .skip(position.saturating_sub(1)))
+            .take(offset + 1)
+            .skip(offset.saturating_sub(1)))
         .filter(|verified| verified.key != key && verified.key.contradicts(key))
         .map(|verified| verified.first_verified_ms)
         .min()
