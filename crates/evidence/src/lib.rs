@@ -18,6 +18,7 @@ mod registry;
 mod signature;
 mod signer;
 mod signing_history;
+mod slots;
 #[cfg(feature = "test-support")]
 pub mod test_support;
 mod verdict;
@@ -49,6 +50,7 @@ pub use signature::{
 };
 pub use signer::Signer;
 pub use signing_history::{SigningHistory, get_exposure_limit, list_station_cells};
+pub use slots::SlotSet;
 pub use verdict::{ReadingFacts, Verdict, VerdictContext};
 pub use verified_excerpt::{
     ExcerptRef, TestimonyLeaf, VerifiedExcerpt, VerifiedTestimony, verify_excerpts,

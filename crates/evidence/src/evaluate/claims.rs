@@ -11,8 +11,8 @@ use super::SlotListing;
 use crate::read::{FORKED, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
-    ExcerptRef, Hash, LeafRef, Proof, ReceiveTime, Registry, Signature, SignedTime, StatementKind,
-    UNCERTIFIED, get_leaf_sensor, list_leaf_entries,
+    ExcerptRef, Hash, LeafRef, Proof, ReceiveTime, Registry, Signature, SignedTime, SlotSet,
+    StatementKind, UNCERTIFIED, get_leaf_sensor, list_leaf_entries,
 };
 
 /// A signature that counts for its statement.
@@ -50,8 +50,8 @@ impl CountedSigner {
 /// Where claims come from, with the registry's rules already applied to the signatures.
 #[derive(Debug)]
 pub(super) enum ClaimSource {
-    /// The equal unsealed readings of the listings of the slots in a bitmap.
-    Listing { listing_slots: u16 },
+    /// The equal unsealed readings of the listings of `listing_slots`.
+    Listing { listing_slots: SlotSet },
     Testimony {
         excerpt_index: usize,
         signer: CountedSigner,
@@ -62,7 +62,7 @@ pub(super) enum ClaimSource {
         /// The earliest timestamp for which `q` of the signatures are within the retention.
         valid_from_ms: u64,
         /// In the first seal of a leaf, the bitmap of the slots whose listing names it.
-        listing_slots: u16,
+        listing_slots: SlotSet,
     },
 }
 
@@ -92,9 +92,9 @@ pub(super) struct Claims<'a> {
     /// The first well-formed listing of each slot.
     pub listings: Vec<SlotListing<'a>>,
     /// The bitmap of the slots that list a reading as [`FORKED`].
-    pub forked_slots: u16,
+    pub forked_slots: SlotSet,
     /// The bitmap of the slots that list a seal which the excerpts lack.
-    pub missing_seal_slots: u16,
+    pub missing_seal_slots: SlotSet,
     sources: Vec<ClaimSource>,
     claims: Vec<Claim<'a>>,
 }
@@ -105,7 +105,7 @@ fn classify_excerpt(
     registry: &Registry,
     excerpt: &ExcerptRef<'_>,
     excerpt_index: usize,
-    listing_slots: &mut HashMap<Hash, u16>,
+    listing_slots: &mut HashMap<Hash, SlotSet>,
 ) -> Option<ClaimSource> {
     let (cell, root) = (excerpt.statement.cell, &excerpt.statement.root);
     if excerpt.statement.kind == StatementKind::Testimony {
@@ -128,7 +128,9 @@ fn classify_excerpt(
     Some(ClaimSource::Seal {
         signers: excerpt.signatures.iter().filter_map(count_signer).collect(),
         valid_from_ms: get_nth_smallest(earliest_by_slot.into_iter().flatten(), quorum_size)?,
-        listing_slots: listing_slots.remove(excerpt.sealed_hash?).unwrap_or(0),
+        listing_slots: listing_slots
+            .remove(excerpt.sealed_hash?)
+            .unwrap_or_default(),
     })
 }
 
@@ -142,7 +144,7 @@ impl<'a> Claims<'a> {
         let quorum = registry.parameters().quorum;
         let mut leaves: Vec<(ClaimSource, &'a [u8])> =
             Vec::with_capacity(listings.len() + excerpts.len());
-        let mut listing_slots = HashMap::new();
+        let mut listing_slots = HashMap::<Hash, SlotSet>::new();
         let mut slot_listings: Vec<SlotListing<'a>> = Vec::with_capacity(listings.len());
         for listed in listings {
             let unsealed = listed.listing.unsealed.as_slice();
@@ -155,11 +157,11 @@ impl<'a> Claims<'a> {
             } else if let Some((ClaimSource::Listing { listing_slots }, _)) =
                 leaves.iter_mut().find(|(_, leaf)| *leaf == unsealed)
             {
-                *listing_slots |= 1 << listed.slot;
+                listing_slots.insert(listed.slot);
             } else if LeafRef::parse(unsealed).is_ok_and(|leaf| leaf.sensor() == range.sensor) {
                 leaves.push((
                     ClaimSource::Listing {
-                        listing_slots: 1 << listed.slot,
+                        listing_slots: SlotSet::EMPTY.with(listed.slot),
                     },
                     unsealed,
                 ));
@@ -168,7 +170,7 @@ impl<'a> Claims<'a> {
             }
             slot_listings.push(*listed);
             for hash in &listed.listing.sealed {
-                *listing_slots.entry(*hash).or_default() |= 1 << listed.slot;
+                listing_slots.entry(*hash).or_default().insert(listed.slot);
             }
         }
         for (excerpt_index, excerpt) in excerpts.iter().enumerate() {
@@ -188,11 +190,11 @@ impl<'a> Claims<'a> {
             });
         }
         let mut sources = Vec::with_capacity(leaves.len());
-        let (mut claims, mut forked_slots) = (Vec::with_capacity(4 * leaves.len()), 0);
+        let (mut claims, mut forked_slots) = (Vec::with_capacity(4 * leaves.len()), SlotSet::EMPTY);
         for (source_index, (source, leaf)) in (0..).zip(leaves) {
             for (reading, mut received_s) in list_leaf_entries(leaf) {
                 if let (FORKED, ClaimSource::Listing { listing_slots }) = (received_s, &source) {
-                    forked_slots |= listing_slots;
+                    forked_slots = forked_slots | *listing_slots;
                     received_s = UNCERTIFIED;
                 }
                 claims.push(Claim {
@@ -211,7 +213,9 @@ impl<'a> Claims<'a> {
             quorum,
             listings: slot_listings,
             forked_slots,
-            missing_seal_slots: listing_slots.into_values().fold(0, BitOr::bitor),
+            missing_seal_slots: listing_slots
+                .into_values()
+                .fold(SlotSet::EMPTY, BitOr::bitor),
             sources,
             claims: Vec::new(),
         };
@@ -244,15 +248,11 @@ impl<'a> Claims<'a> {
     #[inline]
     pub fn list_listed(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
         group.iter().flat_map(|claim| {
-            let mut slots = match self.get_source(claim) {
+            let slots = match self.get_source(claim) {
                 ClaimSource::Listing { listing_slots } => *listing_slots,
-                _ => 0,
+                _ => SlotSet::EMPTY,
             };
-            std::iter::from_fn(move || {
-                let slot = (slots != 0).then_some(slots.trailing_zeros() as u8)?;
-                slots &= slots - 1;
-                Some((slot, claim.received_s))
-            })
+            slots.iter().map(|slot| (slot, claim.received_s))
         })
     }
 

@@ -16,7 +16,7 @@ const MAX_LISTING_EXCESS_S: u32 = 10;
 /// Returns the slots whose listing lacks evidence, each with the timestamp from which it does.
 pub(super) fn find_undelivered_slots(claims: &Claims<'_>, range: SensorRange) -> BTreeMap<u8, u64> {
     let mut slots: BTreeMap<u8, u64> = (claims.listings.iter())
-        .filter(|listed| claims.missing_seal_slots >> listed.slot & 1 == 1)
+        .filter(|listed| claims.missing_seal_slots.contains(listed.slot))
         .map(|listed| (listed.slot, range.from_ms))
         .collect();
     // A certificate outside the range is needed only if it refutes a reading that its lister holds.

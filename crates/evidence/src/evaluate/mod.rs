@@ -14,8 +14,8 @@ use smallvec::SmallVec;
 use crate::read::{Listing, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
-    ExcerptRef, ReadingFacts, Registry, Timeliness, Verdict, VerdictContext, VerifiedExcerpt,
-    WITNESS_MISMATCH, is_certified,
+    ExcerptRef, ReadingFacts, Registry, SlotSet, Timeliness, Verdict, VerdictContext,
+    VerifiedExcerpt, WITNESS_MISMATCH, is_certified,
 };
 use claims::{Claim, ClaimSource, Claims};
 use conflicts::{OrderedReading, find_conflicts};
@@ -175,8 +175,8 @@ struct Evaluator<'a> {
     as_of_ms: Option<u64>,
     /// The slots whose listings lack evidence, each with the timestamp from which they do.
     undelivered: BTreeMap<u8, u64>,
-    /// The bitmap of the slots whose listings count.
-    counted_slots: u16,
+    /// The slots whose listings do not count.
+    ignored_slots: SlotSet,
     keeps_facts: bool,
 }
 
@@ -204,7 +204,7 @@ impl<'a> Evaluator<'a> {
             claims,
             context: VerdictContext::new(registry, range.sensor, as_of_ms.unwrap_or(0)),
             as_of_ms,
-            counted_slots: ignored_slots.fold(u16::MAX, |slots, slot| slots & !(1 << slot)),
+            ignored_slots: ignored_slots.copied().collect(),
             undelivered,
             keeps_facts: false,
         }
@@ -268,7 +268,7 @@ impl<'a> Evaluator<'a> {
             let early = self
                 .list_times(group)
                 .filter(|(_, time_s)| is_early(*time_s));
-            early.fold(0, |slots, (slot, _)| slots | 1 << slot)
+            SlotSet::from_iter(early.map(|(slot, _)| slot)).bits()
         };
         match (verdict, facts.listed_s) {
             (_, None) if self.is_provisional(group) => Some(select_slots(&|_| true)),
@@ -337,7 +337,7 @@ impl<'a> Evaluator<'a> {
     /// Iterates over the counted slots that list the reading of `group`, each with its time or marker.
     #[inline]
     fn list_counted(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
-        (self.claims.list_listed(group)).filter(|(slot, _)| self.counted_slots >> slot & 1 == 1)
+        (self.claims.list_listed(group)).filter(|(slot, _)| !self.ignored_slots.contains(*slot))
     }
 
     /// Like [`Self::list_counted`], without the markers.
@@ -366,15 +366,15 @@ impl<'a> Evaluator<'a> {
         let mismatches =
             (self.list_counted(group)).filter(|(_, marker)| *marker == WITNESS_MISMATCH);
         facts.has_witness_mismatch = mismatches.count() > usize::from(claims.quorum.k);
-        facts.has_forked = claims.forked_slots.count_ones() > u32::from(claims.quorum.k);
-        let slots = group
-            .iter()
-            .fold(0, |slots, claim| match *claims.get_source(claim) {
+        facts.has_forked = claims.forked_slots.len() > usize::from(claims.quorum.k);
+        let slots = group.iter().fold(SlotSet::EMPTY, |slots, claim| {
+            match *claims.get_source(claim) {
                 ClaimSource::Listing { listing_slots }
                 | ClaimSource::Seal { listing_slots, .. } => slots | listing_slots,
                 ClaimSource::Testimony { .. } => slots,
-            });
-        let listers = (claims.listings.iter()).filter(|listed| slots >> listed.slot & 1 == 1);
+            }
+        });
+        let listers = (claims.listings.iter()).filter(|listed| slots.contains(listed.slot));
         (facts.listing_stations).extend(listers.map(|listed| listed.station));
         facts.listing_stations.sort_unstable();
         facts

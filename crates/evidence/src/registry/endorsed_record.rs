@@ -6,7 +6,7 @@
 use super::index::Topic;
 use super::{Registry, Tenure};
 use crate::{
-    Claim, CompromiseProof, Finding, Record, Signature, SignatureVerifier,
+    Claim, CompromiseProof, Finding, Record, Signature, SignatureVerifier, SlotSet,
     compute_endorsement_digest,
 };
 
@@ -43,8 +43,7 @@ impl<'a> EndorsedRecord<'a> {
                 .get_tenure(self.claim.get_cell(), signature.station))
             .filter(|tenure| is_counted(signature, tenure))
         });
-        let slots = tenures.fold(0_u32, |slots, tenure| slots | 1 << tenure.slot);
-        slots.count_ones() as usize
+        SlotSet::from_iter(tenures.map(|tenure| tenure.slot)).len()
     }
 
     /// Returns `k + 1` for a declaration, and `q` for an attestation.

@@ -8,8 +8,8 @@ use super::index::Topic;
 use super::membership::Membership;
 use super::{Member, Registry, Tenure, TestimonyScope};
 use crate::{
-    Declaration, Device, Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery, Signature, Statement,
-    Station, get_period_start_ms,
+    Declaration, Device, Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery, Signature, SlotSet,
+    Statement, Station, get_period_start_ms,
 };
 
 /// Who holds a transport key.
@@ -193,9 +193,7 @@ impl Registry {
         let tenures = signatures.iter().filter_map(|signature| {
             self.get_signer_tenure(statement.cell, signature, &statement.root)
         });
-        tenures
-            .fold(0_u32, |slots, tenure| slots | 1 << tenure.slot)
-            .count_ones() as usize
+        SlotSet::from_iter(tenures.map(|tenure| tenure.slot)).len()
     }
 
     /// Returns the earliest reading timestamp for which a signature of key period `period`

@@ -9,8 +9,8 @@ use pastnet_archive::SensorReader;
 use pastnet_client::{SegmentDelivery, get_station_name};
 use pastnet_evidence::read::{Request, Response, SegmentId};
 use pastnet_evidence::{
-    Registry, SignatureVerifier, Statement, StatementKind, VerifiedExcerpt, get_leaf_sensor,
-    list_leaf_entries, verify_excerpts,
+    Registry, SignatureVerifier, SlotSet, Statement, StatementKind, VerifiedExcerpt,
+    get_leaf_sensor, list_leaf_entries, verify_excerpts,
 };
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
@@ -312,10 +312,11 @@ fn count_unproven_readings<'a>(
         list_leaf_entries(leaf)
             .map(move |(reading, time_s)| ((get_leaf_sensor(leaf), reading), time_s))
     };
-    // For each reading, its sealed time and the bitmaps of the slots that signed it, and no later time.
+    // For each reading, its sealed time and the slots that signed it, and no later time.
     let entries = leaves.iter().flat_map(|leaf| list_entries(leaf));
-    let mut readings =
-        BTreeMap::from_iter(entries.map(|(key, sealed_s)| (key, (sealed_s, 0_u16, 0_u16))));
+    let mut readings = BTreeMap::from_iter(
+        entries.map(|(key, sealed_s)| (key, (sealed_s, SlotSet::EMPTY, SlotSet::EMPTY))),
+    );
     for excerpt in testimony.filter(|excerpt| excerpt.statement.kind == StatementKind::Testimony) {
         let Statement { cell, root, .. } = excerpt.statement;
         let scopes = (excerpt.signatures.iter())
@@ -325,16 +326,17 @@ fn count_unproven_readings<'a>(
                 if let Some((sealed_s, slots, early_slots)) = readings.get_mut(&key)
                     && scope.timestamps.contains(&key.1.timestamp_ms)
                 {
-                    *slots |= 1 << scope.slot;
-                    *early_slots |=
-                        u16::from(received_s.max(scope.earliest_s) <= *sealed_s) << scope.slot;
+                    slots.insert(scope.slot);
+                    if received_s.max(scope.earliest_s) <= *sealed_s {
+                        early_slots.insert(scope.slot);
+                    }
                 }
             }
         }
     }
     let quorum = registry.parameters().quorum;
-    let is_unproven = |(_, slots, early_slots): &&(u32, u16, u16)| {
-        (slots.count_ones() as usize) < quorum.size() || early_slots.count_ones() <= quorum.k.into()
+    let is_unproven = |(_, slots, early_slots): &&(u32, SlotSet, SlotSet)| {
+        slots.len() < quorum.size() || early_slots.len() <= quorum.k.into()
     };
     readings.values().filter(is_unproven).count()
 }
