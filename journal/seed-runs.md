@@ -134,4 +134,5 @@ other reading verified within 60 s and each retired one was shown as such within
 | Seeds | Violation | Cause |
 |---|---|---|
 | 1162773 | A range has no quorum for good | The disks of a quorum failed reads while they listed a retiring station's signatures. The list skipped unreadable seals and was still final, so the replacement voided a seal |
+| 3234647 | A follower reports no quorum beside intact stations | Their answers to a request for one record arrived after their summaries had named a second, and counted as withholding it |
 | 1124253, 2152551 | A reading is pending in the final query | The run ended early, because a `tainted` that had been withdrawn counted as the reading's verdict |

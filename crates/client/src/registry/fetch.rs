@@ -43,6 +43,9 @@ pub(crate) struct RecordFetch {
     missing_ids: BTreeSet<Hash>,
     /// A response is cut at a size limit, so a record can arrive before one that it depends on.
     held_records: Vec<Record>,
+    /// The length of `missing_ids` after the previous response. The first response may lack all of them:
+    /// it can answer a request for records that another station has delivered meanwhile.
+    previous_missing_count: Option<usize>,
 }
 
 impl RecordFetch {
@@ -52,7 +55,7 @@ impl RecordFetch {
             .filter(|id| registry.get_record(id).is_none());
         Self {
             missing_ids: missing_ids.copied().collect(),
-            held_records: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -82,9 +85,6 @@ impl RecordFetch {
         view: &mut RegistryView,
         mut records: Vec<Record>,
     ) -> Result<(), Failure> {
-        let has_progress = records
-            .iter()
-            .any(|record| self.missing_ids.contains(&record.id()));
         records.retain(|record| self.missing_ids.remove(&record.id()));
         self.held_records.append(&mut records);
         view.insert_records(&mut self.held_records);
@@ -93,13 +93,36 @@ impl RecordFetch {
             .iter()
             .map(|record| record.get_content().len())
             .sum();
-        if self.is_complete(&view.0)
-            || has_progress && !self.missing_ids.is_empty() && held_bytes <= MAX_HELD_BYTES
-        {
+        let is_complete = self.is_complete(&view.0);
+        let missing_count = self.missing_ids.len();
+        let has_progress =
+            self.previous_missing_count.replace(missing_count) != Some(missing_count);
+        if is_complete || has_progress && missing_count > 0 && held_bytes <= MAX_HELD_BYTES {
             return Ok(());
         }
         Err(Failure::Rejected(
             "it did not deliver the registry records that it listed",
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{START_MS, TestCell};
+
+    use super::*;
+
+    #[test]
+    fn only_a_repeated_response_without_progress_is_a_failure() {
+        let mut cell = TestCell::new(1);
+        let known = cell.declare_sensor(START_MS);
+        let mut view = RegistryView(Arc::new(cell.registry.clone()));
+        let missing = cell.declare_sensor(START_MS + 1);
+        for (second, is_accepted) in [(&known, false), (&missing, true)] {
+            let mut fetch = RecordFetch::new(&view.0, &[known.id(), missing.id()]);
+            assert!(fetch.handle_records(&mut view, vec![known.clone()]).is_ok());
+            let result = fetch.handle_records(&mut view, vec![second.clone()]);
+            assert_eq!(result.is_ok(), is_accepted);
+        }
     }
 }
