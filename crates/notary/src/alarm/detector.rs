@@ -78,21 +78,18 @@ impl Suspicions {
 /// Holds at most one suspicion for each sensor and slot.
 pub struct Detector {
     sensors: BTreeMap<SensorId, Suspicions>,
-    /// Guesses are counted from this wall time on, so an earlier vouch proves nothing.
-    opened_ms: u64,
     /// Windows of forked sensors whose conflicts may count once they are certified.
     unconfirmed: BTreeMap<SensorId, Vec<SuspectWindow>>,
-    /// The monotonic time at which `unconfirmed` is checked again.
-    retry_ms: u64,
+    /// The wall time at which `unconfirmed` was last checked.
+    retried_ms: u64,
 }
 
 impl Detector {
     pub fn new(wall_ms: u64) -> Self {
         Self {
             sensors: BTreeMap::new(),
-            opened_ms: wall_ms,
             unconfirmed: BTreeMap::new(),
-            retry_ms: 0,
+            retried_ms: wall_ms,
         }
     }
 
@@ -131,9 +128,10 @@ impl Detector {
             page.unwrap_or_default().sealed
         });
         let suspects = &mut ledger.alarms_mut().suspects;
-        if suspects.is_empty() && context.now.monotonic_ms >= self.retry_ms {
+        if suspects.is_empty() && context.now.wall_ms.abs_diff(self.retried_ms) >= RETRY_INTERVAL_MS
+        {
             suspects.append(&mut self.unconfirmed);
-            self.retry_ms = context.now.monotonic_ms + RETRY_INTERVAL_MS;
+            self.retried_ms = context.now.wall_ms;
         }
         let mut case_count = 0;
         while case_count < MAX_CASES_PER_RUN
@@ -146,8 +144,7 @@ impl Detector {
             case_count += 1;
             let (since_ms, mut changed) = (registry.get_cleared_time_ms(sensor), None);
             for window in windows {
-                let Some(new) = self.confirm_window((ledger, segments), sensor, &window, since_ms)
-                else {
+                let Some(new) = confirm_window(ledger, segments, sensor, &window, since_ms) else {
                     if has_forked {
                         let windows = self.unconfirmed.entry(sensor).or_default();
                         windows.push(window);
@@ -181,31 +178,31 @@ impl Detector {
         });
         observations
     }
+}
 
-    /// Returns the suspicion of `window` if it has a conflict: the first that is dated after `since_ms`, or
-    /// else any. A closed index alone proves nothing: it may have expired.
-    fn confirm_window(
-        &self,
-        (ledger, segments): (&Ledger, &SegmentStore),
-        sensor: SensorId,
-        SuspectWindow { rows, bits }: &SuspectWindow,
-        since_ms: u64,
-    ) -> Option<Suspicion> {
-        let conflicts = rows.iter().filter_map(|(row, vouched_ms)| {
-            // A damaged segment must not stop the station. The other slots hold the same windows.
-            let certified_ms = find_certified_conflict(ledger, segments, sensor, row)
-                .inspect_err(|error| tracing::warn!(sensor = sensor.0, %error, "a suspected fork cannot be checked"));
-            let vouched_ms = vouched_ms.filter(|time_ms| *time_ms >= self.opened_ms);
-            let conflict_ms = vouched_ms.max(certified_ms.ok()?)?;
-            Some((row.index, conflict_ms.min(row.timestamp_ms)))
-        });
-        Some(Suspicion {
-            first_index: rows[0].0.index,
-            last_index: rows.last()?.0.index,
-            conflict: conflicts.min_by_key(|(_, dated_ms)| *dated_ms <= since_ms)?,
-            bits: *bits,
-        })
-    }
+/// Returns the suspicion of `window` if it has a conflict: the first that is dated after `since_ms`, or
+/// else any. A closed index alone proves nothing: it may have expired.
+fn confirm_window(
+    ledger: &Ledger,
+    segments: &SegmentStore,
+    sensor: SensorId,
+    SuspectWindow { rows, bits }: &SuspectWindow,
+    since_ms: u64,
+) -> Option<Suspicion> {
+    let conflicts = rows.iter().filter_map(|(row, vouched_ms)| {
+        // A damaged segment must not stop the station. The other slots hold the same windows.
+        let certified_ms = find_certified_conflict(ledger, segments, sensor, row).inspect_err(
+            |error| tracing::warn!(sensor = sensor.0, %error, "a suspected fork cannot be checked"),
+        );
+        let conflict_ms = (*vouched_ms).max(certified_ms.ok()?)?;
+        Some((row.index, conflict_ms.min(row.timestamp_ms)))
+    });
+    Some(Suspicion {
+        first_index: rows[0].0.index,
+        last_index: rows.last()?.0.index,
+        conflict: conflicts.min_by_key(|(_, dated_ms)| *dated_ms <= since_ms)?,
+        bits: *bits,
+    })
 }
 
 #[cfg(test)]

@@ -179,13 +179,21 @@ impl Row {
     /// Records testimony of `slot`, extending its [`SlotTimes`] if it testified before.
     #[inline(always)]
     pub fn add_testimony(&mut self, slot: u8, received_s: u32, is_trusted: bool) {
-        let times = SlotTimes::extend(self.get_slot_times(slot), received_s, !is_trusted);
-        let undeclared_s = times.undeclared_s.unwrap_or(times.earliest_s);
-        (self.times).set(slot, [times.earliest_s, undeclared_s], self.attested);
+        match self.attested.contains(slot) {
+            false => self.times.set(slot, [received_s; 2], self.attested),
+            true => self.add_repeated_testimony(slot, received_s, is_trusted),
+        }
         self.attested.insert(slot);
         if is_trusted {
             self.trusted.insert(slot);
         }
+    }
+
+    #[cold]
+    fn add_repeated_testimony(&mut self, slot: u8, received_s: u32, is_trusted: bool) {
+        let times = SlotTimes::extend(self.get_slot_times(slot), received_s, !is_trusted);
+        let undeclared_s = times.undeclared_s.unwrap_or(times.earliest_s);
+        (self.times).set(slot, [times.earliest_s, undeclared_s], self.attested);
     }
 
     /// Marks the reading as sealed and forgets its testimony, which is about to be pruned.

@@ -57,6 +57,8 @@ pub(super) struct Guesses {
     max_matched_count: u64,
     /// The time of the withdrawal that restarted the counts: only later readings can prove a fork.
     cleared_ms: u64,
+    /// The highest index of a vouch from before the start of the process, whose guesses are not counted.
+    pub last_restored_index: Option<u32>,
 }
 
 impl Guesses {
@@ -77,7 +79,7 @@ impl Guesses {
 
 /// A window with a valid witness. It is evidence of a fork if a binding reading contradicts one of its.
 pub struct SuspectWindow {
-    /// Each row, with the latest timestamp of a reading that this slot vouched for and that contradicts it.
+    /// Each row, with the latest timestamp of a reading that this process vouched for and that contradicts it.
     pub rows: Vec<(Row, Option<u64>)>,
     /// The negative binary logarithm of the probability that it or that vouch matched by chance, or
     /// [`PROOF_BITS`] while the sensor has had too few guesses for that.
@@ -107,6 +109,7 @@ impl Series {
     /// Records that `window` is valid and cannot be vouched for.
     pub(super) fn add_suspect_window(&mut self, state: &mut CellState, window: &ValidWindow) {
         let is_unchallenged = self.guesses.failed_count <= MAX_SINGLE_WINDOW_GUESSES;
+        let mut has_conflict = false;
         let rows = Vec::from_iter(window.readings.iter().map(|row_offset| {
             let suspect = &self.rows[*row_offset];
             // After many guesses the vouch may be the chance match. At another index it would contradict
@@ -116,11 +119,12 @@ impl Series {
                     && (is_unchallenged || row.index == suspect.index)
                     && suspect.contradicts(row.reading())
             });
-            (suspect.clone(), conflict.map(|row| row.timestamp_ms))
+            has_conflict |= conflict.is_some();
+            let counted = conflict.filter(|row| Some(row.index) > self.guesses.last_restored_index);
+            (suspect.clone(), counted.map(|row| row.timestamp_ms))
         }));
         // A window at closed indices can be a second copy of readings that have expired.
-        self.has_forked |= rows.iter().all(|(row, _)| !self.is_closed(row.index))
-            || rows.iter().any(|(_, conflict_ms)| conflict_ms.is_some());
+        self.has_forked |= has_conflict || rows.iter().all(|(row, _)| !self.is_closed(row.index));
         let guess_bits = self.guesses.max_matched_count.next_power_of_two().ilog2() + 1;
         let bits = match self.layout.witness_length {
             ..MIN_WITNESS_LENGTH => 0,

@@ -241,13 +241,16 @@ impl Series {
             let previous_count = row.attested.len();
             let slot_count = previous_count + usize::from(is_new);
             if is_own {
-                open_vouch_delta +=
-                    i32::from(!row.has(flag::VOUCHED) && previous_count < quorum_size);
+                if !row.has(flag::VOUCHED) {
+                    open_vouch_delta += i32::from(previous_count < quorum_size);
+                    let restored_index = &mut self.guesses.last_restored_index;
+                    *restored_index = Some(row.index).max(*restored_index);
+                }
                 state.counters.open_own_entries += u64::from(self.closed.find(row.index).is_none());
             }
             row.add_testimony(slot, received_s, is_trusted);
             row.flags |= vouch_flag;
-            if is_own || slot_count > usize::from(quorum.k) {
+            if row.has(flag::USES_QUOTA) && (is_own || slot_count > usize::from(quorum.k)) {
                 state.quotas.release(row, &mut self.usage);
             }
             (first_index, last_index) = (first_index.min(row.index), row.index);

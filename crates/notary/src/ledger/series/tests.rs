@@ -559,3 +559,32 @@ fn conflicts_in_an_uncertified_seal_still_complete_their_window() {
     deliver(&mut ledger, &fork[..1], START_MS + 400_000);
     assert!(!ledger.state.alarms.suspects.is_empty());
 }
+
+#[test]
+fn vouch_counts_against_a_fork_unless_it_was_restored_from_testimony() {
+    for is_restored in [false, true] {
+        let mut ledger = create_started_ledger();
+        let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
+        if is_restored {
+            let attester = Attester {
+                slot: 0,
+                timestamps: 0..u64::MAX,
+                earliest_s: 0,
+                is_own: true,
+                is_trusted: true,
+            };
+            let leaf = encode_leaf(&blocks, 100);
+            let leaves = [LeafRef::parse(&leaf).unwrap()];
+            ledger.apply_leaves(&leaves, &attester, 0, true, Arrival::default());
+        }
+        deliver(&mut ledger, &blocks, START_MS + 900_000);
+        let fork = create_window(&[1, 2, 3].map(|index| (index, get_sample(index).1, 2)), 2);
+        deliver(&mut ledger, &fork, START_MS + 900_000);
+        let rows = &ledger.state.alarms.suspects[&SENSOR][0].rows;
+        assert!(
+            rows.iter()
+                .all(|(_, conflict_ms)| conflict_ms.is_none() == is_restored)
+        );
+        assert!(ledger.series[0].has_forked);
+    }
+}
