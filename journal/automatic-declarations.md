@@ -61,12 +61,35 @@ Their keys are independent, so this is as sound as adjacent windows, and the win
 Searching only the blocks of each five origins would count few guesses, but a thief can send through the captured ones. Not built.
 My first thief sent each block through three random origins, and two runs stayed slow: the cell had never stored some of its blocks.
 
-A clone that starts at indices which are already sealed still needs a window that lies wholly after the fork, because the common prefix has left memory.
-In 7 seeds each that took 29 to 43 s with windows of 3, and 60 to 83 s with windows of 5, which misses the limit. Reading the prefix from the seals
-would let junk cause disk reads, for a clone whose readings are all refuted anyway. Not built.
+A clone that started at sealed indices needed a window wholly after the fork, because the common prefix had left memory: 60 to 83 s with windows of 5.
+I had feared that reading the prefix back would let junk cause disk reads. One lookup per source and second bounds those, and a captured origin starves
+only itself. Packed rows hid the prefix too (up to 52 s), so admission now unpacks all that a block's witnesses cover.
+
+With 42 seeds for each of ahead, beside and behind, and seals every hour and every 20 s (`crates/sim/tests/clones.rs`):
+
+| Window | No junk | Two captured stations |
+|---|---|---|
+| 3 readings | 10 to 25 s | 10 to 31 s |
+| 5 readings | 19 to 35 s | 10 to 45 s |
 
 Random seeds found two more gaps. A jammed sensor defers every other witness, and a slot that had vouched for the clone never checked the original's double window.
 And a clone that sends through every origin at once filled each origin's own candidate for the index, so no slot held a whole window of the original. A slot now keeps two of its own.
+
+## Short forks that were never declared
+
+About one random seed in 100,000 failed `missed_alarm`. Scenarios with a short theft, radio loss, outages and restarts made that 1 in 400 and 1 in 15,
+and showed four causes. A long fork hides them all, because its next window gets another chance.
+
+| Cause | Change | Failures after it |
+|---|---|---|
+| Peers refused the original's block where the thief's had come through the same origin (seed 71017) | A binding row does not count against the limit per index | 7 to 1 of 2,700 |
+| An uncertified seal pruned a window's first blocks before the last arrived | Each source's last 128 pruned conflicts are cached | 0 of 9,000 |
+| A window was checked once, before its conflict was certified | It is checked again every 10 s | 52 of 800 to 1 of 8,400 |
+| A vouch counted only if its reading was dated after the last restart | It counts unless it was restored from testimony | 0 of 2,400 |
+
+Keeping the conflicts as rows for ten minutes also closed the second gap, but forged blocks then kept their origin's quota after the seal.
+
+A slot that vouched before a restart still needs the certificate. If only a captured member's testimony completes it, the fork is declared once a reader has written it back.
 
 ## Calling a station misbehaving
 

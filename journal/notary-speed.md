@@ -66,3 +66,10 @@ ten times the best peer, 73,000 or 13.7 µs, is at the roofline.
 `bench --stations 7 --sensors 950 --rate 950 --window-length 5 --seal-interval 6m --duration 13m` holds as many unsealed readings as
 an hour at the real rate. Peak resident memory was 62.8 MB, and 37.3 MB after certified rows were packed (one run each, with
 `packing_age_ms` scaled to 8,000). Packing is skipped for readings under 80 s old, so it costs nothing at saturation.
+
+## The ledger's methods
+
+Turning the free functions and their wrappers into methods, with one result per window from the batched witness check, removed about 770 lines. A loop over
+the ledger alone (admit, vouch, seven testimonies) takes 1.3% more instructions, and the same time within the noise: 340 against 352 ns per reading with large frames.
+
+**Wrong guess.** One path for first and repeated testimony was shorter, and made attesting 17% slower. The repeated case is a cold function again.
