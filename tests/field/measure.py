@@ -2,7 +2,8 @@
 """Measures real stations on the link profiles, in network namespaces. Needs root and iproute2.
 
 Stations take the given profiles in turn. During an outage, one station of each cell is killed and
-its link is silent; every second one returns with an empty disk.
+its link is silent; every second one returns with an empty disk. With `--night-hours`, station 0 has
+missed that many hours, and starts when the outage ends.
 """
 
 import argparse
@@ -18,10 +19,11 @@ import time
 from pathlib import Path
 
 from links import BACKHAUL_NETWORK, PROFILES, RADIO_NETWORK, Network
-from observer import Figures, Observer, add_options, print_figures
+from observer import Figures, Observer, add_options, format_from_option, print_figures
 
 START_TIMEOUT_S = 180
 NEVER_S = 999
+NIGHT_SPEED = 50
 
 
 class Laboratory:
@@ -45,7 +47,7 @@ class Laboratory:
         return result.stdout
 
     def start_station(self, host: int) -> None:
-        command = [self.options.binary, "station", "--directory", self.directory / str(host)]
+        command = [f"{self.options.binary}-station", "--directory", str(self.directory / str(host))]
         with open(self.directory / f"{host}.log", "w") as log:
             prefix = self.network.get_command_prefix(host)
             self.processes[host] = subprocess.Popen([*prefix, *command], stderr=log)
@@ -53,23 +55,38 @@ class Laboratory:
     def is_caught_up(self, host: int) -> bool:
         return "caught up" in (self.directory / f"{host}.log").read_text()
 
-    def start_deployment(self) -> list[list[int]]:
-        """Returns the hosts of each cell, once they serve."""
-        table = self.directory / "stations.csv"
-        rows = [f"{host},{BACKHAUL_NETWORK + host},{RADIO_NETWORK + host}\n" for host in self.hosts]
-        table.write_text("id,host,radio address\n" + "".join(rows))
+    def provision_stations(self, table: Path) -> None:
         sensors_option = f"--sensors={self.options.sensors}"
         self.run_command(
             "init", "--stations-file", table, sensors_option, *self.options.init_options.split()
         )
         for host in self.hosts:
             self.run_command("export-station", "--id", host, "--output", self.directory / str(host))
-        for host in self.hosts:
+
+    def record_night(self) -> None:
+        options, script = self.options, Path(__file__).with_name("accelerate.sh")
+        words = [options.binary, self.directory, options.sensors, options.night_hours, NIGHT_SPEED]
+        subprocess.run([script, *map(str, words), "0"], check=True, stdout=subprocess.DEVNULL)
+
+    def start_deployment(self) -> list[list[int]]:
+        """Returns the hosts of each cell, once they serve."""
+        table = self.directory / "stations.csv"
+        rows = [
+            f"{host},{BACKHAUL_NETWORK + host},{RADIO_NETWORK + host},127.0.0.1:{9000 + host}\n"
+            for host in self.hosts
+        ]
+        table.write_text("id,host,radio address,metrics address\n" + "".join(rows))
+        if self.options.night_hours:
+            self.record_night()
+        else:
+            self.provision_stations(table)
+        for host in self.hosts[1:] if self.options.night_hours else self.hosts:
             self.start_station(host)
         status = json.loads(self.run_command("status", "--json"))
         cells = [[int(name) for name in cell["stations"]] for cell in status["cells"]]
         deadline_s = time.time() + START_TIMEOUT_S
-        while not all(self.is_caught_up(host) for cell in cells for host in cell):
+        members = [host for cell in cells for host in cell if host in self.processes]
+        while not all(map(self.is_caught_up, members)):
             if time.time() > deadline_s:
                 sys.exit(f"the stations did not catch up within {START_TIMEOUT_S} s")
             time.sleep(1)
@@ -79,8 +96,9 @@ class Laboratory:
         start_s, duration_s = self.options.outage
         time.sleep(start_s)
         self.network.is_offline[host] = True
-        self.processes[host].kill()
-        self.processes[host].wait()
+        if host in self.processes:
+            self.processes[host].kill()
+            self.processes[host].wait()
         if erases_disk:
             shutil.rmtree(self.directory / str(host) / "data")
         time.sleep(duration_s)
@@ -145,9 +163,12 @@ class Laboratory:
 
     def run(self) -> Figures:
         cells = self.start_deployment()
+        start_s = time.time()
         self.threads.append(threading.Thread(target=self.measure_costs))
-        for index, cell in enumerate(cells if self.options.outage else []):
-            arguments = (cell[index % len(cell)], index % 2 == 0)
+        outages = [(cell[index % len(cell)], index % 2 == 0) for index, cell in enumerate(cells)]
+        if self.options.night_hours:
+            outages = [(0, False)]
+        for arguments in outages if self.options.outage else []:
             self.threads.append(threading.Thread(target=self.run_outage, args=arguments))
         for _ in range(self.options.greedy_readers):
             self.threads.append(threading.Thread(target=self.read_greedily))
@@ -166,7 +187,8 @@ class Laboratory:
         self.figures.update(self.list_costs())
         office = range(self.network.office, self.network.office + 1)
         read_bytes = -self.network.count_bytes(self.hosts, office)
-        self.figures.update(self.observer.query_all())
+        selection = [format_from_option(start_s)] if self.options.night_hours else []
+        self.figures.update(self.observer.query_all(*selection))
         read_bytes += self.network.count_bytes(self.hosts, office)
         self.figures["query_all_bytes_per_row"] = read_bytes / self.figures["taken"]
         return self.figures
@@ -193,6 +215,7 @@ def main() -> None:
     parser.add_argument("--stations", type=int, default=14)
     parser.add_argument("--mtu", type=int, default=1400)
     parser.add_argument("--outage", nargs=2, type=int, metavar=("START_S", "DURATION_S"))
+    parser.add_argument("--night-hours", type=int, help="needs --outage and faketime")
     parser.add_argument("--greedy-readers", type=int, default=0, help="repeat `query --all`")
     parser.add_argument("--init-options", default="")
     parser.add_argument("--log-directory", help="keeps the stations' logs")

@@ -61,8 +61,7 @@ class Observer:
 
         def poll_sensors() -> None:
             poll_start_s = time.time()
-            start = datetime.fromtimestamp(poll_start_s - DEADLINE_S, UTC)
-            from_option = f"--from={start.isoformat(timespec='seconds')}"
+            from_option = format_from_option(poll_start_s - DEADLINE_S)
             for key in self.query_verified_values(*selection, from_option):
                 verified_times_s.setdefault(key, time.time())
             poll_durations_s.append(time.time() - poll_start_s)
@@ -110,9 +109,9 @@ class Observer:
             "ack_p99_s": get_p99(ack_latencies_s),
         }
 
-    def query_all(self) -> Figures:
+    def query_all(self, *arguments: str) -> Figures:
         start_s = time.time()
-        values, taken = self.query_verified_values("--all"), self.events["taken"]
+        values, taken = self.query_verified_values("--all", *arguments), self.events["taken"]
         duration_s = time.time() - start_s
         expected = {key: event["values"][0] or "" for key, event in taken.items()}
         return {
@@ -120,6 +119,10 @@ class Observer:
             "query_all_missing": len(taken.keys() - values.keys()),
             "altered": sum(expected.get(key) != value for key, value in values.items()),
         }
+
+
+def format_from_option(time_s: float) -> str:
+    return f"--from={datetime.fromtimestamp(time_s, UTC).isoformat(timespec='seconds')}"
 
 
 def get_p99(values: list[float]) -> float:
