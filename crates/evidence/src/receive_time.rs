@@ -99,6 +99,15 @@ impl ReceiveTime {
         })
     }
 
+    /// Returns the result of [`Self::compute`] for `q` or more undeclared slots that signed `time_s`.
+    #[inline]
+    pub fn from_unanimous_time(time_s: u32) -> Self {
+        Self {
+            signed_s: time_s,
+            trusted_s: Some(time_s),
+        }
+    }
+
     /// Like [`Self::compute`], for `signed_times` in any order and of any number per slot.
     pub(crate) fn from_signed_times(
         quorum: Quorum,

@@ -237,7 +237,23 @@ impl Row {
     /// Returns the receive time of the certificate, if there is one.
     #[inline]
     pub fn get_receive_time(&self, quorum: Quorum) -> Option<ReceiveTime> {
-        (self.is_certified(quorum)).then(|| ReceiveTime::compute(quorum, self.list_slot_times()))?
+        match self.times {
+            _ if !self.is_certified(quorum) => None,
+            // A seal asks this several times per row, and the slots have usually signed one time.
+            ReceiveTimes::Narrow(base_s, offsets)
+                if offsets == [0; NARROW_SLOTS] && self.trusted == self.attested =>
+            {
+                let time = Some(ReceiveTime::from_unanimous_time(base_s));
+                debug_assert_eq!(time, self.compute_receive_time(quorum));
+                time
+            }
+            _ => self.compute_receive_time(quorum),
+        }
+    }
+
+    #[inline(never)]
+    fn compute_receive_time(&self, quorum: Quorum) -> Option<ReceiveTime> {
+        ReceiveTime::compute(quorum, self.list_slot_times())
     }
 
     /// Returns the certificate's `received_at`.
