@@ -184,6 +184,17 @@ impl Declarations {
             .any(|declaration| declaration.withdrawal_started_ms.is_some())
     }
 
+    /// Returns the start of the last withdrawal for `sensor`, unless one of its declarations has none.
+    pub fn get_last_withdrawal_ms(&self, sensor: &str) -> Option<u64> {
+        self.list_entries(self.by_sensor.get(sensor))
+            .filter(|declaration| declaration.stored_ms.is_none())
+            .try_fold(0, |last_ms, declaration| {
+                declaration
+                    .withdrawal_started_ms
+                    .map(|time_ms| time_ms.max(last_ms))
+            })
+    }
+
     /// Counts the `stations` that `query` may have seen declared.
     pub fn count_declared_stations(&self, stations: &[String], query: &Query) -> usize {
         stations

@@ -231,8 +231,9 @@ impl Checker {
     /// Ends the check. A sensor without a final query is a violation, so a truncated history cannot pass.
     pub fn finish(mut self) -> Result<Report> {
         let setup = self.setup.context("the history has no setup event")?;
-        let logs: BTreeMap<_, _> = self.sensors.into_iter().collect();
-        for (sensor, log) in &logs {
+        let mut logs: BTreeMap<_, _> = self.sensors.into_iter().collect();
+        for (sensor, log) in &mut logs {
+            log.last_withdrawal_ms = self.declarations.get_last_withdrawal_ms(sensor);
             if !log.has_final_query {
                 self.violations.add(Rule::Liveness, self.last_event_ms, || {
                     format!("{sensor} has no final query")

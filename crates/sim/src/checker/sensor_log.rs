@@ -128,7 +128,9 @@ pub(super) struct SensorLog {
     pub skipped_ms: Vec<u64>,
     /// The compromise time and the start of an operator's first declaration of the sensor.
     pub first_declaration: Option<(u64, u64)>,
-    /// The end of the first query after that start with a tainted row; `u64::MAX` until then.
+    /// The start of the last withdrawal, once all of an operator's declarations of the sensor have one.
+    pub last_withdrawal_ms: Option<u64>,
+    /// The end of the first query after the first declaration with a tainted row; `u64::MAX` until then.
     first_tainted_ms: u64,
     /// The least timestamp that only the cell's own declaration has tainted, and the end of that query.
     pub cell_declaration: Option<(u64, u64)>,
@@ -155,6 +157,7 @@ impl SensorLog {
             has_stale_keys: false,
             skipped_ms: Vec::new(),
             first_declaration: None,
+            last_withdrawal_ms: None,
             first_tainted_ms: u64::MAX,
             cell_declaration: None,
             is_destroyed: false,
@@ -274,13 +277,20 @@ impl SensorLog {
 
     /// Returns the time from the start of the first declaration, or from the first reading that it
     /// covers if that is later, to a tainted row. Returns `None` if it covers no reading.
+    ///
+    /// If a withdrawal came first, returns how long a station had been able to hold a covered reading by then.
     pub fn get_taint_delay(&self) -> Option<Delay> {
         let (compromise_ms, started_ms) = self.first_declaration?;
-        let covered = (self.taken.iter()).find(|taken| taken.key.timestamp_ms >= compromise_ms)?;
-        Some(Delay::between(
-            started_ms.max(covered.taken_ms),
-            self.first_tainted_ms,
-        ))
+        let mut covered =
+            (self.taken.iter()).filter(|taken| taken.key.timestamp_ms >= compromise_ms);
+        if let (u64::MAX, Some(withdrawal_ms)) = (self.first_tainted_ms, self.last_withdrawal_ms) {
+            let heard_ms = covered.map(|taken| taken.heard_ms).min()?;
+            return withdrawal_ms
+                .checked_sub(started_ms.max(heard_ms))
+                .map(Delay);
+        }
+        let start_ms = started_ms.max(covered.next()?.taken_ms);
+        Some(Delay::between(start_ms, self.first_tainted_ms))
     }
 
     /// Returns whether a window of the reading at `offset` may stay incomplete through no fault of

@@ -213,6 +213,34 @@ fn taint_delay_counts_from_the_start_of_the_declaration() {
 }
 
 #[test]
+fn taint_delay_without_a_taint_runs_from_the_first_frame_to_the_withdrawal() {
+    for (heard_ms, expected) in [
+        (100_100, Some(Delay(90_000))),
+        (150_000, Some(Delay(50_000))),
+        (201_000, None),
+    ] {
+        let mut checker = start_checker();
+        let heard = Event::Heard {
+            sensor: SENSOR.to_owned(),
+            index: 5,
+            at_ms: heard_ms,
+        };
+        let withdrawal = Event::Withdrawing {
+            id: "declaration".to_owned(),
+            at_ms: 200_000,
+        };
+        for event in create_declaration(90, 110)
+            .into_iter()
+            .chain([heard, withdrawal])
+        {
+            checker.observe_event(&event).unwrap();
+        }
+        let latency = checker.finish().unwrap().taint_latency;
+        assert_eq!(latency.map(|latency| latency.max_ms), expected);
+    }
+}
+
+#[test]
 fn history_without_a_final_query_fails() {
     assert_eq!(
         start_checker().finish().unwrap().violations[0].rule,
