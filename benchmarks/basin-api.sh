@@ -2,6 +2,7 @@
 # Measures the gateway's replica and its basin-wide API. Usage:
 #   benchmarks/basin-api.sh live [STATIONS]           133 sensors a station, each read every 10 s
 #   benchmarks/basin-api.sh history [SENSORS [FULL]]  30 sealed days; FULL sensors read every 10 s, the others hourly
+#   benchmarks/basin-api.sh export [CELLS]            2 sealed days of 952 sensors a cell, all read every 10 s
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source benchmarks/history-environment.sh
@@ -23,8 +24,15 @@ history)
     python3 benchmarks/basin_api.py history
     du -sh "$PASTNET_DEPLOYMENT/gateway/replica"
     ;;
+export)
+    cell_count=${2:-42}
+    sensor_count=$((cell_count * 40000 / 42))
+    build_history --days 2 --cells "$cell_count" --sensors $sensor_count --full-sensors $sensor_count --live-sensors 0 >/dev/null
+    "$pastnet" up >/dev/null
+    python3 benchmarks/basin_api.py export
+    ;;
 *)
-    echo "usage: $0 live [STATIONS] | history [SENSORS [FULL]]" >&2
+    echo "usage: $0 live [STATIONS] | history [SENSORS [FULL]] | export [CELLS]" >&2
     exit 2
     ;;
 esac

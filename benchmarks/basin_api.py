@@ -203,7 +203,7 @@ def measure_summaries(url: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("measurement", choices=["live", "history"])
+    parser.add_argument("measurement", choices=["live", "history", "export"])
     parser.add_argument("--duration", type=int, default=60, help="seconds of each live measurement")
     arguments = parser.parse_args()
     url = json.loads(run_pastnet("status", "--json"))["gateway_url"]
@@ -216,8 +216,9 @@ def main() -> None:
         measure_export(url, 0)
     else:
         print(read_gateway_usage())
-        measure_latest(url)
-        measure_summaries(url)
+        if arguments.measurement == "history":
+            measure_latest(url)
+            measure_summaries(url)
         measure_export(url, 1)
     print(read_gateway_usage())
 

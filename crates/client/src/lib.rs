@@ -15,6 +15,7 @@ mod preview;
 mod reader;
 mod registry;
 mod segments;
+mod sensor_map;
 mod stream;
 
 pub use client::Client;
@@ -28,4 +29,5 @@ pub use preview::VerdictChanges;
 pub use reader::CellReader;
 pub use registry::{RegistrySync, RegistryWriter, get_station_name};
 pub use segments::SegmentDelivery;
+pub use sensor_map::SensorMap;
 pub use stream::PageStream;

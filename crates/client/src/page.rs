@@ -102,6 +102,16 @@ pub struct Series {
     pub readings: Vec<Reading>,
 }
 
+impl Series {
+    pub fn get_range(&self) -> SensorRange {
+        SensorRange {
+            sensor: self.sensor,
+            from_ms: self.from_ms,
+            to_ms: self.to_ms,
+        }
+    }
+}
+
 /// The signed material from which a page's verdicts follow.
 #[derive(Clone, Debug)]
 pub struct PageEvidence {

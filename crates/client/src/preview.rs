@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Record, SlotListing, reevaluate_sensor};
 use pastnet_protocol::Payload;
 
@@ -41,11 +40,7 @@ impl VerdictChanges {
                     })
                 })
                 .collect();
-            let range = SensorRange {
-                sensor: series.sensor,
-                from_ms: series.from_ms,
-                to_ms: series.to_ms,
-            };
+            let range = series.get_range();
             self.add_readings(
                 &series.readings,
                 &reevaluate_sensor(&registry, range, &listings, &excerpts).readings,

@@ -34,6 +34,10 @@ impl VerifiedExcerpt {
     /// Drops the inclusion proof and the key proofs, which the verdict function does not need.
     pub fn remove_proofs(&mut self) {
         self.excerpt.proof = Vec::new();
+        self.remove_key_proofs();
+    }
+
+    pub fn remove_key_proofs(&mut self) {
         (self.excerpt.signatures.iter_mut()).for_each(|signature| signature.key_proof = Vec::new());
     }
 

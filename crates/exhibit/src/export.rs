@@ -114,11 +114,7 @@ pub async fn export_archived_exhibit(
 pub(crate) fn split_page(page: Page) -> Vec<(SensorRange, Vec<SummaryExcerpt>, Vec<Excerpt>)> {
     let mut parts: BTreeMap<SensorId, _> = (page.series.iter())
         .map(|series| {
-            let range = SensorRange {
-                sensor: series.sensor,
-                from_ms: series.from_ms,
-                to_ms: series.to_ms,
-            };
+            let range = series.get_range();
             (series.sensor, (range, Vec::new(), Vec::new()))
         })
         .collect();

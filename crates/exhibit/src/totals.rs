@@ -40,15 +40,7 @@ pub async fn compute_totals(
                     client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
                 while let Some(page) = read_quorum_page(&client, &mut pages).await? {
                     for series in &page.series {
-                        integrator.add_page(
-                            SensorRange {
-                                sensor: series.sensor,
-                                from_ms: series.from_ms,
-                                to_ms: series.to_ms,
-                            },
-                            page.as_of_ms,
-                            &series.readings,
-                        )?;
+                        integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)?;
                     }
                 }
             }

@@ -121,7 +121,7 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
     }
     let result = tokio::select! {
         result = accept_connections(listener, tls, build_router(gateway, policy, config)) => result,
-        () = replica.follow_new_cells() => Ok(()),
+        () = replica.maintain_cells() => Ok(()),
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     };

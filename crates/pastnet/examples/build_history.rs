@@ -1,4 +1,4 @@
-//! Creates a one-cell deployment with years of hourly seals, to measure reads of long histories.
+//! Creates a deployment with years of hourly seals, to measure reads of long histories.
 //!
 //! The deployment is provisioned in the past. A virtual clock then steps through the hours: each
 //! station's real signing key evolves and signs that hour's segment, which the production encoder
@@ -15,7 +15,8 @@ use pastnet_deployment::{
     ChangeBuilder, Deployment, DeploymentEditor, DeploymentSpec, SensorClass,
 };
 use pastnet_evidence::{
-    KEY_PERIOD_MS, LeafWriter, Signer, Variable, get_key_period, get_period_start_ms,
+    KEY_PERIOD_MS, LeafWriter, Registry, Sensor, Signer, Variable, get_key_period,
+    get_period_start_ms,
 };
 use pastnet_fleet::generate_value;
 use pastnet_notary::get_segment_directory;
@@ -24,13 +25,12 @@ use pastnet_storage::key_files::SIGNER_FILE;
 use pastnet_storage::{FileSystem, OsFileSystem, Segment, SegmentStore};
 use rayon::prelude::*;
 
-const CELL: CellId = CellId(0);
-const STATION_COUNT: usize = 7;
+const SLOT_COUNT: usize = 7;
 const SAMPLE_PERIOD_MS: u64 = 10_000;
 /// Hours whose segments are built in parallel before they are signed in order.
 const BATCH_HOURS: usize = 256;
 
-/// Creates a deployment of 7 stations whose sensors have a sealed history; start it with `pastnet up`
+/// Creates a deployment of 7 stations a cell whose sensors have a sealed history; start it with `pastnet up`
 ///
 /// Do not run `pastnet fleet` on it, which would restart the historical sensors at index 0. For
 /// ingest, run `pastnet sensor --id` for the live sensors, which are numbered after them.
@@ -41,6 +41,9 @@ struct Arguments {
     /// The length of the history
     #[arg(long, default_value_t = 365)]
     days: u32,
+    /// The cells, among which the sensors are divided
+    #[arg(long, default_value_t = 1, conflicts_with = "season")]
+    cells: usize,
     /// Sensors with a leaf in every segment
     #[arg(long, default_value_t = 1000)]
     sensors: u32,
@@ -71,12 +74,21 @@ impl Arguments {
     }
 }
 
-fn build_segment(arguments: &Arguments, first_period: u32, hour: u32) -> Result<Segment> {
+/// `sensors` are those of one cell, each with the number in its name.
+fn build_segment(
+    arguments: &Arguments,
+    sensors: &[(SensorId, u32)],
+    first_period: u32,
+    hour: u32,
+) -> Result<Segment> {
     let start_ms = get_period_start_ms(first_period + hour);
     let mut leaves = Vec::new();
-    let numbers = (0..arguments.sensors).chain(arguments.get_successor_number());
-    for number in numbers.filter(|number| !arguments.is_silent(*number, hour)) {
-        let sensor = SensorId::new(CELL, number);
+    for &(sensor, number) in sensors {
+        let is_live =
+            number >= arguments.sensors && Some(number) != arguments.get_successor_number();
+        if is_live || arguments.is_silent(number, hour) {
+            continue;
+        }
         let count = if number < arguments.full_sensors || number >= arguments.sensors {
             (KEY_PERIOD_MS / SAMPLE_PERIOD_MS) as u32
         } else {
@@ -104,7 +116,7 @@ fn build_segment(arguments: &Arguments, first_period: u32, hour: u32) -> Result<
         }
         leaves.push(leaf.finish());
     }
-    Ok(Segment::build(CELL, &leaves)?)
+    Ok(Segment::build(sensors[0].0.cell(), &leaves)?)
 }
 
 /// Mirrors the directory `source` at `target` with hard links, so that all stations share the files.
@@ -125,8 +137,68 @@ fn link_directory(source: &Path, target: &Path) -> Result<()> {
 fn commit_replacement(deployment: &Deployment, name: &str, at_ms: u64) -> Result<()> {
     let (coverage, key) = (deployment.load_coverage()?, deployment.load_root_key()?);
     let mut builder = ChangeBuilder::new(deployment.load_registry()?, coverage, key, at_ms);
-    builder.replace_sensor(SensorId::new(CELL, 0), name)?;
+    builder.replace_sensor(SensorId::new(CellId(0), 0), name)?;
     DeploymentEditor::open(deployment)?.commit(&builder.finish())
+}
+
+/// Builds, signs and stores the hourly segments of `cell`.
+fn write_seals(
+    arguments: &Arguments,
+    deployment: &Deployment,
+    (registry, cell): (&Registry, CellId),
+    first_period: u32,
+) -> Result<()> {
+    let parse_number = |(id, sensor): (SensorId, &Sensor)| {
+        Some((id, sensor.name.strip_prefix("sensor-")?.parse().ok()?))
+    };
+    let sensors = Vec::from_iter(registry.list_cell_sensors(cell).filter_map(parse_number));
+    let hours = Vec::from_iter(0..24 * arguments.days);
+    let mut stations = deployment.list_local_stations()?;
+    stations.retain(|directory| registry.get_slot(cell, directory.station).is_some());
+    let mut signers = Vec::new();
+    for station in &stations {
+        let keys = OsFileSystem::open(station.get_keys_directory())?;
+        let signer = Signer::from_bytes(
+            &keys
+                .read_file(SIGNER_FILE)?
+                .context("the station has no signing key")?,
+        )?;
+        signers.push((signer, keys));
+    }
+    let data = Arc::new(OsFileSystem::open(stations[0].get_data_directory())?);
+    let directory = get_segment_directory(cell);
+    for batch in hours.chunks(BATCH_HOURS) {
+        let mut segments: Vec<Segment> = batch
+            .par_iter()
+            .map(|hour| build_segment(arguments, &sensors, first_period, *hour))
+            .collect::<Result<_>>()?;
+        for (hour, segment) in batch.iter().zip(&mut segments) {
+            signers
+                .iter_mut()
+                .try_for_each(|(signer, _)| signer.evolve_to(first_period + hour + 1))?;
+            // A seal keeps `q + 1` signatures.
+            let digest = segment
+                .statement()
+                .digest(&deployment.get_root_fingerprint());
+            let quorum = signers
+                .iter()
+                .cycle()
+                .skip(*hour as usize % SLOT_COUNT)
+                .take(registry.parameters().quorum.size() + 1);
+            segment.set_signatures(quorum.map(|(signer, _)| signer.sign(&digest)).collect());
+        }
+        segments
+            .par_iter()
+            .try_for_each(|segment| SegmentStore::open(data.clone(), &directory).insert(segment))?;
+    }
+    for (signer, keys) in &signers {
+        keys.replace_secret_file(SIGNER_FILE, &signer.to_bytes())?;
+    }
+    // Includes the catalog: a station that finds segments without one treats its disk as stale.
+    for station in &stations[1..] {
+        link_directory(data.path(), &station.get_data_directory())?;
+    }
+    Ok(())
 }
 
 fn main() -> Result<()> {
@@ -141,8 +213,8 @@ fn main() -> Result<()> {
         "--days is {}; expected 1 to 7300",
         arguments.days
     );
-    let hours: Vec<u32> = (0..24 * arguments.days).collect();
-    let first_period = get_key_period(get_wall_time_ms()) - hours.len() as u32;
+    let hour_count = 24 * arguments.days;
+    let first_period = get_key_period(get_wall_time_ms()) - hour_count;
     let classes = [
         SensorClass {
             count: arguments.sensors as usize,
@@ -154,7 +226,7 @@ fn main() -> Result<()> {
             ..SensorClass::default()
         },
     ];
-    let mut spec = DeploymentSpec::generate_with_classes(STATION_COUNT, &classes);
+    let mut spec = DeploymentSpec::generate_with_classes(SLOT_COUNT * arguments.cells, &classes);
     if arguments.season {
         let sensors = &mut spec.sensors[..arguments.full_sensors as usize];
         for (sensor, unit) in sensors
@@ -175,53 +247,12 @@ fn main() -> Result<()> {
         commit_replacement(&deployment, &format!("sensor-{number}"), at_ms)?;
     }
 
-    let stations = deployment.list_local_stations()?;
-    let mut signers = Vec::new();
-    for station in &stations {
-        let keys = OsFileSystem::open(station.get_keys_directory())?;
-        let signer = Signer::from_bytes(
-            &keys
-                .read_file(SIGNER_FILE)?
-                .context("the station has no signing key")?,
-        )?;
-        signers.push((signer, keys));
-    }
-    let data = Arc::new(OsFileSystem::open(stations[0].get_data_directory())?);
-    let directory = get_segment_directory(CELL);
-    for batch in hours.chunks(BATCH_HOURS) {
-        let mut segments: Vec<Segment> = batch
-            .par_iter()
-            .map(|hour| build_segment(&arguments, first_period, *hour))
-            .collect::<Result<_>>()?;
-        for (hour, segment) in batch.iter().zip(&mut segments) {
-            signers
-                .iter_mut()
-                .try_for_each(|(signer, _)| signer.evolve_to(first_period + hour + 1))?;
-            // A seal keeps `q + 1` signatures.
-            let digest = segment
-                .statement()
-                .digest(&deployment.get_root_fingerprint());
-            let quorum = signers
-                .iter()
-                .cycle()
-                .skip(*hour as usize % STATION_COUNT)
-                .take(spec.parameters.quorum.size() + 1);
-            segment.set_signatures(quorum.map(|(signer, _)| signer.sign(&digest)).collect());
-        }
-        segments
-            .par_iter()
-            .try_for_each(|segment| SegmentStore::open(data.clone(), &directory).insert(segment))?;
-    }
-    for (signer, keys) in &signers {
-        keys.replace_secret_file(SIGNER_FILE, &signer.to_bytes())?;
-    }
-    // Includes the catalog: a station that finds segments without one treats its disk as stale.
-    for station in &stations[1..] {
-        link_directory(data.path(), &station.get_data_directory())?;
+    let registry = deployment.load_registry()?;
+    for cell in registry.list_cells() {
+        write_seals(&arguments, &deployment, (&registry, cell), first_period)?;
     }
     println!(
-        "{} seals; root fingerprint {}",
-        hours.len(),
+        "{hour_count} seals; root fingerprint {}",
         deployment.get_root_fingerprint()
     );
     Ok(())

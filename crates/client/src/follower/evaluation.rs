@@ -2,16 +2,16 @@
 
 use std::cmp::Reverse;
 
-use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::read::{Listing, SensorRange};
 use pastnet_evidence::{
-    Evaluation, Reading, ReadingFacts, Registry, SlotListing, UnstableReading, Verdict,
+    Evaluation, ExcerptRef, Reading, ReadingFacts, Registry, UnstableReading, Verdict,
     VerdictContext, evaluate_sensor_with_facts,
 };
 use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
 
 use super::pool::Pool;
-use super::ranges::{AwaitedCertificates, MAX_MERGED_WEIGHT, OpenRange, merge_ranges};
+use super::ranges::{MAX_MERGED_WEIGHT, OpenRange, SensorRanges, merge_ranges};
 use super::slot::Slot;
 use super::{Proof, RangeUpdate};
 
@@ -47,9 +47,42 @@ struct Prefix {
     to_ms: u64,
     evaluation: Evaluation,
     counted_slots: u16,
-    /// Whether their proof is over `MAX_PREFIX_LAG_MS` older than the cell's.
+    /// That of `counted_slots`.
+    proof: Proof,
+    /// Whether `proof` is over `MAX_PREFIX_LAG_MS` older than the cell's.
     is_stale: bool,
     weight: usize,
+}
+
+/// One slot's listing of the prefix of a range that ends at `to_ms`.
+struct CoveringListing<'a> {
+    slot: &'a Slot,
+    to_ms: u64,
+    listing: Listing,
+    is_outlier: bool,
+}
+
+impl CoveringListing<'_> {
+    /// The listings are used in ascending order of this, and those of one rank together.
+    fn get_rank(&self) -> (bool, Reverse<u64>) {
+        (self.is_outlier, Reverse(self.to_ms))
+    }
+
+    /// Returns about the number of readings.
+    fn get_weight(&self) -> usize {
+        self.listing.unsealed.len() / BYTES_PER_READING + self.listing.sealed.len() * SEAL_WEIGHT
+    }
+}
+
+impl Prefix {
+    /// Returns a key by which the better evaluation is greater.
+    fn get_score(&self) -> (bool, usize) {
+        let readings = self.evaluation.readings.iter();
+        (
+            !self.is_stale,
+            readings.filter(|reading| reading.is_final()).count(),
+        )
+    }
 }
 
 /// Returns the proof of the `q` latest summaries of the slots in the bitmap `counted_slots`.
@@ -77,7 +110,7 @@ pub(super) fn combine_proofs(
 impl Evaluator<'_> {
     /// Evaluates `ranges[index]`, which are one sensor's, and replaces it by its open parts. Returns
     /// the index after them.
-    fn evaluate_range(&mut self, ranges: &mut Vec<OpenRange>, index: usize) -> usize {
+    fn evaluate_range(&mut self, ranges: &mut SensorRanges, index: usize) -> usize {
         let open = &mut ranges[index];
         (open.is_changed, open.counted_slots, open.undelivered_slots) = (false, 0, 0);
         let Some(prefix) = self.evaluate_best_prefix(open) else {
@@ -123,14 +156,15 @@ impl Evaluator<'_> {
             return index + 1;
         }
         let part_count = parts.len();
-        let narrowed: Vec<_> = parts.iter().map(|part| open.narrow_range(*part)).collect();
+        let narrowed = SensorRanges::from_iter(parts.iter().map(|part| open.narrow_range(*part)));
         self.updates.push(RangeUpdate {
             range,
             readings: std::mem::take(&mut open.readings),
             open_ranges: parts,
             proof: open.proof,
         });
-        ranges.splice(index..=index, narrowed);
+        ranges.remove(index);
+        ranges.insert_many(index, narrowed);
         ranges.shrink_to_fit();
         index + part_count
     }
@@ -138,7 +172,7 @@ impl Evaluator<'_> {
     /// Evaluates the changed ranges of one sensor that `is_due` accepts.
     pub fn evaluate_sensor(
         &mut self,
-        ranges: &mut Vec<OpenRange>,
+        ranges: &mut SensorRanges,
         is_due: impl Fn(&OpenRange) -> bool,
     ) {
         let (mut index, mut has_evaluated) = (0, false);
@@ -156,97 +190,102 @@ impl Evaluator<'_> {
         }
     }
 
+    /// Returns the slots' listings of `range` in the order of their ranks.
+    fn list_covering(&self, range: SensorRange) -> SmallVec<[CoveringListing<'_>; MAX_SLOTS]> {
+        let mut covering = SmallVec::<[_; MAX_SLOTS]>::new();
+        for slot in self.slots {
+            covering.extend(
+                slot.get_listing(range)
+                    .map(|(to_ms, listing)| CoveringListing {
+                        slot,
+                        to_ms,
+                        listing,
+                        is_outlier: false,
+                    }),
+            );
+        }
+        let sizes = covering.iter().map(|listed| listed.listing.unsealed.len());
+        let max_bytes = OUTLIER_MARGIN_BYTES + 2 * self.get_honest_maximum(sizes);
+        for listed in &mut covering {
+            listed.is_outlier = listed.listing.unsealed.len() > max_bytes;
+        }
+        covering.sort_by_key(CoveringListing::get_rank);
+        covering
+    }
+
+    /// Returns the `(k + 1)`-th greatest of `values`, which `k` slots cannot raise, or 0.
+    fn get_honest_maximum(&self, values: impl Iterator<Item = usize>) -> usize {
+        let mut values = SmallVec::<[_; MAX_SLOTS]>::from_iter(values);
+        values.sort_unstable();
+        let k = self.registry.parameters().quorum.k;
+        values.into_iter().nth_back(k.into()).unwrap_or(0)
+    }
+
     /// Returns the evaluation with a quorum that has the most final readings. A listing that covers
     /// less than `q` others do, or is an outlier, matters only if one of those does not count or omits a certificate.
     fn evaluate_best_prefix(&self, open: &mut OpenRange) -> Option<Prefix> {
-        let (range, quorum) = (open.range, self.registry.parameters().quorum);
-        let get_listing = |slot| Some((Slot::get_listing(slot, range)?, slot));
-        let mut covering: SmallVec<[_; MAX_SLOTS]> =
-            self.slots.iter().filter_map(get_listing).collect();
-        let mut sizes: SmallVec<[usize; MAX_SLOTS]> = (covering
+        let (range, covering) = (open.range, self.list_covering(open.range));
+        let excerpts = match covering
             .iter()
-            .map(|((_, listing), _)| listing.unsealed.len()))
-        .collect();
-        sizes.sort_unstable();
-        let max_bytes = OUTLIER_MARGIN_BYTES + 2 * sizes.into_iter().nth_back(quorum.k.into())?;
-        covering.sort_by_key(|((to_ms, listing), _)| {
-            (listing.unsealed.len() > max_bytes, Reverse(*to_ms))
-        });
-        let listings: SmallVec<[_; MAX_SLOTS]> = (covering
-            .iter()
-            .map(|((_, listing), slot)| slot.attribute_listing(listing)))
-        .collect();
-        let get_rank = |index: usize| {
-            let ((to_ms, listing), _) = covering.get(index)?;
-            Some((*to_ms, listing.unsealed.len() > max_bytes))
+            .all(|listed| listed.listing.is_enclosed(range))
+        {
+            true => self.pool.list_excerpts(range),
+            false => self.pool.list_excerpts(SensorRange {
+                from_ms: 0,
+                to_ms: u64::MAX,
+                ..range
+            }),
         };
-        let count_final = |evaluation: &Evaluation| {
-            (evaluation
-                .readings
-                .iter()
-                .filter(|reading| reading.is_final()))
-            .count()
-        };
-        let is_enclosed = listings
-            .iter()
-            .all(|listed| listed.listing.is_enclosed(range));
-        let (from_ms, to_ms) = if is_enclosed {
-            (range.from_ms, range.to_ms)
-        } else {
-            (0, u64::MAX)
-        };
-        let excerpts = self.pool.list_excerpts(SensorRange {
-            from_ms,
-            to_ms,
-            ..range
-        });
-        let mut best: Option<Prefix> = None;
-        for index in quorum.size() - 1..covering.len() {
-            if get_rank(index) == get_rank(index + 1) {
-                continue;
-            }
-            let to_ms = (covering[..=index].iter().map(|((to_ms, _), _)| *to_ms)).min()?;
-            let listings = &listings[..=index];
-            let prefix = SensorRange { to_ms, ..range };
-            let evaluation = evaluate_sensor_with_facts(self.registry, prefix, listings, &excerpts);
-            let listed_slots = to_bitmap(listings.iter().map(|listed| listed.slot));
-            let undelivered_slots = to_bitmap(evaluation.undelivered_slots.iter().copied());
-            open.undelivered_slots |= undelivered_slots;
-            // Summaries older than the view's proof may lack readings that it vouches for.
-            let counted_slots = listed_slots & !undelivered_slots;
-            let Some(proof) = combine_proofs(self.registry, self.slots, counted_slots)
-                .filter(|proof| proof.requested_at_ms >= open.get_latest_request_ms())
-            else {
-                continue;
-            };
-            let is_stale = proof.requested_at_ms + MAX_PREFIX_LAG_MS < self.requested_at_ms;
-            let is_better = |best: &Prefix| {
-                (!is_stale, count_final(&evaluation))
-                    > (!best.is_stale, count_final(&best.evaluation))
-            };
-            if !best.as_ref().is_none_or(is_better) {
-                continue;
-            }
-            let weigh_listing = |listed: &SlotListing<'_>| {
-                listed.listing.unsealed.len() / BYTES_PER_READING
-                    + listed.listing.sealed.len() * SEAL_WEIGHT
-            };
-            let mut weights: SmallVec<[usize; MAX_SLOTS]> =
-                listings.iter().map(weigh_listing).collect();
-            weights.sort_unstable();
-            let is_stable = evaluation.unstable_readings.is_empty();
-            best = Some(Prefix {
-                to_ms,
-                evaluation,
-                counted_slots,
-                is_stale,
-                weight: weights[weights.len() - 1 - usize::from(quorum.k)],
-            });
-            if is_stable && !is_stale {
-                break;
+        let (mut best, mut count) = (None::<Prefix>, 0);
+        for rank in covering.chunk_by(|left, right| left.get_rank() == right.get_rank()) {
+            count += rank.len();
+            if count >= self.registry.parameters().quorum.size()
+                && let Some(prefix) = self.evaluate_prefix(open, &covering[..count], &excerpts)
+                && best
+                    .as_ref()
+                    .is_none_or(|best| prefix.get_score() > best.get_score())
+            {
+                if prefix.evaluation.unstable_readings.is_empty() && !prefix.is_stale {
+                    return Some(prefix);
+                }
+                best = Some(prefix);
             }
         }
         best
+    }
+
+    /// Evaluates the prefix of `open` that all of `covering` cover, and records the undelivered slots.
+    /// Returns `None` unless `q` of them count.
+    fn evaluate_prefix(
+        &self,
+        open: &mut OpenRange,
+        covering: &[CoveringListing<'_>],
+        excerpts: &[ExcerptRef<'_>],
+    ) -> Option<Prefix> {
+        let to_ms = covering.iter().map(|listed| listed.to_ms).min()?;
+        let listings = SmallVec::<[_; MAX_SLOTS]>::from_iter(
+            (covering.iter()).map(|listed| listed.slot.attribute_listing(&listed.listing)),
+        );
+        let prefix = SensorRange {
+            to_ms,
+            ..open.range
+        };
+        let evaluation = evaluate_sensor_with_facts(self.registry, prefix, &listings, excerpts);
+        let undelivered_slots = to_bitmap(evaluation.undelivered_slots.iter().copied());
+        open.undelivered_slots |= undelivered_slots;
+        let counted_slots =
+            to_bitmap(listings.iter().map(|listed| listed.slot)) & !undelivered_slots;
+        // Summaries older than the view's proof may lack readings that it vouches for.
+        let proof = combine_proofs(self.registry, self.slots, counted_slots)
+            .filter(|proof| proof.requested_at_ms >= open.get_latest_request_ms())?;
+        Some(Prefix {
+            to_ms,
+            evaluation,
+            counted_slots,
+            proof,
+            is_stale: proof.requested_at_ms + MAX_PREFIX_LAG_MS < self.requested_at_ms,
+            weight: self.get_honest_maximum(covering.iter().map(CoveringListing::get_weight)),
+        })
     }
 
     /// Gives `readings` the times with which `q` slots have listed them before, since a captured slot
@@ -310,96 +349,32 @@ impl Evaluator<'_> {
         let has_new_certificate = unstable_readings.iter().any(|unstable| unstable.is_new);
         self.restore_listed_times(open, &mut readings, &mut unstable_readings);
         unstable_readings.retain(|unstable| !unstable.is_new);
-        // The earlier proofs vouch for the earlier verdict, and not for the one that is unstable now.
-        if unstable_readings.iter().any(|unstable| {
-            let reading = &readings[unstable.reading_index];
-            unstable.listing_slots != 0
-                && open.find_reading(reading).is_some_and(|previous| {
-                    previous.is_certified()
-                        && !previous.verdict.is_pending()
-                        && previous.verdict != reading.verdict
-                })
-        }) {
-            open.proof = None;
-        }
         (open.counted_slots, open.weight) = (prefix.counted_slots, prefix.weight);
         if lacks_evidence && (has_new_records || !open.is_reported) {
             open.undelivered_slots |= prefix.counted_slots;
         }
-        let list_unstable =
-            || (unstable_readings.iter()).map(|unstable| &readings[unstable.reading_index]);
-        let resolved = open.awaited.take_if(|awaited| {
-            let mut listed = unstable_readings
-                .iter()
-                .filter(|unstable| unstable.listing_slots != 0);
-            listed.all(|unstable| {
-                awaited
-                    .indices
-                    .binary_search(&readings[unstable.reading_index].index)
-                    .is_err()
-            })
-        });
-        open.advance_proof(resolved.map(|awaited| awaited.proof));
-        let proof = combine_proofs(self.registry, self.slots, open.counted_slots);
-        let times_ms = || list_unstable().map(|reading| reading.timestamp_ms);
-        if let Some((from_ms, last_ms)) = times_ms().min().zip(times_ms().max()) {
-            let (proof, indices) = match open.awaited.take() {
-                Some(awaited) => (awaited.proof, awaited.indices),
-                None => {
-                    let certified = readings.iter().filter(|reading| reading.is_certified());
-                    let awaited = certified.chain(list_unstable());
-                    let mut indices = Vec::from_iter(awaited.map(|reading| reading.index));
-                    indices.sort_unstable();
-                    (proof.expect("the evaluation has a quorum"), indices)
-                }
-            };
-            let lagging_slots = (unstable_readings.iter())
-                .fold(0, |slots, unstable| slots | !unstable.listing_slots);
-            open.awaited = Some(Box::new(AwaitedCertificates {
-                proof,
-                indices,
-                unstable: SensorRange {
-                    from_ms,
-                    to_ms: last_ms + 1,
-                    ..open.range
-                },
-                is_overdue: unstable_readings
-                    .iter()
-                    .any(|unstable| unstable.listing_slots == 0),
-                lagging_slots: lagging_slots & open.counted_slots,
-            }));
-        } else {
-            open.advance_proof(proof);
-        }
+        open.update_proof(prefix.proof, &readings, &unstable_readings);
         let retention_ms = self.registry.parameters().witness_retention_ms;
         let expiries_ms = (readings.iter().filter(|reading| !reading.is_certified()))
             .map(|reading| reading.timestamp_ms.saturating_add(retention_ms))
             .filter(|expiry_ms| *expiry_ms >= prefix.evaluation.as_of_ms);
         let unlisted_ms = has_new_certificate.then_some(self.as_of_ms);
         open.expiry_ms = expiries_ms.chain(unlisted_ms).min().unwrap_or(u64::MAX);
+        let previous = std::mem::replace(&mut open.readings, readings);
         // The other facts of an uncertified reading change its row only through a declaration.
-        let sensor = open.range.sensor;
-        let needs_facts = has_new_records
-            && (!self.registry.list_sensor_declarations(sensor).is_empty()
-                || (self.registry.list_tenures(sensor.cell()).iter())
-                    .any(|tenure| self.registry.get_capture_period(tenure.station).is_some()));
+        let needs_facts = has_new_records && self.has_declarations(open.range.sensor);
         let is_same = |(new, old): (&Reading, &Reading)| match new.is_certified() {
             true => new == old,
-            false => {
-                !needs_facts
-                    && (new.as_reading_ref(), new.verdict, new.is_omitted, None)
-                        == (
-                            old.as_reading_ref(),
-                            old.verdict,
-                            old.is_omitted,
-                            old.received_at_s,
-                        )
-            }
+            false => !needs_facts && has_same_row(new, old),
         };
-        let has_changed = readings.len() != open.readings.len()
-            || !readings.iter().zip(&open.readings).all(is_same);
-        open.readings = readings;
-        has_changed
+        previous.len() != open.readings.len() || !open.readings.iter().zip(&previous).all(is_same)
+    }
+
+    /// Returns whether `sensor` or a station of its cell has been declared.
+    fn has_declarations(&self, sensor: SensorId) -> bool {
+        !self.registry.list_sensor_declarations(sensor).is_empty()
+            || (self.registry.list_tenures(sensor.cell()).iter())
+                .any(|tenure| self.registry.get_capture_period(tenure.station).is_some())
     }
 
     /// Returns whether `reading` is final, and missing testimony is unlikely to lower its `received_at`.
@@ -420,6 +395,12 @@ impl Evaluator<'_> {
             && (u64::from(received_s) * 1000 + SETTLING_MS < self.as_of_ms
                 || facts.proven_s == Some(received_s) && facts.proofs.iter().any(is_settled))
     }
+}
+
+fn has_same_row(first: &Reading, second: &Reading) -> bool {
+    let get_status =
+        |reading: &Reading| (reading.verdict, reading.is_omitted, reading.received_at_s);
+    first.as_reading_ref() == second.as_reading_ref() && get_status(first) == get_status(second)
 }
 
 /// Returns for how long the ranges of `sensor` stay open for the readings that lose a fork. Those get no

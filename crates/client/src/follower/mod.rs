@@ -34,6 +34,9 @@ use crate::{ClientError, Operation, OutgoingRequest, ReaderOptions};
 
 /// A slot that was first to deliver another slot's testimony is asked to push it for this long.
 const FORWARDING_MS: u64 = 30_000;
+/// An evaluation waits this long at most for the slots whose answers are about to arrive, since it would
+/// have to be repeated for them.
+const MAX_EVALUATION_DELAY_MS: u64 = 100;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FollowerOptions {
@@ -119,6 +122,8 @@ pub struct CellFollower {
     /// The latest proof, also if it arrived expired, and the time that it took.
     proof: Option<Proof>,
     latency_ms: u64,
+    /// When the earliest response arrived that has not been evaluated.
+    unevaluated_since_ms: Option<u64>,
     repair_at_ms: Option<u64>,
     updates: VecDeque<Result<CellUpdate, ClientError>>,
 }
@@ -156,6 +161,7 @@ impl CellFollower {
             has_lagging_ranges: false,
             proof: None,
             latency_ms: 0,
+            unevaluated_since_ms: None,
             repair_at_ms: None,
             updates: VecDeque::new(),
         };
@@ -200,7 +206,6 @@ impl CellFollower {
         responses: impl IntoIterator<Item = (u64, Option<impl AsRef<[u8]>>)>,
     ) {
         self.now_ms = now_ms;
-        let mut has_outcome = false;
         for (request_id, response) in responses {
             if let Some((slot_index, generation, pending)) = self.requests.remove(request_id)
                 && (self.slots.get(slot_index)).is_some_and(|slot| slot.generation == generation)
@@ -211,13 +216,25 @@ impl CellFollower {
                     decode_outcome(response.as_ref().map(AsRef::as_ref)),
                 );
                 self.update_members();
-                has_outcome = true;
+                self.unevaluated_since_ms.get_or_insert(now_ms);
             }
         }
-        if has_outcome {
-            self.evaluate_ranges();
-        }
         self.handle_timeout(now_ms);
+    }
+
+    /// Returns when to evaluate the responses so far, if there are any.
+    fn get_evaluation_ms(&self) -> Option<u64> {
+        let since_ms = self.unevaluated_since_ms?;
+        let deadline_ms = since_ms + MAX_EVALUATION_DELAY_MS;
+        let is_imminent = |slot: &Slot| {
+            let expected_ms = self.round_started_ms + slot.latency_ms;
+            slot.is_answering(self.round_started_ms)
+                && expected_ms.abs_diff(since_ms) < MAX_EVALUATION_DELAY_MS
+        };
+        Some(match self.slots.iter().any(is_imminent) {
+            true => deadline_ms,
+            false => since_ms,
+        })
     }
 
     fn send_request(&mut self, slot_index: usize, request: &Request, pending: Pending) {
@@ -366,12 +383,12 @@ impl CellFollower {
             narrowed_sensors: Vec::new(),
             has_progress: false,
         };
-        for (sensor, ranges) in &mut self.ranges.0 {
+        for (sensor, ranges) in self.ranges.0.iter_mut() {
             for open in ranges.iter_mut() {
                 open.is_changed |= open.expiry_ms < proof.as_of_ms
                     || is_new && (open.counted_slots == 0 || open.is_lagging(&latest));
             }
-            if self.unacknowledged_sensors.binary_search(sensor).is_err() {
+            if self.unacknowledged_sensors.binary_search(&sensor).is_err() {
                 evaluator.evaluate_sensor(ranges, |open| is_new || open.is_lagging(&proof));
             }
             for open in ranges {
@@ -403,14 +420,8 @@ impl CellFollower {
         }
         self.send_write_backs(proof);
         // The pending updates of this round probably carry what is missing.
-        let is_round_pending = self.slots.iter().any(|slot| {
-            let sent_at_ms = slot
-                .session
-                .poll
-                .as_ref()
-                .map(|(_, sent_at_ms)| *sent_at_ms);
-            slot.failure.is_none() && sent_at_ms == Some(self.round_started_ms)
-        });
+        let is_round_pending =
+            (self.slots.iter()).any(|slot| slot.is_answering(self.round_started_ms));
         let grace_ms = self.reader_options.min_hedge_delay_ms + 3 * self.latency_ms / 2;
         self.repair_at_ms = Some(self.round_started_ms + grace_ms * u64::from(is_round_pending));
     }
@@ -424,6 +435,13 @@ impl Operation for CellFollower {
     fn handle_timeout(&mut self, now_ms: u64) {
         self.now_ms = now_ms;
         self.update_members();
+        if self
+            .get_evaluation_ms()
+            .is_some_and(|at_ms| at_ms <= now_ms)
+        {
+            self.unevaluated_since_ms = None;
+            self.evaluate_ranges();
+        }
         if self.get_next_round_ms() <= now_ms {
             self.start_round();
         }
@@ -443,7 +461,10 @@ impl Operation for CellFollower {
     }
 
     fn get_next_timeout(&self) -> Option<u64> {
-        Some((self.repair_at_ms.unwrap_or(u64::MAX)).min(self.get_next_round_ms()))
+        let times_ms = [self.repair_at_ms, self.get_evaluation_ms()]
+            .into_iter()
+            .flatten();
+        times_ms.chain([self.get_next_round_ms()]).min()
     }
 
     fn get_registry(&self) -> &Arc<Registry> {

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use pastnet_evidence::read::{SensorRange, TestimonyId, WholeTestimony};
 use pastnet_evidence::{
-    Excerpt, ExcerptRef, Registry, SignatureVerifier, StatementKind, TestimonyLeaf,
+    Excerpt, ExcerptRef, Registry, Signature, SignatureVerifier, StatementKind, TestimonyLeaf,
     VerifiedExcerpt, VerifiedTestimony, get_leaf_sensor, list_leaf_entries, verify_excerpts,
 };
 use pastnet_protocol::{CellId, SensorId, StationId};
 
 use super::ranges::OpenRanges;
+use crate::SensorMap;
 
 /// These bound what one signer can make the pool hold for each open range. Evicted evidence is
 /// fetched again if a listing needs it.
@@ -28,6 +29,24 @@ enum Evidence {
     Leaf(TestimonyLeaf),
     /// An excerpt, and the key proof if its signature lacks that.
     Excerpt(Box<(VerifiedExcerpt, Option<Arc<[u8]>>)>),
+}
+
+/// One copy of the key proof of each signer and period.
+#[derive(Default)]
+struct KeyProofs(BTreeMap<(StationId, u32), Arc<[u8]>>);
+
+impl KeyProofs {
+    /// `signature` is valid. A captured signer can have several valid key proofs for one period.
+    fn share_key_proof(&mut self, signature: &Signature) -> Arc<[u8]> {
+        let shared = self
+            .0
+            .entry((signature.station, signature.period))
+            .or_default();
+        if **shared != *signature.key_proof {
+            *shared = signature.key_proof[..].into();
+        }
+        shared.clone()
+    }
 }
 
 struct PooledExcerpt {
@@ -95,8 +114,7 @@ impl PooledExcerpt {
         (self.source, self.first_ms, self.last_ms) == (other.source, other.first_ms, other.last_ms)
             && {
                 let [own, other] = [self, other].map(|pooled| pooled.evidence.as_excerpt_ref());
-                let get_signer =
-                    |signature: &pastnet_evidence::Signature| (signature.station, signature.period);
+                let get_signer = |signature: &Signature| (signature.station, signature.period);
                 (own.statement, own.leaf) == (other.statement, other.leaf)
                     && (own.signatures.iter().map(get_signer))
                         .eq(other.signatures.iter().map(get_signer))
@@ -106,7 +124,7 @@ impl PooledExcerpt {
 
 #[derive(Default)]
 pub(super) struct Pool {
-    excerpts: BTreeMap<SensorId, Vec<PooledExcerpt>>,
+    excerpts: SensorMap<Vec<PooledExcerpt>>,
     /// An upper bound of the memory of each [`PooledExcerpt::source`].
     source_bytes: BTreeMap<(StatementKind, StationId), usize>,
     /// The whole testimony that has been received, and the same oldest first.
@@ -168,12 +186,16 @@ impl Pool {
         excerpts: Vec<Excerpt>,
     ) {
         let results = verify_excerpts(registry, verifier, excerpts);
+        let mut key_proofs = KeyProofs::default();
         let create_entry = |mut excerpt: VerifiedExcerpt| {
             // Only testimony is written back, and the key proofs of a seal take 5 KB for each sensor.
-            if excerpt.statement.kind == StatementKind::Seal {
-                excerpt.remove_proofs();
+            let key_proof = (excerpt.statement.kind == StatementKind::Testimony)
+                .then(|| key_proofs.share_key_proof(&excerpt.signatures[0]));
+            match key_proof {
+                Some(_) => excerpt.remove_key_proofs(),
+                None => excerpt.remove_proofs(),
             }
-            PooledExcerpt::new(Evidence::Excerpt(Box::new((excerpt, None))))
+            PooledExcerpt::new(Evidence::Excerpt(Box::new((excerpt, key_proof))))
         };
         let excerpts = Vec::from_iter(results.into_iter().flatten().filter_map(create_entry));
         let mut added_bytes = BTreeMap::new();
@@ -197,7 +219,7 @@ impl Pool {
         source: (StatementKind, StationId),
         added_bytes: usize,
     ) {
-        let max_bytes = SOURCE_BASE_BYTES + SOURCE_SENSOR_BYTES * ranges.0.len();
+        let max_bytes = SOURCE_BASE_BYTES + SOURCE_SENSOR_BYTES * ranges.0.count_numbers();
         let size_bytes = self.source_bytes.entry(source).or_default();
         if *size_bytes > max_bytes {
             let own = (self.excerpts.values().flatten()).filter(|pooled| pooled.source == source);
@@ -213,7 +235,7 @@ impl Pool {
 
     /// Removes the oldest excerpts that exceed the limits of the sensor and signer of `added`.
     fn evict_excerpts(&mut self, ranges: &OpenRanges, sensor: SensorId, added: &PooledExcerpt) {
-        let (Some(excerpts), source) = (self.excerpts.get_mut(&sensor), added.source) else {
+        let (Some(excerpts), source) = (self.excerpts.get_mut(sensor), added.source) else {
             return;
         };
         let (mut leaf_count, mut reading_count) = (0, 0);
@@ -253,7 +275,7 @@ impl Pool {
         if !is_needed {
             return;
         }
-        let excerpts = self.excerpts.entry(sensor).or_default();
+        let excerpts = self.excerpts.get_or_insert_with(sensor, Vec::new);
         if !excerpts.iter().any(|pooled| pooled.is_same(&added)) {
             if excerpts.len() == excerpts.capacity() {
                 excerpts.reserve_exact(excerpts.len() / 8 + 4);
@@ -263,7 +285,7 @@ impl Pool {
     }
 
     fn list_overlapping(&self, range: SensorRange) -> impl Iterator<Item = &PooledExcerpt> {
-        let excerpts = self.excerpts.get(&range.sensor).into_iter().flatten();
+        let excerpts = self.excerpts.get(range.sensor).into_iter().flatten();
         excerpts.filter(move |pooled| pooled.is_overlapping(&range))
     }
 
@@ -295,18 +317,16 @@ impl Pool {
 
     /// Copies the last needed leaves out of their testimony, which a hole would otherwise keep whole.
     pub fn release_testimony(&mut self) {
-        let mut key_proofs = BTreeMap::<_, Arc<[u8]>>::new();
+        let mut key_proofs = KeyProofs::default();
         for pooled in self.excerpts.values_mut().flatten() {
             if let Evidence::Leaf(leaf) = &pooled.evidence
                 && let testimony = leaf.get_testimony()
                 && Arc::strong_count(testimony) * RELEASE_FRACTION
                     < testimony.get_statement().leaf_count as usize
             {
-                let signature = testimony.get_signature();
-                let key_proof = (key_proofs.entry((signature.station, signature.period)))
-                    .or_insert_with(|| signature.key_proof[..].into());
+                let key_proof = key_proofs.share_key_proof(testimony.get_signature());
                 pooled.evidence =
-                    Evidence::Excerpt(Box::new((leaf.extract_excerpt(), Some(key_proof.clone()))));
+                    Evidence::Excerpt(Box::new((leaf.extract_excerpt(), Some(key_proof))));
             }
         }
     }
@@ -314,7 +334,7 @@ impl Pool {
     /// Removes the excerpts of `sensor` that overlap no open range.
     pub fn prune_sensor(&mut self, ranges: &OpenRanges, sensor: SensorId) {
         let ranges = ranges.get_sensor_ranges(sensor);
-        if let Some(excerpts) = self.excerpts.get_mut(&sensor) {
+        if let Some(excerpts) = self.excerpts.get_mut(sensor) {
             excerpts.retain(|pooled| ranges.iter().any(|open| pooled.is_overlapping(&open.range)));
             excerpts.shrink_to(excerpts.len() + 6);
         }
@@ -350,7 +370,7 @@ mod tests {
             );
             assert!(pool.add_testimony((&cell.registry, CELL), verifier, &mut ranges, testimony));
         }
-        let excerpts = &pool.excerpts[&SENSOR];
+        let excerpts = pool.excerpts.get(SENSOR).unwrap();
         assert_eq!(excerpts[0].source.1, StationId(0));
         assert!((2..=34).contains(&excerpts.len()), "{}", excerpts.len());
     }

@@ -5,13 +5,13 @@
 //! reading that no further evidence changes. The span between consecutive anchors is closed, and an
 //! open range includes the anchors at its ends.
 
-use std::collections::BTreeMap;
-
-use pastnet_evidence::Reading;
 use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Reading, UnstableReading};
 use pastnet_protocol::SensorId;
+use smallvec::SmallVec;
 
 use super::Proof;
+use crate::SensorMap;
 
 /// Adjacent ranges merge while their total [`OpenRange::weight`] is below this. A station truncates
 /// only a listing of at least twice the weight, so merging does not undo a needed split.
@@ -108,6 +108,62 @@ impl OpenRange {
         proof.is_some()
     }
 
+    /// Adopts `proof`, under which the range now has `readings`, or makes it await `unstable_readings`.
+    /// `self.readings` are still the previous ones.
+    pub fn update_proof(
+        &mut self,
+        proof: Proof,
+        readings: &[Reading],
+        unstable_readings: &[UnstableReading],
+    ) {
+        let get_reading = |unstable: &UnstableReading| &readings[unstable.reading_index];
+        let is_listed = |unstable: &&UnstableReading| unstable.listing_slots != 0;
+        let listed = unstable_readings.iter().filter(is_listed).map(get_reading);
+        // The earlier proofs vouch for the earlier verdict, and not for the one that is unstable now.
+        if listed.clone().any(|reading| {
+            self.find_reading(reading).is_some_and(|previous| {
+                previous.is_certified()
+                    && !previous.verdict.is_pending()
+                    && previous.verdict != reading.verdict
+            })
+        }) {
+            self.proof = None;
+        }
+        let resolved = self.awaited.take_if(|awaited| {
+            (listed.clone()).all(|reading| awaited.indices.binary_search(&reading.index).is_err())
+        });
+        self.advance_proof(resolved.map(|awaited| awaited.proof));
+        let unstable = unstable_readings.iter().map(get_reading);
+        let times_ms = unstable.clone().map(|reading| reading.timestamp_ms);
+        let Some((from_ms, last_ms)) = times_ms.clone().min().zip(times_ms.max()) else {
+            self.advance_proof(Some(proof));
+            return;
+        };
+        let (proof, indices) = match self.awaited.take() {
+            Some(awaited) => (awaited.proof, awaited.indices),
+            None => {
+                let certified = readings.iter().filter(|reading| reading.is_certified());
+                let mut indices =
+                    Vec::from_iter(certified.chain(unstable).map(|reading| reading.index));
+                indices.sort_unstable();
+                (proof, indices)
+            }
+        };
+        let lagging_slots =
+            (unstable_readings.iter()).fold(0, |slots, unstable| slots | !unstable.listing_slots);
+        self.awaited = Some(Box::new(AwaitedCertificates {
+            proof,
+            indices,
+            unstable: SensorRange {
+                from_ms,
+                to_ms: last_ms + 1,
+                ..self.range
+            },
+            is_overdue: listed.count() < unstable_readings.len(),
+            lagging_slots: lagging_slots & self.counted_slots,
+        }));
+    }
+
     /// Ends this range at `time_ms`, and returns the rest, which no listing counts for yet.
     pub fn split_off(&mut self, time_ms: u64) -> Self {
         let mut rest = Self::new(SensorRange {
@@ -197,17 +253,21 @@ fn retain_reading(reading: &Reading) -> Reading {
     }
 }
 
-/// For each sensor, its open ranges in ascending order. The last ends at `u64::MAX`.
+/// One sensor's open ranges, ascending. The last ends at `u64::MAX`, and is mostly the only one.
+pub(super) type SensorRanges = SmallVec<[OpenRange; 1]>;
+
 #[derive(Default)]
-pub(super) struct OpenRanges(pub BTreeMap<SensorId, Vec<OpenRange>>);
+pub(super) struct OpenRanges(pub SensorMap<SensorRanges>);
 
 impl OpenRanges {
     pub fn get_sensor_ranges(&self, sensor: SensorId) -> &[OpenRange] {
-        self.0.get(&sensor).map_or(&[], Vec::as_slice)
+        self.0.get(sensor).map_or(&[], SmallVec::as_slice)
     }
 
     pub fn get_sensor_ranges_mut(&mut self, sensor: SensorId) -> &mut [OpenRange] {
-        self.0.get_mut(&sensor).map_or(&mut [], Vec::as_mut_slice)
+        self.0
+            .get_mut(sensor)
+            .map_or(&mut [], SmallVec::as_mut_slice)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &OpenRange> {
@@ -232,7 +292,7 @@ impl OpenRanges {
             (from_ms, open.is_changed, open.is_reported) = (open.range.to_ms, true, false);
         }
         gaps.push(from_ms..range.to_ms);
-        let ranges = self.0.entry(range.sensor).or_default();
+        let ranges = self.0.get_or_insert_with(range.sensor, SmallVec::new);
         ranges.extend(gaps.into_iter().filter(|gap| !gap.is_empty()).map(|gap| {
             OpenRange::new(SensorRange {
                 from_ms: gap.start,
@@ -274,7 +334,7 @@ impl OpenRanges {
 }
 
 /// Merges adjacent small ranges, so that the span between them can close.
-pub(super) fn merge_ranges(ranges: &mut Vec<OpenRange>) {
+pub(super) fn merge_ranges(ranges: &mut SensorRanges) {
     ranges.dedup_by(|right, left| {
         let is_merged = left.range.to_ms == right.range.from_ms
             && left.proof.is_some()

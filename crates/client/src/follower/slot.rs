@@ -81,6 +81,12 @@ impl Slot {
         1 << self.index
     }
 
+    /// Returns whether the poll that was sent at `sent_at_ms` is pending, and the previous one succeeded.
+    pub fn is_answering(&self, sent_at_ms: u64) -> bool {
+        let poll = self.session.poll.as_ref();
+        self.failure.is_none() && poll.is_some_and(|(_, time_ms)| *time_ms == sent_at_ms)
+    }
+
     /// Returns the slot's part of a proof, unless the registry lacks a record of its summary.
     pub fn get_proof(&self) -> Option<Proof> {
         (self.session.proof).filter(|_| self.session.missing_records.is_none())

@@ -147,7 +147,18 @@ struct ListingBuffer(Vec<u8>);
 impl ListingBuffer {
     /// Returns an empty buffer with room for the next version of this one.
     fn create_successor(&self) -> Self {
-        Self(Vec::with_capacity(self.0.len() * 9 / 8))
+        Self(Vec::with_capacity(
+            (self.0.len() * 9 / 8).next_power_of_two(),
+        ))
+    }
+
+    /// Copies `successor`. The allocation mostly stays, since ever new ones of this size fragment the heap.
+    fn replace_contents(&mut self, successor: &Self) {
+        let size_bytes = successor.0.len();
+        if !(size_bytes..=2 * size_bytes).contains(&self.0.capacity()) {
+            self.0 = Vec::with_capacity(size_bytes * 9 / 8);
+        }
+        self.0.clone_from(&successor.0);
     }
 
     /// Appends `listing`, and returns its offset.
@@ -277,7 +288,7 @@ impl<T: Default> SummaryMirror<T> {
             range.offset = listings.push_listing(listing);
             true
         });
-        self.listings = listings;
+        self.listings.replace_contents(&listings);
         if self.ranges.len() + changes.added.len() > MAX_SESSION_RANGES {
             return reject("the session would have more than 65,536 ranges");
         }
@@ -404,8 +415,7 @@ impl<T: Default> SummaryMirror<T> {
             changed_ranges.push(requested);
         }
         ranges.for_each(|range| keep_listing(&mut listings, range));
-        listings.0.shrink_to_fit();
-        self.listings = listings;
+        self.listings.replace_contents(&listings);
         let sizes = (self.ranges.iter()).map(|range| self.get_listing(range).get_size_bytes());
         (self.listings.0.len() <= MAX_SESSION_BYTES || sizes.sum::<usize>() <= MAX_SESSION_BYTES)
             .then_some(changed_ranges)
@@ -473,7 +483,7 @@ impl<T: Default> SummaryMirror<T> {
             range.until_ms = until_ms;
             changed_range_count += 1;
         }
-        self.listings = listings;
+        self.listings.replace_contents(&listings);
         UpdateWriter {
             mirror: self,
             edits,

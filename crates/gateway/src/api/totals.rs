@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::extract::State;
 use pastnet_client::Series;
 use pastnet_client::rows::Format;
-use pastnet_evidence::read::SensorRange;
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{SiteIntegrator, format_csv, format_json_lines};
 use tokio::task::block_in_place;
@@ -77,15 +76,7 @@ pub async fn get_totals(
             .read_ranges(integrator.list_ranges(), Detail::Values);
         while let Some(page) = pages.read_page(&mut attestation).await? {
             let add_series = |series: &Series| {
-                integrator.add_page(
-                    SensorRange {
-                        sensor: series.sensor,
-                        from_ms: series.from_ms,
-                        to_ms: series.to_ms,
-                    },
-                    page.as_of_ms,
-                    &series.readings,
-                )
+                integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)
             };
             block_in_place(|| page.series.iter().try_for_each(add_series))
                 .map_err(ApiError::internal)?;

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_archive::{Checkpoint, CheckpointId, CheckpointPage};
-use pastnet_client::Query;
+use pastnet_client::{Query, Series};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::{SegmentId, SensorRange};
 use pastnet_evidence::{Hash, StatementKind};
@@ -195,13 +195,8 @@ impl Archiver {
                     excerpts.partition(|excerpt| excerpt.statement.kind == StatementKind::Seal);
                 needed_roots.extend(sealed.iter().map(|excerpt| excerpt.statement.root));
                 as_of_ms = as_of_ms.min(page.as_of_ms);
-                let ranges = page.series.iter().map(|series| SensorRange {
-                    sensor: series.sensor,
-                    from_ms: series.from_ms,
-                    to_ms: series.to_ms,
-                });
                 checkpoint.pages.push(CheckpointPage {
-                    ranges: ranges.collect(),
+                    ranges: page.series.iter().map(Series::get_range).collect(),
                     summaries: evidence.summaries,
                     testimony: testimony.into(),
                 });

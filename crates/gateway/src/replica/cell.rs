@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use pastnet_client::Client;
+use pastnet_client::{Client, SensorMap};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
@@ -49,7 +49,7 @@ type LaggingRange = (Range<u64>, Option<Proof>);
 
 #[derive(Default)]
 pub(super) struct CellState {
-    pub series: BTreeMap<SensorId, Series>,
+    pub series: SensorMap<Series>,
     /// The length of the registry that the bases in `series` are of.
     pub registry_length: usize,
     /// The time of the latest change in `series`.
@@ -96,7 +96,7 @@ impl CellState {
 
     /// Returns the series of `sensor`, and schedules it for storing.
     pub fn edit_series(&mut self, sensor: SensorId) -> Option<&mut Series> {
-        let series = self.series.get_mut(&sensor)?;
+        let series = self.series.get_mut(sensor)?;
         if !std::mem::replace(&mut series.is_scheduled, true) {
             self.store_queue.push_back((Instant::now(), sensor));
         }
@@ -226,7 +226,7 @@ impl Cell {
         );
         let mut new_sensors = sensors.clone();
         let state = self.lock_state();
-        new_sensors.retain(|sensor| !state.series.contains_key(sensor));
+        new_sensors.retain(|sensor| state.series.get(*sensor).is_none());
         drop(state);
         let load_series = |sensor: SensorId| {
             Some((
@@ -252,7 +252,7 @@ impl Cell {
         for sensor in sensors {
             let is_acknowledged = !state.unacknowledged_sensors.contains(&sensor);
             let basis = cell_basis.extend_to_sensor(&registry, sensor, is_acknowledged);
-            let series = state.series.entry(sensor).or_insert_with(|| {
+            let series = state.series.get_or_insert_with(sensor, || {
                 (loaded.remove(&sensor))
                     .unwrap_or_else(|| Series::new(basis.clone(), recovery_count))
             });
@@ -291,18 +291,22 @@ impl Cell {
         registry
     }
 
-    /// Stores the series that have differed from their entries for `min_age`.
-    pub(super) fn store_due_series(&self, min_age: Duration) {
+    /// Stores the series that have differed from their entries for `max_age`, and enough of the next
+    /// ones that calls every `interval` write at an even rate.
+    pub(super) fn store_due_series(&self, max_age: Duration, interval: Duration) {
         let mut state = self.lock_state();
-        let count =
-            (state.store_queue).partition_point(|(changed_at, _)| changed_at.elapsed() >= min_age);
+        let due_count =
+            (state.store_queue).partition_point(|(changed_at, _)| changed_at.elapsed() >= max_age);
+        let even_count = state.series.count_numbers() as f64 * interval.div_duration_f64(max_age);
+        let count = due_count
+            .max(even_count as usize)
+            .min(state.store_queue.len());
         let mut sensors =
             Vec::from_iter(state.store_queue.drain(..count).map(|(_, sensor)| sensor));
-        for sensor in &sensors {
-            state
-                .series
-                .entry(*sensor)
-                .and_modify(|series| series.is_scheduled = false);
+        for &sensor in &sensors {
+            if let Some(series) = state.series.get_mut(sensor) {
+                series.is_scheduled = false;
+            }
         }
         drop(state);
         sensors.sort_unstable();
@@ -315,7 +319,7 @@ impl Cell {
             let cell_basis = Basis::from_cell(&registry, self.id);
             let (mut database, mut state) = (self.lock_database(), self.lock_state());
             let snapshots = Vec::from_iter(sensors.iter().filter_map(|sensor| {
-                let series = state.series.get_mut(sensor)?;
+                let series = state.series.get_mut(*sensor)?;
                 Some((
                     *sensor,
                     std::mem::take(&mut series.unstored),

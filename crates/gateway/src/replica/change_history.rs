@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 const MAX_CHANGES: usize = 6;
 
@@ -28,9 +29,9 @@ pub struct ChangedRange {
     pub has_removal: bool,
 }
 
-/// Ascending by the time of logging.
+/// Ascending by the time of logging. It is inline, because each feed request reads that of every sensor.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ChangeHistory(Vec<Change>);
+pub struct ChangeHistory(SmallVec<[Change; MAX_CHANGES]>);
 
 impl ChangeHistory {
     pub fn get_last_logged_ms(&self) -> u64 {
@@ -54,7 +55,6 @@ impl ChangeHistory {
             later.max_delay_ms = later.max_delay_ms.max(earlier.max_delay_ms);
             later.has_removal |= earlier.has_removal;
         }
-        self.0.reserve_exact(MAX_CHANGES - self.0.len());
         self.0.push(Change {
             logged_at_ms: now_ms,
             max_delay_ms: now_ms.saturating_sub(changed.range_ms.start),

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
+    PRAGMA cache_size = -512;
     PRAGMA trusted_schema = OFF;
     CREATE TABLE IF NOT EXISTS entries (
         kind INTEGER NOT NULL, sensor INTEGER NOT NULL, time INTEGER NOT NULL, value BLOB NOT NULL, mac BLOB NOT NULL,

@@ -35,7 +35,7 @@ impl Snapshot<'_> {
         let state = self.cell.lock_state();
         let mut as_of_ms = self.proof.map_or(0, |proof| proof.as_of_ms);
         for sensor in sensors {
-            let series = state.series.get(sensor);
+            let series = state.series.get(*sensor);
             if series.is_none_or(|series| {
                 series
                     .list_awaited_ranges()
@@ -60,7 +60,7 @@ impl Snapshot<'_> {
     /// They ascend and are disjoint.
     pub fn list_changes(&self, sensor: SensorId, from_ms: u64, mark: &Mark) -> Vec<ChangedRange> {
         let state = self.cell.lock_state();
-        let Some(series) = state.series.get(&sensor) else {
+        let Some(series) = state.series.get(sensor) else {
             return Vec::new();
         };
         let open_ranges_ms = series.open_ranges.iter().map(|open| open.range_ms.clone());

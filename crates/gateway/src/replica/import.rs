@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use super::cell::{Cell, FORK_MARGIN_MS};
 use super::create_range;
 use super::database::Entry;
-use super::series::Content;
+use super::series::{Content, Series};
 
 /// The seals of one batch, whose leaves are held in memory together, up to one of these limits.
 const MAX_BATCH_SEALS: usize = 168;
@@ -203,9 +203,9 @@ impl Cell {
             },
             self.lock_state(),
         );
-        for (sensor, series) in &state.series {
+        for (sensor, series) in state.series.iter() {
             let installed_at_ms = registry
-                .get_sensor(*sensor)
+                .get_sensor(sensor)
                 .map_or(0, |definition| definition.installed_at_ms);
             let tail_ms = series
                 .open_ranges
@@ -214,7 +214,7 @@ impl Cell {
             // A series without a closed range may have lost its entry.
             let from_ms = if tail_ms == 0 { 0 } else { imported_ms };
             if from_ms.max(installed_at_ms).saturating_add(2 * interval_ms) < now_ms {
-                import.sensors.insert(*sensor, ChainEnd::default());
+                import.sensors.insert(sensor, ChainEnd::default());
                 import.from_ms = import.from_ms.min(from_ms);
             }
         }
@@ -267,7 +267,8 @@ pub async fn import_history(cell: Arc<Cell>, import: Option<Import>, permits: Ar
         }
         let state = &mut *cell.lock_state();
         for sensor in import.sensors.into_keys() {
-            for range_ms in Vec::from_iter(state.series[&sensor].list_awaited_ranges().cloned()) {
+            let series = state.series.get(sensor).into_iter();
+            for range_ms in Vec::from_iter(series.flat_map(Series::list_awaited_ranges).cloned()) {
                 state.request_range(sensor, range_ms, &Content::Unknown);
             }
         }

@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -32,6 +33,7 @@ use pastnet_client::Client;
 use pastnet_deployment::{Seed, read_key_file, write_key_file};
 use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::{CellId, SensorId};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -52,7 +54,7 @@ const KEY_FILE_NAME: &str = "replica.key";
 const MAX_IMPORTS: usize = 4;
 /// While a certificate spreads through a cell, its range lags by a round or two.
 const MAX_RANGE_LAG: Duration = Duration::from_secs(10);
-const CELL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_FOLLOWER_THREADS: usize = 8;
 
 /// A quorum's statement that it knew of no other reading or record.
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +85,7 @@ pub struct Replica {
     cells: Mutex<BTreeMap<CellId, Arc<Cell>>>,
     archive: Option<Archive>,
     imports: Arc<Semaphore>,
+    followers: Handle,
 }
 
 pub fn create_range(sensor: SensorId, range_ms: &Range<u64>) -> SensorRange {
@@ -108,6 +111,17 @@ fn load_key(path: &Path) -> Result<Seed> {
         getrandom::fill(&mut *key).map_err(anyhow::Error::msg)?;
         write_key_file(path, &key).map(|()| key)
     })
+}
+
+/// Starts a runtime for the followers, which lasts until the process ends. They then delay no request,
+/// and their state stays in the heaps of a few threads, whereas `block_in_place` keeps replacing a worker.
+fn start_follower_runtime() -> std::io::Result<Handle> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(available_parallelism()?.get().min(MAX_FOLLOWER_THREADS))
+        .thread_name("follower")
+        .enable_all()
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
 
 impl Replica {
@@ -136,6 +150,7 @@ impl Replica {
             key: load_key(&gateway_directory.join(KEY_FILE_NAME))?,
             served_cells,
             cells: Mutex::default(),
+            followers: start_follower_runtime().context("cannot start the followers' threads")?,
             archive,
             imports: Arc::new(Semaphore::new(MAX_IMPORTS)),
         };
@@ -179,8 +194,9 @@ impl Replica {
         )
         .map_err(ApiError::internal)?;
         let cell = Arc::new(Cell::new(id, self.client.clone(), database));
-        tokio::spawn(tasks::follow_cell(
+        tokio::spawn(tasks::start_cell(
             cell.clone(),
+            self.followers.clone(),
             self.archive.clone(),
             self.imports.clone(),
         ));
@@ -193,13 +209,16 @@ impl Replica {
         ids.into_iter().map(|id| self.get_cell(id)).collect()
     }
 
-    /// Starts to follow each cell that is added.
-    pub async fn follow_new_cells(&self) {
+    /// For ever, starts to follow each cell that is added, and stores the changes of all.
+    pub async fn maintain_cells(&self) {
         loop {
-            tokio::time::sleep(CELL_CHECK_INTERVAL).await;
-            if let Err(error) = self.list_cells() {
+            tokio::time::sleep(tasks::STORE_INTERVAL).await;
+            let cells = self.list_cells().unwrap_or_else(|error| {
                 tracing::warn!("{}", error.message);
-            }
+                lock_mutex(&self.cells).values().cloned().collect()
+            });
+            let store_changes = move || cells.iter().for_each(|cell| cell.store_changes());
+            drop(tokio::task::spawn_blocking(store_changes).await);
         }
     }
 
@@ -229,6 +248,6 @@ impl Replica {
         let cells: Vec<_> = lock_mutex(&self.cells).values().cloned().collect();
         cells
             .iter()
-            .for_each(|cell| cell.store_due_series(Duration::ZERO));
+            .for_each(|cell| cell.store_due_series(Duration::ZERO, Duration::ZERO));
     }
 }

@@ -202,7 +202,7 @@ impl PageReader {
         let (mut ranges, mut last_sensor) = (BTreeMap::new(), missing.sensor);
         let state = snapshot.cell.lock_state();
         let is_awaited = |range: &SensorRange| {
-            let awaited_ms = (state.series.get(&range.sensor).into_iter())
+            let awaited_ms = (state.series.get(range.sensor).into_iter())
                 .flat_map(|series| series.list_awaited_ranges());
             let lagging = state.lagging.get(&range.sensor).into_iter().flatten();
             let expired = lagging.filter(|(_, proof)| proof.is_none_or(|proof| !proof.is_recent()));

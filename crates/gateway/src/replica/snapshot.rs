@@ -87,7 +87,7 @@ impl Snapshot<'_> {
             ..LoadedRange::default()
         };
         let state = self.cell.lock_state();
-        let Some(series) = state.series.get(&sensor) else {
+        let Some(series) = state.series.get(sensor) else {
             return LoadedRange {
                 until_ms: range.to_ms,
                 ..loaded
@@ -191,7 +191,7 @@ impl Snapshot<'_> {
         attestation: &mut Attestation,
     ) -> Option<Option<Reading>> {
         let (context, state) = (self.create_context(sensor), self.cell.lock_state());
-        let series = state.series.get(&sensor)?;
+        let series = state.series.get(sensor)?;
         let tail = series.open_ranges.last()?.get_run()?;
         let readings = tail
             .list_facts(0..u64::MAX)
@@ -214,7 +214,7 @@ impl Snapshot<'_> {
 
     /// Keeps the result of a search that began after this snapshot, unless the sensor has changed since.
     pub fn set_latest(&self, sensor: SensorId, reading: Option<&Reading>) {
-        if let Some(series) = self.cell.lock_state().series.get_mut(&sensor)
+        if let Some(series) = self.cell.lock_state().series.get_mut(sensor)
             && series.changes.get_last_logged_ms() <= self.logged_until_ms
         {
             series.found_latest = Some(Box::new(reading.cloned()));
@@ -230,7 +230,7 @@ impl Snapshot<'_> {
         mut visit: impl FnMut(u64, Vec<Statistics>),
     ) {
         let state = self.cell.lock_state();
-        let Some(series) = (state.series.get(&sensor))
+        let Some(series) = (state.series.get(sensor))
             .filter(|_| self.proof.is_some() && !state.unacknowledged_sensors.contains(&sensor))
         else {
             return;

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use pastnet_archive::Archive;
 use pastnet_client::{CellUpdate, FollowerOptions};
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Registry, VerdictContext};
+use pastnet_protocol::SensorId;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep};
+use tokio::task::{block_in_place, spawn_blocking};
+use tokio::time::Instant;
 
 use super::cell::{Cell, PollStatus};
 use super::{Proof, create_range};
@@ -25,15 +28,20 @@ const MAX_UNSTORED_AGE: Duration = Duration::from_secs(300);
 const MAX_UNSTORED_BYTES: usize = 4096;
 /// Requests check the rest of a longer range.
 const MAX_CHECKED_READINGS: usize = 10_000;
-const STORE_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const STORE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Follows `cell` for ever. Its history comes from `archive` first, while it holds one of `imports`.
-pub async fn follow_cell(cell: Arc<Cell>, archive: Option<Archive>, imports: Arc<Semaphore>) {
+/// Starts to follow `cell` on `followers`. Its history comes from `archive` first, while it holds one of `imports`.
+pub async fn start_cell(
+    cell: Arc<Cell>,
+    followers: Handle,
+    archive: Option<Archive>,
+    imports: Arc<Semaphore>,
+) {
     let registry = block_in_place(|| cell.apply_records());
     let import =
         archive.and_then(|archive| block_in_place(|| cell.plan_import(&registry, archive)));
     let mut open_ranges = Vec::new();
-    for (&sensor, series) in &cell.lock_state().series {
+    for (sensor, series) in cell.lock_state().series.iter() {
         let from_ms = import
             .as_ref()
             .map_or(0, |import| import.get_end_ms(sensor));
@@ -51,9 +59,12 @@ pub async fn follow_cell(cell: Arc<Cell>, archive: Option<Archive>, imports: Arc
         proof_lifetime_ms: PROOF_LIFETIME_MS,
     };
     drop(registry);
+    followers.spawn(follow_cell(cell.clone(), open_ranges, options));
+    super::import::import_history(cell, import, imports).await;
+}
+
+async fn follow_cell(cell: Arc<Cell>, open_ranges: Vec<SensorRange>, options: FollowerOptions) {
     let mut driver = cell.client.follow(cell.id, open_ranges, options);
-    tokio::spawn(store_changes(cell.clone()));
-    tokio::spawn(super::import::import_history(cell.clone(), import, imports));
     loop {
         let result = tokio::select! {
             result = driver.next_update() => result,
@@ -65,13 +76,17 @@ pub async fn follow_cell(cell: Arc<Cell>, archive: Option<Archive>, imports: Arc
             }
         };
         match result {
-            Ok(update) => block_in_place(|| {
-                cell.apply_update(update, |proof| Proof {
+            Ok(update) => {
+                let large_sensors = cell.apply_update(update, |proof| Proof {
                     requested_at: driver.convert_time(proof.requested_at_ms),
                     expires_at: driver.convert_time(proof.expires_at_ms),
                     as_of_ms: proof.as_of_ms,
                 });
-            }),
+                if !large_sensors.is_empty() {
+                    let cell = cell.clone();
+                    drop(spawn_blocking(move || cell.store_series(&large_sensors)).await);
+                }
+            }
             Err(error) => {
                 tracing::debug!(cell = cell.id.0, "{error}");
                 // `up` starts the gateway with the stations, so its first rounds normally fail.
@@ -81,30 +96,25 @@ pub async fn follow_cell(cell: Arc<Cell>, archive: Option<Archive>, imports: Arc
     }
 }
 
-async fn store_changes(cell: Arc<Cell>) {
-    let seal_interval_ms = cell.client.get_registry().parameters().seal_interval_ms;
-    loop {
-        sleep(STORE_INTERVAL).await;
-        // Loading a range reopens its readings, before a request has to wait for that.
-        let ranges = std::mem::take(&mut cell.lock_state().unchecked_ranges);
-        for range in ranges {
-            block_in_place(|| {
-                cell.create_snapshot(None)
-                    .load_range(range, MAX_CHECKED_READINGS)
-            });
-        }
-        block_in_place(|| {
-            cell.store_due_series(MAX_UNSTORED_AGE.min(Duration::from_millis(seal_interval_ms)))
-        });
-    }
-}
-
 impl Cell {
+    /// Does the work that is due every [`STORE_INTERVAL`]. It blocks.
+    pub(super) fn store_changes(&self) {
+        // Loading a range reopens its readings, before a request has to wait for that.
+        let ranges = std::mem::take(&mut self.lock_state().unchecked_ranges);
+        for range in ranges {
+            (self.create_snapshot(None)).load_range(range, MAX_CHECKED_READINGS);
+        }
+        let seal_interval_ms = self.client.get_registry().parameters().seal_interval_ms;
+        let max_age = MAX_UNSTORED_AGE.min(Duration::from_millis(seal_interval_ms));
+        self.store_due_series(max_age, STORE_INTERVAL);
+    }
+
+    /// Returns the sensors that must be stored at once.
     fn apply_update(
         &self,
         update: CellUpdate,
         convert_proof: impl Fn(pastnet_client::Proof) -> Proof,
-    ) {
+    ) -> Vec<SensorId> {
         let (proof, received_at) = (convert_proof(update.proof), Instant::now());
         {
             let (sensors, mut state) = (
@@ -169,6 +179,6 @@ impl Cell {
                 };
             }
         });
-        self.store_series(&large_sensors);
+        large_sensors
     }
 }
