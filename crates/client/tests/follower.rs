@@ -190,6 +190,54 @@ fn a_reading_received_after_the_compromise_verifies_with_later_evidence() {
 }
 
 #[test]
+fn old_holes_beyond_the_budget_are_suspended_and_read_again() {
+    const COUNT: u32 = 3000;
+    let mut cell = MockCell::new(0);
+    let certify_readings = |cell: &mut MockCell, readings: Vec<TestReading>| {
+        let testimony = readings
+            .chunks(100)
+            .flat_map(|leaf| cell.keys.sign_testimony(0..5, leaf));
+        cell.testimony.extend(Vec::from_iter(testimony));
+        cell.unsealed.extend(readings);
+        cell.unsealed.sort_by_key(|reading| reading.index);
+    };
+    let (mut missing, present): (Vec<_>, _) =
+        (create_readings(10..COUNT).into_iter()).partition(|reading| reading.index % 3 == 1);
+    certify_readings(&mut cell, present);
+    let mut replica = Replica::new(&mut cell);
+    replica.close_history(&mut cell);
+    replica.follower.set_options(FollowerOptions {
+        poll_interval_ms: 60_000,
+        proof_lifetime_ms: 0,
+    });
+    let get_update = |replica: &Replica| replica.latest.clone().unwrap().unwrap();
+    let deadline_ms = cell.now_ms + 3_600_000;
+    while get_update(&replica).suspended.is_empty() {
+        assert!(cell.now_ms < deadline_ms, "no range is suspended");
+        replica.receive_update(&mut cell);
+    }
+    let CellUpdate {
+        suspended, lagging, ..
+    } = get_update(&replica);
+    assert_eq!((suspended.len(), lagging.len()), (1, 1));
+    assert_eq!(lagging[0].0, suspended[0]);
+    missing.retain(|reading| suspended[0].contains(reading.timestamp_ms));
+    assert!(missing.len() > 10);
+    let known_count = replica.readings.len();
+    certify_readings(&mut cell, missing.clone());
+    replica.receive_update(&mut cell);
+    assert_eq!(replica.readings.len(), known_count);
+    while !get_update(&replica).lagging.is_empty() {
+        assert!(cell.now_ms < deadline_ms, "the range is not resumed");
+        replica.receive_update(&mut cell);
+    }
+    assert_eq!(
+        replica.list_verdicts(),
+        vec![Verdict::Verified; known_count + missing.len()]
+    );
+}
+
+#[test]
 fn an_opened_range_is_reported_again() {
     let mut cell = MockCell::new(SEAL_COUNT);
     let mut replica = Replica::new(&mut cell);

@@ -210,11 +210,33 @@ impl LeafIterator<'_> {
             self.remaining = remaining;
             return Some(fields.map(u64::from));
         }
+        Some([
+            self.read_field()?,
+            self.read_field()?,
+            self.read_field()?,
+            self.read_field()?,
+        ])
+    }
+
+    /// The first two entries of a leaf have long fields, and most leaves that a follower reads are short.
+    #[inline(always)]
+    fn read_field(&mut self) -> Option<u64> {
+        if let Some(byte @ ..0x80) = self.remaining.first() {
+            self.remaining = &self.remaining[1..];
+            return Some((*byte).into());
+        }
+        let mut value = 0;
+        for (index, &byte) in self.remaining.iter().take(8).enumerate() {
+            value |= u64::from(byte & 0x7f) << (7 * index);
+            if byte < 0x80 {
+                self.remaining = &self.remaining[index + 1..];
+                return (byte != 0).then_some(value);
+            }
+        }
         let mut reader = ByteReader::new(self.remaining);
-        let mut read_field = || reader.read_varint().ok();
-        let fields = [read_field()?, read_field()?, read_field()?, read_field()?];
+        let value = reader.read_varint().ok()?;
         self.remaining = reader.remaining();
-        Some(fields)
+        Some(value)
     }
 }
 

@@ -34,6 +34,7 @@ impl VerifiedExcerpt {
     /// Drops the inclusion proof and the key proofs, which the verdict function does not need.
     pub fn remove_proofs(&mut self) {
         self.excerpt.proof = Vec::new();
+        self.excerpt.leaf.shrink_to_fit();
         self.remove_key_proofs();
     }
 

@@ -24,6 +24,7 @@ pub struct ChannelSpan<'a> {
 }
 
 /// Returns the part of `first` that is in `second`, which can be empty.
+#[inline]
 pub fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Range<u64> {
     let start = first.start.max(second.start);
     start..first.end.min(second.end).max(start)

@@ -124,9 +124,9 @@ impl<W: Write> RowEncoder for TextEncoder<W> {
             [&labels.site, &labels.sensor, &labels.variable, &labels.unit].map(|text| escape(text));
         let [before_index, before_value, before_verdict] = if self.layout == Layout::JsonLines {
             [
-                format!("{{\"site\":{site},\"sensor\":{sensor},\"index\":"),
-                format!(",\"variable\":{variable},\"value\":"),
-                format!(",\"unit\":{unit},\"verdict\":"),
+                ["{\"site\":", &site, ",\"sensor\":", &sensor, ",\"index\":"].concat(),
+                [",\"variable\":", &variable, ",\"value\":"].concat(),
+                [",\"unit\":", &unit, ",\"verdict\":"].concat(),
             ]
         } else {
             [
@@ -157,7 +157,7 @@ impl<W: Write> RowEncoder for TextEncoder<W> {
 }
 
 fn escape_json(text: &str) -> String {
-    serde_json::Value::from(text).to_string()
+    serde_json::to_string(text).expect("a string has a JSON form")
 }
 
 /// Quotes `text` as one CSV field. Text that a spreadsheet would evaluate as a formula gets a

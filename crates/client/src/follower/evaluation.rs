@@ -35,6 +35,8 @@ pub(super) struct Evaluator<'a> {
     /// Those of the cell's latest proof.
     pub requested_at_ms: u64,
     pub as_of_ms: u64,
+    /// The listings of the range that is being evaluated, by slot. Their allocations are reused.
+    pub listings: Vec<Listing>,
     pub updates: Vec<RangeUpdate>,
     /// The sensors of which a span has closed.
     pub narrowed_sensors: Vec<SensorId>,
@@ -58,7 +60,7 @@ struct Prefix {
 struct CoveringListing<'a> {
     slot: &'a Slot,
     to_ms: u64,
-    listing: Listing,
+    listing: &'a Listing,
     is_outlier: bool,
 }
 
@@ -113,7 +115,10 @@ impl Evaluator<'_> {
     fn evaluate_range(&mut self, ranges: &mut SensorRanges, index: usize) -> usize {
         let open = &mut ranges[index];
         (open.is_changed, open.counted_slots, open.undelivered_slots) = (false, 0, 0);
-        let Some(prefix) = self.evaluate_best_prefix(open) else {
+        let mut buffers = std::mem::take(&mut self.listings);
+        let prefix = self.evaluate_best_prefix(open, &self.list_covering(open.range, &mut buffers));
+        self.listings = buffers;
+        let Some(prefix) = prefix else {
             return index + 1;
         };
         let is_whole = prefix.to_ms == open.range.to_ms;
@@ -155,6 +160,7 @@ impl Evaluator<'_> {
             uncertified.for_each(|reading| reading.facts = None);
             return index + 1;
         }
+        open.reported_at_ms = self.requested_at_ms;
         let part_count = parts.len();
         let narrowed = SensorRanges::from_iter(parts.iter().map(|part| open.narrow_range(*part)));
         self.updates.push(RangeUpdate {
@@ -190,19 +196,23 @@ impl Evaluator<'_> {
         }
     }
 
-    /// Returns the slots' listings of `range` in the order of their ranks.
-    fn list_covering(&self, range: SensorRange) -> SmallVec<[CoveringListing<'_>; MAX_SLOTS]> {
-        let mut covering = SmallVec::<[_; MAX_SLOTS]>::new();
-        for slot in self.slots {
-            covering.extend(
-                slot.get_listing(range)
-                    .map(|(to_ms, listing)| CoveringListing {
-                        slot,
-                        to_ms,
-                        listing,
-                        is_outlier: false,
-                    }),
-            );
+    /// Copies the slots' listings of `range` to `buffers`, and returns them in the order of their ranks.
+    fn list_covering<'a>(
+        &'a self,
+        range: SensorRange,
+        buffers: &'a mut Vec<Listing>,
+    ) -> Vec<CoveringListing<'a>> {
+        buffers.resize_with(self.slots.len(), || Listing::new_empty(range.sensor));
+        let mut covering = Vec::with_capacity(self.slots.len());
+        for (slot, listing) in self.slots.iter().zip(buffers) {
+            if let Some(to_ms) = slot.copy_listing(range, listing) {
+                covering.push(CoveringListing {
+                    slot,
+                    to_ms,
+                    listing,
+                    is_outlier: false,
+                });
+            }
         }
         let sizes = covering.iter().map(|listed| listed.listing.unsealed.len());
         let max_bytes = OUTLIER_MARGIN_BYTES + 2 * self.get_honest_maximum(sizes);
@@ -223,8 +233,12 @@ impl Evaluator<'_> {
 
     /// Returns the evaluation with a quorum that has the most final readings. A listing that covers
     /// less than `q` others do, or is an outlier, matters only if one of those does not count or omits a certificate.
-    fn evaluate_best_prefix(&self, open: &mut OpenRange) -> Option<Prefix> {
-        let (range, covering) = (open.range, self.list_covering(open.range));
+    fn evaluate_best_prefix(
+        &self,
+        open: &mut OpenRange,
+        covering: &[CoveringListing<'_>],
+    ) -> Option<Prefix> {
+        let range = open.range;
         let excerpts = match covering
             .iter()
             .all(|listed| listed.listing.is_enclosed(range))
@@ -264,7 +278,7 @@ impl Evaluator<'_> {
     ) -> Option<Prefix> {
         let to_ms = covering.iter().map(|listed| listed.to_ms).min()?;
         let listings = SmallVec::<[_; MAX_SLOTS]>::from_iter(
-            (covering.iter()).map(|listed| listed.slot.attribute_listing(&listed.listing)),
+            (covering.iter()).map(|listed| listed.slot.attribute_listing(listed.listing)),
         );
         let prefix = SensorRange {
             to_ms,

@@ -12,6 +12,7 @@ mod ranges;
 mod repair;
 mod rounds;
 mod slot;
+mod suspension;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::pool::Pool;
 use self::ranges::OpenRanges;
 use self::repair::EvidenceRequest;
 use self::slot::Slot;
+use self::suspension::SuspendedRanges;
 use crate::operation::{Failure, Outcome, RequestTable, decode_outcome};
 use crate::registry::{RegistryView, list_member_stations};
 use crate::{ClientError, Operation, OutgoingRequest, ReaderOptions};
@@ -78,7 +80,10 @@ pub struct CellUpdate {
     /// range is in `lagging`.
     pub proof: Proof,
     pub ranges: Vec<RangeUpdate>,
-    /// All open ranges that are complete only as of an earlier proof, or not yet at all, ascending.
+    /// Ranges that the follower has dropped, after `ranges`, to bound its memory. They can include closed
+    /// parts, and are in `lagging` until they have been read again.
+    pub suspended: Vec<SensorRange>,
+    /// All open ranges that are complete only as of an earlier proof, or not yet at all.
     pub lagging: Vec<(SensorRange, Option<Proof>)>,
     /// The sensors with a declaration by the cell that fewer than `q` summaries name. Their ranges
     /// get no update meanwhile, and a verdict that rests on the declaration must be shown as pending.
@@ -108,6 +113,9 @@ pub struct CellFollower {
     random: ChaCha20Rng,
     slots: Vec<Slot>,
     ranges: OpenRanges,
+    suspended: SuspendedRanges,
+    /// The round in which idle ranges were last suspended.
+    suspension_round: u64,
     pool: Pool,
     /// The sensors whose declaration by the cell fewer than `q` summaries have named, ascending.
     unacknowledged_sensors: Vec<SensorId>,
@@ -151,6 +159,8 @@ impl CellFollower {
             random: ChaCha20Rng::from_seed(nonce_seed),
             slots: Vec::new(),
             ranges: OpenRanges::default(),
+            suspended: SuspendedRanges::default(),
+            suspension_round: 0,
             pool: Pool::default(),
             unacknowledged_sensors: Vec::new(),
             requested_ids: BTreeMap::new(),
@@ -182,11 +192,14 @@ impl CellFollower {
     /// neither a certified reading nor adjacent to an open range stays open.
     pub fn open_range(&mut self, range: SensorRange) {
         if range.sensor.cell() == self.cell {
+            self.suspended.resume_overlapping(&mut self.ranges, range);
             self.ranges.open_range(range);
-            for slot in &mut self.slots {
-                slot.session.is_poll_incomplete = true;
-            }
+            self.mark_polls_incomplete();
         }
+    }
+
+    fn mark_polls_incomplete(&mut self) {
+        (self.slots.iter_mut()).for_each(|slot| slot.session.is_poll_incomplete = true);
     }
 
     /// Adds the records of `registry`, which the caller has learned elsewhere.
@@ -350,6 +363,19 @@ impl CellFollower {
         Ok(())
     }
 
+    /// Returns the ranges that have been suspended, if that was due.
+    fn suspend_idle_ranges(&mut self) -> Vec<SensorRange> {
+        if self.round < self.suspension_round + rounds::RELEASE_INTERVAL_ROUNDS {
+            return Vec::new();
+        }
+        self.suspension_round = self.round;
+        let suspended = self.suspended.suspend_ranges(&mut self.ranges, self.now_ms);
+        for range in &suspended {
+            self.pool.prune_sensor(&self.ranges, range.sensor);
+        }
+        suspended
+    }
+
     /// Evaluates the changed ranges if the cell has a new proof, and otherwise only the lagging ones.
     fn evaluate_ranges(&mut self) {
         let has_acknowledged = self.write_back_declarations();
@@ -379,6 +405,7 @@ impl CellFollower {
             pool: &self.pool,
             requested_at_ms: proof.requested_at_ms,
             as_of_ms: proof.as_of_ms,
+            listings: Vec::new(),
             updates: Vec::new(),
             narrowed_sensors: Vec::new(),
             has_progress: false,
@@ -410,10 +437,16 @@ impl CellFollower {
             self.pool.prune_sensor(&self.ranges, sensor);
         }
         if has_progress || !updates.is_empty() {
+            let suspended = self.suspend_idle_ranges();
+            if !suspended.is_empty() {
+                lagging.retain(|(range, _)| self.ranges.list_overlapping(*range).next().is_some());
+            }
+            lagging.extend(self.suspended.iter());
             self.updates.push_back(Ok(CellUpdate {
                 registry: self.view.0.clone(),
                 proof,
                 ranges: updates,
+                suspended,
                 lagging,
                 unacknowledged_sensors: self.unacknowledged_sensors.clone(),
             }));

@@ -267,7 +267,9 @@ impl Pool {
         // A fetched excerpt outside the ranges refutes a reading in one.
         let mut is_needed = false;
         for open in ranges.get_sensor_ranges_mut(sensor) {
-            if added.is_overlapping(&open.range) || matches!(added.evidence, Evidence::Excerpt(_)) {
+            if added.is_overlapping(&open.get_evidence_range())
+                || matches!(added.evidence, Evidence::Excerpt(_))
+            {
                 is_needed = true;
                 open.is_changed |= open.undelivered_slots != 0;
             }
@@ -335,7 +337,11 @@ impl Pool {
     pub fn prune_sensor(&mut self, ranges: &OpenRanges, sensor: SensorId) {
         let ranges = ranges.get_sensor_ranges(sensor);
         if let Some(excerpts) = self.excerpts.get_mut(sensor) {
-            excerpts.retain(|pooled| ranges.iter().any(|open| pooled.is_overlapping(&open.range)));
+            excerpts.retain(|pooled| {
+                ranges
+                    .iter()
+                    .any(|open| pooled.is_overlapping(&open.get_evidence_range()))
+            });
             excerpts.shrink_to(excerpts.len() + 6);
         }
     }

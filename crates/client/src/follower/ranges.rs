@@ -38,6 +38,8 @@ pub(super) struct AwaitedCertificates {
 #[derive(Clone)]
 pub(super) struct OpenRange {
     pub range: SensorRange,
+    /// `range.from_ms`, or the timestamp of the earlier reading that refutes one at the start.
+    evidence_from_ms: u64,
     /// The readings of the latest evaluation. Between evaluations only the certified ones have facts.
     pub readings: Vec<Reading>,
     /// The length of the registry at that evaluation.
@@ -52,6 +54,8 @@ pub(super) struct OpenRange {
     pub is_changed: bool,
     /// Whether the caller has had an update of the whole range.
     pub is_reported: bool,
+    /// The `requested_at_ms` of the cell's proof at the latest update.
+    pub reported_at_ms: u64,
     /// About the number of readings. At most `k` slots cannot raise it.
     pub weight: usize,
     pub awaited: Option<Box<AwaitedCertificates>>,
@@ -67,6 +71,7 @@ impl OpenRange {
     fn new(range: SensorRange) -> Self {
         Self {
             range,
+            evidence_from_ms: range.from_ms,
             readings: Vec::new(),
             record_count: 0,
             proof: None,
@@ -74,11 +79,20 @@ impl OpenRange {
             undelivered_slots: 0,
             is_changed: true,
             is_reported: false,
+            reported_at_ms: 0,
             weight: 0,
             awaited: None,
             expiry_ms: u64::MAX,
             asked_slots: 0,
             hedge_at_ms: 0,
+        }
+    }
+
+    /// Returns the timestamps whose evidence the listings of the range can need.
+    pub fn get_evidence_range(&self) -> SensorRange {
+        SensorRange {
+            from_ms: self.evidence_from_ms,
+            ..self.range
         }
     }
 
@@ -230,8 +244,19 @@ impl OpenRange {
         let is_awaited = |awaited: &&AwaitedCertificates| {
             awaited.unstable.from_ms < part.to_ms && part.from_ms < awaited.unstable.to_ms
         };
+        // See `Listing::is_enclosed`.
+        let first = readings
+            .iter()
+            .find(|reading| reading.timestamp_ms == part.from_ms);
+        let evidence_from_ms = match first.is_none_or(Reading::is_certified) {
+            true => part.from_ms,
+            false => (self.readings.iter())
+                .rfind(|reading| reading.is_certified() && reading.timestamp_ms < part.from_ms)
+                .map_or(self.evidence_from_ms, |reading| reading.timestamp_ms),
+        };
         Self {
             range: part,
+            evidence_from_ms,
             weight: (self.weight * readings.len())
                 .checked_div(self.readings.len())
                 .unwrap_or(self.weight),
@@ -349,6 +374,7 @@ pub(super) fn merge_ranges(ranges: &mut SensorRanges) {
             let get_time = |proof: &Option<Proof>| proof.map(|proof| proof.requested_at_ms);
             left.proof = std::cmp::min_by_key(left.proof, right.proof, get_time);
             left.is_reported &= right.is_reported;
+            left.reported_at_ms = left.reported_at_ms.max(right.reported_at_ms);
             (left.counted_slots, left.awaited) = (0, None);
         }
         is_merged

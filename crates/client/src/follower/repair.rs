@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use pastnet_evidence::Record;
 use pastnet_evidence::read::{
-    Cursor, EvidenceBundle, Request, Selection, SensorRange, TARGET_RESPONSE_BYTES,
+    Cursor, EvidenceBundle, Listing, Request, Selection, SensorRange, TARGET_RESPONSE_BYTES,
 };
 
 use super::ranges::OpenRange;
@@ -152,7 +152,13 @@ impl CellFollower {
             };
             let selected = (self.ranges.0.values_mut())
                 .filter_map(|ranges| ranges.iter_mut().rfind(is_due))
-                .filter_map(|open| Some((slot.get_listing(open.range)?, open)));
+                .filter_map(|open| {
+                    let mut listing = Listing::new_empty(open.range.sensor);
+                    Some((
+                        (slot.copy_listing(open.range, &mut listing)?, listing),
+                        open,
+                    ))
+                });
             let selected: Vec<_> = selected.take(MAX_REQUESTED_RANGES).collect();
             if selected.is_empty() {
                 continue;

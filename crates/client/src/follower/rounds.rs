@@ -20,8 +20,8 @@ pub(super) const CONGESTED_LATENCY_MS: u64 = 2500;
 const CONGESTED_LEASE_FACTOR: u64 = 6;
 /// Above this latency each slot pushes all testimony, because asking for it would cost another round.
 const PUSH_ALL_LATENCY_MS: u64 = 3000;
-/// The rounds between two calls of `Pool::release_testimony`.
-const RELEASE_INTERVAL_ROUNDS: u64 = 32;
+/// The rounds between two passes that release memory.
+pub(super) const RELEASE_INTERVAL_ROUNDS: u64 = 32;
 
 impl CellFollower {
     pub(super) fn get_next_round_ms(&self) -> u64 {
@@ -63,6 +63,12 @@ impl CellFollower {
         (self.is_round_requested, self.has_round_failed) = (false, false);
         if let Some(wall_ms) = self.estimate_wall_time_ms() {
             self.ranges.split_stale_tails(self.now_ms, wall_ms);
+        }
+        if self
+            .suspended
+            .resume_due_range(&mut self.ranges, self.now_ms)
+        {
+            self.mark_polls_incomplete();
         }
         self.ranges.iter_mut().for_each(|open| open.asked_slots = 0);
         if self.round.is_multiple_of(RELEASE_INTERVAL_ROUNDS) {

@@ -1,6 +1,7 @@
 //! A follower's session with one station.
 
 use std::collections::VecDeque;
+use std::mem::take;
 
 use pastnet_evidence::read::{
     Announcement, DecodedUpdate, Listing, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate,
@@ -92,25 +93,21 @@ impl Slot {
         (self.session.proof).filter(|_| self.session.missing_records.is_none())
     }
 
-    /// Returns the end of the prefix of `range` that the summary covers, and its listing.
-    pub fn get_listing(&self, range: SensorRange) -> Option<(u64, Listing)> {
-        let mirrored = (self.session.mirror).find_range(range.sensor, range.from_ms)?;
-        let (covered, listing) = (
-            mirrored.get_covered_range(),
-            self.session.mirror.get_listing(mirrored),
-        );
+    /// Returns the end of the prefix of `range` that the summary covers, and writes its listing to `listing`.
+    pub fn copy_listing(&self, range: SensorRange, listing: &mut Listing) -> Option<u64> {
+        let mirror = &self.session.mirror;
+        let mirrored = mirror.find_range(range.sensor, range.from_ms)?;
+        let (covered, source) = (mirrored.get_covered_range(), mirror.get_listing(mirrored));
         self.get_proof().filter(|_| covered.to_ms > range.from_ms)?;
-        let listing = match range.covers(&covered) {
-            true => listing.to_listing(),
-            false => Listing {
-                unsealed: listing.narrow_leaf(range, Vec::with_capacity(listing.unsealed.len())),
-                sealed: listing.sealed.to_vec(),
-            },
-        };
-        Some((covered.to_ms.min(range.to_ms), listing))
+        match range.covers(&covered) {
+            true => source.unsealed.clone_into(&mut listing.unsealed),
+            false => listing.unsealed = source.narrow_leaf(range, take(&mut listing.unsealed)),
+        }
+        source.sealed.clone_into(&mut listing.sealed);
+        Some(covered.to_ms.min(range.to_ms))
     }
 
-    /// Returns `listing`, from [`Self::get_listing`], as an input of the verdict function.
+    /// Returns `listing`, from [`Self::copy_listing`], as an input of the verdict function.
     pub fn attribute_listing<'a>(&self, listing: &'a Listing) -> SlotListing<'a> {
         SlotListing {
             slot: self.index,

@@ -1,13 +1,13 @@
 //! Look-up of records by whom or what they are about.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use pastnet_protocol::{SensorId, StationId};
 
 use crate::{Device, Hash, Record, RecordBody, Subject};
 
 /// A kind of record, with the key, device or record that it names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Topic {
     /// The kinds that can affect every verdict.
     Common,
@@ -85,7 +85,7 @@ fn list_topics(record: &Record) -> Vec<Topic> {
 
 /// The records of each topic, effective or not, in ascending order of precedence.
 #[derive(Clone, Debug, Default)]
-pub(super) struct RecordIndex(HashMap<Topic, Vec<Record>>);
+pub(super) struct RecordIndex(BTreeMap<Topic, Vec<Record>>);
 
 impl RecordIndex {
     /// Adds `record`, or replaces the copy with its id.
@@ -107,7 +107,7 @@ impl RecordIndex {
         self.list_records(topic).last()
     }
 
-    /// Iterates over the topics that have a record, in no specified order.
+    /// Iterates over the topics that have a record.
     pub fn list_topics(&self) -> impl Iterator<Item = Topic> {
         self.0.keys().copied()
     }

@@ -184,7 +184,9 @@ impl SensorFilter {
                 "cell {cell} is not in the registry"
             )));
         }
-        sensors.retain(|id| self.matches(catalog, *id));
+        if !self.attribute.is_empty() || self.bbox.is_some() || self.cell.is_some() {
+            sensors.retain(|id| self.matches(catalog, *id));
+        }
         Ok(sensors)
     }
 

@@ -228,13 +228,14 @@ impl Cell {
         let state = self.lock_state();
         new_sensors.retain(|sensor| state.series.get(*sensor).is_none());
         drop(state);
-        let load_series = |sensor: SensorId| {
-            Some((
-                sensor,
-                self.lock_database().get_entry::<Series>(sensor.0, 0)?,
-            ))
-        };
-        let mut loaded = BTreeMap::from_iter(new_sensors.into_iter().filter_map(load_series));
+        let mut loaded = BTreeMap::<SensorId, Series>::new();
+        for sensors in new_sensors.chunks(MAX_SERIES_PER_TRANSACTION) {
+            self.lock_database().run_transaction(|database| {
+                let load_series =
+                    |sensor: &SensorId| Some((*sensor, database.get_entry(sensor.0, 0)?));
+                loaded.extend(sensors.iter().filter_map(load_series));
+            });
+        }
 
         let state = &mut *self.lock_state();
         if state.registry_length >= registry.len() {

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, params};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -156,6 +157,8 @@ fn clamp_time(time: u64) -> i64 {
 
 fn open_connection(path: &Path) -> rusqlite::Result<Connection> {
     let connection = Connection::open(path)?;
+    // Otherwise SQLite plans a query again for each value of its parameters.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     let get_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
     match (get_pragma("schema_version")?, get_pragma("user_version")?) {
         (0, _) => connection.pragma_update(None, "user_version", VERSION)?,

@@ -30,6 +30,8 @@ pub enum Content {
     /// The range was closed, and new records let further evidence change a verdict in it. The closed
     /// readings still apply. It has the time of that.
     Reopened(Instant),
+    /// The follower has suspended the range, and will read it again. The closed readings are its last state.
+    Suspended,
     Followed(Run),
 }
 
@@ -98,6 +100,11 @@ impl OpenRange {
         }
     }
 
+    /// Returns whether the follower has yet to deliver the range.
+    fn is_awaited(&self) -> bool {
+        matches!(self.content, Content::Unknown | Content::Reopened(_))
+    }
+
     fn narrow(&self, range_ms: Range<u64>) -> Self {
         let content = match &self.content {
             Content::Followed(run) => Content::Followed(run.narrow(&range_ms)),
@@ -134,7 +141,7 @@ impl Series {
         } else {
             &self.open_ranges[..]
         };
-        (open_ranges.iter().filter(|open| open.get_run().is_none())).map(|open| &open.range_ms)
+        (open_ranges.iter().filter(|open| open.is_awaited())).map(|open| &open.range_ms)
     }
 
     fn log_change(&mut self, now_ms: u64, range_ms: Range<u64>, has_removal: bool) {
@@ -192,13 +199,14 @@ impl Series {
         .map(|open| open.narrow(range_ms.end..open.range_ms.end));
         (self.open_ranges).splice(start..end, before.into_iter().chain(inserted).chain(after));
         self.open_ranges.shrink_to_fit();
-        self.is_followed = self.open_ranges.iter().all(|open| open.get_run().is_some());
+        self.is_followed = !self.open_ranges.iter().any(OpenRange::is_awaited);
     }
 
-    /// Opens the closed parts of `range_ms`, and returns them.
+    /// Opens the closed and the suspended parts of `range_ms`, and returns them.
     pub fn reopen_range(&mut self, range_ms: Range<u64>, content: &Content) -> Vec<Range<u64>> {
-        let open_ranges_ms =
-            RangeSet::from_iter(self.open_ranges.iter().map(|open| open.range_ms.clone()));
+        let open_ranges =
+            (self.open_ranges.iter()).filter(|open| !matches!(open.content, Content::Suspended));
+        let open_ranges_ms = RangeSet::from_iter(open_ranges.map(|open| open.range_ms.clone()));
         let closed_ranges_ms = Vec::from_iter(open_ranges_ms.gaps(&range_ms));
         for range_ms in &closed_ranges_ms {
             let content = content.clone();
@@ -214,6 +222,21 @@ impl Series {
         closed_ranges_ms
     }
 
+    /// Moves the readings of the open ranges in `range_ms` out of memory, and makes those one range.
+    pub fn suspend_range(&mut self, context: &VerdictContext, range_ms: Range<u64>) {
+        let runs = self.open_ranges.iter().filter_map(OpenRange::get_run);
+        let runs = runs.filter(|run| is_overlapping(&run.range_ms, &range_ms));
+        for run in Vec::from_iter(runs.map(|run| run.narrow(&range_ms))) {
+            let readings = Vec::from_iter(run.list_facts(0..u64::MAX));
+            self.close_range(context, run.range_ms, &Vec::from_iter(&readings));
+        }
+        let suspended = OpenRange {
+            range_ms: range_ms.clone(),
+            content: Content::Suspended,
+        };
+        self.replace_open_ranges(&range_ms, [suspended]);
+    }
+
     /// Replaces the readings of `range_ms` by those of `readings` that are in it, and closes it but for
     /// `open_ranges_ms`, which ascend. Logs the rows that differ under `context`.
     pub fn apply_update(
@@ -226,7 +249,8 @@ impl Series {
         if range_ms.is_empty() {
             return;
         }
-        let (mut previous, mut followed_until_ms) = (Vec::new(), range_ms.start);
+        let (mut previous, mut followed_until_ms) =
+            (Vec::with_capacity(readings.len()), range_ms.start);
         for open in
             (self.open_ranges.iter()).filter(|open| is_overlapping(&open.range_ms, range_ms))
         {
@@ -488,6 +512,38 @@ pub mod tests {
         assert_eq!(
             verdicts,
             [Verdict::Verified, Verdict::Conflict, Verdict::Conflict]
+        );
+    }
+
+    #[test]
+    fn a_suspended_range_keeps_its_rows_and_can_be_reopened() {
+        let context = VerdictContext::new(&TestCell::new(1).registry, SENSOR, START_MS);
+        let get_time_ms = |index: u32| START_MS + u64::from(index) * 10_000;
+        let facts = Vec::from_iter(
+            (0..100).map(|index| create_facts(index, get_time_ms(index), 1 + index as u8 % 2)),
+        );
+        let holes_ms =
+            Vec::from_iter((0..25).map(|hole| get_time_ms(4 * hole)..get_time_ms(4 * hole + 2)));
+        let mut series = Series::new(Basis::default(), 0);
+        series.apply_update(
+            (START_MS, &context),
+            &(0..u64::MAX),
+            &Vec::from_iter(&facts),
+            &holes_ms,
+        );
+        let (expected, hull_ms) = (list_readings(&series, &context), START_MS..holes_ms[24].end);
+        series.suspend_range(&context, hull_ms.clone());
+        assert_eq!(
+            (
+                series.open_ranges.len(),
+                series.list_awaited_ranges().count()
+            ),
+            (1, 0)
+        );
+        assert_eq!(list_readings(&series, &context), expected);
+        assert_eq!(
+            series.reopen_range(hull_ms.clone(), &Content::Unknown),
+            [hull_ms]
         );
     }
 

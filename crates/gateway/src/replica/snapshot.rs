@@ -93,7 +93,7 @@ impl Snapshot<'_> {
                 ..loaded
             };
         };
-        let mut overdue_ms = Vec::new();
+        let (mut overdue_ms, mut suspended_ms) = (Vec::new(), RangeSet::new());
         let is_acknowledged = !state.unacknowledged_sensors.contains(&sensor);
         for open in (series.open_ranges.iter())
             .filter(|open| is_overlapping(&open.range_ms, &(range.from_ms..range.to_ms)))
@@ -102,6 +102,7 @@ impl Snapshot<'_> {
                 Content::Followed(run) => (loaded.readings)
                     .extend(coverage.add_run(run).map(|facts| context.evaluate(&facts))),
                 Content::Unknown => loaded.unknown_ms.extend(coverage.add_range(&open.range_ms)),
+                Content::Suspended => suspended_ms.insert(open.range_ms.clone()),
                 Content::Reopened(since) if since.elapsed() < MAX_REOPENED_AGE => {}
                 Content::Reopened(_) => {
                     overdue_ms.push(intersect_ranges(&open.range_ms, &coverage.range_ms))
@@ -119,7 +120,7 @@ impl Snapshot<'_> {
         let mut reopened_ms = BTreeSet::new();
         let mut add_closed = |facts| {
             let mut reading = context.evaluate(&facts);
-            if needs_reopening(&reading) {
+            if needs_reopening(&reading) && !suspended_ms.contains(&reading.timestamp_ms) {
                 reading.verdict = Verdict::AwaitingWitnesses;
                 reopened_ms.insert(reading.timestamp_ms);
             }

@@ -160,6 +160,12 @@ impl Cell {
             large_sensors
                 .extend((size_bytes.sum::<usize>() > MAX_UNSTORED_BYTES).then_some(sensor));
         }
+        for range in update.suspended {
+            if let Some(series) = state.edit_series(range.sensor) {
+                let context = VerdictContext::new(registry, range.sensor, proof.as_of_ms);
+                series.suspend_range(&context, range.from_ms..range.to_ms);
+            }
+        }
         state.lagging = BTreeMap::new();
         for (range, proof) in update.lagging {
             (state.lagging.entry(range.sensor).or_default())

@@ -39,6 +39,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         anstream::println!("{}", pastnet_gateway::format_openapi_document()?);
         return Ok(ExitCode::SUCCESS);
     }
+    super::sensor::disable_huge_page_alignment();
     let deployment = Deployment::open(&arguments.deployment.directory)?;
     let mut config = Config::load(&deployment.get_gateway_directory())?;
     config.listen = arguments.listen.or(config.listen);

@@ -83,7 +83,7 @@ fn release_free_memory() {
 
 /// Makes the allocator release single pages. By default it releases only whole huge pages.
 #[allow(unsafe_code, reason = "`mimalloc` has no safe wrapper of its options")]
-fn disable_huge_page_alignment() {
+pub(super) fn disable_huge_page_alignment() {
     // SAFETY: no other thread has started that could read the option.
     unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_allow_thp, 0) }
 }
