@@ -153,11 +153,11 @@ impl Evaluator<'_> {
             self.narrowed_sensors.push(range.sensor);
         }
         if is_reported && !has_changed && parts == [range] {
-            let uncertified = open
-                .readings
-                .iter_mut()
-                .filter(|reading| !reading.is_certified());
-            uncertified.for_each(|reading| reading.facts = None);
+            // The evaluation has reserved room for every reading of the overlapping seals.
+            open.readings.shrink_to_fit();
+            for reading in (open.readings.iter_mut()).filter(|reading| !reading.is_certified()) {
+                reading.facts = None;
+            }
             return index + 1;
         }
         open.reported_at_ms = self.requested_at_ms;

@@ -238,9 +238,9 @@ impl OpenRange {
 
     /// Returns the state of `part`, which lies within this range.
     pub fn narrow_range(&self, part: SensorRange) -> Self {
-        let readings = (self.readings.iter()).filter(|reading| part.contains(reading.timestamp_ms));
-        let mut readings: Vec<Reading> = readings.map(retain_reading).collect();
-        readings.shrink_to_fit();
+        let kept = (self.readings.iter()).filter(|reading| part.contains(reading.timestamp_ms));
+        let mut readings = Vec::with_capacity(kept.clone().count());
+        readings.extend(kept.map(retain_reading));
         let is_awaited = |awaited: &&AwaitedCertificates| {
             awaited.unstable.from_ms < part.to_ms && part.from_ms < awaited.unstable.to_ms
         };

@@ -29,7 +29,7 @@ use super::series::{Content, Series};
 
 /// The seals of one batch, whose leaves are held in memory together, up to one of these limits.
 const MAX_BATCH_SEALS: usize = 168;
-const MAX_BATCH_BYTES: usize = 64 << 20;
+const MAX_BATCH_BYTES: usize = 32 << 20;
 /// The memory of an excerpt besides its leaf, roughly.
 const EXCERPT_BYTES: usize = 800;
 /// The history is stored after about this many readings.
