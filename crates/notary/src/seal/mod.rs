@@ -171,6 +171,8 @@ impl Sealer {
         }
         let mut proposal = Proposal::new(slot, statement, contents, io.context.now.monotonic_ms);
         proposal.is_in_turn = is_in_turn;
+        let leaf_count = (io.store.ledger().list_series().len()).min(statement.leaf_count as usize);
+        (self.schedule).record_proposal(proposal.received_ms, slot, leaf_count);
         for (root, signature) in self.slots.iter().flat_map(|state| &state.early_signatures) {
             proposal.add_signature(io, root, signature);
         }
@@ -242,6 +244,8 @@ impl Sealer {
         if (own_proposal.as_ref()).is_none_or(|proposal| get_age_ms(proposal) >= turn_ms)
             && let Some(proposal) = self.proposer.propose_if_due(io, &mut self.schedule)?
         {
+            let (slot, leaf_count) = (io.context.membership.slot, proposal.statement.leaf_count);
+            (self.schedule).record_proposal(now_ms, slot, leaf_count as usize);
             *own_proposal = Some(proposal);
         }
         let epoch = self.schedule.get_epoch(io.context.now.wall_ms);

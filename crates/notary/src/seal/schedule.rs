@@ -12,6 +12,8 @@ use crate::slots::SlotSet;
 pub(super) const BACKLOG_READINGS: usize = 400_000;
 const MIN_TURN_MS: u64 = 3000;
 const MAX_TURN_MS: u64 = 60_000;
+/// A loaded station may need a millisecond to check this many leaves of a proposal.
+const LEAVES_PER_MS: u64 = 4;
 
 /// Why a notary should propose now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +38,10 @@ pub(super) struct Schedule {
     backlog_since_ms: Option<u64>,
     /// Derived from the last seal's root, so that notaries agree on it and the work rotates.
     backlog_first_slot: u64,
+    /// The slots that have proposed since the last seal, and the monotonic time until which their
+    /// proposals may be in progress.
+    proposers: SlotSet,
+    busy_until_ms: u64,
 }
 
 impl Schedule {
@@ -51,6 +57,8 @@ impl Schedule {
             attempted_turn: None,
             backlog_since_ms: None,
             backlog_first_slot: 0,
+            proposers: SlotSet::default(),
+            busy_until_ms: 0,
         }
     }
 
@@ -75,6 +83,18 @@ impl Schedule {
         }
         (self.attempted_turn, self.backlog_since_ms) = (None, None);
         self.backlog_first_slot = root[0].into();
+        (self.proposers, self.busy_until_ms) = (SlotSet::default(), 0);
+    }
+
+    /// Suspends the triggers while the cell checks a proposal of `slot` with `leaf_count` leaves. If that
+    /// takes longer than a turn, overlapping proposals would slow each other down until none completes.
+    /// A captured slot gains one such delay per seal.
+    pub fn record_proposal(&mut self, now_ms: u64, slot: u8, leaf_count: usize) {
+        if !self.proposers.contains(slot) {
+            self.proposers.insert(slot);
+            self.busy_until_ms =
+                (self.busy_until_ms).max(now_ms + leaf_count as u64 / LEAVES_PER_MS);
+        }
     }
 
     /// Returns a reason for `slot` to propose now. An interval gives one per turn.
@@ -91,6 +111,9 @@ impl Schedule {
         };
         let since_ms = self.backlog_since_ms.unwrap_or(now.monotonic_ms);
         self.backlog_since_ms = (certified_count >= BACKLOG_READINGS).then_some(since_ms);
+        if now.monotonic_ms < self.busy_until_ms {
+            return None;
+        }
         let backlog_turn = (now.monotonic_ms - since_ms) / MIN_TURN_MS;
         if self.backlog_since_ms.is_some() && has_turn(backlog_turn, self.backlog_first_slot) {
             return Some(Trigger::Backlog);
