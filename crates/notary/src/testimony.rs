@@ -7,7 +7,7 @@ use pastnet_protocol::MAX_SLOTS;
 
 use crate::Result;
 use crate::context::{Actions, Context};
-use crate::ledger::{MAX_TESTIMONY_READINGS, ResolvedLeaves};
+use crate::ledger::{IndexRange, MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use crate::message::{CellMessage, Evidence, EvidenceId};
 use crate::store::{Store, build_tree};
 
@@ -22,6 +22,8 @@ const REBUILD_RETRY_MS: u64 = 250;
 /// [`MAX_BACKLOG_WAIT_MS`] longer if a batch of a backlog has arrived within this time.
 const BACKLOG_PAUSE_MS: u64 = 3000;
 const MAX_BACKLOG_WAIT_MS: u64 = 8000;
+/// The blocks that are requested for one testimony during that wait, because they are overdue.
+const MAX_REQUESTED_BLOCKS: usize = 256;
 /// The longest wait otherwise, after which the testimony is fetched in full.
 const MAX_REBUILD_WAIT_MS: u64 = 4000;
 /// The deferred testimony of one slot, in compact bytes plus [`DEFERRED_OVERHEAD_BYTES`] each.
@@ -60,12 +62,20 @@ pub struct Testifier {
     deferred: VecDeque<DeferredTestimony>,
 }
 
+/// What deferred testimony needs from the slot that sent it.
+#[derive(Clone, Copy)]
+pub enum Missing {
+    Blocks(IndexRange),
+    Testimony(EvidenceId),
+}
+
 /// Testimony that could not be rebuilt on arrival.
 struct DeferredTestimony {
     slot: u8,
     testimony: CompactTestimony,
     retry_ms: u64,
     deadline_ms: u64,
+    has_requested_blocks: bool,
 }
 
 impl Testifier {
@@ -102,13 +112,12 @@ impl Testifier {
         key_proof.clone_into(&mut self.key_proofs[usize::from(slot)]);
     }
 
-    /// Retries the deferred testimony that is due. Returns the sender and the id of each one that must
-    /// be fetched in full.
+    /// Retries the deferred testimony that is due. Returns what must be fetched, and from which slot.
     pub fn retry_deferred(
         &mut self,
         context: &Context<'_>,
         store: &mut Store,
-    ) -> Result<Vec<(u8, EvidenceId)>> {
+    ) -> Result<Vec<(u8, Missing)>> {
         let mut missing = Vec::new();
         let now_ms = context.now.monotonic_ms;
         while let Some(mut deferred) =
@@ -118,8 +127,23 @@ impl Testifier {
                 continue;
             }
             if now_ms >= deferred.deadline_ms + self.get_backlog_wait_ms(now_ms) {
-                missing.push((deferred.slot, deferred.testimony.get_id()));
+                missing.push((
+                    deferred.slot,
+                    Missing::Testimony(deferred.testimony.get_id()),
+                ));
             } else {
+                if now_ms >= deferred.deadline_ms + context.get_transit_ms()
+                    && !std::mem::replace(&mut deferred.has_requested_blocks, true)
+                {
+                    let holes = store
+                        .ledger()
+                        .list_holes(&deferred.testimony.compact_leaves);
+                    missing.extend(
+                        holes
+                            .take(MAX_REQUESTED_BLOCKS)
+                            .map(|hole| (deferred.slot, Missing::Blocks(hole))),
+                    );
+                }
                 deferred.retry_ms = now_ms + REBUILD_RETRY_MS;
                 self.deferred.push_back(deferred);
             }
@@ -232,6 +256,7 @@ impl Testifier {
                 testimony,
                 retry_ms: now_ms + REBUILD_RETRY_MS,
                 deadline_ms: now_ms + context.delays.max_round_trip_ms.min(MAX_REBUILD_WAIT_MS),
+                has_requested_blocks: false,
             });
         }
         Ok(())

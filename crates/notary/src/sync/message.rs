@@ -66,7 +66,7 @@ impl SyncMessage {
     pub(crate) fn get_class(&self) -> TrafficClass {
         match &self.body {
             SyncBody::Ids { ids: bytes, .. } | SyncBody::Items(bytes)
-                if bytes.len() >= CHUNK_BYTES / 8 =>
+                if bytes.len() >= CHUNK_BYTES / 8 && self.set != SetKind::Testimony =>
             {
                 TrafficClass::Bulk
             }

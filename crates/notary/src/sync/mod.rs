@@ -27,12 +27,15 @@ pub use self::testimony::FetchedEvidence;
 use self::testimony::TestimonySet;
 use crate::Result;
 use crate::context::{Actions, Context};
-use crate::message::{CellMessage, EvidenceId, Inventory};
+use crate::message::{CellMessage, Inventory};
 use crate::slots::SlotSet;
 use crate::store::Store;
+use crate::testimony::Missing;
 
 /// How long an announced seal may take to complete locally, besides the transit of its signatures.
 const ANNOUNCEMENT_DELAY_MS: u64 = 1000;
+/// How long after a new connection to a peer a backfill may start.
+const BACKFILL_PERIOD_MS: u64 = 60_000;
 
 /// What the sets of a slot read and change.
 pub struct SlotIo<'a> {
@@ -78,6 +81,9 @@ pub struct Synchronizer {
     reachable_slots: SlotSet,
     /// The peers whose registry records this station has held at some time.
     pub informed_slots: SlotSet,
+    /// Until when missing testimony may be due to a failed connection. Otherwise its readings are only
+    /// queued, and a backfill would lengthen the queues.
+    backfill_deadline_ms: u64,
     /// Selects the peer that is asked first.
     rotation: usize,
 }
@@ -95,6 +101,7 @@ impl Synchronizer {
             windows: Reconciler::new(incarnation),
             reachable_slots: SlotSet::EMPTY,
             informed_slots: SlotSet::EMPTY,
+            backfill_deadline_ms: 0,
             rotation: 0,
         }
     }
@@ -126,6 +133,9 @@ impl Synchronizer {
         if self.testimony.set.get_incarnation(slot.into()) != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
         }
+        if !self.reachable_slots.contains(slot) {
+            self.backfill_deadline_ms = io.get_now_ms() + BACKFILL_PERIOD_MS;
+        }
         self.reachable_slots.insert(slot);
         self.catch_up.set_intact(slot, is_intact, io.get_now_ms());
         (self.testimony).handle_inventory(io, slot.into(), inventory, wait_ms);
@@ -145,13 +155,12 @@ impl Synchronizer {
     }
 
     /// Continues a rebuild, and fetches each of `missing` from its slot without an announcement.
-    pub fn handle_timeout(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        missing: &[(u8, EvidenceId)],
-    ) -> Result<()> {
-        for &(slot, id) in missing {
-            self.testimony.queue_item(slot.into(), id, 0, false);
+    pub fn handle_timeout(&mut self, io: &mut SlotIo<'_>, missing: &[(u8, Missing)]) -> Result<()> {
+        for &(slot, item) in missing {
+            match item {
+                Missing::Testimony(id) => self.testimony.queue_item(slot.into(), id, 0, false),
+                Missing::Blocks(range) => self.windows.queue_item(slot.into(), range, 0, true),
+            };
         }
         match missing.is_empty() && io.get_now_ms() < self.catch_up.rebuild.get_next_timeout() {
             true => Ok(()),
@@ -226,7 +235,9 @@ impl Synchronizer {
         }
         // Captured peers alone must not be able to interrupt the testimony and the repairs.
         let needs_backfill = |slot: &u8| self.testimony.needs_backfill((*slot).into());
-        if membership.list_peer_slots().filter(needs_backfill).count() > quorum.k.into() {
+        if io.get_now_ms() < self.backfill_deadline_ms
+            && membership.list_peer_slots().filter(needs_backfill).count() > quorum.k.into()
+        {
             self.readings.start_backfill(io);
         }
         (peers.iter()).for_each(|peer| self.testimony.start_due_pass(io, *peer));

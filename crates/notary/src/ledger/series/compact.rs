@@ -12,8 +12,8 @@ use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 
 use super::prefetch::RowAccess;
 use super::resolved::{Entry, MAX_TESTIMONY_READINGS, ResolvedLeaves};
-use crate::ledger::Ledger;
 use crate::ledger::row::{Row, flag};
+use crate::ledger::{IndexRange, Ledger};
 
 /// Encodes `leaves`, which are ordered by sensor and do not repeat an index.
 pub fn encode_compact_leaves(leaves: &[LeafRef<'_>]) -> Vec<u8> {
@@ -87,6 +87,26 @@ impl Ledger {
                 |entry: &Entry| (rows[entry.row_offset as usize].reading(), entry.received_s);
             (number as u32, entries.iter().map(get_reading))
         }))
+    }
+
+    /// Iterates over the single indices that `compact` names and that an open window lacks.
+    pub fn list_holes(&self, compact: &[u8]) -> impl Iterator<Item = IndexRange> {
+        let (accesses, runs) = decode_compact_leaves(compact).unwrap_or_default();
+        let run_series = accesses.into_iter().flat_map(|(access, run_count)| {
+            std::iter::repeat_n(self.series.get(access.series_number), run_count)
+        });
+        (run_series.zip(runs))
+            .flat_map(|(series, (indices, _))| {
+                indices.filter_map(move |index| Some((series?, index)))
+            })
+            .filter(|&(series, index)| {
+                series.is_awaited(index) && series.get_rows(index, index).is_empty()
+            })
+            .map(|(series, index)| IndexRange {
+                sensor: series.sensor,
+                first_index: index,
+                last_index: index,
+            })
     }
 
     /// Rebuilds the `leaves` of a testimony from the likeliest local reading at each index, or
