@@ -93,6 +93,7 @@ pub struct Scheduler {
     virtual_times: [f64; TrafficClass::ALL.len()],
     virtual_time: f64,
     turn_count: u64,
+    favors_longest_queue: bool,
     polled_s: f64,
     /// True if the last poll left frames waiting for `rate`, which may grow only then.
     is_limited: bool,
@@ -110,6 +111,7 @@ impl Default for Scheduler {
             virtual_times: Default::default(),
             virtual_time: 0.0,
             turn_count: 0,
+            favors_longest_queue: false,
             polled_s: 0.0,
             is_limited: false,
             next_timeout_s: None,
@@ -167,6 +169,7 @@ impl Scheduler {
             && self.paced_until_s < now_s + poll_interval_s
             && let Some(index) = self.choose_turn(&waiting)
         {
+            let index = self.favor_longest_queue(&waiting, index, connections);
             let (class, _, id) = waiting[index];
             let queue = connections.get_queue(id);
             load += self.serve_turn(now_s, class, queue);
@@ -233,6 +236,26 @@ impl Scheduler {
             let start = self.virtual_times[class as usize].max(self.virtual_time);
             (start as u64, class, turn)
         })
+    }
+
+    /// Gives every other turn of [`TrafficClass::Bulk`] to its longest queue in place of `index`. A batch
+    /// goes to all peers, so with equal turns one that has fallen behind would never catch up.
+    fn favor_longest_queue(
+        &mut self,
+        waiting: &[(TrafficClass, u64, u32)],
+        index: usize,
+        connections: &mut impl Connections,
+    ) -> usize {
+        let is_bulk = |index: &usize| waiting[*index].0 == TrafficClass::Bulk;
+        self.favors_longest_queue ^= is_bulk(&index);
+        if !(is_bulk(&index) && self.favors_longest_queue) {
+            return index;
+        }
+        let longest = (0..waiting.len()).filter(is_bulk).max_by_key(|index| {
+            let queue = connections.get_queue(waiting[*index].2);
+            queue.messages.count_class_bytes(TrafficClass::Bulk)
+        });
+        longest.unwrap_or(index)
     }
 
     /// Releases one quantum of `class`, and returns the part of the rate that it uses.
