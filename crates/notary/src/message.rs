@@ -54,7 +54,7 @@ pub enum PeerMessage<'a> {
     },
     Registry(RegistryMessage),
     /// From an origin to a relay: another relay has forwarded the frame and gets its ack, or the
-    /// cell has the blocks of a spooled frame.
+    /// cell has the blocks of all authentic frames of a [`Self::Spooled`].
     Duplicate {
         token: u16,
     },
@@ -72,17 +72,22 @@ pub enum PeerMessage<'a> {
         #[serde(borrow)]
         hint: RelayHint<'a>,
     },
-    /// Like [`Self::Forward`] for old frames in bulk form, with tokens that count up.
+    /// Like [`Self::Forward`] for a frame of a backlog.
     Backlog {
-        first_token: u16,
-        /// No sensor awaits the ack of a spooled frame.
-        is_spooled: bool,
+        token: u16,
         #[serde(with = "serde_bytes")]
-        frames: &'a [u8],
+        frame: &'a [u8],
     },
-    /// From an origin to a relay: it has no capacity for the frame of a backlog now.
+    /// From an origin to a relay: it has no capacity for the message of a backlog now.
     Deferred {
         token: u16,
+    },
+    /// From a relay to an origin: spooled frames in bulk form, whose acks no sensor awaits.
+    Spooled {
+        cell: CellId,
+        token: u16,
+        #[serde(with = "serde_bytes")]
+        frames: &'a [u8],
     },
 }
 
@@ -266,12 +271,12 @@ impl<'a> PeerMessage<'a> {
         let Self::Cell { message, .. } = self else {
             return match self {
                 Self::Registry(_) => TrafficClass::Records,
-                Self::Backlog { .. } => TrafficClass::Bulk,
+                Self::Backlog { .. } | Self::Spooled { .. } => TrafficClass::Repair,
                 _ => TrafficClass::Save,
             };
         };
         match message {
-            CellMessage::Save(batch) if batch.is_backlog() => TrafficClass::Repair,
+            CellMessage::Save(batch) if batch.is_backlog() => TrafficClass::Bulk,
             CellMessage::Save(_) | CellMessage::Shares { .. } | CellMessage::Heartbeat(_) => {
                 TrafficClass::Save
             }

@@ -8,17 +8,15 @@ use pastnet_evidence::{Record, RecordBody, Registry, RootFingerprint, Scope, Tim
 use pastnet_protocol::{CellId, Frame, StationId};
 use pastnet_storage::FileSystem;
 
-use crate::backlog::expand_backlog;
+use crate::backlog::BlockState;
 use crate::context::Context;
-use crate::frame_list::Receiver;
 use crate::keys::{KeyStore, MAX_CONFIRMATION_OFFSET_MS};
 use crate::message::{CellMessage, PeerMessage, RegistryMessage};
 use crate::notary::{Notary, refuse_request};
-use crate::packed::iterate_items;
 use crate::read::Leases;
 use crate::registry_store::{RegistryStore, list_station_cells};
 use crate::relay::{Outcome, Relay};
-use crate::save::{Lane, Route};
+use crate::save::Route;
 use crate::shared::{Outbox, Shared};
 use crate::sync::{RecordIo, RecordSync, SyncMessage};
 use crate::{Input, Now, Output, Result, StationLogic, Status, Tuning};
@@ -160,26 +158,18 @@ impl Node {
     fn handle_peer_message(&mut self, peer: StationId, bytes: &[u8]) -> Result<()> {
         let shared = &mut self.shared;
         match PeerMessage::decode(bytes) {
-            Some(PeerMessage::Forward { token, frame }) => {
-                self.handle_forward(Route::new(peer, token, Lane::Fresh), frame)?
+            Some(PeerMessage::Forward { token, frame } | PeerMessage::Backlog { token, frame }) => {
+                self.handle_forward(Route { relay: peer, token }, frame)?
             }
-            Some(PeerMessage::Backlog {
-                first_token,
-                is_spooled,
+            Some(PeerMessage::Spooled {
+                cell,
+                token,
                 frames,
             }) => {
-                let lane = if is_spooled {
-                    Lane::Spool
-                } else {
-                    Lane::Backlog
-                };
-                let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
-                for (frame, offset) in iterate_items(&frames).zip(0..) {
-                    self.handle_forward(
-                        Route::new(peer, first_token.wrapping_add(offset), lane),
-                        frame,
-                    )?;
-                }
+                self.run_notary(cell, |notary, context| {
+                    notary.handle_spooled(context, Route { relay: peer, token }, frames);
+                    Ok(())
+                })?;
             }
             Some(PeerMessage::Deferred { token }) => {
                 (self.relay).handle_outcome(shared, peer, token, Outcome::Deferred)
@@ -366,6 +356,12 @@ impl Node {
             Vec::from_iter(self.notaries.keys().copied()),
         );
         self.relay.handle_timeout(&mut self.shared)?;
+        self.relay.drain_spool(&mut self.shared, |frame| {
+            (self.notaries.get_mut(&frame.sensor().cell()))
+                .map_or(Some(BlockState::Missing), |notary| {
+                    notary.find_block_state(frame, now)
+                })
+        });
         for &cell in &cells {
             self.run_notary(cell, Notary::handle_timeout)?;
         }

@@ -11,9 +11,10 @@ pub enum TrafficClass {
     Records,
     /// Longer responses to followers.
     Follow,
-    /// Saves of a backlog, and the requests and short answers of repair, catch-up and sealing.
+    /// Backlogs on their way to an origin, and the requests and short answers of repair, catch-up
+    /// and sealing.
     Repair,
-    /// Backlogs on their way to an origin, catch-up copies and segments.
+    /// Saves of a backlog, catch-up copies and segments.
     Bulk,
     /// Short responses to one-off reads.
     ShortRead,
@@ -37,9 +38,9 @@ impl TrafficClass {
     pub fn get_weight(self) -> Option<u32> {
         match self {
             Self::Save | Self::Testimony => None,
-            Self::Records => Some(32),
-            Self::Follow => Some(16),
-            Self::Repair | Self::Bulk => Some(8),
+            Self::Records => Some(256),
+            Self::Follow => Some(128),
+            Self::Repair | Self::Bulk => Some(64),
             Self::ShortRead | Self::LongRead => Some(1),
         }
     }

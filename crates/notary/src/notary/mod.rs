@@ -9,17 +9,19 @@ use pastnet_storage::{Log, SegmentStore, get_segment_directory};
 
 pub use self::read::refuse_request;
 use crate::alarm::{Alarms, Detector};
-use crate::backlog::is_backlog;
+use crate::backlog::{BlockState, expand_backlog, is_backlog};
 use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
 use crate::context::{Actions, Context, Membership};
 use crate::diagnosis::Diagnosis;
 use crate::endorsement::Attester;
+use crate::frame_list::Receiver;
 use crate::ledger::{Ledger, Rules};
 use crate::marks::MarkStore;
-use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
+use crate::message::{CellMessage, Heartbeat, SealMessage};
+use crate::packed::iterate_items;
 use crate::registry_store::RegistryStore;
 use crate::replacement::RecentStatements;
-use crate::save::{FrameInput, Lane, Origin, Route, Saver};
+use crate::save::{FrameInput, Origin, Route, Saver};
 use crate::seal::Sealer;
 use crate::shared::Shared;
 use crate::store::{Store, replay};
@@ -199,14 +201,27 @@ impl Notary {
     }
 
     pub fn handle_forward(&mut self, context: &Context<'_>, route: Route, frame: &Frame<'_>) {
-        if route.lane == Lane::Spool && self.saver.is_frame_sealed(&self.store, frame) {
-            let token = route.token;
-            return (self.actions).send_to_station(route.relay, &PeerMessage::Duplicate { token });
-        }
-        let is_backlog = route.lane != Lane::Fresh || is_backlog(frame, context.now.wall_ms);
+        let is_backlog = is_backlog(frame, context.now.wall_ms);
         let input = create_frame_input(context, &self.store, &self.saver);
         let origin = &mut self.origins[usize::from(is_backlog)];
         origin.handle_forward(&input, &mut self.actions, route, frame);
+    }
+
+    pub fn find_block_state(&mut self, frame: &Frame<'_>, now: Now) -> Option<BlockState> {
+        self.saver.find_block_state(&self.store, frame, now)
+    }
+
+    pub fn handle_spooled(&mut self, context: &Context<'_>, route: Route, frames: &[u8]) {
+        let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
+        let frames = Vec::from_iter(
+            iterate_items(&frames)
+                .filter_map(|bytes| Frame::parse(bytes).ok())
+                .filter(|frame| {
+                    self.find_block_state(frame, context.now) != Some(BlockState::Certified)
+                }),
+        );
+        let input = create_frame_input(context, &self.store, &self.saver);
+        self.origins[1].handle_spooled(&input, &mut self.actions, route, &frames);
     }
 
     pub fn handle_heard(
@@ -345,7 +360,8 @@ impl Notary {
         }
         self.saver.run_maintenance();
         let (store, actions) = (&mut self.store, &mut self.actions);
-        (self.sync).run_maintenance(&mut SlotIo::new(context, store, actions))?;
+        let has_backlog = self.testifier.get_backlog_wait_ms(context.now.monotonic_ms) > 0;
+        (self.sync).run_maintenance(&mut SlotIo::new(context, store, actions), has_backlog)?;
         self.testifier.schedule_vouching(context.now.monotonic_ms);
         (self.sealer).run_maintenance(&mut SlotIo::new(context, store, actions))?;
         let mut records = Vec::from_iter(self.attester.run_maintenance(context, actions));

@@ -16,17 +16,15 @@ use pastnet_protocol::{
     CellId, Frame, FrameMode, LinkTag, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES, MAX_REPLY_BYTES,
     SensorId, StationId, WindowLayout, encode_custody_receipt, encode_negative_ack, split_datagram,
 };
-use pastnet_storage::Location;
 use smallvec::SmallVec;
 
 use self::admission::Admission;
 use self::broadcast::Broadcasts;
-use self::pacing::BacklogPacer;
-use self::spool::{Destination, Spool, get_destination};
-use crate::backlog::{compress_backlog, is_backlog};
-use crate::frame_list::{MAX_LIST_FRAMES, Receiver};
+use self::pacing::{BacklogWindow, Charge};
+use self::spool::{Destination, Entry, Spool, get_destination};
+use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
+use crate::frame_list::Receiver;
 use crate::message::{PeerMessage, RelayHint};
-use crate::packed::push_item;
 use crate::shared::Shared;
 use crate::{FORWARDER_IP, RelayStatus, Result};
 
@@ -56,7 +54,8 @@ enum Source {
         mode: FrameMode,
         frame: SmallVec<[u8; 48]>,
     },
-    Spool(Location),
+    /// The frames of one [`PeerMessage::Spooled`].
+    Spool(Vec<Entry>),
 }
 
 /// An origin's answer to a forwarded frame.
@@ -75,8 +74,8 @@ struct PendingFrame {
     sent_ms: u64,
     /// Whether `origin` was reported as unreachable after `sent_ms`.
     is_origin_unreachable: bool,
-    /// The frame's length if it counts against its destination's [`BacklogPacer`], or else 0.
-    backlog_bytes: usize,
+    /// What a backlog adds to its cell's [`BacklogWindow`].
+    charge: Option<Charge>,
     source: Source,
 }
 
@@ -92,7 +91,7 @@ pub(crate) struct Relay {
     /// For each cell, when the oldest frame since its last save was sent.
     waiting_since_ms: BTreeMap<CellId, u64>,
     spool: Spool,
-    pacers: BTreeMap<Destination, BacklogPacer>,
+    windows: BTreeMap<Destination, BacklogWindow>,
     /// When to send spooled frames. It follows a run of replies, so that many share a message.
     drain_ms: u64,
     receipts: Vec<(SocketAddr, Vec<u8>)>,
@@ -112,8 +111,8 @@ impl Relay {
             broadcasts: Broadcasts::default(),
             unreachable_ms: BTreeMap::new(),
             waiting_since_ms: BTreeMap::new(),
-            spool: Spool::open(shared.data.clone())?,
-            pacers: BTreeMap::new(),
+            spool: Spool::open(shared.data.clone(), shared.station)?,
+            windows: BTreeMap::new(),
             drain_ms: u64::MAX,
             receipts: Vec::new(),
             deferred_replies: BTreeMap::new(),
@@ -195,8 +194,10 @@ impl Relay {
         let datagram = frame.as_bytes();
         let (now_ms, destination) = (shared.now.monotonic_ms, get_destination(frame));
         let is_backlog = is_backlog(frame, shared.now.wall_ms);
-        if is_backlog && !(self.pacers.entry(destination).or_default()).admit_live_frame(now_ms) {
-            self.spool_frame(shared, address, frame);
+        let window = is_backlog.then(|| self.windows.entry(destination).or_default());
+        let is_slow = window.as_ref().is_some_and(|window| window.is_slow());
+        if window.is_some_and(|window| !window.admit_live_frame(now_ms)) {
+            self.spool_frame(shared, address, frame, 0);
             return;
         }
         let (token, frame_count) = (self.get_next_token(), self.pending.len());
@@ -210,7 +211,17 @@ impl Relay {
                 .entry(frame.sensor().cell())
                 .or_insert(now_ms)
             >= UNREACHABLE_AFTER_MS;
-        let is_spooled = is_unreachable && self.spool_frame(shared, address, frame);
+        let is_spooled = (is_unreachable || is_slow)
+            && self.spool_frame(
+                shared,
+                address,
+                frame,
+                if is_unreachable {
+                    0
+                } else {
+                    (now_ms / 1000) as u32 + CERTIFICATE_WAIT_S
+                },
+            );
         let retained = SmallVec::from_slice(if is_spooled { &[] } else { datagram });
         self.pending_bytes += retained.len();
         self.status.forwarded_frames += 1;
@@ -220,21 +231,17 @@ impl Relay {
             mode: frame.mode(),
             frame: retained,
         };
-        let backlog_bytes = usize::from(is_backlog) * datagram.len();
-        self.push_pending(now_ms, origin, destination, backlog_bytes, source);
-        if is_backlog {
-            let mut frames = Vec::new();
-            push_item(&mut frames, datagram);
-            send_backlog(shared, origin, token, false, &frames);
-        } else {
-            (shared.outbox).send(
-                origin,
-                &PeerMessage::Forward {
-                    token,
-                    frame: datagram,
-                },
-            );
-        }
+        let charge = is_backlog.then_some(Charge {
+            byte_count: datagram.len(),
+            is_spooled: false,
+        });
+        self.push_pending(now_ms, origin, destination, charge, source);
+        let frame = datagram;
+        let message = match is_backlog {
+            true => PeerMessage::Backlog { token, frame },
+            false => PeerMessage::Forward { token, frame },
+        };
+        shared.outbox.send(origin, &message);
     }
 
     /// Handles an origin's verdict on the frame with `token`.
@@ -255,12 +262,11 @@ impl Relay {
             shared.now.monotonic_ms,
             matches!(outcome, Outcome::Deferred),
         );
-        if pending.backlog_bytes > 0 {
-            let pacer = self.pacers.entry(pending.destination).or_default();
-            match is_deferred {
-                true => pacer.record_failure(pending.backlog_bytes, now_ms),
-                false => pacer.record_answer(pending.backlog_bytes, now_ms - pending.sent_ms),
-            }
+        if let Some(charge) = pending.charge {
+            let window = self.windows.entry(pending.destination).or_default();
+            let delay_ms = (!is_deferred).then_some(now_ms - pending.sent_ms);
+            window.record_outcome(charge, delay_ms, now_ms);
+            self.drain_ms = self.drain_ms.min(now_ms + DRAIN_DELAY_MS);
         }
         match outcome {
             Outcome::Deferred => {}
@@ -280,7 +286,7 @@ impl Relay {
                     (Outcome::Answered(reply, window_index), _)
                         if reply.len() <= MAX_REPLY_BYTES =>
                     {
-                        if pending.backlog_bytes == 0
+                        if pending.charge.is_none()
                             && window_index == Some(0)
                             && origin != shared.station
                         {
@@ -296,19 +302,19 @@ impl Relay {
                     }
                     (Outcome::Deferred, _) => {
                         if let Ok(frame) = Frame::parse(&frame) {
-                            self.spool_frame(shared, address, &frame);
+                            self.spool_frame(shared, address, &frame, 0);
                         }
                     }
                     _ => {}
                 }
             }
-            Source::Spool(location) if is_deferred => {
-                (self.spool).requeue_frame(pending.destination, location, true)
-            }
-            Source::Spool(location) => {
-                self.spool.remove_frame(location);
-                self.drain_ms = self.drain_ms.min(now_ms + DRAIN_DELAY_MS);
-            }
+            Source::Spool(entries) => entries.into_iter().for_each(|entry| match is_deferred {
+                true => {
+                    self.spool
+                        .requeue_frame(pending.destination, entry, (now_ms / 1000) as u32 + 1)
+                }
+                false => self.spool.remove_frame(entry),
+            }),
         }
     }
 
@@ -388,9 +394,6 @@ impl Relay {
         {
             transmit_reply(shared, address, sensor, mode, &reply);
         }
-        if shared.now.monotonic_ms >= self.drain_ms {
-            self.drain_spool(shared);
-        }
         if shared.now.monotonic_ms >= self.commit_ms {
             self.commit_ms = u64::MAX;
             self.spool.commit()?;
@@ -422,9 +425,9 @@ impl Relay {
                 continue;
             };
             self.status.timed_out_frames += 1;
-            if pending.backlog_bytes > 0 {
-                (self.pacers.entry(pending.destination).or_default())
-                    .record_failure(pending.backlog_bytes, now_ms);
+            if let Some(charge) = pending.charge {
+                (self.windows.entry(pending.destination).or_default())
+                    .record_outcome(charge, None, now_ms);
             }
             match pending.source {
                 Source::Radio { address, frame, .. } => {
@@ -435,22 +438,27 @@ impl Relay {
                         .get(&pending.destination.0)
                         .is_some_and(|since_ms| *since_ms <= pending.sent_ms);
                     if let Some(frame) = Frame::parse(&frame).ok().filter(|_| is_cell_silent) {
-                        self.spool_frame(shared, address, &frame);
+                        self.spool_frame(shared, address, &frame, 0);
                     }
                 }
-                Source::Spool(location) => {
-                    self.spool
-                        .requeue_frame(pending.destination, location, false)
-                }
+                Source::Spool(entries) => entries.into_iter().for_each(|entry| {
+                    let retry_s = (now_ms / 1000) as u32;
+                    (self.spool).requeue_frame(pending.destination, entry, retry_s)
+                }),
             }
         }
         self.admission.usage.decay_counters();
-        self.spool.compact()?;
-        self.drain_spool(shared);
-        Ok(())
+        self.drain_ms = now_ms;
+        self.spool.compact()
     }
 
-    fn spool_frame(&mut self, shared: &Shared, address: SocketAddr, frame: &Frame<'_>) -> bool {
+    fn spool_frame(
+        &mut self,
+        shared: &Shared,
+        address: SocketAddr,
+        frame: &Frame<'_>,
+        retry_s: u32,
+    ) -> bool {
         // Later, no notary would hold the digests of a range.
         if frame.is_empty() || frame.ack_request().range.is_some() {
             return false;
@@ -461,7 +469,7 @@ impl Relay {
             window_length: sensor.window_length,
             witness_length: parameters.witness_length,
         });
-        if !self.spool.append(frame, layout) {
+        if !self.spool.append(frame, layout, retry_s) {
             self.status.dropped_frames += 1;
             return false;
         }
@@ -474,34 +482,52 @@ impl Relay {
         true
     }
 
-    /// Sends each origin one message with as many spooled frames as its pacer allows.
-    fn drain_spool(&mut self, shared: &mut Shared) {
+    /// Sends each origin one message with as many spooled frames as its window allows, if that is due.
+    /// See [`Spool::take_frames`] for `find_state`.
+    pub fn drain_spool(
+        &mut self,
+        shared: &mut Shared,
+        mut find_state: impl FnMut(&Frame<'_>) -> Option<BlockState>,
+    ) {
         let now_ms = shared.now.monotonic_ms;
+        if now_ms < self.drain_ms {
+            return;
+        }
         self.drain_ms = u64::MAX;
-        for destination in self.spool.list_destinations() {
-            let Some(origin) = find_origin(shared, destination) else {
-                continue;
-            };
-            let quota_bytes =
-                (self.pacers.entry(destination).or_default()).take_spool_quota(now_ms);
-            let max_pending_count =
-                (self.pending.len() + MAX_LIST_FRAMES).min(MAX_PENDING_FRAMES / 2);
-            let (first_token, mut frames) = (self.get_next_token(), Vec::new());
-            while frames.len() < quota_bytes
-                && self.pending.len() < max_pending_count
-                && let Some((location, frame)) = self.spool.take_frame(destination)
-            {
-                push_item(&mut frames, &frame);
-                self.push_pending(
-                    now_ms,
-                    origin,
-                    destination,
-                    frame.len(),
-                    Source::Spool(location),
-                );
+        let now_s = (now_ms / 1000) as u32;
+        let mut destinations = self.spool.list_destinations(now_s);
+        destinations.retain(|_| self.pending.len() < MAX_PENDING_FRAMES);
+        for destinations in destinations.chunk_by(|left, right| left.0 == right.0) {
+            let quotas = Vec::from_iter(destinations.iter().map(|destination| {
+                (
+                    *destination,
+                    self.windows
+                        .entry(*destination)
+                        .or_default()
+                        .get_spool_quota(now_ms),
+                )
+            }));
+            let (lists, has_more) = self.spool.take_frames(quotas, now_s, &mut find_state);
+            if has_more {
+                self.drain_ms = now_ms + DRAIN_DELAY_MS;
             }
-            if !frames.is_empty() {
-                send_backlog(shared, origin, first_token, true, &frames);
+            for (destination @ (cell, _), (entries, frames)) in lists {
+                let origin = find_origin(shared, destination).unwrap_or(shared.station);
+                let (token, byte_count) = (self.get_next_token(), frames.len());
+                let charge = Some(Charge {
+                    byte_count,
+                    is_spooled: true,
+                });
+                self.push_pending(now_ms, origin, destination, charge, Source::Spool(entries));
+                let frames = &compress_backlog(&frames, Receiver::Origin);
+                (shared.outbox).send(
+                    origin,
+                    &PeerMessage::Spooled {
+                        cell,
+                        token,
+                        frames,
+                    },
+                );
             }
         }
     }
@@ -511,22 +537,18 @@ impl Relay {
         sent_ms: u64,
         origin: StationId,
         destination: Destination,
-        backlog_bytes: usize,
+        charge: Option<Charge>,
         source: Source,
     ) {
-        if backlog_bytes > 0 {
-            self.pacers
-                .entry(destination)
-                .or_default()
-                .window
-                .pending_bytes += backlog_bytes;
+        if let Some(charge) = charge {
+            (self.windows.entry(destination).or_default()).record_message(charge, sent_ms);
         }
         self.pending.push_back(Some(PendingFrame {
             origin,
             destination,
             sent_ms,
             is_origin_unreachable: false,
-            backlog_bytes,
+            charge,
             source,
         }));
     }
@@ -550,21 +572,6 @@ impl Relay {
         self.first_token = self.first_token.wrapping_add(1);
         self.pending.pop_front().flatten()
     }
-}
-
-fn send_backlog(
-    shared: &mut Shared,
-    origin: StationId,
-    first_token: u16,
-    is_spooled: bool,
-    frames: &[u8],
-) {
-    let message = PeerMessage::Backlog {
-        first_token,
-        is_spooled,
-        frames: &compress_backlog(frames, Receiver::Origin),
-    };
-    shared.outbox.send(origin, &message);
 }
 
 /// Transmits `reply`, in fragments if the frame with `mode` asked for them.

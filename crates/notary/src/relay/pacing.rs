@@ -1,67 +1,111 @@
-//! Decides when a relay may send the frames of a backlog to one origin.
+//! The flow control of backlogs: a relay's window for one origin. See `journal/backlog.md`.
+//!
+//! The window keeps a queue at the origin's uplink. An empty queue would leave its
+//! share to one-off reads.
 
-use crate::backlog::BacklogWindow;
+use pastnet_protocol::MAX_FRAME_BYTES;
 
-/// The queueing delay, at the relay and at the origin, at which frames are to be answered.
-const TARGET_DELAY_MS: u64 = 4000;
-/// The pause after a frame was deferred or lost. It doubles if that recurs within twice its
-/// length, and is halved otherwise.
-const MIN_PAUSE_MS: u64 = 700;
-const MAX_PAUSE_MS: u64 = 8000;
+/// The time in which messages are to be answered, including the queues of the relay and the origin.
+const TARGET_DELAY_MS: u64 = 6000;
+/// Without a custody receipt, a sensor may repeat a frame whose answer takes this long.
+const SLOW_DELAY_MS: u64 = 3000;
+const MIN_WINDOW_BYTES: usize = 2 * MAX_FRAME_BYTES;
+const MAX_WINDOW_BYTES: usize = 256 << 10;
+/// The largest quota. An origin puts the frames of one message in one batch.
+const MAX_QUOTA_BYTES: usize = 64 << 10;
+/// The pause after two consecutive failures.
+const PAUSE_MS: u64 = 1000;
 /// A frame from the radio gets its sensor an ack and makes spooled frames redundant. So the spool
-/// waits this long after each, but sends at least once per [`MAX_SPOOL_INTERVAL_MS`].
-const LIVE_PRIORITY_MS: u64 = 10_000;
-const MAX_SPOOL_INTERVAL_MS: u64 = 90_000;
+/// waits this long after one has found the window full, but at most [`MAX_SPOOL_INTERVAL_MS`].
+const LIVE_PRIORITY_MS: u64 = 8000;
+const MAX_SPOOL_INTERVAL_MS: u64 = 60_000;
 
-#[derive(Default)]
-pub struct BacklogPacer {
-    pub window: BacklogWindow,
-    min_delay_ms: Option<u64>,
-    pause_ms: u64,
-    resume_ms: u64,
-    /// When a frame from the radio last found no capacity, and when the spool last had a quota.
-    contended_ms: Option<u64>,
-    drained_ms: u64,
+/// The bytes of one message that count against a [`BacklogWindow`].
+#[derive(Clone, Copy)]
+pub struct Charge {
+    pub byte_count: usize,
+    pub is_spooled: bool,
 }
 
-impl BacklogPacer {
-    /// Returns true if a frame from the radio may be forwarded.
+/// What the spool may send to one origin now.
+pub struct Quota {
+    pub byte_count: usize,
+    /// True if the frames for the cell's other origins must not overtake this one's.
+    pub is_awaited: bool,
+}
+
+#[derive(Default)]
+pub struct BacklogWindow {
+    /// The limit is this plus [`MIN_WINDOW_BYTES`].
+    extra_bytes: usize,
+    /// The unanswered bytes from the radio and from the spool.
+    pending_bytes: [usize; 2],
+    /// The delay of the last message, or `None` if that was deferred or lost.
+    last_delay_ms: Option<u64>,
+    resume_ms: u64,
+    spool_resume_ms: u64,
+    /// When the spool gets a quota even if the window is full.
+    spool_deadline_ms: u64,
+}
+
+impl BacklogWindow {
+    /// Returns true if a frame from the radio may be forwarded. Spooled bytes do not prevent that.
     pub fn admit_live_frame(&mut self, now_ms: u64) -> bool {
-        let has_capacity = now_ms >= self.resume_ms && self.window.get_spare_bytes() > 0;
+        let has_capacity = now_ms >= self.resume_ms && self.pending_bytes[0] < self.get_limit();
         if !has_capacity {
-            self.contended_ms = Some(now_ms);
+            self.spool_resume_ms = now_ms + LIVE_PRIORITY_MS;
         }
         has_capacity
     }
 
-    /// Returns the bytes of spooled frames to send now: none, or at least half of the window.
-    pub fn take_spool_quota(&mut self, now_ms: u64) -> usize {
-        let is_contended = (self.contended_ms)
-            .is_some_and(|time_ms| now_ms < time_ms + LIVE_PRIORITY_MS)
-            && now_ms < self.drained_ms + MAX_SPOOL_INTERVAL_MS;
-        let spare_bytes = self.window.get_spare_bytes();
-        if is_contended || now_ms < self.resume_ms || spare_bytes < self.window.pending_bytes {
-            return 0;
-        }
-        self.drained_ms = now_ms;
-        spare_bytes
+    pub fn is_slow(&self) -> bool {
+        self.last_delay_ms >= Some(SLOW_DELAY_MS)
     }
 
-    pub fn record_answer(&mut self, byte_count: usize, delay_ms: u64) {
-        let min_delay_ms = delay_ms.min(self.min_delay_ms.unwrap_or(u64::MAX));
-        self.min_delay_ms = Some(min_delay_ms);
-        (self.window).record_answer(byte_count, delay_ms, 2 * min_delay_ms + TARGET_DELAY_MS);
+    /// Returns nothing, one frame as a probe, or a part of the window that is worth a packet.
+    pub fn get_spool_quota(&self, now_ms: u64) -> Quota {
+        let min_bytes = self.get_limit() / 4;
+        let spare_bytes = (self.get_limit()).saturating_sub(self.pending_bytes.iter().sum());
+        let is_due = now_ms >= self.spool_resume_ms && spare_bytes >= min_bytes;
+        let byte_count = match self.last_delay_ms {
+            _ if now_ms < self.resume_ms || !(is_due || now_ms >= self.spool_deadline_ms) => 0,
+            Some(_) => spare_bytes.max(min_bytes).min(MAX_QUOTA_BYTES),
+            None => usize::from(self.pending_bytes[1] == 0),
+        };
+        let is_awaited =
+            (self.last_delay_ms).is_some_and(|delay_ms| delay_ms < 2 * TARGET_DELAY_MS);
+        Quota {
+            byte_count,
+            is_awaited,
+        }
     }
 
-    pub fn record_failure(&mut self, byte_count: usize, now_ms: u64) {
-        self.window.record_failure(byte_count);
-        if now_ms >= self.resume_ms {
-            let pause_ms = match now_ms < self.resume_ms + 2 * self.pause_ms {
-                true => 2 * self.pause_ms,
-                false => self.pause_ms / 2,
-            };
-            self.pause_ms = pause_ms.clamp(MIN_PAUSE_MS, MAX_PAUSE_MS);
-            self.resume_ms = now_ms + self.pause_ms;
+    pub fn record_message(&mut self, charge: Charge, now_ms: u64) {
+        self.pending_bytes[usize::from(charge.is_spooled)] += charge.byte_count;
+        if charge.is_spooled {
+            self.spool_deadline_ms = now_ms + MAX_SPOOL_INTERVAL_MS;
         }
+    }
+
+    /// Records that the message of `charge` was answered after `delay_ms`, or deferred or lost. The
+    /// limit approaches the one at which answers take [`TARGET_DELAY_MS`].
+    pub fn record_outcome(&mut self, charge: Charge, delay_ms: Option<u64>, now_ms: u64) {
+        if std::mem::replace(&mut self.last_delay_ms, delay_ms)
+            .or(delay_ms)
+            .is_none()
+        {
+            self.resume_ms = now_ms + PAUSE_MS;
+        }
+        let is_used = self.get_limit() < 4 * self.pending_bytes.iter().sum::<usize>();
+        let gain = delay_ms.map_or(-1.0, |delay_ms| {
+            (TARGET_DELAY_MS as f64 / delay_ms.max(1) as f64 - 1.0).min(is_used.into())
+        });
+        self.pending_bytes[usize::from(charge.is_spooled)] -= charge.byte_count;
+        self.extra_bytes = ((self.extra_bytes as f64 + gain * charge.byte_count as f64) as usize)
+            .min(MAX_WINDOW_BYTES - MIN_WINDOW_BYTES);
+    }
+
+    fn get_limit(&self) -> usize {
+        MIN_WINDOW_BYTES + self.extra_bytes
     }
 }

@@ -1,13 +1,16 @@
 //! The disk queue of frames that a relay could not get saved, with one queue per addressed origin.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
-use pastnet_protocol::{CellId, Frame, WindowLayout};
+use pastnet_protocol::{CellId, Frame, StationId, WindowLayout};
 use pastnet_storage::{FileSystem, Location, Log};
 
+use super::pacing::Quota;
 use crate::Result;
+use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
+use crate::packed::push_item;
 
 const LOG_DIRECTORY: &str = "spool";
 const MAX_FRAMES: usize = 500_000;
@@ -16,14 +19,32 @@ const MAX_BYTES: u64 = 256 << 20;
 const MAX_GARBAGE_BYTES: u64 = 4 << 20;
 /// A spooled block is remembered for one to two generations of this many.
 const MAX_GENERATION_BLOCKS: usize = 1 << 17;
+/// The most frames that one call of [`Spool::take_frames`] reads.
+const MAX_EXAMINED_FRAMES: usize = 1024;
 
 /// A cell and the slot that a frame addresses.
 pub type Destination = (CellId, u8);
 
+/// Frames as their entries, and as a packed list.
+type FrameList = (Vec<Entry>, Vec<u8>);
+
+/// A spooled frame. The order of the fields is the order of delivery.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry {
+    /// The monotonic second of the next attempt, or 0 before the first.
+    retry_s: u32,
+    /// A hash of the sensor and of this station. The relays that spooled the same frames thus work on
+    /// different sensors, and each skips what the others have delivered. A sensor's frames leave
+    /// together, so that its windows have no holes and its readings share a leaf.
+    sensor_rank: u32,
+    location: Location,
+}
+
 pub struct Spool {
+    station: StationId,
     log: Log,
     /// The frames that are not in flight.
-    queues: BTreeMap<Destination, VecDeque<Location>>,
+    queues: BTreeMap<Destination, BTreeSet<Entry>>,
     /// Hashes of the latest blocks, which a sensor repeats in ever different frames until their ack.
     block_hashes: [HashSet<u64>; 2],
     frame_count: usize,
@@ -32,26 +53,25 @@ pub struct Spool {
 
 impl Spool {
     /// Opens the spool. Frames that were delivered before a restart are sent again, which is harmless.
-    pub fn open(data: Arc<dyn FileSystem>) -> Result<Self> {
-        let mut entries = Vec::new();
+    pub fn open(data: Arc<dyn FileSystem>, station: StationId) -> Result<Self> {
+        let mut queues = BTreeMap::<_, BTreeSet<_>>::new();
+        let (mut frame_count, mut frame_bytes) = (0, 0);
         let (log, _) = Log::open(data, LOG_DIRECTORY, |location, bytes| {
-            entries.extend(
-                Frame::parse(bytes)
-                    .ok()
-                    .map(|frame| (get_destination(&frame), location)),
-            );
+            if let Ok(frame) = Frame::parse(bytes) {
+                let queue = queues.entry(get_destination(&frame)).or_default();
+                queue.insert(create_entry(station, &frame, location));
+                frame_count += 1;
+                frame_bytes += u64::from(location.length());
+            }
         })?;
-        let mut spool = Self {
+        Ok(Self {
+            station,
             log,
-            queues: BTreeMap::new(),
+            queues,
             block_hashes: Default::default(),
-            frame_count: 0,
-            frame_bytes: 0,
-        };
-        for (destination, location) in entries {
-            spool.enqueue(destination, location);
-        }
-        Ok(spool)
+            frame_count,
+            frame_bytes,
+        })
     }
 
     pub fn frame_count(&self) -> usize {
@@ -59,19 +79,20 @@ impl Spool {
     }
 
     /// Appends `frame` unless the spool has taken all its blocks before. They are durable after
-    /// [`Self::commit`]. Returns false if the spool is full.
-    pub fn append(&mut self, frame: &Frame<'_>, layout: Option<WindowLayout>) -> bool {
-        let (hasher, mut hashes) = (BuildHasherDefault::<DefaultHasher>::new(), Vec::new());
+    /// [`Self::commit`], and due at `retry_s`. Returns false if the spool is full.
+    pub fn append(
+        &mut self,
+        frame: &Frame<'_>,
+        layout: Option<WindowLayout>,
+        retry_s: u32,
+    ) -> bool {
+        let mut hashes = Vec::new();
         let result = layout.map(|layout| {
             frame.decode_blocks(&layout, |block| {
                 let reading = block.reading;
                 let fields = (reading.index, reading.timestamp_ms, reading.payload);
-                hashes.push(hasher.hash_one((
-                    frame.sensor(),
-                    frame.key_epoch(),
-                    fields,
-                    block.witnesses,
-                )));
+                let source = (frame.sensor(), frame.key_epoch());
+                hashes.push(compute_hash((source, fields, block.witnesses)));
             })
         });
         let is_known = |hash| self.block_hashes.iter().any(|known| known.contains(hash));
@@ -86,7 +107,13 @@ impl Spool {
         }
         self.block_hashes[0].extend(hashes);
         let location = self.log.append(frame.as_bytes());
-        self.enqueue(get_destination(frame), location);
+        let queue = self.queues.entry(get_destination(frame)).or_default();
+        queue.insert(Entry {
+            retry_s,
+            ..create_entry(self.station, frame, location)
+        });
+        self.frame_count += 1;
+        self.frame_bytes += u64::from(location.length());
         true
     }
 
@@ -94,41 +121,79 @@ impl Spool {
         Ok(self.log.commit()?)
     }
 
-    /// Returns the destinations that have frames.
-    pub fn list_destinations(&self) -> Vec<Destination> {
-        self.queues.keys().copied().collect()
+    /// Returns the destinations that have a frame which is due at `now_s`, in ascending order.
+    pub fn list_destinations(&self, now_s: u32) -> Vec<Destination> {
+        let destinations = self.queues.keys().copied();
+        (destinations.filter(|destination| self.find_due_entry(*destination, now_s).is_some()))
+            .collect()
     }
 
-    /// Returns the next frame for `destination`. The caller must remove it or requeue it.
-    pub fn take_frame(&mut self, destination: Destination) -> Option<(Location, Vec<u8>)> {
-        loop {
-            let Some(location) = self.queues.get_mut(&destination)?.pop_front() else {
-                self.queues.remove(&destination);
-                return None;
+    /// Takes the next frames of one cell's destinations, in their common order, until one of `quotas`
+    /// that [`Quota::is_awaited`] is used up. The caller must remove or requeue them. `find_state`
+    /// tells what this station's own notary holds. Also returns whether to call again soon.
+    pub fn take_frames(
+        &mut self,
+        mut quotas: Vec<(Destination, Quota)>,
+        now_s: u32,
+        mut find_state: impl FnMut(&Frame<'_>) -> Option<BlockState>,
+    ) -> (BTreeMap<Destination, FrameList>, bool) {
+        let mut lists = BTreeMap::<_, FrameList>::new();
+        for _ in 0..MAX_EXAMINED_FRAMES {
+            let next = (quotas.iter_mut())
+                .filter(|(_, quota)| quota.byte_count > 0 || quota.is_awaited)
+                .filter_map(|(destination, quota)| {
+                    Some((
+                        self.find_due_entry(*destination, now_s)?,
+                        *destination,
+                        quota,
+                    ))
+                })
+                .min_by_key(|(entry, ..)| *entry);
+            let Some((entry, destination, quota)) = next.filter(|next| next.2.byte_count > 0)
+            else {
+                return (lists, false);
             };
-            match self.log.read(location) {
-                Ok(frame) => return Some((location, frame)),
-                Err(error) => {
-                    tracing::warn!(%error, "dropping an unreadable spooled frame");
-                    self.remove_frame(location);
-                }
+            let bytes = (self.log.read(entry.location))
+                .inspect_err(|error| tracing::warn!(%error, "dropping an unreadable spooled frame"))
+                .unwrap_or_default();
+            let frame = Frame::parse(&bytes).ok();
+            let Some(state) = frame.map_or(Some(BlockState::Certified), |frame| find_state(&frame))
+            else {
+                return (lists, false);
+            };
+            self.queues.entry(destination).or_default().remove(&entry);
+            // The first pass sends only what is unlikely to be certified by other means.
+            let may_wait = entry.retry_s == 0 && state == BlockState::Uncertified;
+            if state == BlockState::Certified {
+                self.remove_frame(entry);
+            } else if state == BlockState::Stored || may_wait {
+                self.requeue_frame(destination, entry, now_s + CERTIFICATE_WAIT_S);
+            } else {
+                let (entries, frames) = lists.entry(destination).or_default();
+                entries.push(entry);
+                push_item(frames, &bytes);
+                quota.byte_count = quota.byte_count.saturating_sub(bytes.len());
             }
         }
+        (lists, true)
+    }
+
+    fn find_due_entry(&self, destination: Destination, now_s: u32) -> Option<Entry> {
+        (self.queues.get(&destination)?.first().copied()).filter(|entry| entry.retry_s <= now_s)
     }
 
     /// Forgets a frame that was saved or rejected.
-    pub fn remove_frame(&mut self, location: Location) {
+    pub fn remove_frame(&mut self, entry: Entry) {
         self.frame_count -= 1;
-        self.frame_bytes -= u64::from(location.length());
+        self.frame_bytes -= u64::from(entry.location.length());
         if self.frame_count == 0 {
             self.block_hashes = Default::default();
         }
     }
 
-    /// A frame that got no reply goes to the end of its queue, so that it cannot block the others.
-    pub fn requeue_frame(&mut self, destination: Destination, location: Location, is_next: bool) {
-        let queue = self.queues.entry(destination).or_default();
-        queue.insert(if is_next { 0 } else { queue.len() }, location);
+    /// Puts a frame back. It follows all untried frames, so that it cannot block them.
+    pub fn requeue_frame(&mut self, destination: Destination, entry: Entry, retry_s: u32) {
+        (self.queues.entry(destination).or_default()).insert(Entry { retry_s, ..entry });
     }
 
     /// Rewrites the log without the settled frames if they dominate it and none is in flight.
@@ -140,25 +205,34 @@ impl Spool {
             2 * live_bytes + MAX_GARBAGE_BYTES
         };
         if self.log.size_bytes() <= max_log_bytes
-            || self.queues.values().map(VecDeque::len).sum::<usize>() < self.frame_count
+            || self.queues.values().map(BTreeSet::len).sum::<usize>() < self.frame_count
         {
             return Ok(());
         }
         let file_number = self.log.rotate()?;
-        for location in self.queues.values_mut().flatten() {
-            // An unreadable frame keeps its location, and is dropped when its turn comes.
-            if let Ok(frame) = self.log.read(*location) {
-                *location = self.log.append(&frame);
+        for queue in self.queues.values_mut() {
+            for mut entry in std::mem::take(queue) {
+                // An unreadable frame keeps its location, and is dropped when its turn comes.
+                if let Ok(frame) = self.log.read(entry.location) {
+                    entry.location = self.log.append(&frame);
+                }
+                queue.insert(entry);
             }
         }
         Ok(self.log.remove_files_before(file_number)?)
     }
+}
 
-    fn enqueue(&mut self, destination: Destination, location: Location) {
-        self.requeue_frame(destination, location, false);
-        self.frame_count += 1;
-        self.frame_bytes += u64::from(location.length());
+fn create_entry(station: StationId, frame: &Frame<'_>, location: Location) -> Entry {
+    Entry {
+        retry_s: 0,
+        sensor_rank: compute_hash((station, frame.sensor())) as u32,
+        location,
     }
+}
+
+fn compute_hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
 
 pub fn get_destination(frame: &Frame<'_>) -> Destination {

@@ -15,11 +15,11 @@ use super::intake::{Intake, get_relay_rank};
 use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
-use crate::backlog::{BACKLOG_FRAME_BYTES, BacklogWindow, compress_backlog};
+use crate::backlog::{BACKLOG_FRAME_BYTES, compress_backlog};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
 use crate::frame_list::{MAX_LIST_FRAMES, Receiver, compress_frames, expand_frames};
-use crate::ledger::{Ledger, Source};
+use crate::ledger::Ledger;
 use crate::message::{CellMessage, PeerMessage, SaveBatch};
 use crate::packed::{iterate_items, push_item};
 
@@ -38,10 +38,11 @@ const MAX_SHARE_WAIT_AGE_MS: u64 = 2000;
 const MAX_RETRANSMISSION_QUEUE_BYTES: usize = 4096;
 /// Longer than the round trip to any peer whose clock can agree.
 const BATCH_TIMEOUT_MS: u64 = 2 * MAX_CLOCK_OFFSET_MS + 5000;
-/// The time beyond a round trip within which a backlog's batches are to be answered.
-const BACKLOG_DELAY_MS: u64 = 2500;
-/// No sensor waits for a spooled frame, so those may exceed the window and keep the uplink busy.
-const SPOOL_QUEUE_BYTES: usize = 3600;
+/// A backlog is deferred while one of its batches has queued for this long. The relays' windows aim
+/// for less, but have a minimum.
+const MAX_BACKLOG_DELAY_MS: u64 = 9000;
+/// A backlog has about this many unanswered batches. More and smaller ones would cost more packets.
+const BACKLOG_BATCH_COUNT: u64 = 4;
 /// An origin that is slower than its peers divides the batch window by at most this.
 const MAX_WINDOW_DIVISOR: u64 = 8;
 /// The batch window in a busy cell, whose sensors expect the round trip of early batches.
@@ -54,21 +55,6 @@ const CLOCK_ROUNDING_MS: u64 = 2;
 pub struct Route {
     pub relay: StationId,
     pub token: u16,
-    pub lane: Lane,
-}
-
-impl Route {
-    pub fn new(relay: StationId, token: u16, lane: Lane) -> Self {
-        Self { relay, token, lane }
-    }
-}
-
-/// How a relay forwarded a frame.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Lane {
-    Fresh,
-    Backlog,
-    Spool,
 }
 
 /// What an origin reads to accept a frame.
@@ -134,10 +120,8 @@ pub struct Origin {
     first_batch: u16,
     pending_bytes: usize,
     congestion: CongestionLimit,
-    /// Counts only the frames of a backlog.
-    window: BacklogWindow,
-    /// The Unix second in which a frame was last left without an ack.
-    failed_s: u32,
+    /// How long the last batch waited for a quorum.
+    delay_ms: u64,
     /// When to stop waiting for extra shares or to drop a batch.
     review_ms: u64,
     pub acked_frames: u64,
@@ -162,8 +146,7 @@ impl Origin {
             first_batch,
             pending_bytes: 0,
             congestion: CongestionLimit::default(),
-            window: BacklogWindow::default(),
-            failed_s: u32::MAX,
+            delay_ms: 0,
             review_ms: u64::MAX,
             acked_frames: 0,
             refused_frames: 0,
@@ -201,27 +184,27 @@ impl Origin {
             && unanswered.map(|batch| batch.frames.len()).sum::<usize>() < limit_bytes
     }
 
-    /// Returns true if a quorum is late with its answers for more than a few frames.
+    /// Returns true if a quorum is not live, or late with its answers for more than a few frames. Without
+    /// a quorum, each origin would store other blocks, which the cell must then repair.
     fn is_queueing(&self, context: &Context<'_>) -> bool {
         let quorum_size = context.quorum().size();
         let mut unanswered = (self.batches.iter().flatten())
             .filter(|batch| batch.responses.len() < quorum_size)
             .peekable();
-        let max_delay_ms = context.delays.min_round_trip_ms + CONGESTION_DELAY_MS;
-        (unanswered.peek())
-            .is_some_and(|oldest| context.now.monotonic_ms - oldest.sent_ms > max_delay_ms)
-            && unanswered.map(|batch| batch.frames.len()).sum::<usize>()
-                > MAX_RETRANSMISSION_QUEUE_BYTES
+        let max_delay_ms = context.delays.min_round_trip_ms
+            + match self.is_backlog() {
+                true => MAX_BACKLOG_DELAY_MS,
+                false => CONGESTION_DELAY_MS,
+            };
+        context.live_slots.len() < quorum_size
+            || (unanswered.peek())
+                .is_some_and(|oldest| context.now.monotonic_ms - oldest.sent_ms > max_delay_ms)
+                && unanswered.map(|batch| batch.frames.len()).sum::<usize>()
+                    > MAX_RETRANSMISSION_QUEUE_BYTES
     }
 
-    fn finish_batch(&mut self, context: &Context<'_>, batch_index: usize) {
+    fn finish_batch(&mut self, batch_index: usize) {
         if let Some(batch) = self.batches[batch_index].take() {
-            if !batch.is_answered() {
-                self.failed_s = (context.now.wall_ms / 1000) as u32;
-            }
-            if self.is_backlog() && batch.responses.len() < context.quorum().size() {
-                self.window.record_failure(batch.frames.len());
-            }
             self.pending_bytes -= batch.frames.len();
         }
     }
@@ -244,45 +227,29 @@ impl Origin {
         route: Route,
         frame: &Frame<'_>,
     ) {
-        let (context, Route { relay, token, lane }) = (input.context, route);
-        let is_spooled = lane == Lane::Spool;
+        let (context, Route { relay, token }) = (input.context, route);
         // Every relay forwards a retry, and on LoRa their copies of the message would all collide.
         let may_rekey = !frame.ack_request().is_retry || get_relay_rank(frame, relay) >> 31 == 0;
         if let Some(datagram) = input.rekeys.get_message(frame).filter(|_| may_rekey) {
             actions.send_to_station(relay, &PeerMessage::Downlink { token, datagram });
         }
-        // Several relays spool each frame, and the sensor has often delivered its blocks since.
-        self.failed_s = self.failed_s.min((context.now.wall_ms / 1000) as u32);
-        if is_spooled && is_frame_redundant(input, frame, self.failed_s) {
-            return actions.send_to_station(relay, &PeerMessage::Duplicate { token });
-        }
-        // Recovery takes only the rate that new frames leave, or each timeout would cause more. Without
-        // a quorum, each origin would store other blocks, which the cell must then repair.
+        // Recovery takes only the rate that new frames leave, or each timeout would cause more.
         let is_repeated = frame.ack_request().is_retry
             || (frame.mode() == FrameMode::Unicast
                 && (1..MIN_CHALLENGE).contains(&frame.header().attempt));
-        let has_quorum = context.live_slots.len() >= context.quorum().size();
-        let is_full = self
-            .window
-            .is_exceeded_by(SPOOL_QUEUE_BYTES * usize::from(is_spooled));
-        if self.is_backlog() && (is_full || !has_quorum) {
-            return actions.send_to_station(relay, &PeerMessage::Deferred { token });
-        }
-        if !self.is_backlog() && is_repeated && (self.is_queueing(context) || !has_quorum) {
-            self.refused_frames += 1;
-            return;
-        }
-        match self.authenticate_frame(input, frame) {
-            None => return,
+        let is_authentic = match (is_repeated || self.is_backlog()) && self.is_queueing(context) {
+            true => None,
+            false => self.authenticate_frame(input, frame),
+        };
+        match is_authentic {
+            None if self.is_backlog() => {
+                return actions.send_to_station(relay, &PeerMessage::Deferred { token });
+            }
+            None => return self.refused_frames += 1,
             Some(true) if frame.requests_ack() => {}
             Some(_) => return actions.send_to_station(relay, &PeerMessage::Rejected { token }),
         }
-        let mut buffer = [0; MAX_FRAME_BYTES];
-        if is_spooled && let Some(frame) = &remove_request(input.ledger, frame, &mut buffer) {
-            self.spool_routes.push(route);
-            return self.add_frame(input, actions, frame);
-        }
-        if frame.mode() != FrameMode::Unicast && !is_spooled {
+        if frame.mode() != FrameMode::Unicast {
             if (self.intake).handle_duplicate(context, actions, relay, Some(route), frame) {
                 return;
             }
@@ -295,6 +262,35 @@ impl Origin {
         });
         self.requests.push(Some(Request { route, gap_index }));
         self.add_frame(input, actions, frame);
+    }
+
+    /// Adds the authentic ones of a relay's spooled `frames` to the next batch.
+    pub fn handle_spooled(
+        &mut self,
+        input: &FrameInput<'_>,
+        actions: &mut Actions,
+        route: Route,
+        frames: &[Frame<'_>],
+    ) {
+        let (context, Route { relay, token }) = (input.context, route);
+        let authenticate = |frame| Some(self.authenticate_frame(input, frame)?.then_some(frame));
+        let frames: Option<Vec<_>> = frames.iter().map(authenticate).collect();
+        let Some(frames) = frames.filter(|_| !self.is_queueing(context)) else {
+            return actions.send_to_station(relay, &PeerMessage::Deferred { token });
+        };
+        if frames.iter().all(Option::is_none) {
+            return actions.send_to_station(relay, &PeerMessage::Duplicate { token });
+        }
+        // One batch must hold all of them.
+        if self.frames.len() >= MAX_BATCH_BYTES / 2 || self.frame_count >= MAX_LIST_FRAMES / 2 {
+            self.flush_batch(context, actions);
+        }
+        self.spool_routes.push(route);
+        for frame in frames.into_iter().flatten() {
+            remove_request(input.ledger, frame, |frame| {
+                self.add_frame(input, actions, frame)
+            });
+        }
     }
 
     /// Adds the authentic streamed `frames` of `relay` to the next batch, and reports their gaps.
@@ -322,7 +318,9 @@ impl Origin {
             {
                 continue;
             }
-            let is_authentic = self.authenticate_frame(input, &frame) == Some(true);
+            let is_authentic = self.authenticate_frame(input, &frame);
+            self.refused_frames += u64::from(is_authentic.is_none());
+            let is_authentic = is_authentic == Some(true);
             let may_check = is_authentic && input.context.is_caught_up;
             let gap_index = (may_check
                 .then(|| {
@@ -350,7 +348,6 @@ impl Origin {
     fn authenticate_frame(&mut self, input: &FrameInput<'_>, frame: &Frame<'_>) -> Option<bool> {
         let context = input.context;
         if !self.has_capacity(context.quorum().size(), context.now.monotonic_ms) {
-            self.refused_frames += 1;
             return None;
         }
         // A slot that is cut off from its cell may lack the record of a new sensor. For any other, the
@@ -373,12 +370,8 @@ impl Origin {
             }
             self.flush_ms = self.flush_ms.min(now.monotonic_ms + delay_ms);
         }
-        let previous_bytes = self.frames.len();
         push_item(&mut self.frames, frame.as_bytes());
         self.frame_count += 1;
-        if self.is_backlog() {
-            self.window.pending_bytes += self.frames.len() - previous_bytes;
-        }
         if self.frames.len() >= MAX_BATCH_BYTES || self.frame_count >= MAX_LIST_FRAMES {
             self.flush_batch(context, actions);
         } else if self.frames.len() >= tuning.early_batch_bytes
@@ -386,8 +379,9 @@ impl Origin {
             || frame.is_empty()
             || frame.as_bytes().len() >= BACKLOG_FRAME_BYTES
         {
-            let interval_ms =
-                (tuning.early_batch_interval_ms).max(context.delays.min_round_trip_ms);
+            let interval_ms = (tuning.early_batch_interval_ms)
+                .max(context.delays.min_round_trip_ms)
+                .max(u64::from(self.is_backlog()) * self.delay_ms / BACKLOG_BATCH_COUNT);
             self.flush_ms = self.flush_ms.min(self.last_flush_ms + interval_ms);
             self.is_early = true;
         }
@@ -405,14 +399,16 @@ impl Origin {
             self.flush_batch(context, actions);
         }
         if now_ms >= self.review_ms {
+            // A backlog can queue for longer, and this slot stores it only once the others have.
+            let timeout_ms = BATCH_TIMEOUT_MS * if self.is_backlog() { 3 } else { 1 };
             self.review_ms = now_ms + STRAGGLER_MARGIN_MS / 2;
             for batch_index in 0..self.batches.len() {
                 self.send_acks(context, actions, batch_index);
                 if self.batches[batch_index]
                     .as_ref()
-                    .is_some_and(|batch| now_ms - batch.sent_ms >= BATCH_TIMEOUT_MS)
+                    .is_some_and(|batch| now_ms - batch.sent_ms >= timeout_ms)
                 {
-                    self.finish_batch(context, batch_index);
+                    self.finish_batch(batch_index);
                 }
             }
             self.trim_batches();
@@ -474,11 +470,7 @@ impl Origin {
             batch.share_deadline_ms = batch.share_deadline_ms.min(now_ms + wait_ms);
             self.review_ms = self.review_ms.min(now_ms + wait_ms);
             self.congestion.record_answer(byte_count, delay_ms, now_ms);
-            if self.is_backlog() {
-                let target_ms =
-                    context.delays.round_trip_ms.min(BACKLOG_DELAY_MS) + BACKLOG_DELAY_MS;
-                self.window.record_answer(byte_count, delay_ms, target_ms);
-            }
+            self.delay_ms = delay_ms;
         }
         self.send_acks(context, actions, batch_index);
         self.trim_batches();
@@ -592,18 +584,20 @@ impl Origin {
             }
         }
         if has_all_responses || batch.is_answered() {
-            self.finish_batch(context, batch_index);
+            self.finish_batch(batch_index);
         }
     }
 }
 
-/// Returns the blocks of `frame` as a streamed frame, which is shorter in a list and needs no shares.
-fn remove_request<'a>(
-    ledger: &Ledger,
-    frame: &Frame<'_>,
-    buffer: &'a mut [u8; MAX_FRAME_BYTES],
-) -> Option<Frame<'a>> {
-    let series = ledger.get_series(frame.sensor())?;
+/// Passes the blocks of `frame` to `use_frame` as streamed frames, which are shorter in a list and need
+/// no shares. One frame suffices unless `frame` is full, and a malformed one has no blocks.
+fn remove_request(ledger: &Ledger, frame: &Frame<'_>, mut use_frame: impl FnMut(&Frame<'_>)) {
+    let mut blocks = Vec::new();
+    let Some(series) = ledger.get_series(frame.sensor()).filter(|series| {
+        (frame.decode_blocks(&series.layout(), |block| blocks.push(block))).is_ok()
+    }) else {
+        return;
+    };
     let header = FrameHeader {
         sensor: frame.sensor(),
         origin: frame.origin(),
@@ -611,33 +605,19 @@ fn remove_request<'a>(
         mode: FrameMode::Streamed(GapCheck(0)),
         ..FrameHeader::default()
     };
-    let (mut writer, mut fits) = (FrameWriter::new(buffer, header), true);
-    frame
-        .decode_blocks(&series.layout(), |block| fits &= writer.push(block))
-        .ok()?;
-    let length = writer.finish(series.link_key()).length;
-    Frame::parse(&buffer[..length]).ok().filter(|_| fits)
-}
-
-/// Returns true if saving `frame` would add nothing: each block is certified, or this origin has put
-/// it in a batch after `failed_s`.
-fn is_frame_redundant(input: &FrameInput<'_>, frame: &Frame<'_>, failed_s: u32) -> bool {
-    let (Some(series), Some(first_index)) =
-        (input.ledger.get_series(frame.sensor()), frame.first_index())
-    else {
-        return false;
-    };
-    let view = series.view_indices(first_index, first_index.saturating_add(u8::MAX.into()));
-    let mut is_redundant = true;
-    let result = frame.decode_blocks(&series.layout(), |block| {
-        let is_batched = view.find_unsealed_row(block.reading).is_some_and(|row| {
-            row.source == Source::Origin(input.context.membership.slot)
-                && row.stored_s > failed_s
-                && row.witnesses() == Some(block.witnesses)
-        });
-        is_redundant &= is_batched || view.is_block_redundant(block.reading, input.context.quorum())
-    });
-    is_redundant && result.is_ok()
+    let mut buffer = [0; MAX_FRAME_BYTES];
+    while !blocks.is_empty() {
+        let mut writer = FrameWriter::new(&mut buffer, header);
+        let block_count = blocks
+            .iter()
+            .take_while(|block| writer.push(**block))
+            .count();
+        blocks.drain(..block_count.max(1));
+        let length = writer.finish(series.link_key()).length;
+        Frame::parse(&buffer[..length])
+            .iter()
+            .for_each(&mut use_frame);
+    }
 }
 
 /// Returns how much longer this slot's round trip to a quorum is than that of its peers.

@@ -5,12 +5,13 @@ use pastnet_protocol::{
     Frame, FrameDigest, MAX_SLOTS, RangeDigest, SensorId, Share, WindowLayout, compute_digests,
     compute_shares,
 };
-use pastnet_storage::SegmentStore;
+use pastnet_storage::{Leaf, SegmentStore};
 
 use super::pacing::Pacing;
 use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
+use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
 use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Source};
@@ -22,8 +23,12 @@ use crate::{Now, Result};
 
 /// An honest sensor has one block per index, so an origin needs to supply only one.
 pub const MAX_PER_ORIGIN_AND_INDEX: usize = 1;
-/// The decoded segment bytes per second and origin, for frames that repeat sealed indices.
+/// The decoded segment bytes per second and origin, for frames that repeat sealed indices. A cell has
+/// this for each started multiple of [`LOOKUP_SENSOR_COUNT`] sensors.
 const LOOKUP_BYTES_PER_SECOND: usize = 2 << 20;
+const LOOKUP_SENSOR_COUNT: usize = 4096;
+/// Spooled frames have their own budget after those of the origins, so that they delay no ack.
+const SPOOL_BUDGET_INDEX: u8 = MAX_SLOTS as u8;
 /// The decoding budget of one lookup.
 const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
 /// The least cost of one lookup, also if it fails or finds no segment.
@@ -51,7 +56,9 @@ pub struct Saver {
     uncommitted_shares: Vec<HeldShares>,
     committed_shares: Vec<HeldShares>,
     pub streamed_blocks: StreamedBlocks,
-    lookup_bytes: [usize; MAX_SLOTS],
+    lookup_bytes: [usize; MAX_SLOTS + 1],
+    /// The leaves that this second's lookups found for the last spooled sensor, whose frames are adjacent.
+    spool_leaves: Vec<Leaf>,
     /// The decoded blocks of the current frame.
     blocks: Vec<Row>,
 }
@@ -59,7 +66,8 @@ pub struct Saver {
 impl Saver {
     /// Runs once a second.
     pub fn run_maintenance(&mut self) {
-        self.lookup_bytes = [0; MAX_SLOTS];
+        self.lookup_bytes = Default::default();
+        self.spool_leaves.clear();
         self.pacing.start_second();
     }
 
@@ -264,7 +272,7 @@ impl Saver {
                 window_length,
                 ..series.layout()
             },
-            arrival,
+            arrival.stored_s,
         );
         self.drop_sealed_blocks(ledger, segments, frame.sensor(), None);
         ledger.restore_blocks(
@@ -276,28 +284,41 @@ impl Saver {
         is_valid
     }
 
-    /// Returns true if segments hold all readings of `frame`, and no window needs its witnesses.
-    pub fn is_frame_sealed(&mut self, store: &Store, frame: &Frame<'_>) -> bool {
-        let (ledger, arrival) = (
-            store.ledger(),
-            Arrival {
-                monotonic_ms: 0,
-                stored_s: 0,
-            },
-        );
-        (ledger.get_series(frame.sensor())).is_some_and(|series| {
-            frame
-                .first_index()
-                .is_some_and(|index| series.is_closed(index))
-                && self.decode_frame(frame, series.layout(), arrival)
-                && self.drop_sealed_blocks(
-                    ledger,
-                    store.segments(),
-                    frame.sensor(),
-                    Some(frame.origin()),
-                )
-                && self.blocks.is_empty()
-        })
+    /// Returns what this slot holds of the blocks of the spooled `frame`, which need not be authentic, or
+    /// `None` if that must wait for the next second's budget.
+    pub fn find_block_state(
+        &mut self,
+        store: &Store,
+        frame: &Frame<'_>,
+        now: Now,
+    ) -> Option<BlockState> {
+        let (ledger, sensor) = (store.ledger(), frame.sensor());
+        let series = ledger.get_series(sensor);
+        let Some(series) = series.filter(|series| self.decode_frame(frame, series.layout(), 0))
+        else {
+            return Some(BlockState::Missing);
+        };
+        self.drop_sealed_blocks(ledger, store.segments(), sensor, Some(SPOOL_BUDGET_INDEX))
+            .then_some(())?;
+        let (Some(first), Some(last)) = (self.blocks.first(), self.blocks.last()) else {
+            return Some(BlockState::Certified);
+        };
+        let view = series.view_indices(first.index, last.index);
+        let is_recent = |row: &Row| {
+            (now.wall_ms / 1000).abs_diff(row.stored_s.into()) < CERTIFICATE_WAIT_S.into()
+        };
+        let states =
+            self.blocks
+                .iter()
+                .map(|block| match view.find_unsealed_row(block.reading()) {
+                    _ if view.is_block_redundant(block.reading(), ledger.rules().quorum) => {
+                        BlockState::Certified
+                    }
+                    Some(row) if is_recent(row) => BlockState::Stored,
+                    Some(_) => BlockState::Uncertified,
+                    None => BlockState::Missing,
+                });
+        states.min()
     }
 
     fn admit_frame(
@@ -313,7 +334,7 @@ impl Saver {
         else {
             return Admission::Refused;
         };
-        if !self.decode_frame(frame, series.layout(), arrival)
+        if !self.decode_frame(frame, series.layout(), arrival.stored_s)
             || !self.drop_sealed_blocks(ledger, segments, frame.sensor(), Some(frame.origin()))
         {
             return Admission::Refused;
@@ -326,14 +347,14 @@ impl Saver {
         )
     }
 
-    fn decode_frame(&mut self, frame: &Frame<'_>, layout: WindowLayout, arrival: Arrival) -> bool {
+    fn decode_frame(&mut self, frame: &Frame<'_>, layout: WindowLayout, stored_s: u32) -> bool {
         let blocks = &mut self.blocks;
         blocks.clear();
         let result = frame.decode_blocks(&layout, |block| {
             blocks.push(Row::from_block(
                 block,
                 Source::Origin(frame.origin()),
-                arrival.stored_s,
+                stored_s,
             ))
         });
         result.inspect_err(|_| blocks.clear()).is_ok()
@@ -353,13 +374,34 @@ impl Saver {
             return false;
         };
         let is_pruned = |block: &Row| series.is_pruned(block.reading());
+        let drop_blocks = |blocks: &mut Vec<Row>, leaves: &[Leaf]| {
+            for leaf in leaves
+                .iter()
+                .filter_map(|leaf| LeafRef::parse(&leaf.bytes).ok())
+            {
+                let mut sealed = (leaf.iter())
+                    .filter(|(_, received_s)| slot.is_some() || is_certified(*received_s))
+                    .map(|(reading, _)| reading)
+                    .peekable();
+                blocks.retain(|block| {
+                    while (sealed.next_if(|reading| *reading < block.reading())).is_some() {}
+                    !(is_pruned(block) && sealed.peek() == Some(&block.reading()))
+                });
+            }
+        };
+        let is_spooled = slot == Some(SPOOL_BUDGET_INDEX);
+        if is_spooled {
+            self.spool_leaves.retain(|leaf| leaf.sensor == sensor);
+            drop_blocks(&mut self.blocks, &self.spool_leaves);
+        }
         let mut pruned = self.blocks.iter().filter(|block| is_pruned(block));
         let Some(first) = pruned.next() else {
             return true;
         };
         let timestamps = first.timestamp_ms..pruned.next_back().unwrap_or(first).timestamp_ms + 1;
         let spent_bytes = slot.map(|slot| &mut self.lookup_bytes[usize::from(slot)]);
-        if spent_bytes.as_deref() >= Some(&LOOKUP_BYTES_PER_SECOND) {
+        let budget_count = ledger.list_series().len().div_ceil(LOOKUP_SENSOR_COUNT);
+        if spent_bytes.as_deref() >= Some(&(budget_count * LOOKUP_BYTES_PER_SECOND)) {
             return false;
         }
         // After a failed or incomplete lookup the reading is stored a second time.
@@ -369,22 +411,11 @@ impl Saver {
         if let Some(spent_bytes) = spent_bytes {
             *spent_bytes += cost_bytes.max(MIN_LOOKUP_BYTES);
         }
-        for leaf in page.sealed.iter().chain(&page.unsigned) {
-            let Ok(leaf) = LeafRef::parse(&leaf.bytes) else {
-                continue;
-            };
-            let mut sealed = leaf
-                .iter()
-                .filter(|(_, received_s)| slot.is_some() || is_certified(*received_s))
-                .map(|(reading, _)| reading)
-                .peekable();
-            self.blocks.retain(|block| {
-                while sealed
-                    .next_if(|reading| *reading < block.reading())
-                    .is_some()
-                {}
-                !(is_pruned(block) && sealed.peek() == Some(&block.reading()))
-            });
+        let mut leaves = page.sealed;
+        leaves.extend(page.unsigned);
+        drop_blocks(&mut self.blocks, &leaves);
+        if is_spooled {
+            self.spool_leaves.extend(leaves);
         }
         true
     }

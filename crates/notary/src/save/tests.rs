@@ -99,7 +99,7 @@ impl TestSlot {
     }
 
     /// Gives the origin `count` copies of the frame.
-    fn forward_frames(&mut self, elapsed_ms: u64, count: usize, lane: Lane) {
+    fn forward_frames(&mut self, elapsed_ms: u64, count: usize) {
         let input = FrameInput {
             context: &self.environment.create_context(elapsed_ms),
             ledger: self.store.ledger(),
@@ -112,10 +112,31 @@ impl TestSlot {
             (self.origin).handle_forward(
                 &input,
                 &mut self.actions,
-                Route::new(self.relay, 0, lane),
+                Route {
+                    relay: self.relay,
+                    token: 0,
+                },
                 &frame,
             );
         }
+    }
+
+    /// Gives the origin one message with `count` spooled copies of the frame.
+    fn spool_frames(&mut self, elapsed_ms: u64, count: usize) {
+        let input = FrameInput {
+            context: &self.environment.create_context(elapsed_ms),
+            ledger: self.store.ledger(),
+            rekeys: &self.saver.rekeys,
+            streamed_blocks: &self.saver.streamed_blocks,
+            is_busy: false,
+        };
+        let (relay, frames) = (self.relay, vec![Frame::parse(&self.frame).unwrap(); count]);
+        (self.origin).handle_spooled(
+            &input,
+            &mut self.actions,
+            Route { relay, token: 0 },
+            &frames,
+        );
     }
 
     /// Runs the origin's next timeout, which must send a batch to every slot. Returns its time.
@@ -174,7 +195,7 @@ fn stated_time_limits_are_narrower_for_a_challenge() {
 #[test]
 fn origin_acks_at_a_quorum_of_distinct_slots_however_late() {
     let mut slot = TestSlot::new(false);
-    slot.forward_frames(0, 1, Lane::Fresh);
+    slot.forward_frames(0, 1);
     let sent_ms = slot.flush_batch();
     for responder in [0, 1, 2, 3, 3] {
         slot.answer_batch(sent_ms, responder, 1);
@@ -194,7 +215,7 @@ fn ack_names_every_timely_slot_except_a_slow_origin() {
     // Returns the slots of the ack after answers with `delays_ms`, starting with the origin's own.
     let get_ack_slots = |delays_ms: &[u64], round_trip_ms| {
         let mut slot = TestSlot::new(false);
-        slot.forward_frames(0, 1, Lane::Fresh);
+        slot.forward_frames(0, 1);
         let (sent_ms, own_slot) = (slot.flush_batch(), slot.environment.membership.slot);
         for elapsed_ms in 0..1000 {
             let mut context = slot.environment.create_context(sent_ms + elapsed_ms);
@@ -228,7 +249,7 @@ fn ack_names_every_timely_slot_except_a_slow_origin() {
 }
 
 #[test]
-fn spooled_frames_are_deferred_beyond_the_window_and_settled_once_a_quorum_has_stored_them() {
+fn spooled_frames_are_deferred_while_a_batch_queues_and_settled_once_a_quorum_has_stored_them() {
     let mut slot = TestSlot::new(false);
     slot.origin = Origin::new(1);
     let take_counts = |actions: &mut Actions| {
@@ -242,21 +263,19 @@ fn spooled_frames_are_deferred_beyond_the_window_and_settled_once_a_quorum_has_s
         }
         counts
     };
-    slot.forward_frames(0, 1000, Lane::Spool);
-    let [deferred_count, ..] = take_counts(&mut slot.actions);
-    assert!((1..900).contains(&deferred_count), "{deferred_count}");
+    slot.spool_frames(0, 500);
+    slot.spool_frames(0, 500);
     let context = &slot.environment.create_context(1000);
     slot.origin.handle_timeout(context, &mut slot.actions);
     assert_eq!(take_counts(&mut slot.actions), [0, 0, 6]);
+    // The batch outlives the timeout of a fresh one.
+    let context = &slot.environment.create_context(40_000);
+    slot.origin.handle_timeout(context, &mut slot.actions);
+    slot.spool_frames(40_000, 1);
+    assert_eq!(take_counts(&mut slot.actions), [1, 0, 0]);
+    let context = &slot.environment.create_context(40_000);
     // The fourth answer makes the origin store its own copy, and the third slot refuses a frame.
-    let expected_counts = [
-        [0; 3],
-        [0; 3],
-        [0; 3],
-        [0, 0, 1],
-        [0; 3],
-        [0, 1000 - deferred_count, 0],
-    ];
+    let expected_counts = [[0; 3], [0; 3], [0; 3], [0, 0, 1], [0; 3], [0, 2, 0]];
     for (expected, responder) in expected_counts.into_iter().zip(0..) {
         let refused = Vec::from_iter((responder == 2).then_some(SPOOL_REFUSAL));
         (slot.origin).handle_shares(context, &mut slot.actions, responder, 1, &refused, &[]);
@@ -331,7 +350,7 @@ fn every_relay_of_a_backlog_frame_gets_its_ack_once_from_one_save() {
     slot.origin = Origin::new(1);
     let forward_frame = |slot: &mut TestSlot, relay| {
         slot.relay = StationId(relay);
-        slot.forward_frames(0, 2, Lane::Backlog);
+        slot.forward_frames(0, 2);
     };
     let take_acks = |slot: &mut TestSlot| {
         let get_ack = |(relay, bytes): (StationId, Vec<u8>)| match PeerMessage::decode(&bytes)? {

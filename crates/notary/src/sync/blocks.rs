@@ -31,7 +31,8 @@ const BACKFILL_INTERVAL_MS: u64 = 15_000;
 const MAX_WINDOWS: usize = 1024;
 const MAX_FINGERPRINTS: usize = 32;
 /// See [`RepairBudget`]. A request of one window has about 20 bytes.
-const CREDIT_PER_SECOND: usize = 32;
+/// The second value applies while a backlog arrives, when the peers mostly have the same holes.
+const CREDIT_PER_SECOND: [usize; 2] = [32, 2];
 const CREDIT_PER_BLOCK: usize = 4;
 
 /// Why a peer's blocks were requested, which decides how many of them are stored.
@@ -423,12 +424,13 @@ pub struct WindowSet {
 impl Reconciler<WindowSet> {
     /// Asks the first of `peers` for the windows that fail for the first time, and all of them for
     /// the others. Peers that have not answered yet are left out. Runs once a second.
-    pub fn queue_repairs(&mut self, io: &mut SlotIo<'_>, mut peers: Vec<Peer>) {
+    pub fn queue_repairs(&mut self, io: &mut SlotIo<'_>, mut peers: Vec<Peer>, has_backlog: bool) {
         peers.retain(|peer| {
             io.context.live_slots.contains(*peer as u8) && self.list_fetches(*peer).next().is_none()
         });
         let budget = &mut self.set.budget;
-        budget.credit = (budget.credit + CREDIT_PER_SECOND).min(MAX_WINDOWS);
+        budget.credit =
+            (budget.credit + CREDIT_PER_SECOND[usize::from(has_backlog)]).min(MAX_WINDOWS);
         let limits = (MAX_WINDOWS * usize::from(!peers.is_empty()), budget);
         let (now_ms, transit_ms) = (io.get_now_ms(), io.context.get_transit_ms());
         let repairs = (io.store.ledger_mut()).collect_repairs(now_ms, transit_ms, limits);

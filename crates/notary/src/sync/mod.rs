@@ -202,7 +202,7 @@ impl Synchronizer {
     }
 
     /// Runs once a second.
-    pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
+    pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>, has_backlog: bool) -> Result<()> {
         let stalled_peers = [
             self.readings.find_stalled_peers(io.get_now_ms()),
             self.testimony.find_stalled_peers(io.get_now_ms()),
@@ -219,7 +219,8 @@ impl Synchronizer {
         }
         self.rotation += 1;
         if io.context.is_ready() && !self.readings.is_running() {
-            self.windows.queue_repairs(io, self.list_peers(io));
+            self.windows
+                .queue_repairs(io, self.list_peers(io), has_backlog);
         }
         self.segments.run_maintenance(io)?;
         self.advance(io)

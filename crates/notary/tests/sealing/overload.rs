@@ -111,9 +111,9 @@ fn spooled_frame_is_saved_unless_its_reading_is_certified() {
     for (frame, expected_count) in [(&frame, 6), (&frame, 0), (&conflicting_frame, 6)] {
         let mut frames = Vec::new();
         push_item(&mut frames, frame);
-        let message = PeerMessage::Backlog {
-            first_token: 0,
-            is_spooled: true,
+        let message = PeerMessage::Spooled {
+            cell: CELL,
+            token: 0,
             frames: &compress_backlog(&frames, Receiver::Origin),
         };
         let input = Input::Peer {

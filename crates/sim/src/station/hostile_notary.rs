@@ -31,7 +31,9 @@ impl Adversary {
                 cell,
                 message: CellMessage::Seal(SealMessage::Propose { segment }),
             } => self.observe_proposal(registry, now_ms, *cell, segment),
-            PeerMessage::Forward { frame, .. } => self.observe_frame(registry, frame),
+            PeerMessage::Forward { frame, .. } | PeerMessage::Backlog { frame, .. } => {
+                self.observe_frame(registry, frame)
+            }
             PeerMessage::Cell {
                 message: CellMessage::Save(batch),
                 ..
@@ -39,7 +41,7 @@ impl Adversary {
                 let frames = batch.expand_frames().unwrap_or_default();
                 iterate_items(&frames).for_each(|frame| self.observe_frame(registry, frame));
             }
-            PeerMessage::Backlog { frames, .. } => {
+            PeerMessage::Spooled { frames, .. } => {
                 let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
                 iterate_items(&frames).for_each(|frame| self.observe_frame(registry, frame));
             }
