@@ -63,7 +63,7 @@ pub struct Testifier {
 }
 
 /// What deferred testimony needs from the slot that sent it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Missing {
     Blocks(IndexRange),
     Testimony(EvidenceId),

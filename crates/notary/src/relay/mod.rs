@@ -45,6 +45,7 @@ const UNREACHABLE_AFTER_MS: u64 = 15_000;
 /// How long custody receipts wait for more frames to share their commit.
 const SPOOL_COMMIT_DELAY_MS: u64 = 250;
 const DRAIN_DELAY_MS: u64 = 50;
+const RETRY_DELAY_S: u32 = 5;
 
 enum Source {
     /// A frame from the radio. It is kept until it is saved, rejected or spooled.
@@ -309,10 +310,11 @@ impl Relay {
                 }
             }
             Source::Spool(entries) => entries.into_iter().for_each(|entry| match is_deferred {
-                true => {
-                    self.spool
-                        .requeue_frame(pending.destination, entry, (now_ms / 1000) as u32 + 1)
-                }
+                true => self.spool.requeue_frame(
+                    pending.destination,
+                    entry,
+                    (now_ms / 1000) as u32 + RETRY_DELAY_S,
+                ),
                 false => self.spool.remove_frame(entry),
             }),
         }

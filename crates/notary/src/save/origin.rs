@@ -273,23 +273,29 @@ impl Origin {
         frames: &[Frame<'_>],
     ) {
         let (context, Route { relay, token }) = (input.context, route);
-        let authenticate = |frame| Some(self.authenticate_frame(input, frame)?.then_some(frame));
-        let frames: Option<Vec<_>> = frames.iter().map(authenticate).collect();
-        let Some(frames) = frames.filter(|_| !self.is_queueing(context)) else {
+        if self.is_queueing(context) {
             return actions.send_to_station(relay, &PeerMessage::Deferred { token });
-        };
-        if frames.iter().all(Option::is_none) {
-            return actions.send_to_station(relay, &PeerMessage::Duplicate { token });
         }
         // One batch must hold all of them.
         if self.frames.len() >= MAX_BATCH_BYTES / 2 || self.frame_count >= MAX_LIST_FRAMES / 2 {
             self.flush_batch(context, actions);
         }
-        self.spool_routes.push(route);
-        for frame in frames.into_iter().flatten() {
-            remove_request(input.ledger, frame, |frame| {
-                self.add_frame(input, actions, frame)
-            });
+        let (number, initial_count, mut is_deferred) =
+            (self.get_next_batch_number(), self.frame_count, false);
+        for frame in frames {
+            match self.authenticate_frame(input, frame) {
+                Some(true) => remove_request(input.ledger, frame, |frame| {
+                    self.add_frame(input, actions, frame)
+                }),
+                is_authentic => is_deferred |= is_authentic.is_none(),
+            }
+        }
+        if is_deferred || self.get_next_batch_number() != number {
+            actions.send_to_station(relay, &PeerMessage::Deferred { token });
+        } else if self.frame_count == initial_count {
+            actions.send_to_station(relay, &PeerMessage::Duplicate { token });
+        } else {
+            self.spool_routes.push(route);
         }
     }
 
