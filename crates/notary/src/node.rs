@@ -15,7 +15,7 @@ use crate::message::{CellMessage, PeerMessage, RegistryMessage};
 use crate::notary::{Notary, refuse_request};
 use crate::read::Leases;
 use crate::registry_store::{RegistryStore, list_station_cells};
-use crate::relay::{Outcome, Relay};
+use crate::relay::Relay;
 use crate::save::Route;
 use crate::shared::{Outbox, Shared};
 use crate::sync::{RecordIo, RecordSync, SyncMessage};
@@ -156,7 +156,6 @@ impl Node {
     }
 
     fn handle_peer_message(&mut self, peer: StationId, bytes: &[u8]) -> Result<()> {
-        let shared = &mut self.shared;
         match PeerMessage::decode(bytes) {
             Some(PeerMessage::Forward { token, frame } | PeerMessage::Backlog { token, frame }) => {
                 self.handle_forward(Route { relay: peer, token }, frame)?
@@ -171,25 +170,6 @@ impl Node {
                     Ok(())
                 })?;
             }
-            Some(PeerMessage::Deferred { token }) => {
-                (self.relay).handle_outcome(shared, peer, token, Outcome::Deferred)
-            }
-            Some(PeerMessage::Saved {
-                token,
-                window_index,
-                ack,
-            }) => {
-                self.relay
-                    .handle_outcome(shared, peer, token, Outcome::Answered(ack, window_index))
-            }
-            Some(PeerMessage::Rejected { token }) => {
-                self.relay
-                    .handle_outcome(shared, peer, token, Outcome::Rejected)
-            }
-            Some(PeerMessage::Duplicate { token }) => {
-                self.relay
-                    .handle_outcome(shared, peer, token, Outcome::Duplicate)
-            }
             Some(PeerMessage::Heard {
                 cell,
                 frames,
@@ -199,12 +179,6 @@ impl Node {
                     notary.handle_heard(context, peer, frames, link_tags.as_chunks().0);
                     Ok(())
                 })?;
-            }
-            Some(PeerMessage::Hint { link_tag, hint }) => {
-                self.relay.handle_hint(shared, peer, link_tag, hint)
-            }
-            Some(PeerMessage::Downlink { token, datagram }) => {
-                self.relay.handle_downlink(shared, peer, token, datagram)
             }
             Some(PeerMessage::Cell { cell, message }) => {
                 self.handle_cell_message(peer, cell, message)?
@@ -216,13 +190,16 @@ impl Node {
                 digest,
                 needs_reply,
             })) => {
-                if digest != shared.registry_store.get_digest(Scope::Global) {
+                if digest != self.shared.registry_store.get_digest(Scope::Global) {
                     (self.record_sync).record_comparison(peer, &[Scope::Global], false);
                     self.advance_record_sync(None)?;
                     if needs_reply {
                         self.send_registry_digest(peer, false);
                     }
                 }
+            }
+            Some(message) => {
+                (self.relay).handle_message(&mut self.shared.create_relay_io(), peer, &message)
             }
             None => {
                 for notary in self.notaries.values_mut() {
@@ -355,13 +332,15 @@ impl Node {
             self.shared.now,
             Vec::from_iter(self.notaries.keys().copied()),
         );
-        self.relay.handle_timeout(&mut self.shared)?;
-        self.relay.drain_spool(&mut self.shared, |frame| {
-            (self.notaries.get_mut(&frame.sensor().cell()))
-                .map_or(Some(BlockState::Missing), |notary| {
-                    notary.find_block_state(frame, now)
-                })
-        });
+        self.relay
+            .handle_timeout(&mut self.shared.create_relay_io())?;
+        self.relay
+            .drain_spool(&mut self.shared.create_relay_io(), |frame| {
+                (self.notaries.get_mut(&frame.sensor().cell()))
+                    .map_or(Some(BlockState::Missing), |notary| {
+                        notary.find_block_state(frame, now)
+                    })
+            });
         for &cell in &cells {
             self.run_notary(cell, Notary::handle_timeout)?;
         }
@@ -375,7 +354,7 @@ impl Node {
         let delay_ms = tuning.compute_task_delay_ms(cell, now.wall_ms, MAINTENANCE_INTERVAL_MS);
         self.maintenance_ms = now.monotonic_ms + delay_ms;
         self.shared.keys.run_maintenance(now)?;
-        self.relay.run_maintenance(&mut self.shared)?;
+        self.relay.run_maintenance(&self.shared.create_relay_io())?;
         for peer in self.record_sync.find_stalled_peers(now.monotonic_ms) {
             self.record_sync.handle_unreachable(StationId(peer));
         }
@@ -421,13 +400,13 @@ impl StationLogic for Node {
         match input {
             Input::Radio { source, datagram } => {
                 self.relay
-                    .handle_datagram(&mut self.shared, source, datagram)
+                    .handle_datagram(&mut self.shared.create_relay_io(), source, datagram)
             }
             Input::Peer { station, message } => self.handle_peer_message(station, message)?,
             Input::Unreachable { station } => {
                 self.record_sync.handle_unreachable(station);
                 self.relay
-                    .handle_unreachable_origin(&mut self.shared, station);
+                    .handle_unreachable_origin(&mut self.shared.create_relay_io(), station);
                 self.notaries
                     .values_mut()
                     .for_each(|notary| notary.handle_unreachable(station));

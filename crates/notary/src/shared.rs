@@ -11,6 +11,7 @@ use pastnet_storage::FileSystem;
 use crate::keys::KeyStore;
 use crate::message::PeerMessage;
 use crate::registry_store::RegistryStore;
+use crate::relay::RelayIo;
 use crate::{Now, Output, Tuning};
 
 pub(crate) struct Shared {
@@ -27,6 +28,16 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn registry(&self) -> &Registry {
         self.registry_store.registry()
+    }
+
+    pub fn create_relay_io(&mut self) -> RelayIo<'_> {
+        RelayIo {
+            now: self.now,
+            station: self.station,
+            tuning: &self.tuning,
+            registry: self.registry_store.registry(),
+            outbox: &mut self.outbox,
+        }
     }
 }
 

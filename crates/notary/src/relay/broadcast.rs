@@ -10,12 +10,12 @@ use std::net::SocketAddr;
 use pastnet_protocol::{CellId, Fragment, Frame, LinkTag, SensorId, StationId, encode_gap_report};
 use smallvec::SmallVec;
 
+use super::RelayIo;
 use crate::FORWARDER_IP;
 use crate::frame_list::{Receiver, compress_frames};
 use crate::message::{PeerMessage, RelayHint};
 use crate::packed::{iterate_items, push_item};
 use crate::recent::RecentMap;
-use crate::shared::Shared;
 
 /// The least time for which a frame is held for a pull or a reply, and recognized if it is repeated.
 const HOLD_MS: u64 = 15_000;
@@ -88,7 +88,7 @@ impl Broadcasts {
     /// must forward.
     pub fn take_frame(
         &mut self,
-        shared: &mut Shared,
+        io: &mut RelayIo<'_>,
         address: SocketAddr,
         origin: StationId,
         frame: &Frame<'_>,
@@ -97,7 +97,7 @@ impl Broadcasts {
         if let Some(held) = (self.held.get_mut(link_tag)).filter(|held| *held.bytes == *bytes) {
             held.address = address;
             if !held.reply.is_empty() {
-                shared.outbox.transmit(address, &held.reply);
+                io.outbox.transmit(address, &held.reply);
             }
             return true;
         }
@@ -106,7 +106,7 @@ impl Broadcasts {
         // A request that this station is the origin of crosses no link on its way in or out.
         let is_forwarded = !turn.is_standby
             || frame.ack_request().is_retry
-            || (frame.requests_ack() && origin == shared.station);
+            || (frame.requests_ack() && origin == io.station);
         let held = HeldFrame {
             address,
             bytes: SmallVec::from_slice(bytes),
@@ -116,14 +116,14 @@ impl Broadcasts {
             reply: SmallVec::new(),
         };
         (self.held).insert(link_tag, held, bytes.len() / FRAME_UNIT_BYTES);
-        self.add_to_batch(shared, origin, frame, is_forwarded)
+        self.add_to_batch(io, origin, frame, is_forwarded)
     }
 
     /// Adds `frame` to the batch for `origin`, or only its link tag unless `is_forwarded`. Returns
     /// false for a request to forward, which waits for no batch.
     fn add_to_batch(
         &mut self,
-        shared: &mut Shared,
+        io: &mut RelayIo<'_>,
         origin: StationId,
         frame: &Frame<'_>,
         is_forwarded: bool,
@@ -131,10 +131,10 @@ impl Broadcasts {
         if is_forwarded && frame.requests_ack() {
             return false;
         }
-        let (cell, now) = (frame.sensor().cell(), shared.now);
+        let (cell, now) = (frame.sensor().cell(), io.now);
         let batch = self.batches.entry((origin, cell)).or_insert_with(|| Batch {
             flush_ms: now.monotonic_ms
-                + (shared.tuning).compute_window_delay_ms(cell, now.wall_ms + BATCH_LEAD_MS),
+                + (io.tuning).compute_window_delay_ms(cell, now.wall_ms + BATCH_LEAD_MS),
             ..Batch::default()
         });
         match is_forwarded {
@@ -143,7 +143,7 @@ impl Broadcasts {
         }
         if batch.frames.len() + batch.link_tags.as_flattened().len() >= MAX_BATCH_BYTES {
             batch.flush_ms = now.monotonic_ms;
-            self.flush_batches(shared);
+            self.flush_batches(io);
         }
         true
     }
@@ -157,15 +157,15 @@ impl Broadcasts {
     }
 
     /// Sends the batches that are due.
-    pub fn flush_batches(&mut self, shared: &mut Shared) {
-        let now_ms = shared.now.monotonic_ms;
+    pub fn flush_batches(&mut self, io: &mut RelayIo<'_>) {
+        let now_ms = io.now.monotonic_ms;
         for ((origin, cell), batch) in self
             .batches
             .extract_if(.., |_, batch| batch.flush_ms <= now_ms)
         {
             let frames = &compress_frames(&batch.frames, Receiver::Origin);
             let link_tags = batch.link_tags.as_flattened();
-            shared.outbox.send(
+            io.outbox.send(
                 origin,
                 &PeerMessage::Heard {
                     cell,
@@ -185,7 +185,7 @@ impl Broadcasts {
     /// must forward.
     pub fn handle_hint(
         &mut self,
-        shared: &mut Shared,
+        io: &mut RelayIo<'_>,
         origin: StationId,
         link_tag: LinkTag,
         hint: RelayHint<'_>,
@@ -197,8 +197,7 @@ impl Broadcasts {
             RelayHint::Pull if !held.is_forwarded => {
                 (held.is_forwarded, turn.is_standby) = (true, false);
                 let (address, bytes) = (held.address, held.bytes.to_vec());
-                let is_batched =
-                    self.add_to_batch(shared, origin, &Frame::parse(&bytes).ok()?, true);
+                let is_batched = self.add_to_batch(io, origin, &Frame::parse(&bytes).ok()?, true);
                 return (!is_batched).then_some((address, bytes));
             }
             // A later frame may be the sensor's reaction. On LoRa the copies of several relays would collide.
@@ -209,7 +208,7 @@ impl Broadcasts {
                     && reply.len() <= MAX_HINT_REPLY_BYTES =>
             {
                 held.reply = SmallVec::from_slice(reply);
-                shared.outbox.transmit(held.address, reply);
+                io.outbox.transmit(held.address, reply);
             }
             _ => {}
         }
@@ -220,18 +219,18 @@ impl Broadcasts {
     /// get gap reports and retransmit through one. If not, this relay leaves them to the others.
     pub fn handle_unreachable_origin(
         &mut self,
-        shared: &mut Shared,
+        io: &mut RelayIo<'_>,
         origin: StationId,
-        is_isolated: impl Fn(&Shared, CellId) -> bool,
+        is_isolated: impl Fn(CellId) -> bool,
     ) {
         let frames = self.last_batches.remove(&origin).unwrap_or_default();
         for frame in iterate_items(&frames).filter_map(|bytes| Frame::parse(bytes).ok()) {
             let sensor = frame.sensor();
-            if is_isolated(shared, sensor.cell()) {
+            if is_isolated(sensor.cell()) {
                 self.set_standby(sensor, true);
             } else if let Some(index) = frame.first_index() {
                 let report = encode_gap_report(sensor, index);
-                self.handle_hint(shared, origin, frame.link_tag(), RelayHint::Reply(&report));
+                self.handle_hint(io, origin, frame.link_tag(), RelayHint::Reply(&report));
             }
         }
     }

@@ -22,9 +22,9 @@ const MAX_SPOOL_INTERVAL_MS: u64 = 60_000;
 
 /// The bytes of one message that count against a [`BacklogWindow`].
 #[derive(Clone, Copy)]
-pub struct Charge {
-    pub byte_count: usize,
-    pub is_spooled: bool,
+pub enum Charge {
+    Live(usize),
+    Spooled(usize),
 }
 
 /// What the spool may send to one origin now.
@@ -39,7 +39,8 @@ pub struct BacklogWindow {
     /// The limit is this plus [`MIN_WINDOW_BYTES`].
     extra_bytes: usize,
     /// The unanswered bytes from the radio and from the spool.
-    pending_bytes: [usize; 2],
+    live_bytes: usize,
+    spooled_bytes: usize,
     /// The delay of the last message, or `None` if that was deferred or lost.
     last_delay_ms: Option<u64>,
     resume_ms: u64,
@@ -51,7 +52,7 @@ pub struct BacklogWindow {
 impl BacklogWindow {
     /// Returns true if a frame from the radio may be forwarded. Spooled bytes do not prevent that.
     pub fn admit_live_frame(&mut self, now_ms: u64) -> bool {
-        let has_capacity = now_ms >= self.resume_ms && self.pending_bytes[0] < self.get_limit();
+        let has_capacity = now_ms >= self.resume_ms && self.live_bytes < self.get_limit();
         if !has_capacity {
             self.spool_resume_ms = now_ms + LIVE_PRIORITY_MS;
         }
@@ -65,12 +66,12 @@ impl BacklogWindow {
     /// Returns nothing, one frame as a probe, or a part of the window that is worth a packet.
     pub fn get_spool_quota(&self, now_ms: u64) -> Quota {
         let min_bytes = self.get_limit() / 4;
-        let spare_bytes = (self.get_limit()).saturating_sub(self.pending_bytes.iter().sum());
+        let spare_bytes = (self.get_limit()).saturating_sub(self.live_bytes + self.spooled_bytes);
         let is_due = now_ms >= self.spool_resume_ms && spare_bytes >= min_bytes;
         let byte_count = match self.last_delay_ms {
             _ if now_ms < self.resume_ms || !(is_due || now_ms >= self.spool_deadline_ms) => 0,
             Some(_) => spare_bytes.max(min_bytes).min(MAX_QUOTA_BYTES),
-            None => usize::from(self.pending_bytes[1] == 0),
+            None => usize::from(self.spooled_bytes == 0),
         };
         let is_awaited =
             (self.last_delay_ms).is_some_and(|delay_ms| delay_ms < 2 * TARGET_DELAY_MS);
@@ -81,9 +82,12 @@ impl BacklogWindow {
     }
 
     pub fn record_message(&mut self, charge: Charge, now_ms: u64) {
-        self.pending_bytes[usize::from(charge.is_spooled)] += charge.byte_count;
-        if charge.is_spooled {
-            self.spool_deadline_ms = now_ms + MAX_SPOOL_INTERVAL_MS;
+        match charge {
+            Charge::Live(byte_count) => self.live_bytes += byte_count,
+            Charge::Spooled(byte_count) => {
+                self.spooled_bytes += byte_count;
+                self.spool_deadline_ms = now_ms + MAX_SPOOL_INTERVAL_MS;
+            }
         }
     }
 
@@ -96,12 +100,16 @@ impl BacklogWindow {
         {
             self.resume_ms = now_ms + PAUSE_MS;
         }
-        let is_used = self.get_limit() < 4 * self.pending_bytes.iter().sum::<usize>();
+        let is_used = self.get_limit() < 4 * (self.live_bytes + self.spooled_bytes);
         let gain = delay_ms.map_or(-1.0, |delay_ms| {
             (TARGET_DELAY_MS as f64 / delay_ms.max(1) as f64 - 1.0).min(is_used.into())
         });
-        self.pending_bytes[usize::from(charge.is_spooled)] -= charge.byte_count;
-        self.extra_bytes = ((self.extra_bytes as f64 + gain * charge.byte_count as f64) as usize)
+        let (pending_bytes, byte_count) = match charge {
+            Charge::Live(byte_count) => (&mut self.live_bytes, byte_count),
+            Charge::Spooled(byte_count) => (&mut self.spooled_bytes, byte_count),
+        };
+        *pending_bytes -= byte_count;
+        self.extra_bytes = ((self.extra_bytes as f64 + gain * byte_count as f64) as usize)
             .min(MAX_WINDOW_BYTES - MIN_WINDOW_BYTES);
     }
 
