@@ -92,6 +92,12 @@ impl Router {
 
     /// Records a valid ack from `origin` with the shares of `valid_slots`.
     pub fn record_ack(&mut self, origin: u8, valid_slots: u16, config: &SensorConfig) {
+        // After an outage the failures say nothing about origins, and would keep each sensor at its
+        // own for minutes, in batches of their own.
+        let failure_counts = &self.failure_counts[..config.quorum.slot_count()];
+        if !config.emulates_release_0_2 && failure_counts.iter().all(|count| *count > 1) {
+            (self.failure_counts, self.backoff_s) = ([0; MAX_SLOTS], [0; MAX_SLOTS]);
+        }
         self.record_success(origin);
         // The first ack stands for all three, because a sensor that streams gets few. Its origin
         // counts as fast if there are more than `q` shares, because a slow one then omits its own.

@@ -45,6 +45,8 @@ const MAX_NEGATIVE_ACK_DELAY_MS: u64 = 1000;
 const UNREACHABLE_AFTER_MS: u64 = 15_000;
 /// How long custody receipts wait for more frames to share their commit.
 const SPOOL_COMMIT_DELAY_MS: u64 = 250;
+/// A sensor with a backlog asks for an ack with every fresh frame. These wait this long to share a packet.
+const FORWARD_DELAY_MS: u64 = 300;
 const DRAIN_DELAY_MS: u64 = 50;
 const RETRY_DELAY_S: u32 = 5;
 
@@ -98,6 +100,9 @@ pub(crate) struct Relay {
     windows: BTreeMap<Destination, BacklogWindow>,
     /// When to send spooled frames. It follows a run of replies, so that many share a message.
     drain_ms: u64,
+    /// The encoded fresh requests that wait until `forward_ms`.
+    held_forwards: Vec<(StationId, Vec<u8>)>,
+    forward_ms: u64,
     receipts: Vec<(SocketAddr, Vec<u8>)>,
     /// LoRa replies that wait for their frame's first receive window to pass, by the end of that wait.
     deferred_replies: BTreeMap<(u64, SensorId), (Sender, Vec<u8>)>,
@@ -118,6 +123,8 @@ impl Relay {
             spool: Spool::open(shared.data.clone(), shared.station)?,
             windows: BTreeMap::new(),
             drain_ms: u64::MAX,
+            held_forwards: Vec::new(),
+            forward_ms: u64::MAX,
             receipts: Vec::new(),
             deferred_replies: BTreeMap::new(),
             commit_ms: u64::MAX,
@@ -134,7 +141,7 @@ impl Relay {
 
     pub fn get_next_timeout(&self) -> u64 {
         let deferred_ms = self.deferred_replies.keys().next().map(|key| key.0);
-        (self.commit_ms.min(self.drain_ms))
+        (self.commit_ms.min(self.drain_ms).min(self.forward_ms))
             .min(self.broadcasts.get_next_timeout())
             .min(deferred_ms.unwrap_or(u64::MAX))
     }
@@ -174,9 +181,9 @@ impl Relay {
     ) {
         let (now_ms, destination) = (io.now.monotonic_ms, get_destination(frame));
         let is_backlog = is_backlog(frame, io.now.wall_ms);
-        let window = is_backlog.then(|| self.windows.entry(destination).or_default());
-        let is_slow = window.as_ref().is_some_and(|window| window.is_slow());
-        if window.is_some_and(|window| !window.admit_live_frame(now_ms)) {
+        let window = self.windows.entry(destination).or_default();
+        let is_slow = window.is_slow();
+        if is_backlog && !window.admit_live_frame(now_ms) {
             self.spool_frame(io, address, frame, 0);
             return;
         }
@@ -190,6 +197,7 @@ impl Relay {
             // The custody receipt makes the sensor wait for the slow ack.
             false => {
                 is_slow
+                    && is_backlog
                     && self.spool_frame(
                         io,
                         address,
@@ -221,7 +229,12 @@ impl Relay {
             charge,
             Source::Radio(sender, retained),
         );
-        io.outbox.send(origin, &message);
+        if is_slow && !is_backlog {
+            self.held_forwards.push((origin, message.encode()));
+            self.forward_ms = self.forward_ms.min(now_ms + FORWARD_DELAY_MS);
+        } else {
+            io.outbox.send(origin, &message);
+        }
     }
 
     /// Handles a `message` that `origin` sent to this station as a relay.
@@ -369,6 +382,12 @@ impl Relay {
     /// Sends the batches that are due, and commits the spool and transmits the receipts if that is.
     pub fn handle_timeout(&mut self, io: &mut RelayIo<'_>) -> Result<()> {
         self.broadcasts.flush_batches(io);
+        if io.now.monotonic_ms >= self.forward_ms {
+            self.forward_ms = u64::MAX;
+            for (origin, message) in self.held_forwards.drain(..) {
+                io.outbox.send_encoded(origin, message);
+            }
+        }
         let due_keys = ..(io.now.monotonic_ms + 1, SensorId(0));
         for (_, (sender, reply)) in self.deferred_replies.extract_if(due_keys, |_, _| true) {
             sender.transmit_reply(io.outbox, &reply);

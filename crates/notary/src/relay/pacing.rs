@@ -59,8 +59,9 @@ impl BacklogWindow {
         has_capacity
     }
 
+    /// Returns true while a backlog queues for the origin.
     pub fn is_slow(&self) -> bool {
-        self.last_delay_ms >= Some(SLOW_DELAY_MS)
+        self.last_delay_ms >= Some(SLOW_DELAY_MS) && self.live_bytes + self.spooled_bytes > 0
     }
 
     /// Returns nothing, one frame as a probe, or a part of the window that is worth a packet.

@@ -42,7 +42,7 @@ const BATCH_TIMEOUT_MS: u64 = 2 * MAX_CLOCK_OFFSET_MS + 5000;
 /// for less, but have a minimum.
 const MAX_BACKLOG_DELAY_MS: u64 = 9000;
 /// A backlog has about this many unanswered batches. More and smaller ones would cost more packets.
-const BACKLOG_BATCH_COUNT: u64 = 4;
+const BACKLOG_BATCH_COUNT: u64 = 2;
 /// An origin that is slower than its peers divides the batch window by at most this.
 const MAX_WINDOW_DIVISOR: u64 = 8;
 /// The batch window in a busy cell, whose sensors expect the round trip of early batches.
