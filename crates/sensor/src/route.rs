@@ -110,3 +110,21 @@ impl Router {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pastnet_protocol::{Quorum, SensorId};
+
+    use super::*;
+
+    #[test]
+    fn ack_after_failures_of_all_origins_restores_the_common_rotation() {
+        let config = SensorConfig::new(SensorId(0), Quorum::default(), 10_000);
+        let mut router = Router::new();
+        (0..28).for_each(|count| router.record_failure(count % 7));
+        router.record_ack(5, 0x7f, &config);
+        let origins =
+            [0, 1, 2].map(|turn| router.choose_origin(turn * ORIGIN_TURN_MS, 0, 0, &config));
+        assert_eq!(origins, [0, 1, 2]);
+    }
+}

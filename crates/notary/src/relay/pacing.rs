@@ -118,3 +118,41 @@ impl BacklogWindow {
         MIN_WINDOW_BYTES + self.extra_bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_settles_at_the_bytes_that_the_link_answers_within_the_target() {
+        const BYTES_PER_MS: u64 = 2;
+        let mut window = BacklogWindow::default();
+        let mut send_quota = |is_answered: bool| {
+            let byte_count = window.get_spool_quota(0).byte_count;
+            let delay_ms = is_answered.then_some(1000 + byte_count as u64 / BYTES_PER_MS);
+            window.record_message(Charge::Spooled(byte_count), 0);
+            window.record_outcome(Charge::Spooled(byte_count), delay_ms, 0);
+            byte_count
+        };
+        let quotas = [true; 20].map(&mut send_quota);
+        assert_eq!(quotas[..2], [1, MIN_WINDOW_BYTES]);
+        assert!((9_900..=10_010).contains(&quotas[19]), "{quotas:?}");
+        assert_eq!(
+            [false, true, true].map(send_quota)[1..],
+            [1, MIN_WINDOW_BYTES]
+        );
+    }
+
+    #[test]
+    fn spool_yields_to_frames_from_the_radio_until_its_deadline() {
+        let mut window = BacklogWindow::default();
+        window.record_message(Charge::Spooled(MIN_WINDOW_BYTES), 0);
+        assert!(window.admit_live_frame(0));
+        window.record_message(Charge::Live(MAX_WINDOW_BYTES), 0);
+        window.record_outcome(Charge::Spooled(MIN_WINDOW_BYTES), Some(100), 100);
+        for now_ms in [100, MAX_SPOOL_INTERVAL_MS] {
+            assert!(!window.admit_live_frame(now_ms));
+            assert_eq!(window.get_spool_quota(now_ms).byte_count > 0, now_ms > 100);
+        }
+    }
+}

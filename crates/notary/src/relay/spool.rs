@@ -238,3 +238,91 @@ fn compute_hash(value: impl Hash) -> u64 {
 pub fn get_destination(frame: &Frame<'_>) -> Destination {
     (frame.sensor().cell(), frame.origin())
 }
+
+#[cfg(test)]
+mod tests {
+    use pastnet_protocol::{FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, SensorId};
+    use pastnet_storage::MemoryFileSystem;
+
+    use super::*;
+    use crate::packed::iterate_items;
+
+    const FRAME_BYTES: usize = 10;
+
+    /// Returns a spool of `station` with one frame of 20 sensors for each of two origins.
+    fn fill_spool(station: u16) -> Spool {
+        let mut spool =
+            Spool::open(Arc::new(MemoryFileSystem::new(0)), StationId(station)).unwrap();
+        for (origin, number) in (0..40).map(|count| (count as u8 / 20, count % 20)) {
+            let header = FrameHeader {
+                sensor: SensorId(number),
+                origin,
+                ..FrameHeader::default()
+            };
+            let mut buffer = [0; MAX_FRAME_BYTES];
+            let length = FrameWriter::new(&mut buffer, header)
+                .finish(&LinkKey([0; 16]))
+                .length;
+            assert_eq!(length, FRAME_BYTES);
+            assert!(spool.append(&Frame::parse(&buffer[..length]).unwrap(), None, 0));
+        }
+        spool
+    }
+
+    /// Returns the sensors of the frames that each origin gets, given its quota in frames.
+    fn take_sensors(
+        spool: &mut Spool,
+        quotas: [(usize, bool); 2],
+        now_s: u32,
+        state: BlockState,
+    ) -> [Vec<u32>; 2] {
+        let quotas = (0..).zip(quotas).map(|(slot, (count, is_awaited))| {
+            (
+                (CellId(0), slot),
+                Quota {
+                    byte_count: count * FRAME_BYTES,
+                    is_awaited,
+                },
+            )
+        });
+        let (mut lists, _) = spool.take_frames(quotas.collect(), now_s, |_| Some(state));
+        [0, 1].map(|slot| {
+            let (_, frames) = lists.remove(&(CellId(0), slot)).unwrap_or_default();
+            Vec::from_iter(
+                iterate_items(&frames).map(|bytes| Frame::parse(bytes).unwrap().sensor().0),
+            )
+        })
+    }
+
+    #[test]
+    fn origins_get_the_same_sensors_together_and_relays_start_with_different_ones() {
+        let take = |station, quotas| {
+            take_sensors(&mut fill_spool(station), quotas, 0, BlockState::Missing)
+        };
+        let [first, second] = take(0, [(5, true), (20, true)]);
+        assert_eq!((first.len(), &first), (5, &second));
+        assert_ne!(take(1, [(5, true), (20, true)])[0], first);
+        assert_eq!(take(0, [(0, false), (20, true)])[1].len(), 20);
+    }
+
+    #[test]
+    fn frame_that_the_own_notary_holds_is_sent_only_if_it_stays_uncertified() {
+        for (state, expected_counts, remaining_count) in [
+            (BlockState::Uncertified, [0, 0, 40], 40),
+            (BlockState::Stored, [0, 0, 0], 40),
+            (BlockState::Certified, [0, 0, 0], 0),
+        ] {
+            let mut spool = fill_spool(0);
+            let counts = [0, CERTIFICATE_WAIT_S - 1, CERTIFICATE_WAIT_S].map(|now_s| {
+                take_sensors(&mut spool, [(20, true); 2], now_s, state)
+                    .concat()
+                    .len()
+            });
+            assert_eq!(
+                (counts, spool.frame_count()),
+                (expected_counts, remaining_count),
+                "{state:?}"
+            );
+        }
+    }
+}

@@ -380,3 +380,64 @@ fn every_relay_of_a_backlog_frame_gets_its_ack_once_from_one_save() {
     assert!(!window_indices.contains(&Some(0)));
     assert_eq!(slot.origin.acked_frames, 1);
 }
+
+#[test]
+fn spooled_frame_of_the_largest_size_loses_no_block() {
+    use pastnet_protocol::{BlockRef, FrameHeader, FrameWriter, ReadingRef};
+
+    let mut slot = TestSlot::new(false);
+    let (sensor, origin) = (SensorId::new(CELL, 0), slot.environment.membership.slot);
+    let series = slot.store.ledger().get_series(sensor).unwrap();
+    let (link_key, layout) = (series.link_key().clone(), series.layout());
+    let count_blocks = |frame: &[u8]| {
+        let mut count = 0;
+        (Frame::parse(frame)
+            .unwrap()
+            .decode_blocks(&layout, |_| count += 1))
+        .unwrap();
+        count
+    };
+    // The first `long_count` payloads have one more byte.
+    let encode_frame = |long_count: u32| {
+        let mut buffer = [0; MAX_FRAME_BYTES];
+        let mut writer = FrameWriter::new(
+            &mut buffer,
+            FrameHeader {
+                sensor,
+                origin,
+                ..FrameHeader::default()
+            },
+        );
+        for index in 0.. {
+            let payload = &[0x50, 1][..1 + usize::from(index < long_count)];
+            let reading = ReadingRef {
+                index,
+                timestamp_ms: START_MS,
+                payload,
+            };
+            let witnesses = &[1; 24][..layout.get_witness_bytes(index)];
+            if !writer.push(BlockRef { reading, witnesses }) {
+                break;
+            }
+        }
+        let length = writer.finish(&link_key).length;
+        buffer[..length].to_vec()
+    };
+    slot.frame = (0..40)
+        .map(encode_frame)
+        .find(|frame| frame.len() == MAX_FRAME_BYTES)
+        .unwrap();
+    slot.origin = Origin::new(1);
+    slot.spool_frames(0, 1);
+    (slot.origin).handle_timeout(&slot.environment.create_context(1000), &mut slot.actions);
+    let Some(PeerMessage::Cell {
+        message: CellMessage::Save(batch),
+        ..
+    }) = PeerMessage::decode(&slot.actions.messages[0].1)
+    else {
+        panic!("expected a batch");
+    };
+    let frames = batch.expand_frames().unwrap();
+    let counts = Vec::from_iter(crate::packed::iterate_items(&frames).map(count_blocks));
+    assert_eq!(counts, [count_blocks(&slot.frame) - 1, 1]);
+}

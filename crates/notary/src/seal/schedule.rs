@@ -191,6 +191,20 @@ mod tests {
     }
 
     #[test]
+    fn large_proposal_suspends_the_turns_once_per_slot() {
+        let mut schedule = Schedule::new(CellId(0), &Parameters::default());
+        let is_triggered = [0, 9999, 10_000].map(|monotonic_ms| {
+            schedule.record_proposal(monotonic_ms, 5, 40_000);
+            let now = Now {
+                monotonic_ms,
+                wall_ms: 8 * HOUR_MS,
+            };
+            schedule.poll_trigger(now, 1, (0..7).collect(), 1).is_some()
+        });
+        assert_eq!(is_triggered, [false, false, true]);
+    }
+
+    #[test]
     fn backlog_triggers_each_slot_in_turn() {
         let mut schedule = Schedule::new(CellId(0), &Parameters::default());
         schedule.record_seal(0, &[9; 32], true);

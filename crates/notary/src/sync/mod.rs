@@ -34,8 +34,6 @@ use crate::testimony::Missing;
 
 /// How long an announced seal may take to complete locally, besides the transit of its signatures.
 const ANNOUNCEMENT_DELAY_MS: u64 = 1000;
-/// How long after a new connection to a peer a backfill may start.
-const BACKFILL_PERIOD_MS: u64 = 60_000;
 
 /// What the sets of a slot read and change.
 pub struct SlotIo<'a> {
@@ -81,9 +79,6 @@ pub struct Synchronizer {
     reachable_slots: SlotSet,
     /// The peers whose registry records this station has held at some time.
     pub informed_slots: SlotSet,
-    /// Until when missing testimony may be due to a failed connection. Otherwise its readings are only
-    /// queued, and a backfill would lengthen the queues.
-    backfill_deadline_ms: u64,
     /// Selects the peer that is asked first.
     rotation: usize,
 }
@@ -101,7 +96,6 @@ impl Synchronizer {
             windows: Reconciler::new(incarnation),
             reachable_slots: SlotSet::EMPTY,
             informed_slots: SlotSet::EMPTY,
-            backfill_deadline_ms: 0,
             rotation: 0,
         }
     }
@@ -132,9 +126,6 @@ impl Synchronizer {
         // A notary that was closed has dropped the requests that arrived meanwhile.
         if self.testimony.set.get_incarnation(slot.into()) != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
-        }
-        if !self.reachable_slots.contains(slot) {
-            self.backfill_deadline_ms = io.get_now_ms() + BACKFILL_PERIOD_MS;
         }
         self.reachable_slots.insert(slot);
         self.catch_up.set_intact(slot, is_intact, io.get_now_ms());
@@ -235,10 +226,11 @@ impl Synchronizer {
             self.catch_up.rebuild.advance(io)?;
         }
         // Captured peers alone must not be able to interrupt the testimony and the repairs.
-        let needs_backfill = |slot: &u8| self.testimony.needs_backfill((*slot).into());
-        if io.get_now_ms() < self.backfill_deadline_ms
-            && membership.list_peer_slots().filter(needs_backfill).count() > quorum.k.into()
-        {
+        let needs_backfill = |slot: &u8| {
+            self.testimony
+                .needs_backfill((*slot).into(), io.get_now_ms())
+        };
+        if membership.list_peer_slots().filter(needs_backfill).count() > quorum.k.into() {
             self.readings.start_backfill(io);
         }
         (peers.iter()).for_each(|peer| self.testimony.start_due_pass(io, *peer));

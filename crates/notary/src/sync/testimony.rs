@@ -22,6 +22,8 @@ const MAX_ANNOUNCED_EXCERPTS: [usize; 2] = [16, 128];
 const EXCERPT_DELAY_HEARTBEATS: usize = 4;
 /// The missing testimonies of one peer above which their readings are fetched first.
 const BACKFILL_TESTIMONY_COUNT: usize = 16;
+/// How long after a pass a backfill may start.
+const BACKFILL_PERIOD_MS: u64 = 60_000;
 /// The least time between two passes with one peer, once this notary has caught up.
 const PASS_INTERVAL_MS: u64 = 2000;
 
@@ -113,13 +115,14 @@ impl Reconciler<TestimonySet> {
     }
 
     /// Returns true if so many testimonies of `peer` are missing that their readings come first.
-    pub fn needs_backfill(&self, peer: Peer) -> bool {
+    /// Without a recent pass no message was lost, so they are merely queued.
+    pub fn needs_backfill(&self, peer: Peer, now_ms: u64) -> bool {
+        let pass_ms = self.set.followers[usize::from(peer)].next_pass_ms;
         let is_whole =
             |fetch: &&Fetch<TestimonySet>| fetch.is_required && fetch.id.leaf_index.is_none();
-        self.list_fetches(peer)
-            .filter(is_whole)
-            .nth(BACKFILL_TESTIMONY_COUNT)
-            .is_some()
+        let mut missing = self.list_fetches(peer).filter(is_whole);
+        (self.is_listing(peer) || now_ms < pass_ms + BACKFILL_PERIOD_MS)
+            && missing.nth(BACKFILL_TESTIMONY_COUNT).is_some()
     }
 
     /// Queues the announced testimony, which waits `wait_ms` longer than usual for its signer's copy.

@@ -327,6 +327,30 @@ mod tests {
     }
 
     #[test]
+    fn peer_that_is_behind_in_the_bulk_class_catches_up_and_starves_no_other() {
+        let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
+        let message = vec![(TrafficClass::Bulk as u8) << 5 | MESSAGE_VERSION; 1000];
+        for (station, count) in [(1, 900), (2, 300), (3, 300)] {
+            for _ in 0..count {
+                let (station, message) = (StationId(station), message.clone());
+                uplink.queue_output(Output::Peer { station, message });
+            }
+        }
+        let mut counts = [0; 4];
+        for now_ms in 0..20_000 {
+            if let Some(Output::Peer { station, .. }) =
+                uplink.poll_arrival(now_ms, LinkProfile::Narrow.into(), 0)
+            {
+                counts[usize::from(station.0)] += 1;
+            }
+        }
+        assert!(
+            counts[1] > 3 * counts[2] / 2 && counts[2].min(counts[3]) > counts[1] / 5,
+            "{counts:?}"
+        );
+    }
+
+    #[test]
     fn rate_recovers_when_the_path_becomes_longer() {
         let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
         (0..1000).for_each(|_| assert_eq!(uplink.queue_output(create_response(0, true)), None));
