@@ -68,6 +68,10 @@ pub struct Broadcasts {
 }
 
 impl Broadcasts {
+    pub fn is_standby(&mut self, sensor: SensorId) -> bool {
+        (self.turns.get_mut(sensor)).is_some_and(|turn| turn.is_standby)
+    }
+
     pub fn set_standby(&mut self, sensor: SensorId, is_standby: bool) {
         if let Some(turn) = self.turns.get_mut(sensor) {
             turn.is_standby = is_standby;

@@ -160,7 +160,6 @@ impl Relay {
         let Some((frame, origin)) = Frame::parse(datagram).ok().and_then(add_origin) else {
             return self.status.invalid_frames += 1;
         };
-        // No relay is on standby for a backlog: the one with capacity forwards it.
         if frame.mode() != FrameMode::Unicast
             && !(frame.requests_ack() && is_backlog(&frame, io.now.wall_ms))
             && self.broadcasts.take_frame(io, address, origin, &frame)
@@ -183,7 +182,11 @@ impl Relay {
         let is_backlog = is_backlog(frame, io.now.wall_ms);
         let window = self.windows.entry(destination).or_default();
         let is_slow = window.is_slow();
-        if is_backlog && !window.admit_live_frame(now_ms) {
+        // While a backlog queues, a relay on standby forwards only a quarter of its retries.
+        let is_turn = frame.ack_request().is_retry
+            && (u16::from(frame.link_tag()[0]) ^ io.station.0).is_multiple_of(4);
+        let is_standby = is_slow && !is_turn && self.broadcasts.is_standby(frame.sensor());
+        if is_backlog && (is_standby || !window.admit_live_frame(now_ms)) {
             self.spool_frame(io, address, frame, 0);
             return;
         }

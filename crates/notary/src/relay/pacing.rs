@@ -6,7 +6,7 @@
 use pastnet_protocol::MAX_FRAME_BYTES;
 
 /// The time in which messages are to be answered, including the queues of the relay and the origin.
-const TARGET_DELAY_MS: u64 = 6000;
+const TARGET_DELAY_MS: u64 = 4500;
 /// Without a custody receipt, a sensor may repeat a frame whose answer takes this long.
 const SLOW_DELAY_MS: u64 = 3000;
 const MIN_WINDOW_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -17,7 +17,7 @@ const MAX_QUOTA_BYTES: usize = 64 << 10;
 const PAUSE_MS: u64 = 1000;
 /// A frame from the radio gets its sensor an ack and makes spooled frames redundant. So the spool
 /// waits this long after one has found the window full, but at most [`MAX_SPOOL_INTERVAL_MS`].
-const LIVE_PRIORITY_MS: u64 = 8000;
+const LIVE_PRIORITY_MS: u64 = 4000;
 const MAX_SPOOL_INTERVAL_MS: u64 = 60_000;
 
 /// The bytes of one message that count against a [`BacklogWindow`].
@@ -136,7 +136,7 @@ mod tests {
         };
         let quotas = [true; 20].map(&mut send_quota);
         assert_eq!(quotas[..2], [1, MIN_WINDOW_BYTES]);
-        assert!((9_900..=10_010).contains(&quotas[19]), "{quotas:?}");
+        assert!((6_900..=7_010).contains(&quotas[19]), "{quotas:?}");
         assert_eq!(
             [false, true, true].map(send_quota)[1..],
             [1, MIN_WINDOW_BYTES]

@@ -44,7 +44,7 @@ impl Proposer {
         let (mut leaves, selected_count) = select_certified(io, schedule)?.unwrap_or_default();
         let epoch = schedule.get_epoch(now.wall_ms);
         if leaves.is_empty()
-            && schedule.has_uncertified_turn_come(now.wall_ms, membership.slot, live_slots)
+            && schedule.has_uncertified_turn(now.wall_ms, membership.slot, live_slots)
             && self.uncertified_epoch.replace(epoch) != Some(epoch)
         {
             // A marker of a fork that too few signers have seen must not hold back the readings.

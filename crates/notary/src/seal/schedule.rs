@@ -131,11 +131,13 @@ impl Schedule {
         !self.is_epoch_sealed(wall_ms) && rank <= self.get_turn(wall_ms, self.tolerance_ms)
     }
 
-    /// Returns true if the turn of `slot` for an uncertified seal has come. These turns start half
-    /// a rotation away from the others, so that no slot has both at once.
-    pub fn has_uncertified_turn_come(&self, wall_ms: u64, slot: u8, live_slots: SlotSet) -> bool {
+    /// Returns true if the turn of `slot` for an uncertified seal runs. These turns start half
+    /// a rotation away from the others, so that no slot has both at once. A missed one recurs after a
+    /// rotation, or all slots would propose the same readings at the end of an outage.
+    pub fn has_uncertified_turn(&self, wall_ms: u64, slot: u8, live_slots: SlotSet) -> bool {
         let first_slot = (self.get_epoch(wall_ms) + self.slot_count / 2) % self.slot_count;
-        get_rank(slot, first_slot, live_slots) <= self.get_turn(wall_ms, 0)
+        get_rank(slot, first_slot, live_slots)
+            == self.get_turn(wall_ms, 0) % live_slots.len() as u64
     }
 
     /// Returns the number of the turn of the epoch of `wall_ms` that runs `lead_ms` later.
