@@ -186,7 +186,7 @@ impl Relay {
         let is_turn = frame.ack_request().is_retry
             && (u16::from(frame.link_tag()[0]) ^ io.station.0).is_multiple_of(4);
         let is_standby = is_slow && !is_turn && self.broadcasts.is_standby(frame.sensor());
-        if is_backlog && (is_standby || !window.admit_live_frame(now_ms)) {
+        if is_backlog && (is_standby || !window.admits_live_frame(now_ms)) {
             self.spool_frame(io, address, frame, 0);
             return;
         }

@@ -15,9 +15,7 @@ const MAX_WINDOW_BYTES: usize = 256 << 10;
 const MAX_QUOTA_BYTES: usize = 64 << 10;
 /// The pause after two consecutive failures.
 const PAUSE_MS: u64 = 1000;
-/// A frame from the radio gets its sensor an ack and makes spooled frames redundant. So the spool
-/// waits this long after one has found the window full, but at most [`MAX_SPOOL_INTERVAL_MS`].
-const LIVE_PRIORITY_MS: u64 = 4000;
+/// The spool sends at least this often, even if frames from the radio fill the window.
 const MAX_SPOOL_INTERVAL_MS: u64 = 60_000;
 
 /// The bytes of one message that count against a [`BacklogWindow`].
@@ -44,19 +42,14 @@ pub struct BacklogWindow {
     /// The delay of the last message, or `None` if that was deferred or lost.
     last_delay_ms: Option<u64>,
     resume_ms: u64,
-    spool_resume_ms: u64,
     /// When the spool gets a quota even if the window is full.
     spool_deadline_ms: u64,
 }
 
 impl BacklogWindow {
     /// Returns true if a frame from the radio may be forwarded. Spooled bytes do not prevent that.
-    pub fn admit_live_frame(&mut self, now_ms: u64) -> bool {
-        let has_capacity = now_ms >= self.resume_ms && self.live_bytes < self.get_limit();
-        if !has_capacity {
-            self.spool_resume_ms = now_ms + LIVE_PRIORITY_MS;
-        }
-        has_capacity
+    pub fn admits_live_frame(&self, now_ms: u64) -> bool {
+        now_ms >= self.resume_ms && self.live_bytes < self.get_limit()
     }
 
     /// Returns true while a backlog queues for the origin.
@@ -68,9 +61,9 @@ impl BacklogWindow {
     pub fn get_spool_quota(&self, now_ms: u64) -> Quota {
         let min_bytes = self.get_limit() / 4;
         let spare_bytes = (self.get_limit()).saturating_sub(self.live_bytes + self.spooled_bytes);
-        let is_due = now_ms >= self.spool_resume_ms && spare_bytes >= min_bytes;
+        let is_due = spare_bytes >= min_bytes || now_ms >= self.spool_deadline_ms;
         let byte_count = match self.last_delay_ms {
-            _ if now_ms < self.resume_ms || !(is_due || now_ms >= self.spool_deadline_ms) => 0,
+            _ if now_ms < self.resume_ms || !is_due => 0,
             Some(_) => spare_bytes.max(min_bytes).min(MAX_QUOTA_BYTES),
             None => usize::from(self.spooled_bytes == 0),
         };
@@ -147,11 +140,11 @@ mod tests {
     fn spool_yields_to_frames_from_the_radio_until_its_deadline() {
         let mut window = BacklogWindow::default();
         window.record_message(Charge::Spooled(MIN_WINDOW_BYTES), 0);
-        assert!(window.admit_live_frame(0));
+        assert!(window.admits_live_frame(0));
         window.record_message(Charge::Live(MAX_WINDOW_BYTES), 0);
         window.record_outcome(Charge::Spooled(MIN_WINDOW_BYTES), Some(100), 100);
         for now_ms in [100, MAX_SPOOL_INTERVAL_MS] {
-            assert!(!window.admit_live_frame(now_ms));
+            assert!(!window.admits_live_frame(now_ms));
             assert_eq!(window.get_spool_quota(now_ms).byte_count > 0, now_ms > 100);
         }
     }
