@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use pastnet_protocol::{
     Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES,
     MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, StationId, encode_ack,
-    encode_gap_report,
+    encode_gap_report, encode_negative_ack,
 };
 use smallvec::SmallVec;
 
@@ -576,18 +576,29 @@ impl Origin {
             } else if !(has_all_responses || is_wait_over && gap_index.is_some()) {
                 continue;
             }
-            if shares.len() >= quorum_size {
-                let mut ack = [0; MAX_REPLY_BYTES];
-                let length = encode_ack(&frame, batch.stated_time_ms, &shares, &mut ack);
-                self.intake
-                    .send_reply(actions, route, &frame, &ack[..length]);
-                self.acked_frames += 1;
-                *request = None;
-            } else if let Some(index) = gap_index {
-                let report = encode_gap_report(frame.sensor(), index);
-                self.intake.send_reply(actions, route, &frame, &report);
-                *request = None;
-            }
+            // The slots refuse a challenge that arrives late, although they may hold its range.
+            let is_late_challenge = frame.header().attempt >= MIN_CHALLENGE
+                && context.now.monotonic_ms - batch.sent_ms
+                    > context.parameters().clock_tolerance_ms
+                && shares
+                    .iter()
+                    .any(|(slot, _)| *slot == context.membership.slot);
+            let mut buffer = [0; MAX_REPLY_BYTES];
+            let reply = match gap_index {
+                _ if shares.len() >= quorum_size => {
+                    self.acked_frames += 1;
+                    let length = encode_ack(&frame, batch.stated_time_ms, &shares, &mut buffer);
+                    &buffer[..length]
+                }
+                Some(_) if is_late_challenge => {
+                    let length = encode_negative_ack(&frame, &mut buffer);
+                    &buffer[..length]
+                }
+                Some(index) => &encode_gap_report(frame.sensor(), index),
+                None => continue,
+            };
+            self.intake.send_reply(actions, route, &frame, reply);
+            *request = None;
         }
         if has_all_responses || batch.is_answered() {
             self.finish_batch(batch_index);

@@ -345,6 +345,64 @@ fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_lo
 }
 
 #[test]
+fn challenge_that_slots_refuse_late_gets_a_negative_ack_and_keeps_its_range() {
+    use pastnet_protocol::{
+        AckRequest, BlockRange, BlockRef, FrameHeader, FrameMode, FrameWriter, ReadingRef, Reply,
+        ReplyBody,
+    };
+
+    for (delay_ms, has_own_share, expects_gap_report) in [
+        (2_500, true, false),
+        (1_500, true, true),
+        (2_500, false, true),
+    ] {
+        let mut slot = TestSlot::new(true);
+        let header = *Frame::parse(&slot.frame).unwrap().header();
+        let series = slot.store.ledger().get_series(header.sensor).unwrap();
+        let range = Some(BlockRange {
+            block_count: 1,
+            selector: [0; 4],
+        });
+        let mode = FrameMode::Request(AckRequest {
+            range,
+            ..AckRequest::default()
+        });
+        let mut buffer = [0; MAX_FRAME_BYTES];
+        let mut writer = FrameWriter::new(&mut buffer, FrameHeader { mode, ..header });
+        assert!(writer.push(BlockRef {
+            reading: ReadingRef {
+                index: 1,
+                timestamp_ms: START_MS,
+                payload: &[0x5c]
+            },
+            witnesses: &[1; 24][..series.layout().get_witness_bytes(1)],
+        }));
+        let length = writer.finish(series.link_key()).length;
+        slot.frame = buffer[..length].to_vec();
+        slot.forward_frames(0, 1);
+        let answer_ms = slot.flush_batch() + delay_ms;
+        let context = &slot.environment.create_context(answer_ms);
+        for responder in 0..7 {
+            let (refused, shares): (&[u16], &[u8]) =
+                match has_own_share && responder == header.origin {
+                    true => (&[], &[0; SHARE_BYTES]),
+                    false => (&[0], &[]),
+                };
+            (slot.origin).handle_shares(context, &mut slot.actions, responder, 0, refused, shares);
+        }
+        let Some(PeerMessage::Saved { ack, .. }) = PeerMessage::decode(&slot.actions.messages[0].1)
+        else {
+            panic!("expected a reply after {delay_ms} ms");
+        };
+        match Reply::parse(ack).unwrap().body {
+            ReplyBody::GapReport(0) => assert!(expects_gap_report),
+            ReplyBody::Ack(ack) => assert!(ack.is_negative() && !expects_gap_report),
+            _ => panic!("unexpected reply {ack:?}"),
+        }
+    }
+}
+
+#[test]
 fn every_relay_of_a_backlog_frame_gets_its_ack_once_from_one_save() {
     let mut slot = TestSlot::new(false);
     slot.origin = Origin::new(1);
