@@ -94,7 +94,13 @@ impl ReceiveWindows {
             self.mailboxes.swap(0, 1);
             self.mailboxes[0].clear();
         }
-        let packets = previous.map(|mailbox| mailbox.packets).unwrap_or_default();
+        // The sensor has often retried since, so a late reply must not take the airtime of a new one.
+        let has_spare_airtime = (self.limits_permille.iter().zip(self.duty_cycles))
+            .any(|(limit, duty_cycle)| *limit > 0 && duty_cycle.has_spare_airtime(uplink.end_ms));
+        let packets = previous
+            .filter(|_| has_spare_airtime)
+            .map(|mailbox| mailbox.packets)
+            .unwrap_or_default();
         self.mailboxes[0].insert(
             sensor,
             Mailbox {
@@ -227,6 +233,22 @@ mod tests {
             let late =
                 windows.handle_uplink(SensorId(number), create_uplink(end_ms, 867_100_000), true);
             assert_eq!(list_starts(late), [(end_ms + 5_000, 867_100_000)]);
+        }
+    }
+
+    #[test]
+    fn a_late_reply_is_dropped_while_airtime_is_scarce() {
+        for (ack_count, expected_count) in [(10, 1), (25, 0)] {
+            let mut windows = ReceiveWindows::new(Region::Eu868);
+            windows.disable_window(1);
+            for (now_ms, number) in (0..).step_by(200).zip(1..=ack_count) {
+                windows.handle_uplink(SensorId(number), create_uplink(now_ms, 868_100_000), true);
+                assert_eq!(windows.send_reply(now_ms, SensorId(number), &ACK).len(), 1);
+            }
+            windows.handle_uplink(SensorId(0), create_uplink(5_000, 868_100_000), true);
+            assert_eq!(windows.send_reply(12_000, SensorId(0), &ACK), []);
+            let late = windows.handle_uplink(SensorId(0), create_uplink(20_000, 868_100_000), true);
+            assert_eq!(late.len(), expected_count, "after {ack_count} acks");
         }
     }
 
