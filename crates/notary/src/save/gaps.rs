@@ -10,6 +10,8 @@ use crate::slots::SlotSet;
 const LOSS_AVERAGE_FRAMES: f32 = 64.0;
 /// Above this rate, sensors are made to repeat their frames before they have lost one themselves.
 const MAX_UNREPEATED_LOSS_RATE: f32 = 0.04;
+/// A slower sensor streams only to save LoRa airtime, which needless reports would use up.
+const MAX_REPEATING_PERIOD_MS: u64 = 10_000;
 /// How many indices before a frame are searched for contradictions.
 const CONFLICT_INDICES: u32 = 8;
 
@@ -32,7 +34,10 @@ impl GapReporter {
     ) -> Option<u32> {
         let first_index = frame.first_index()?;
         let gap_index = find_gap(ledger, frame, check.block_count());
-        if check.block_count() == 0 || streamed_blocks.is_repeated(frame.sensor(), first_index) {
+        if check.block_count() == 0
+            || ledger.get_series(frame.sensor())?.sample_period_ms > MAX_REPEATING_PERIOD_MS
+            || streamed_blocks.is_repeated(frame.sensor(), first_index)
+        {
             return gap_index;
         }
         self.loss_rate += (f32::from(gap_index.is_some()) - self.loss_rate) / LOSS_AVERAGE_FRAMES;

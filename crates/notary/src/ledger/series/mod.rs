@@ -68,7 +68,7 @@ pub struct Series {
     evidence: ReferenceList,
     /// The index and `received_s` of each vouch that the next testimony will carry.
     unsigned_vouches: Vec<(u32, u32)>,
-    sample_period_ms: u64,
+    pub sample_period_ms: u64,
     /// The `last_reading_ms` at which rows are packed next.
     packing_due_ms: u64,
     /// Packed rows, in ascending order.
