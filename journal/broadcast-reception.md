@@ -13,8 +13,8 @@ this entry are estimates for 20 frames per batch.
 The roles need no configuration. Every relay forwards at first; an origin puts the later ones on standby, and ends a standby by pulling a frame
 that has not arrived 1.5 s after its link tag. So the fastest relay forwards, and a dead or slow one costs one pull.
 
-The fastest relay could also withhold every reply. A retried request is therefore forwarded by all, and its ack goes to a pseudorandom one.
-Acking every copy was simpler, but it multiplies saves exactly when the cell is slow. The standby relays also get each gap report 1.5 s later, and
+The fastest relay could also withhold every reply. A retried request is therefore forwarded by all, saved once, and acked through all
+(`withheld-and-lost-replies.md`). The standby relays also get each gap report 1.5 s later, and
 transmit it unless the sensor has reacted. On LoRa they do not, since the sensor cannot react before its receive window and the copies would collide.
 
 A relay that has lost its backhaul would report every frame as a gap. Once `f` members of a cell are unreachable it goes on standby instead.
