@@ -363,6 +363,8 @@ pub(super) fn merge_ranges(ranges: &mut SensorRanges) {
     ranges.dedup_by(|right, left| {
         let is_merged = left.range.to_ms == right.range.from_ms
             && left.proof.is_some()
+            // The next round would split such a tail again, and count its history as progress.
+            && (right.proof.is_some() || right.range.to_ms < u64::MAX)
             && left.weight + right.weight < MAX_MERGED_WEIGHT;
         if is_merged {
             left.range.to_ms = right.range.to_ms;
@@ -379,4 +381,30 @@ pub(super) fn merge_ranges(ranges: &mut SensorRanges) {
         }
         is_merged
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{SENSOR, START_MS};
+
+    use super::*;
+
+    #[test]
+    fn history_is_read_once_while_the_tail_has_no_proof() {
+        let mut ranges = OpenRanges::default();
+        ranges.open_tail(SENSOR);
+        ranges.split_stale_tails(0, START_MS);
+        let sensor_ranges = ranges.0.get_mut(SENSOR).unwrap();
+        sensor_ranges[0].is_reported = true;
+        sensor_ranges[0].proof = Some(Proof {
+            requested_at_ms: 0,
+            expires_at_ms: 5000,
+            as_of_ms: START_MS,
+        });
+        merge_ranges(sensor_ranges);
+        ranges.split_stale_tails(20, START_MS + 20);
+        let history = &ranges.get_sensor_ranges(SENSOR)[0];
+        assert!(history.is_reported && history.proof.is_some());
+        assert_eq!(history.range.to_ms, START_MS - TAIL_MS);
+    }
 }
