@@ -1,7 +1,5 @@
 //! The origin's side of a save: batches the frames addressed to this slot, and turns shares into acks.
 
-use std::collections::VecDeque;
-
 use pastnet_protocol::{
     Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES,
     MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, StationId, encode_ack,
@@ -75,14 +73,17 @@ struct Request {
     gap_index: Option<u32>,
 }
 
+#[derive(Default)]
 struct Batch {
+    number: u16,
     sent_ms: u64,
-    /// When to stop waiting for the slots beyond the first `q` that have answered.
+    /// When to stop waiting for further slots, once `q` have answered.
     straggler_deadline_ms: u64,
     /// The same for an ack that does not need them.
     share_deadline_ms: u64,
     stated_time_ms: u64,
     frames: Vec<u8>,
+    frame_count: usize,
     /// One per frame that asks for an ack. `None` once it is answered.
     requests: Vec<Option<Request>>,
     /// Each responding slot's share per request.
@@ -95,18 +96,11 @@ struct Batch {
     spool_store_count: usize,
 }
 
-impl Batch {
-    fn is_answered(&self) -> bool {
-        self.spool_routes.is_empty() && self.requests.iter().all(Option::is_none)
-    }
-}
-
 /// A notary has one for fresh frames, with even batch numbers, and one for backlogs, with odd ones.
+#[derive(Default)]
 pub struct Origin {
-    frames: Vec<u8>,
-    frame_count: usize,
-    requests: Vec<Option<Request>>,
-    spool_routes: Vec<Route>,
+    /// The batch that collects frames.
+    next: Batch,
     intake: Intake,
     gap_reporter: GapReporter,
     flush_ms: u64,
@@ -115,9 +109,8 @@ pub struct Origin {
     expects_small_batch: bool,
     /// True if the present batch does not wait for the end of the window.
     is_early: bool,
-    /// Indexed by [`Self::find_batch_index`]. Finished batches are `None`.
-    batches: VecDeque<Option<Batch>>,
-    first_batch: u16,
+    /// The sent batches that await answers, oldest first, and the bytes of their frames.
+    batches: Vec<Batch>,
     pending_bytes: usize,
     congestion: CongestionLimit,
     /// How long the last batch waited for a quorum.
@@ -131,26 +124,9 @@ pub struct Origin {
 
 impl Origin {
     pub fn new(first_batch: u16) -> Self {
-        Self {
-            frames: Vec::new(),
-            frame_count: 0,
-            requests: Vec::new(),
-            spool_routes: Vec::new(),
-            intake: Intake::default(),
-            gap_reporter: GapReporter::default(),
-            flush_ms: u64::MAX,
-            last_flush_ms: 0,
-            expects_small_batch: false,
-            is_early: false,
-            batches: VecDeque::new(),
-            first_batch,
-            pending_bytes: 0,
-            congestion: CongestionLimit::default(),
-            delay_ms: 0,
-            review_ms: u64::MAX,
-            acked_frames: 0,
-            refused_frames: 0,
-        }
+        let mut origin = Self::default();
+        (origin.next.number, origin.flush_ms, origin.review_ms) = (first_batch, u64::MAX, u64::MAX);
+        origin
     }
 
     pub fn get_next_timeout(&self) -> u64 {
@@ -158,61 +134,40 @@ impl Origin {
     }
 
     fn is_backlog(&self) -> bool {
-        self.first_batch % 2 == 1
+        self.next.number % 2 == 1
     }
 
-    fn get_next_batch_number(&self) -> u16 {
-        self.first_batch.wrapping_add(2 * self.batches.len() as u16)
-    }
-
-    fn find_batch_index(&self, number: u16) -> usize {
-        usize::from(number.wrapping_sub(self.first_batch) / 2)
+    /// Returns the age of the oldest batch that a quorum has not answered, and the bytes of all such.
+    fn measure_queue(&self, context: &Context<'_>) -> (u64, usize) {
+        let is_queued = |batch: &&Batch| batch.responses.len() < context.quorum().size();
+        let queue = self.batches.iter().filter(is_queued);
+        let age_ms =
+            (queue.clone().next()).map_or(0, |batch| context.now.monotonic_ms - batch.sent_ms);
+        (age_ms, queue.map(|batch| batch.frames.len()).sum())
     }
 
     /// Returns false while the cell is so far behind that a further frame must be dropped.
-    fn has_capacity(&mut self, quorum_size: usize, now_ms: u64) -> bool {
-        if self.pending_bytes < MAX_CONGESTED_BYTES {
-            return true;
+    fn has_capacity(&mut self, context: &Context<'_>) -> bool {
+        self.pending_bytes < MAX_CONGESTED_BYTES || {
+            let (age_ms, byte_count) = self.measure_queue(context);
+            byte_count < self.congestion.update_limit(age_ms)
+                && self.pending_bytes < MAX_PENDING_BYTES
         }
-        let batches = self.batches.iter().flatten();
-        let mut unanswered = batches
-            .filter(|batch| batch.responses.len() < quorum_size)
-            .peekable();
-        let oldest_age_ms = (unanswered.peek()).map_or(0, |oldest| now_ms - oldest.sent_ms);
-        let limit_bytes = self.congestion.update_limit(oldest_age_ms);
-        self.pending_bytes < MAX_PENDING_BYTES
-            && unanswered.map(|batch| batch.frames.len()).sum::<usize>() < limit_bytes
     }
 
     /// Returns true if a quorum is not live, or late with its answers for more than a few frames. Without
     /// a quorum, each origin would store other blocks, which the cell must then repair.
     fn is_queueing(&self, context: &Context<'_>) -> bool {
-        let quorum_size = context.quorum().size();
-        let mut unanswered = (self.batches.iter().flatten())
-            .filter(|batch| batch.responses.len() < quorum_size)
-            .peekable();
-        let max_delay_ms = context.delays.min_round_trip_ms
-            + match self.is_backlog() {
-                true => MAX_BACKLOG_DELAY_MS,
-                false => CONGESTION_DELAY_MS,
-            };
-        context.live_slots.len() < quorum_size
-            || (unanswered.peek())
-                .is_some_and(|oldest| context.now.monotonic_ms - oldest.sent_ms > max_delay_ms)
-                && unanswered.map(|batch| batch.frames.len()).sum::<usize>()
-                    > MAX_RETRANSMISSION_QUEUE_BYTES
+        let (age_ms, byte_count) = self.measure_queue(context);
+        let max_delay_ms =
+            [CONGESTION_DELAY_MS, MAX_BACKLOG_DELAY_MS][usize::from(self.is_backlog())];
+        context.live_slots.len() < context.quorum().size()
+            || (age_ms > context.delays.min_round_trip_ms + max_delay_ms
+                && byte_count > MAX_RETRANSMISSION_QUEUE_BYTES)
     }
 
-    fn finish_batch(&mut self, batch_index: usize) {
-        if let Some(batch) = self.batches[batch_index].take() {
-            self.pending_bytes -= batch.frames.len();
-        }
-    }
-
-    fn trim_batches(&mut self) {
-        while self.batches.pop_front_if(|batch| batch.is_none()).is_some() {
-            self.first_batch = self.first_batch.wrapping_add(2);
-        }
+    fn remove_batch(&mut self, batch_index: usize) {
+        self.pending_bytes -= self.batches.remove(batch_index).frames.len();
         if self.batches.is_empty() {
             self.review_ms = u64::MAX;
         }
@@ -260,7 +215,7 @@ impl Origin {
             find_gap(input.ledger, frame, range.block_count)
                 .or(frame.first_index()?.checked_sub(range.block_count.into()))
         });
-        self.requests.push(Some(Request { route, gap_index }));
+        self.next.requests.push(Some(Request { route, gap_index }));
         self.add_frame(input, actions, frame);
     }
 
@@ -277,11 +232,13 @@ impl Origin {
             return actions.send_to_station(relay, &PeerMessage::Deferred { token });
         }
         // One batch must hold all of them.
-        if self.frames.len() >= MAX_BATCH_BYTES / 2 || self.frame_count >= MAX_LIST_FRAMES / 2 {
+        if self.next.frames.len() >= MAX_BATCH_BYTES / 2
+            || self.next.frame_count >= MAX_LIST_FRAMES / 2
+        {
             self.flush_batch(context, actions);
         }
         let (number, initial_count, mut is_deferred) =
-            (self.get_next_batch_number(), self.frame_count, false);
+            (self.next.number, self.next.frame_count, false);
         for frame in frames {
             match self.authenticate_frame(input, frame) {
                 Some(true) => remove_request(input.ledger, frame, |frame| {
@@ -290,12 +247,12 @@ impl Origin {
                 is_authentic => is_deferred |= is_authentic.is_none(),
             }
         }
-        if is_deferred || self.get_next_batch_number() != number {
+        if is_deferred || self.next.number != number {
             actions.send_to_station(relay, &PeerMessage::Deferred { token });
-        } else if self.frame_count == initial_count {
+        } else if self.next.frame_count == initial_count {
             actions.send_to_station(relay, &PeerMessage::Duplicate { token });
         } else {
-            self.spool_routes.push(route);
+            self.next.spool_routes.push(route);
         }
     }
 
@@ -328,14 +285,11 @@ impl Origin {
             self.refused_frames += u64::from(is_authentic.is_none());
             let is_authentic = is_authentic == Some(true);
             let may_check = is_authentic && input.context.is_caught_up;
+            let (ledger, blocks) = (input.ledger, input.streamed_blocks);
             let gap_index = (may_check
                 .then(|| {
-                    self.gap_reporter.choose_index(
-                        input.ledger,
-                        input.streamed_blocks,
-                        &frame,
-                        check,
-                    )
+                    self.gap_reporter
+                        .choose_index(ledger, blocks, &frame, check)
                 })
                 .flatten())
             // The retransmission asks for an ack, and so gets the rekey message.
@@ -353,7 +307,7 @@ impl Origin {
     /// Returns whether the link tag is valid, or `None` if the frame must be dropped unexamined.
     fn authenticate_frame(&mut self, input: &FrameInput<'_>, frame: &Frame<'_>) -> Option<bool> {
         let context = input.context;
-        if !self.has_capacity(context.quorum().size(), context.now.monotonic_ms) {
+        if !self.has_capacity(context) {
             return None;
         }
         // A slot that is cut off from its cell may lack the record of a new sensor. For any other, the
@@ -369,18 +323,18 @@ impl Origin {
     fn add_frame(&mut self, input: &FrameInput<'_>, actions: &mut Actions, frame: &Frame<'_>) {
         let context = input.context;
         let (tuning, now) = (context.tuning, context.now);
-        if self.frames.is_empty() {
+        if self.next.frames.is_empty() {
             let mut delay_ms = compute_flush_delay_ms(context, now.wall_ms);
             if input.is_busy {
                 delay_ms = delay_ms.min(BUSY_WINDOW_MS.max(context.delays.min_round_trip_ms));
             }
             self.flush_ms = self.flush_ms.min(now.monotonic_ms + delay_ms);
         }
-        push_item(&mut self.frames, frame.as_bytes());
-        self.frame_count += 1;
-        if self.frames.len() >= MAX_BATCH_BYTES || self.frame_count >= MAX_LIST_FRAMES {
+        push_item(&mut self.next.frames, frame.as_bytes());
+        self.next.frame_count += 1;
+        if self.next.frames.len() >= MAX_BATCH_BYTES || self.next.frame_count >= MAX_LIST_FRAMES {
             self.flush_batch(context, actions);
-        } else if self.frames.len() >= tuning.early_batch_bytes
+        } else if self.next.frames.len() >= tuning.early_batch_bytes
             || self.is_backlog()
             || frame.is_empty()
             || frame.as_bytes().len() >= BACKLOG_FRAME_BYTES
@@ -408,16 +362,14 @@ impl Origin {
             // A backlog can queue for longer, and this slot stores it only once the others have.
             let timeout_ms = BATCH_TIMEOUT_MS * if self.is_backlog() { 3 } else { 1 };
             self.review_ms = now_ms + STRAGGLER_MARGIN_MS / 2;
-            for batch_index in 0..self.batches.len() {
-                self.send_acks(context, actions, batch_index);
-                if self.batches[batch_index]
-                    .as_ref()
-                    .is_some_and(|batch| now_ms - batch.sent_ms >= timeout_ms)
-                {
-                    self.finish_batch(batch_index);
+            let mut batch_index = 0;
+            while let Some(batch) = self.batches.get(batch_index) {
+                let is_expired = now_ms - batch.sent_ms >= timeout_ms;
+                match self.send_acks(context, actions, batch_index) || is_expired {
+                    true => self.remove_batch(batch_index),
+                    false => batch_index += 1,
                 }
             }
-            self.trim_batches();
         }
     }
 
@@ -431,30 +383,26 @@ impl Origin {
         refused: &[u16],
         shares: &[u8],
     ) {
-        let batch_index = self.find_batch_index(number);
-        let Some(Some(batch)) = self.batches.get_mut(batch_index) else {
+        let Some((batch_index, batch)) =
+            (self.batches.iter_mut().enumerate()).find(|(_, batch)| batch.number == number)
+        else {
             return;
         };
         let spool_refusal = refused.strip_suffix(&[SPOOL_REFUSAL]);
         let refused = spool_refusal.unwrap_or(refused);
         let (shares, remainder) = shares.as_chunks::<SHARE_BYTES>();
         let is_valid = remainder.is_empty() && shares.len() + refused.len() == batch.requests.len();
-        if !is_valid
-            || batch
-                .responses
-                .iter()
-                .any(|(responder, _)| *responder == slot)
-        {
+        if !is_valid || batch.responses.iter().any(|(other, _)| *other == slot) {
             return actions.report_invalid(slot);
         }
         let (mut shares, mut refused) = (shares.iter().copied(), refused.iter().peekable());
-        let by_request = (0..batch.requests.len() as u16).map(|batch_index| {
-            match refused.next_if_eq(&&batch_index) {
-                Some(_) => None,
-                None => shares.next(),
-            }
-        });
-        batch.responses.push((slot, by_request.collect()));
+        let get_share = |index| {
+            refused
+                .next_if_eq(&&index)
+                .map_or_else(|| shares.next(), |_| None)
+        };
+        let shares = (0..batch.requests.len() as u16).map(get_share).collect();
+        batch.responses.push((slot, shares));
         if let Some(bytes) =
             (batch.own_message).take_if(|_| batch.responses.len() + 1 >= context.quorum().size())
         {
@@ -468,86 +416,74 @@ impl Origin {
         }
         if batch.responses.len() == context.quorum().size() {
             let now_ms = context.now.monotonic_ms;
-            let delay_ms = (now_ms - batch.sent_ms).max(context.delays.max_round_trip_ms);
-            batch.straggler_deadline_ms =
-                now_ms + MAX_STRAGGLER_WAIT_MS.min(delay_ms + STRAGGLER_MARGIN_MS);
-            let (byte_count, delay_ms) = (batch.frames.len(), now_ms - batch.sent_ms);
-            let wait_ms = (delay_ms / 2).clamp(SHARE_WAIT_MS.0, SHARE_WAIT_MS.1);
+            self.delay_ms = now_ms - batch.sent_ms;
+            let wait_ms = self.delay_ms.max(context.delays.max_round_trip_ms) + STRAGGLER_MARGIN_MS;
+            batch.straggler_deadline_ms = now_ms + wait_ms.min(MAX_STRAGGLER_WAIT_MS);
+            let wait_ms = (self.delay_ms / 2).clamp(SHARE_WAIT_MS.0, SHARE_WAIT_MS.1);
             batch.share_deadline_ms = batch.share_deadline_ms.min(now_ms + wait_ms);
             self.review_ms = self.review_ms.min(now_ms + wait_ms);
-            self.congestion.record_answer(byte_count, delay_ms, now_ms);
-            self.delay_ms = delay_ms;
+            (self.congestion).record_answer(batch.frames.len(), self.delay_ms, now_ms);
         }
-        self.send_acks(context, actions, batch_index);
-        self.trim_batches();
+        if self.send_acks(context, actions, batch_index) {
+            self.remove_batch(batch_index);
+        }
     }
 
     /// Sends the batch to every slot, this one included. A small batch starts the next window.
     fn flush_batch(&mut self, context: &Context<'_>, actions: &mut Actions) {
         let now = context.now;
-        self.expects_small_batch = !std::mem::take(&mut self.is_early) && !self.frames.is_empty();
+        self.expects_small_batch =
+            !std::mem::take(&mut self.is_early) && !self.next.frames.is_empty();
         self.flush_ms = if self.expects_small_batch {
             let wall_ms = now.wall_ms.saturating_add(CLOCK_ROUNDING_MS);
             now.monotonic_ms + CLOCK_ROUNDING_MS + compute_flush_delay_ms(context, wall_ms)
         } else {
             u64::MAX
         };
-        if self.frames.is_empty() {
+        if self.next.frames.is_empty() {
             return;
         }
-        self.frame_count = 0;
-        let (frames, requests) = (
-            std::mem::take(&mut self.frames),
-            std::mem::take(&mut self.requests),
-        );
-        let number = self.get_next_batch_number();
+        let (is_backlog, mut batch) = (self.is_backlog(), std::mem::take(&mut self.next));
+        self.next.number = batch.number.wrapping_add(2);
         // A challenge gets a share only if it arrives within the tolerance of the stated time.
-        let slack_ms = u64::from(!self.is_backlog()) * context.parameters().clock_tolerance_ms / 2;
+        let slack_ms = u64::from(!is_backlog) * context.parameters().clock_tolerance_ms / 2;
         let arrival_ms = now.wall_ms + context.delays.arrival_lag_ms.saturating_sub(slack_ms);
-        let stated_time_ms = arrival_ms - arrival_ms % STATED_TIME_UNIT_MS;
-        self.last_flush_ms = now.monotonic_ms;
+        batch.stated_time_ms = arrival_ms - arrival_ms % STATED_TIME_UNIT_MS;
+        (batch.sent_ms, self.last_flush_ms) = (now.monotonic_ms, now.monotonic_ms);
         self.review_ms = self.review_ms.min(now.monotonic_ms + STRAGGLER_MARGIN_MS);
-        self.pending_bytes += frames.len();
+        self.pending_bytes += batch.frames.len();
         let message = CellMessage::Save(SaveBatch {
-            number,
-            stated_time_ms,
-            frames: &match self.is_backlog() {
-                true => compress_backlog(&frames, Receiver::Slot),
-                false => compress_frames(&frames, Receiver::Slot),
+            number: batch.number,
+            stated_time_ms: batch.stated_time_ms,
+            frames: &match is_backlog {
+                true => compress_backlog(&batch.frames, Receiver::Slot),
+                false => compress_frames(&batch.frames, Receiver::Slot),
             },
         });
         actions.broadcast(message.clone());
-        let mut own_message = Some(actions.encode_message(message));
-        if let Some(bytes) = own_message.take_if(|_| !self.is_backlog()) {
-            actions.send_encoded(context.membership.slot, bytes);
+        match is_backlog {
+            true => batch.own_message = Some(actions.encode_message(message)),
+            false => actions.send(context.membership.slot, message),
         }
-        let is_small = !self.is_backlog() && frames.len() < context.tuning.early_batch_bytes;
-        self.batches.push_back(Some(Batch {
-            sent_ms: now.monotonic_ms,
-            straggler_deadline_ms: u64::MAX,
-            share_deadline_ms: now.monotonic_ms + MAX_SHARE_WAIT_AGE_MS * u64::from(is_small),
-            stated_time_ms,
-            frames,
-            requests,
-            responses: Vec::new(),
-            own_message,
-            spool_routes: std::mem::take(&mut self.spool_routes),
-            spool_store_count: 0,
-        }));
+        let is_small = !is_backlog && batch.frames.len() < context.tuning.early_batch_bytes;
+        batch.share_deadline_ms = now.monotonic_ms + MAX_SHARE_WAIT_AGE_MS * u64::from(is_small);
+        self.batches.push(batch);
     }
 
-    fn send_acks(&mut self, context: &Context<'_>, actions: &mut Actions, batch_index: usize) {
-        let quorum_size = context.quorum().size();
-        let Some(batch) = self.batches[batch_index]
-            .as_mut()
-            .filter(|batch| batch.responses.len() >= quorum_size)
-        else {
-            return;
-        };
+    /// Answers the requests of a batch that have enough shares. Returns true if the batch is finished.
+    fn send_acks(
+        &mut self,
+        context: &Context<'_>,
+        actions: &mut Actions,
+        batch_index: usize,
+    ) -> bool {
+        let (quorum_size, batch) = (context.quorum().size(), &mut self.batches[batch_index]);
         let responders = batch.responses.iter().map(|(slot, _)| *slot).collect();
         let has_all_responses = (context.live_slots - responders).is_empty();
-        if !has_all_responses && context.now.monotonic_ms < batch.share_deadline_ms {
-            return;
+        if batch.responses.len() < quorum_size
+            || (!has_all_responses && context.now.monotonic_ms < batch.share_deadline_ms)
+        {
+            return false;
         }
         let is_wait_over =
             has_all_responses || context.now.monotonic_ms >= batch.straggler_deadline_ms;
@@ -600,9 +536,8 @@ impl Origin {
             self.intake.send_reply(actions, route, &frame, reply);
             *request = None;
         }
-        if has_all_responses || batch.is_answered() {
-            self.finish_batch(batch_index);
-        }
+        has_all_responses
+            || (batch.spool_routes.is_empty() && batch.requests.iter().all(Option::is_none))
     }
 }
 

@@ -2,8 +2,7 @@
 
 use pastnet_evidence::{LeafRef, is_certified};
 use pastnet_protocol::{
-    Frame, FrameDigest, MAX_SLOTS, RangeDigest, SensorId, Share, WindowLayout, compute_digests,
-    compute_shares,
+    Frame, FrameDigest, MAX_SLOTS, RangeDigest, SensorId, Share, compute_digests, compute_shares,
 };
 use pastnet_storage::{Leaf, SegmentStore};
 
@@ -44,6 +43,7 @@ const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
 struct HeldShares {
     origin: u8,
     release_ms: u64,
+    is_committed: bool,
     message: Vec<u8>,
 }
 
@@ -53,8 +53,7 @@ pub struct Saver {
     pub pacing: Pacing,
     /// Frames that were malformed or beyond a limit.
     pub refused_frames: u64,
-    uncommitted_shares: Vec<HeldShares>,
-    committed_shares: Vec<HeldShares>,
+    held_shares: Vec<HeldShares>,
     pub streamed_blocks: StreamedBlocks,
     lookup_bytes: [usize; MAX_SLOTS + 1],
     /// The leaves that this second's lookups found for the last spooled sensor, whose frames are adjacent.
@@ -76,7 +75,6 @@ impl Saver {
         &mut self,
         context: &Context<'_>,
         store: &mut Store,
-
         actions: &mut Actions,
         origin: u8,
         batch: SaveBatch<'_>,
@@ -92,9 +90,10 @@ impl Saver {
         let (wall_ms, tolerance_ms) =
             (context.now.wall_ms, context.parameters().clock_tolerance_ms);
         let hold_ms = stated_time_ms.saturating_sub(wall_ms + tolerance_ms);
+        let held = self.held_shares.iter().filter(|held| held.origin == origin);
         let may_share = context.is_clock_plausible
             && hold_ms <= MAX_CLOCK_OFFSET_MS
-            && (hold_ms == 0 || self.count_held_batches(origin) < MAX_EARLY_BATCHES);
+            && (hold_ms == 0 || held.count() < MAX_EARLY_BATCHES);
         let gives_share = |frame: &Frame<'_>| {
             let max_lateness_ms = if frame.header().attempt >= MIN_CHALLENGE {
                 tolerance_ms
@@ -187,7 +186,8 @@ impl Saver {
             actions.send_encoded(origin, message);
             actions.schedule_commit(context.parameters().testimony_interval_ms);
         } else {
-            self.uncommitted_shares.push(HeldShares {
+            self.held_shares.push(HeldShares {
+                is_committed: false,
                 origin,
                 release_ms: context.now.monotonic_ms + hold_ms,
                 message,
@@ -206,27 +206,22 @@ impl Saver {
 
     /// Returns the monotonic time at which [`Self::release_shares`] has work.
     pub fn get_next_timeout(&self) -> u64 {
-        let times_ms = self.committed_shares.iter().map(|held| held.release_ms);
-        times_ms.min().unwrap_or(u64::MAX)
+        let committed = self.held_shares.iter().filter(|held| held.is_committed);
+        committed.fold(u64::MAX, |next_ms, held| held.release_ms.min(next_ms))
     }
 
     /// Records that the blocks of all held shares are durable.
     pub fn mark_committed(&mut self) {
-        self.committed_shares.append(&mut self.uncommitted_shares);
+        (self.held_shares.iter_mut()).for_each(|held| held.is_committed = true);
     }
 
     /// Sends the shares whose blocks are durable and whose stated time has come.
     pub fn release_shares(&mut self, now: Now, actions: &mut Actions) {
-        for held in
-            (self.committed_shares).extract_if(.., |held| held.release_ms <= now.monotonic_ms)
-        {
+        let is_due =
+            |held: &mut HeldShares| held.is_committed && held.release_ms <= now.monotonic_ms;
+        for held in self.held_shares.extract_if(.., is_due) {
             actions.send_encoded(held.origin, held.message);
         }
-    }
-
-    fn count_held_batches(&self, origin: u8) -> usize {
-        let held = self.uncommitted_shares.iter().chain(&self.committed_shares);
-        held.filter(|held| held.origin == origin).count()
     }
 
     /// Returns the share of each of `frames`, whose sensors are known. `ranges` has the digest of
@@ -263,24 +258,12 @@ impl Saver {
         window_length: u8,
         arrival: Arrival,
     ) -> bool {
-        let Some(series) = ledger.get_series(frame.sensor()) else {
-            return false;
-        };
-        let is_valid = self.decode_frame(
-            frame,
-            WindowLayout {
-                window_length,
-                ..series.layout()
-            },
-            arrival.stored_s,
-        );
-        self.drop_sealed_blocks(ledger, segments, frame.sensor(), None);
-        ledger.restore_blocks(
-            frame.sensor(),
-            &mut self.blocks,
-            MAX_PER_ORIGIN_AND_INDEX,
-            arrival.monotonic_ms,
-        );
+        let is_valid = self.decode_frame(ledger, frame, Some(window_length), arrival.stored_s);
+        let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
+        if is_valid {
+            self.drop_sealed_blocks(ledger, segments, sensor, None);
+            ledger.restore_blocks(sensor, &mut self.blocks, MAX_PER_ORIGIN_AND_INDEX, now_ms);
+        }
         is_valid
     }
 
@@ -294,8 +277,7 @@ impl Saver {
     ) -> Option<BlockState> {
         let (ledger, sensor) = (store.ledger(), frame.sensor());
         let series = ledger.get_series(sensor);
-        let Some(series) = series.filter(|series| self.decode_frame(frame, series.layout(), 0))
-        else {
+        let Some(series) = series.filter(|_| self.decode_frame(ledger, frame, None, 0)) else {
             return Some(BlockState::Missing);
         };
         self.drop_sealed_blocks(ledger, store.segments(), sensor, Some(SPOOL_BUDGET_INDEX))
@@ -307,18 +289,14 @@ impl Saver {
         let is_recent = |row: &Row| {
             (now.wall_ms / 1000).abs_diff(row.stored_s.into()) < CERTIFICATE_WAIT_S.into()
         };
-        let states =
-            self.blocks
-                .iter()
-                .map(|block| match view.find_unsealed_row(block.reading()) {
-                    _ if view.is_block_redundant(block.reading(), ledger.rules().quorum) => {
-                        BlockState::Certified
-                    }
-                    Some(row) if is_recent(row) => BlockState::Stored,
-                    Some(_) => BlockState::Uncertified,
-                    None => BlockState::Missing,
-                });
-        states.min()
+        let quorum = ledger.rules().quorum;
+        let get_state = |block: &Row| match view.find_unsealed_row(block.reading()) {
+            _ if view.is_block_redundant(block.reading(), quorum) => BlockState::Certified,
+            Some(row) if is_recent(row) => BlockState::Stored,
+            Some(_) => BlockState::Uncertified,
+            None => BlockState::Missing,
+        };
+        self.blocks.iter().map(get_state).min()
     }
 
     fn admit_frame(
@@ -328,36 +306,33 @@ impl Saver {
         frame: &Frame<'_>,
         arrival: Arrival,
     ) -> Admission {
-        let Some(series) = ledger
-            .get_series(frame.sensor())
-            .filter(|series| series.is_defined())
-        else {
-            return Admission::Refused;
-        };
-        if !self.decode_frame(frame, series.layout(), arrival.stored_s)
-            || !self.drop_sealed_blocks(ledger, segments, frame.sensor(), Some(frame.origin()))
-        {
-            return Admission::Refused;
+        let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
+        let is_valid = (ledger.get_series(sensor)).is_some_and(|series| series.is_defined())
+            && self.decode_frame(ledger, frame, None, arrival.stored_s)
+            && self.drop_sealed_blocks(ledger, segments, sensor, Some(frame.origin()));
+        match is_valid {
+            true => ledger.admit_blocks(sensor, &mut self.blocks, MAX_PER_ORIGIN_AND_INDEX, now_ms),
+            false => Admission::Refused,
         }
-        ledger.admit_blocks(
-            frame.sensor(),
-            &mut self.blocks,
-            MAX_PER_ORIGIN_AND_INDEX,
-            arrival.monotonic_ms,
-        )
     }
 
-    fn decode_frame(&mut self, frame: &Frame<'_>, layout: WindowLayout, stored_s: u32) -> bool {
-        let blocks = &mut self.blocks;
-        blocks.clear();
-        let result = frame.decode_blocks(&layout, |block| {
-            blocks.push(Row::from_block(
-                block,
-                Source::Origin(frame.origin()),
-                stored_s,
-            ))
-        });
-        result.inspect_err(|_| blocks.clear()).is_ok()
+    /// Fills `self.blocks`. Returns false if `frame` is malformed or its sensor unknown. A logged frame
+    /// has its own `window_length`.
+    fn decode_frame(
+        &mut self,
+        ledger: &Ledger,
+        frame: &Frame<'_>,
+        window_length: Option<u8>,
+        stored_s: u32,
+    ) -> bool {
+        let source = Source::Origin(frame.origin());
+        self.blocks.clear();
+        ledger.get_series(frame.sensor()).is_some_and(|series| {
+            let mut layout = series.layout();
+            layout.window_length = window_length.unwrap_or(layout.window_length);
+            let push_block = |block| self.blocks.push(Row::from_block(block, source, stored_s));
+            frame.decode_blocks(&layout, push_block).is_ok()
+        })
     }
 
     /// Removes the decoded blocks whose readings were pruned into a segment. Returns false if that
