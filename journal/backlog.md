@@ -24,7 +24,7 @@ The rates are backlog readings certified per minute in one cell on narrow links,
 kept streaming, each origin stored what its own radio heard, and repair later completed windows from those scattered blocks at some notaries only. One such reading spoils the short
 form of a whole testimony.
 
-## Result and roofline
+## Result of those steps
 
 New readings are timely again within 30 s of the outage's end, and within 60 s of the end of `overload-narrow`, which skips 40 to 125 samples instead of 6,860. The backlogs miss their floors:
 14 minutes against 10, and 284 to 360 s on three seeds against 240.
@@ -33,9 +33,60 @@ Seven narrow links carry 13.4 MB a minute. Fresh readings take about 4.5 MB, hal
 window of 3 has 23 bytes and makes seven hops, and its testimony and its follower add about 80 bytes. So 252,000 readings need at least 7 minutes. The rest goes to point queries, to the second and third
 relay's copy of each spooled frame, and to frames that an origin defers.
 
-The next gains are to batch the requests that a relay forwards, and to let sensors defer witnesses while their blocks are in custody, which would save 9 of the 23 bytes.
+## One source and one window
 
-## Not built
+The backlog then took 15 to 18 minutes. A temporary build counted every message on the uplinks by kind, station and half minute. All seven
+links were full, at 13.0 MB a minute, and these are the means of the first 11.5 minutes of seed 0:
 
-**Offering a spooled frame before sending it** would cost about 40 B per reading on the relay hop. Compressing all three copies was estimated at 69 B, and needs no further round trip or
-state. It measures about 110 B, so the offer is worth a second look.
+| Traffic | MB a minute |
+|---|---|
+| Saves of the backlog | 3.0 |
+| Packet headers | 2.4 |
+| The follower | 2.2 |
+| Responses to point queries, as queued | 2.1 |
+| Fresh frames, with their saves, shares and acks | 1.6 |
+| Backlog frames from relays, in up to three copies | 1.3 |
+| Testimony | 0.8 |
+| Fetched testimony and repairs | 0.4 |
+
+The windows at both ends let the backlog's class run empty, which left its share to point queries. The table has
+the time until the backlog was seen, over one to four seeds. The steps are cumulative, and other changes to the follower and the sensor came in between.
+
+| Step | Seconds | What the bytes showed |
+|---|---|---|
+| Before | 933 to 1,080 | |
+| A relay skips what its own notary holds, and has its own order of sensors in periods of 15 minutes; no window at the origin | 747 to 773 | Each origin advanced at its own pace, so a sensor's windows had holes |
+| One window per cell, and a sensor's frames to all origins together | 689 to 710 | Some origins queued for 14 s and others for 1 s |
+| A window per origin again, with the spool waiting for the slowest | 760 to 809 | Every testimony was fetched in full for five minutes, for blocks that an origin alone had stored in the outage's first seconds |
+| Deferred testimony requests the blocks that it lacks; fetched testimony overtakes the backlog's saves | 707 to 780 | A fifth of the saved frames were duplicates, from the ends of the periods |
+| No periods, but readings of the last 20 minutes wait for a second pass | 829 to 924 | Probes during the outage had moved every frame to that pass, in order of time |
+| No second pass for those | 617 to 654 | |
+| Two unanswered batches instead of four; 2 repairs a second instead of 32 | 618 to 638 | |
+| One-off reads get 1/64 of the backlog's share instead of 1/16 | 605 or less | |
+| Fresh requests share packets; a sensor forgets its origins' backoffs after an outage | 628 or less | Headers fell from 2.8 to 2.3 MB a minute, but the time did not follow |
+| A relay on standby leaves a queued backlog to the other | 611 or less | |
+| Answers in 4.5 s instead of 6 | 576 to 599 | Fewer deferrals |
+| The spool does not pause for frames from the radio | 573 to 582 | |
+
+**Wrong guesses.** Point queries seemed to take a quarter of the link even at low weights, but the account counted responses that their readers
+had cancelled. A longer queue, of 8 s, was meant to keep the links busy and was slower. Offering frames by their hashes was not built: the relay's own
+notary answers the same question without a message.
+
+**Roofline.** A block costs 137 B in six saves, 30 B from its relay, 20 B of testimony and 55 B for a follower of seven slots, which is 263 B with
+headers. Fresh readings take 2.7 MB a minute, and 4.5 MB until their sensors' buffers are empty. So 250,000 readings need about 7 minutes, and the
+last sweep half a minute more. Six minutes would need saves in which each slot gets only its own witnesses. A slot could then not repair a peer's
+window, and a later whole block would be a second candidate of the same origin, so that was not built.
+
+## `overload-narrow`
+
+Its backlog took 300 to 460 s while the stations fetched each other's testimony, and the follower's write-backs filled the heartbeats. Logging the
+arrival of each batch at each slot showed three causes. With all three fixed, five seeds passed.
+
+| Cause | Fix | Alone |
+|---|---|---|
+| Testimony that queued behind saves started a backfill of readings that were queued too | A backfill needs a gap in the announcements | Without any backfill, three of four seeds passed |
+| An origin dropped a batch after 25 s, and so never stored what its peers later did | 75 s for a backlog | Not measured |
+| One peer stayed 10 s behind, because equal turns preserve a lag | Every other turn goes to the longest queue | No effect on the outage |
+
+Two attempts failed. Dropping fresh frames after a queueing delay of 1 or 2.5 s caused retries through all three relays, and cut `burst-crash-narrow`
+to 68 and 92% seen. Counting retries of 100 bytes as a backlog delayed the return to timely readings to 100 s.
