@@ -33,21 +33,22 @@ pub fn compute_claim_time_ms(context: &Context<'_>) -> u64 {
 pub struct Endorsements(BTreeMap<u8, VecDeque<(Hash, Signature)>>);
 
 impl Endorsements {
-    /// Keeps the endorsement of the claim `id` that `slot` sent. Returns false if it is invalid.
-    pub fn add_peer_endorsement(
+    /// Keeps the endorsement of the claim `id` that `slot` sent. It may precede what the claim names.
+    pub fn handle_endorsement(
         &mut self,
         context: &Context<'_>,
         verifier: &mut SignatureVerifier,
+        actions: &mut Actions,
         slot: u8,
         (id, signature): (Hash, Signature),
-    ) -> bool {
+    ) {
         let digest = compute_endorsement_digest(&context.registry.fingerprint(), &id);
         let is_valid = signature.station == context.membership.get_station(slot)
             && (verifier.verify(context.registry, &digest, &signature)).is_ok();
-        if is_valid {
-            self.insert_endorsement(slot, id, signature);
+        match is_valid {
+            true => self.insert_endorsement(slot, id, signature),
+            false => actions.report_invalid(slot),
         }
-        is_valid
     }
 
     /// Signs and keeps this slot's endorsement of `claim`, if its key may make one.
@@ -55,13 +56,13 @@ impl Endorsements {
         &mut self,
         context: &Context<'_>,
         claim: &impl Claim,
-    ) -> Option<Signature> {
+    ) -> Option<(Hash, Signature)> {
         let id = claim.compute_id();
         let digest = compute_endorsement_digest(&context.registry.fingerprint(), &id);
         let signature = context.get_signer()?.sign(&digest);
         claim.may_be_endorsed_by(&signature).then(|| {
             self.insert_endorsement(context.membership.slot, id, signature.clone());
-            signature
+            (id, signature)
         })
     }
 
@@ -88,7 +89,7 @@ impl Endorsements {
 /// Attests the records that apply from when the cell stored them.
 #[derive(Default)]
 pub struct Attester {
-    endorsements: Endorsements,
+    pub endorsements: Endorsements,
     /// The ids of the first records that await an attestation.
     records: Vec<Hash>,
     /// [`pastnet_evidence::Registry::len`] when `records` was derived.
@@ -100,20 +101,6 @@ pub struct Attester {
 }
 
 impl Attester {
-    /// Keeps an endorsement from `slot`. It may precede the records that its claim names.
-    pub fn handle_endorsement(
-        &mut self,
-        context: &Context<'_>,
-        verifier: &mut SignatureVerifier,
-        actions: &mut Actions,
-        slot: u8,
-        endorsement: (Hash, Signature),
-    ) {
-        if !(self.endorsements).add_peer_endorsement(context, verifier, slot, endorsement) {
-            actions.report_invalid(slot);
-        }
-    }
-
     /// Endorses the time of the present round. Returns the attestation to store, once `q` slots have
     /// endorsed a time that has not passed.
     pub fn run_maintenance(
@@ -141,8 +128,8 @@ impl Attester {
         let extra_lead_ms = (self.round_count / ROUNDS_PER_LEAD_STEP * ROUND_MS).min(MAX_LEAD_MS);
         let claim = create_claim(compute_claim_time_ms(context) + extra_lead_ms);
         if !self.times_ms.contains(&claim.at_ms) {
-            let signature = self.endorsements.endorse_claim(context, &claim)?;
-            actions.broadcast(CellMessage::Endorsement(claim.compute_id(), signature));
+            let (id, signature) = self.endorsements.endorse_claim(context, &claim)?;
+            actions.broadcast(CellMessage::Endorsement(id, signature));
             self.times_ms.push(claim.at_ms);
             self.round_count += 1;
         }

@@ -76,23 +76,16 @@ impl Suspicions {
 }
 
 /// Holds at most one suspicion for each sensor and slot.
+#[derive(Default)]
 pub struct Detector {
     sensors: BTreeMap<SensorId, Suspicions>,
     /// Windows of forked sensors whose conflicts may count once they are certified.
     unconfirmed: BTreeMap<SensorId, Vec<SuspectWindow>>,
-    /// The wall time at which `unconfirmed` was last checked.
-    retried_ms: u64,
+    /// The monotonic time at which `unconfirmed` is checked again.
+    retry_ms: u64,
 }
 
 impl Detector {
-    pub fn new(wall_ms: u64) -> Self {
-        Self {
-            sensors: BTreeMap::new(),
-            unconfirmed: BTreeMap::new(),
-            retried_ms: wall_ms,
-        }
-    }
-
     pub fn handle_suspicion(
         &mut self,
         context: &Context<'_>,
@@ -116,22 +109,14 @@ impl Detector {
         let (registry, slot) = (context.registry, context.membership.slot);
         let is_undeclared = |sensor: SensorId| registry.find_cell_declaration(sensor).is_none();
         // Without the segment, a later window that lies wholly after the fork shows it.
-        ledger.restore_pruned_windows(|range| {
-            let scan = segments
-                .begin_scan(LOOKUP_BUDGET_BYTES)
-                .ok()
-                .filter(|_| is_undeclared(range.sensor));
-            let page = scan.and_then(|mut scan| {
-                scan.find_leaves(range.sensor, range.from_ms, range.to_ms)
-                    .ok()
-            });
-            page.unwrap_or_default().sealed
+        ledger.restore_pruned_windows(|sensor, timestamps| {
+            let lookup = || segments.find_leaves_cached(sensor, timestamps, LOOKUP_BUDGET_BYTES);
+            Some(is_undeclared(sensor).then(lookup)?.ok()?.0.sealed)
         });
         let suspects = &mut ledger.alarms_mut().suspects;
-        if suspects.is_empty() && context.now.wall_ms.abs_diff(self.retried_ms) >= RETRY_INTERVAL_MS
-        {
+        if suspects.is_empty() && context.now.monotonic_ms >= self.retry_ms {
             suspects.append(&mut self.unconfirmed);
-            self.retried_ms = context.now.wall_ms;
+            self.retry_ms = context.now.monotonic_ms + RETRY_INTERVAL_MS;
         }
         let mut case_count = 0;
         while case_count < MAX_CASES_PER_RUN

@@ -10,8 +10,8 @@ mod detector;
 use std::collections::BTreeMap;
 
 use pastnet_evidence::{
-    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Hash, Record, Signature,
-    SignatureVerifier,
+    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Hash, Record, Registry,
+    Signature, SignatureVerifier,
 };
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
@@ -73,44 +73,30 @@ impl Alarms {
         slot: u8,
         message: AlarmMessage,
     ) {
-        let (registry, sensor, cause) = (context.registry, message.sensor, message.cause);
+        let (registry, subject @ (sensor, _)) = (context.registry, (message.sensor, message.cause));
         if !context.has_sensor(sensor) || registry.find_cell_declaration(sensor).is_some() {
             return;
         }
         if message.findings.len() > context.membership.slot_count() {
             return actions.report_invalid(slot);
         }
-        let (fingerprint, since_ms) =
-            (registry.fingerprint(), registry.get_cleared_time_ms(sensor));
-        let case = self.cases.entry((sensor, cause)).or_default();
+        let case = self.cases.entry(subject).or_default();
         for finding in message.findings {
-            let Some(signer_slot) = context.membership.find_slot(finding.signature.station) else {
-                continue;
-            };
-            if finding.dated_ms <= since_ms
-                || case.findings.contains_key(&signer_slot)
-                || registry.is_signature_declared(&finding.signature)
+            if let Some(signer_slot) = context.membership.find_slot(finding.signature.station)
+                && !case.findings.contains_key(&signer_slot)
+                && is_current(registry, sensor, &finding)
             {
-                continue;
+                let (index, dated_ms) = (finding.index, finding.dated_ms);
+                let digest =
+                    Finding::compute_digest(&registry.fingerprint(), subject, index, dated_ms);
+                match verifier.verify(registry, &digest, &finding.signature) {
+                    Ok(_) => case.add_finding(signer_slot, finding),
+                    Err(_) => return actions.report_invalid(slot),
+                }
             }
-            let digest = Finding::compute_digest(
-                &fingerprint,
-                (sensor, cause),
-                finding.index,
-                finding.dated_ms,
-            );
-            if verifier
-                .verify(registry, &digest, &finding.signature)
-                .is_err()
-            {
-                return actions.report_invalid(slot);
-            }
-            case.add_finding(signer_slot, finding);
         }
-        if let Some(endorsement) = message.endorsement
-            && !(case.endorsements).add_peer_endorsement(context, verifier, slot, endorsement)
-        {
-            actions.report_invalid(slot);
+        if let Some(endorsement) = message.endorsement {
+            (case.endorsements).handle_endorsement(context, verifier, actions, slot, endorsement);
         }
     }
 
@@ -124,12 +110,9 @@ impl Alarms {
         let Some(signer) = context.get_signer() else {
             return Vec::new();
         };
-        let registry = context.registry;
+        let (registry, slot) = (context.registry, context.membership.slot);
         for (subject @ (sensor, cause), (index, dated_ms)) in observations {
-            let (case, slot) = (
-                self.cases.entry(subject).or_default(),
-                context.membership.slot,
-            );
+            let case = self.cases.entry(subject).or_default();
             if !case.findings.contains_key(&slot) && dated_ms > registry.get_cleared_time_ms(sensor)
             {
                 tracing::warn!(
@@ -140,61 +123,50 @@ impl Alarms {
                 );
                 let digest =
                     Finding::compute_digest(&registry.fingerprint(), subject, index, dated_ms);
-                let signature = signer.sign(&digest);
-                case.add_finding(
-                    slot,
-                    Finding {
-                        index,
-                        dated_ms,
-                        signature,
-                    },
-                );
+                let finding = Finding {
+                    index,
+                    dated_ms,
+                    signature: signer.sign(&digest),
+                };
+                case.add_finding(slot, finding);
             }
         }
-        self.cases.retain(|(sensor, _), case| {
-            let since_ms = registry.get_cleared_time_ms(*sensor);
-            case.findings.retain(|_, finding| {
-                finding.dated_ms > since_ms && !registry.is_signature_declared(&finding.signature)
-            });
-            !case.findings.is_empty() && registry.find_cell_declaration(*sensor).is_none()
+        self.cases.retain(|&(sensor, _), case| {
+            (case.findings).retain(|_, finding| is_current(registry, sensor, finding));
+            !case.findings.is_empty() && registry.find_cell_declaration(sensor).is_none()
         });
-        let mut records = Vec::new();
-        let mut sent_count = 0;
-        for (subject, case) in &mut self.cases {
-            if sent_count < MAX_CASES_PER_RUN
-                && let Some(message) = case.poll_message(context, *subject)
-            {
-                actions.broadcast(CellMessage::Alarm(message));
-                sent_count += 1;
-            }
-            records.extend(case.assemble_record(context));
+        let messages = (self.cases.iter_mut())
+            .filter_map(|(subject, case)| case.poll_message(context, *subject));
+        for message in messages.take(MAX_CASES_PER_RUN) {
+            actions.broadcast(CellMessage::Alarm(message));
         }
-        records
+        Vec::from_iter((self.cases.values()).filter_map(|case| case.assemble_record(context)))
     }
+}
+
+/// Returns true if `finding` follows the last withdrawal for `sensor`, and its signer is undeclared.
+fn is_current(registry: &Registry, sensor: SensorId, finding: &Finding) -> bool {
+    finding.dated_ms > registry.get_cleared_time_ms(sensor)
+        && !registry.is_signature_declared(&finding.signature)
 }
 
 impl Case {
     fn add_finding(&mut self, slot: u8, finding: Finding) {
         self.findings.insert(slot, finding);
-        self.send_count = 0;
-        self.send_ms = 0;
+        (self.send_count, self.send_ms) = (0, 0);
     }
 
     /// Returns the declaration of the earliest current claim that `k + 1` slots have endorsed.
     fn assemble_record(&self, context: &Context<'_>) -> Option<Record> {
         let (registry, k) = (context.registry, usize::from(context.quorum().k));
-        let mut claims = self.claims.iter().filter(|claim| {
-            claim.since_ms == registry.get_cleared_time_ms(claim.sensor)
-                && registry.get_record(&claim.compute_id()).is_none()
-        });
-        claims.find_map(|&claim| {
+        self.claims.iter().find_map(|&claim| {
             let mut endorsements = self.endorsements.list_signatures(context, &claim);
             endorsements.retain(|signature| !registry.is_signature_declared(signature));
-            (endorsements.len() > k && self.findings.len() > k).then_some(())?;
-            let findings = self.findings.values().cloned().collect();
-            CompromiseProof { claim, findings }
-                .create_record(endorsements)
-                .ok()
+            let is_complete = endorsements.len().min(self.findings.len()) > k
+                && claim.since_ms == registry.get_cleared_time_ms(claim.sensor)
+                && registry.get_record(&claim.compute_id()).is_none();
+            let findings = is_complete.then(|| self.findings.values().cloned().collect())?;
+            (CompromiseProof { claim, findings }.create_record(endorsements)).ok()
         })
     }
 
@@ -204,44 +176,37 @@ impl Case {
         context: &Context<'_>,
         (sensor, cause): Subject,
     ) -> Option<AlarmMessage> {
-        let (now, slot, k) = (
-            context.now,
-            context.membership.slot,
-            usize::from(context.quorum().k),
-        );
+        let (now, k) = (context.now, usize::from(context.quorum().k));
         if now.monotonic_ms < self.send_ms {
             return None;
         }
-        let mut message = AlarmMessage {
-            sensor,
-            cause,
-            findings: Vec::new(),
-            endorsement: None,
-        };
-        let mut doubling_count = self.send_count;
-        if self.findings.len() > k {
+        let (findings, endorsement, eager_count) = if self.findings.len() > k {
             let claim = CompromiseClaim {
                 sensor,
                 cause,
                 since_ms: context.registry.get_cleared_time_ms(sensor),
                 at_ms: compute_claim_time_ms(context),
             };
-            let signature = self.endorsements.endorse_claim(context, &claim);
-            message.endorsement = signature.map(|signature| (claim.compute_id(), signature));
             (self.claims).drain(..self.claims.len().saturating_sub(MAX_KEPT_CLAIMS - 1));
             self.claims.push(claim);
-            message
-                .findings
-                .extend(self.findings.values().take(k + 1).cloned());
-            doubling_count = doubling_count.saturating_sub(EAGER_ROUND_COUNT);
+            let findings = self.findings.values().take(k + 1).cloned().collect();
+            let endorsement = self.endorsements.endorse_claim(context, &claim);
+            (findings, endorsement, EAGER_ROUND_COUNT)
         } else {
-            message.findings.push(self.findings.get(&slot)?.clone());
-        }
+            let own_finding = self.findings.get(&context.membership.slot)?;
+            (vec![own_finding.clone()], None, 0)
+        };
         // Slots that resend after the same delay must do so in the same round.
-        let delay_ms = (ROUND_MS << doubling_count.min(16)).min(MAX_RESEND_DELAY_MS);
+        let doubling_count = self.send_count.saturating_sub(eager_count).min(16);
+        let delay_ms = (ROUND_MS << doubling_count).min(MAX_RESEND_DELAY_MS);
         self.send_ms = now.monotonic_ms + delay_ms - now.wall_ms % delay_ms;
         self.send_count += 1;
-        Some(message)
+        Some(AlarmMessage {
+            sensor,
+            cause,
+            findings,
+            endorsement,
+        })
     }
 }
 

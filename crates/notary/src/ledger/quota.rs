@@ -115,19 +115,6 @@ impl Quotas {
         self.add(source, sensor_usage, count);
     }
 
-    /// Charges `slot` for those of a testimony's `entry_count` entries that are not among the `new_count`
-    /// that added it to a row. Returns false if `new_count` is `None`: that testimony is not stored.
-    pub fn add_repetitions(
-        &mut self,
-        slot: u8,
-        entry_count: usize,
-        new_count: Option<usize>,
-    ) -> bool {
-        let count = &mut self.repeated[usize::from(slot)];
-        *count = count.saturating_add((entry_count - new_count.unwrap_or(entry_count)) as u32);
-        new_count.is_some()
-    }
-
     /// Returns the number of counted rows that `slot` supplied by any path.
     pub fn count_usage(&self, slot: u8) -> u64 {
         let paths = [&self.origin, &self.repair, &self.testimony];

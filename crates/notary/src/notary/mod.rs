@@ -137,7 +137,7 @@ impl Notary {
             origins: [0, 1].map(|parity| Origin::new((incarnation as u16) << 1 | parity)),
             saver: Saver::default(),
             testifier: Testifier::default(),
-            detector: Detector::new(shared.now.wall_ms),
+            detector: Detector::default(),
             alarms: Alarms::default(),
             attester: Attester::default(),
             sessions: Default::default(),
@@ -268,13 +268,14 @@ impl Notary {
             CellMessage::Suspicion(sensor, suspicion) => self
                 .detector
                 .handle_suspicion(context, slot, sensor, suspicion),
-            CellMessage::Endorsement(id, signature) => (self.attester).handle_endorsement(
-                context,
-                store.verifier_mut(),
-                actions,
-                slot,
-                (id, signature),
-            ),
+            CellMessage::Endorsement(id, signature) => (self.attester.endorsements)
+                .handle_endorsement(
+                    context,
+                    store.verifier_mut(),
+                    actions,
+                    slot,
+                    (id, signature),
+                ),
             CellMessage::Heartbeat(heartbeat) => self.handle_heartbeat(context, slot, heartbeat)?,
             CellMessage::Testimony {
                 statement,

@@ -262,7 +262,7 @@ impl Saver {
         let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
         if is_valid {
             self.drop_sealed_blocks(ledger, segments, sensor, None);
-            ledger.restore_blocks(sensor, &mut self.blocks, MAX_PER_ORIGIN_AND_INDEX, now_ms);
+            ledger.admit_blocks(sensor, &mut self.blocks, None, now_ms);
         }
         is_valid
     }
@@ -310,8 +310,9 @@ impl Saver {
         let is_valid = (ledger.get_series(sensor)).is_some_and(|series| series.is_defined())
             && self.decode_frame(ledger, frame, None, arrival.stored_s)
             && self.drop_sealed_blocks(ledger, segments, sensor, Some(frame.origin()));
+        let limit = Some(MAX_PER_ORIGIN_AND_INDEX);
         match is_valid {
-            true => ledger.admit_blocks(sensor, &mut self.blocks, MAX_PER_ORIGIN_AND_INDEX, now_ms),
+            true => ledger.admit_blocks(sensor, &mut self.blocks, limit, now_ms),
             false => Admission::Refused,
         }
     }

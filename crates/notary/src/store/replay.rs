@@ -8,7 +8,7 @@ use super::compression::read_record;
 use super::record::StoredBlock;
 use super::seals::{self, SealRecord};
 use super::{LogRecord, Store, checkpoint, push_stored_block};
-use crate::ledger::Arrival;
+use crate::ledger::{Arrival, Row, Source};
 use crate::message::decode_value;
 use crate::packed::iterate_items;
 use crate::replacement::{list_unchecked_retirements, list_voided_seals};
@@ -89,7 +89,7 @@ fn replay_record(
                     stored.block.to_row(stored.source, stored.stored_s),
                 );
                 is_complete &= ledger.get_series(sensor).is_some();
-                ledger.restore_blocks(sensor, &mut vec![row], usize::MAX, monotonic_ms);
+                ledger.admit_blocks(sensor, &mut vec![row], None, monotonic_ms);
             }
         }
         LogRecord::Evidence(evidence) => {
@@ -138,9 +138,12 @@ fn adopt_segments(store: &mut Store) -> Result<()> {
     for path in store.segments.list_legacy_files()? {
         let leaves = store.segments.read_legacy_file(&path)?;
         for leaf in (leaves.iter().flatten()).filter_map(|leaf| LeafRef::parse(leaf).ok()) {
-            let mut blocks = Vec::new();
-            for row in store.ledger.restore_legacy_leaf(&leaf) {
+            // Each reading of a version 1 `.unsigned` file gets a row that awaits a seal.
+            let (mut blocks, source) = (Vec::new(), Source::Repair(store.ledger.rules().slot));
+            for (reading, _) in leaf.iter() {
+                let row = Row::new(reading, None, source, 0);
                 push_stored_block(&mut blocks, leaf.sensor(), &row);
+                (store.ledger).admit_blocks(leaf.sensor(), &mut vec![row], None, 0);
             }
             store.append_record(&LogRecord::Blocks(&blocks));
         }

@@ -96,7 +96,7 @@ fn store_blocks<'a>(
             arrival.monotonic_ms + BACKFILL_REPAIR_DELAY_MS * u64::from(awaits_testimony);
         let row = block.to_row(Source::Repair(slot), arrival.stored_s);
         rows.push(row.clone());
-        if ledger.admit_blocks(block.sensor, &mut rows, max_per_index, changed_ms)
+        if ledger.admit_blocks(block.sensor, &mut rows, Some(max_per_index), changed_ms)
             == Admission::Stored
         {
             push_stored_block(&mut record, block.sensor, &row);
@@ -185,11 +185,7 @@ impl ItemSet for ReadingSet {
                 let (sensor, last_index) =
                     (series.sensor(), end_index.wrapping_sub(1).max(first_index));
                 let view = series.view_indices(first_index, last_index);
-                let range = IndexRange {
-                    sensor,
-                    first_index,
-                    last_index,
-                };
+                let range = series.create_range(first_index, last_index);
                 let mut rows = view.list_offers(ledger.rules(), range);
                 rows.dedup_by(|left, right| left.reading() == right.reading());
                 let mut leaf = LeafWriter::new(sensor);

@@ -3,7 +3,7 @@
 //! A stored block leaves memory only for a seal, so every limit applies before a share is returned.
 
 use pastnet_evidence::LeafRef;
-use pastnet_protocol::{MAX_SLOTS, SensorId};
+use pastnet_protocol::SensorId;
 
 use super::Series;
 use crate::ledger::row::{Row, Source, flag};
@@ -30,65 +30,43 @@ pub enum Admission {
 }
 
 impl Ledger {
-    /// Stores all of `blocks` or none, and leaves `blocks` empty. They ascend strictly and have one
-    /// source, whose candidates for one index `max_per_index` bounds.
+    /// Stores all of `blocks` or none, and leaves `blocks` empty. They ascend strictly and have one source,
+    /// whose candidates for one index `max_per_index` bounds. With `None`, as in a replay, no limit applies.
     pub fn admit_blocks(
         &mut self,
         sensor: SensorId,
         blocks: &mut Vec<Row>,
-        max_per_index: usize,
+        max_per_index: Option<usize>,
         monotonic_ms: u64,
     ) -> Admission {
-        let series_count = self.series.len();
+        let (series_count, limit) = (self.series.len(), max_per_index.unwrap_or(usize::MAX));
         let admission = self.update_series(sensor, |series, state| {
             let gap = series.find_gap(blocks);
-            let check = |block| series.check_block(block, max_per_index, &state.rules);
-            let admission = gap
-                .map(|_| Admission::Stored)
-                .or_else(|| blocks.iter().map(check).max());
-            if admission != Some(Admission::Stored) {
-                return admission.unwrap_or(Admission::Duplicate);
+            let mut admission = Admission::Stored;
+            if gap.is_none() {
+                admission = Admission::Duplicate;
+                blocks.retain(|block| {
+                    let outcome = series.check_block(block, limit, &state.rules);
+                    admission = admission.max(outcome);
+                    outcome == Admission::Stored
+                });
+            }
+            if admission != Admission::Stored {
+                return admission;
             }
             let is_cell_full = state.row_count >= MAX_ROWS
                 && series.count_rows() >= RESERVED_ROWS.max(MAX_ROWS / series_count);
-            if is_cell_full
+            let is_over_limit = is_cell_full
                 || series.closed_ranges().len() >= MAX_CLOSED_RANGES
-                || !state.quotas.has_capacity(blocks[0].source, &series.usage)
-            {
+                || !state.quotas.has_capacity(blocks[0].source, &series.usage);
+            if is_over_limit && max_per_index.is_some() {
                 return Admission::Refused;
             }
-            series.store_blocks(state, blocks, gap, (max_per_index, monotonic_ms));
-            Admission::Stored
+            series.store_blocks(state, blocks, gap, monotonic_ms);
+            admission
         });
         blocks.clear();
         admission.unwrap_or(Admission::Refused)
-    }
-
-    /// Like [`Self::admit_blocks`] without a limit, as when the log is replayed.
-    pub fn restore_blocks(
-        &mut self,
-        sensor: SensorId,
-        blocks: &mut Vec<Row>,
-        max_per_index: usize,
-        monotonic_ms: u64,
-    ) {
-        self.update_series(sensor, |series, state| {
-            let gap = series.find_gap(blocks);
-            series.store_blocks(state, blocks, gap, (max_per_index, monotonic_ms));
-        });
-        blocks.clear();
-    }
-
-    /// Gives each reading of `leaf`, from a version 1 `.unsigned` file, a row that awaits a seal.
-    /// Returns those rows.
-    pub fn restore_legacy_leaf(&mut self, leaf: &LeafRef<'_>) -> Vec<Row> {
-        let source = Source::Repair(self.rules().slot);
-        let create_row = |(reading, _)| Row::new(reading, None, source, 0);
-        let rows: Vec<Row> = leaf.iter().map(create_row).collect();
-        for row in &rows {
-            self.restore_blocks(leaf.sensor(), &mut vec![row.clone()], MAX_SLOTS, 0);
-        }
-        rows
     }
 
     /// Restores the closed `ranges` of `sensor`, and the leaf of its `sealed` rows, from a checkpoint.
@@ -142,7 +120,7 @@ impl Series {
         state: &mut CellState,
         blocks: &mut Vec<Row>,
         gap: Option<usize>,
-        (max_per_index, monotonic_ms): (usize, u64),
+        monotonic_ms: u64,
     ) {
         let alive_until_s = self.last_witnessed_ms / 1000 + u64::from(LIVENESS_WINDOW_S);
         for block in blocks.iter_mut() {
@@ -155,14 +133,14 @@ impl Series {
             self.insert_blocks(state, row_offset, blocks, monotonic_ms);
         }
         for block in blocks.drain(..) {
-            if self.check_block(&block, max_per_index, &state.rules) != Admission::Duplicate {
-                self.store_alternative(state, block, monotonic_ms);
-            }
+            self.store_alternative(state, block, monotonic_ms);
         }
         if let Some((slot, index)) = last.filter(|(_, index)| self.is_closed(*index)) {
             (state.alarms.closed_arrivals).insert(slot, (self.sensor, index));
             // The block may complete a window of conflicts that have left memory.
-            for row in state.alarms.take_cached_conflicts(self.sensor) {
+            let cached = (state.alarms.cached_conflicts.iter_mut())
+                .flat_map(|cache| cache.extract_if(.., |entry| entry.0 == self.sensor));
+            for (_, row) in Vec::from_iter(cached) {
                 self.unpack_rows(row.index, row.index);
                 if let Err(row_offset) = self.find_reading(row.reading()) {
                     self.insert_blocks(state, row_offset, &mut vec![row], monotonic_ms);

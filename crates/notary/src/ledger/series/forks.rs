@@ -4,9 +4,9 @@
 //! match must not declare an honest sensor, so each sensor counts the combinations that were tried.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use pastnet_evidence::list_leaf_entries;
-use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::{MAX_SLOTS, SensorId};
 use pastnet_storage::Leaf;
 
@@ -38,15 +38,7 @@ pub struct AlarmQueues {
     /// The sensor and index of each slot's latest block at a closed index.
     pub(super) closed_arrivals: BTreeMap<u8, (SensorId, u32)>,
     /// The latest conflicts that were pruned, by the slot of their source.
-    cached_conflicts: [Vec<(SensorId, Row)>; MAX_SLOTS],
-}
-
-impl AlarmQueues {
-    pub(super) fn take_cached_conflicts(&mut self, sensor: SensorId) -> Vec<Row> {
-        let caches = self.cached_conflicts.iter_mut();
-        let entries = caches.flat_map(|cache| cache.extract_if(.., |entry| entry.0 == sensor));
-        entries.map(|(_, row)| row).collect()
-    }
+    pub(super) cached_conflicts: [Vec<(SensorId, Row)>; MAX_SLOTS],
 }
 
 /// The combinations of one sensor's blocks that were compared with this slot's witnesses.
@@ -144,7 +136,7 @@ impl Series {
         &mut self,
         state: &mut CellState,
         last_index: u32,
-        mut find_leaves: impl FnMut(SensorRange) -> Vec<Leaf>,
+        find_leaves: impl Fn(SensorId, Range<u64>) -> Option<Vec<Leaf>>,
     ) -> Option<()> {
         let (closed, quorum) = (*self.closed.find(last_index)?, state.rules.quorum);
         let first_index = closed
@@ -159,11 +151,8 @@ impl Series {
             let is_settled = |row: &Row| row.is_settled(quorum);
             (first_index..=last_index)
                 .find(|index| !self.get_index_rows(*index).iter().any(is_settled))?;
-            let leaves = find_leaves(SensorRange {
-                sensor: self.sensor,
-                from_ms: first_ms.saturating_sub(margin_ms),
-                to_ms: last_ms.saturating_add(margin_ms),
-            });
+            let timestamps = first_ms.saturating_sub(margin_ms)..last_ms.saturating_add(margin_ms);
+            let leaves = find_leaves(self.sensor, timestamps)?;
             for (reading, _) in leaves
                 .iter()
                 .flat_map(|leaf| list_leaf_entries(&leaf.bytes))
@@ -204,12 +193,12 @@ impl Ledger {
     /// at a closed index: a fork can start inside a window. `find_leaves` reads the sealed leaves of a range.
     pub fn restore_pruned_windows(
         &mut self,
-        mut find_leaves: impl FnMut(SensorRange) -> Vec<Leaf>,
+        find_leaves: impl Fn(SensorId, Range<u64>) -> Option<Vec<Leaf>>,
     ) {
         for (sensor, index) in std::mem::take(&mut self.state.alarms.closed_arrivals).into_values()
         {
             self.update_series(sensor, |series, state| {
-                series.restore_window(state, index, &mut find_leaves)
+                series.restore_window(state, index, &find_leaves)
             });
         }
     }

@@ -32,9 +32,11 @@ impl Entry {
 #[derive(Default)]
 pub struct ResolvedLeaves {
     packed: Vec<u8>,
-    entries: Vec<Entry>,
+    pub(super) entries: Vec<Entry>,
+    /// Entries of the testimony that name no row.
+    pub(super) skipped_count: usize,
     /// For each leaf, its sensor number and the end of its entries.
-    ends: Vec<(usize, usize)>,
+    pub(super) ends: Vec<(usize, usize)>,
     leaf_buffer: Vec<u8>,
     /// The most by which a reading's timestamp exceeds its receive time.
     pub max_lead_ms: u64,

@@ -90,19 +90,16 @@ impl Ledger {
         may_create_rows: bool,
         arrival: Arrival,
     ) -> bool {
-        let (mut entries, mut new_count) = (Vec::new(), None);
+        let mut resolved = ResolvedLeaves::default();
         for leaf in leaves {
             self.update_series(leaf.sensor(), |series, state| {
-                entries.clear();
-                // Readings ascend, so an insertion never moves a row that is already in `entries`.
+                let mut hint = usize::MAX;
+                // Readings ascend, so an insertion never moves a row that is already resolved.
                 for (reading, received_s) in leaf.iter() {
                     if !attester.timestamps.contains(&reading.timestamp_ms) {
                         continue;
                     }
                     series.unpack_rows(reading.index, reading.index);
-                    let hint = entries
-                        .last()
-                        .map_or(usize::MAX, |entry: &Entry| entry.row_offset as usize + 1);
                     let row_offset = match series.find_reading_near(reading, hint) {
                         Ok(row_offset) => row_offset,
                         Err(_) if !may_create_rows || series.is_closed(reading.index) => continue,
@@ -114,30 +111,48 @@ impl Ledger {
                             row_offset
                         }
                     };
-                    entries.push(Entry::new(row_offset, received_s));
+                    resolved.entries.push(Entry::new(row_offset, received_s));
+                    hint = row_offset + 1;
                 }
-                series.attest_rows(state, &entries, attester, number, &mut new_count);
+                (resolved.ends).push((series.sensor.number() as usize, resolved.entries.len()));
             });
         }
-        let entry_count = leaves.iter().map(LeafRef::len).sum();
-        (self.state.quotas).add_repetitions(attester.slot, entry_count, new_count)
+        resolved.skipped_count =
+            leaves.iter().map(LeafRef::len).sum::<usize>() - resolved.entries.len();
+        self.apply_resolved(&resolved, attester, number)
     }
 
-    /// Like [`Self::apply_leaves`], for leaves that were built from the present rows.
+    /// Like [`Self::apply_leaves`], for leaves that name the present rows. Charges the signer for the
+    /// entries that add its slot to no row, unless nothing changes: that testimony is not stored.
     pub fn apply_resolved(
         &mut self,
-        leaves: &ResolvedLeaves,
+        resolved: &ResolvedLeaves,
         attester: &Attester,
         number: u32,
     ) -> bool {
-        let (leaves, mut new_count) = (Vec::from_iter(leaves.list_leaves()), None);
+        let (leaves, mut has_changed) = (Vec::from_iter(resolved.list_leaves()), false);
+        let mut repeated_count = resolved.entries.len() + resolved.skipped_count;
         for (leaf_index, &(series_number, entries)) in leaves.iter().enumerate() {
             self.prefetch_resolved(&leaves[leaf_index..]);
-            let series = &mut self.series[series_number];
-            series.attest_rows(&mut self.state, entries, attester, number, &mut new_count);
+            let (series, state) = (&mut self.series[series_number], &mut self.state);
+            // This runs `n` times per reading, and only one of them needs the code for the own slot.
+            let changes = match attester.is_own || attester.slot == state.rules.slot {
+                true => series.add_testimony::<true>(state, entries, attester),
+                false => series.add_testimony::<false>(state, entries, attester),
+            };
+            if let Some((first_index, last_index, new_count)) = changes {
+                series.evidence.push(EvidenceReference {
+                    number,
+                    first_index,
+                    last_index,
+                });
+                series.pack_rows_if_due(&state.rules);
+                (has_changed, repeated_count) = (true, repeated_count - new_count);
+            }
         }
-        let entry_count = leaves.iter().map(|(_, entries)| entries.len()).sum();
-        (self.state.quotas).add_repetitions(attester.slot, entry_count, new_count)
+        let charge = &mut self.state.quotas.repeated[usize::from(attester.slot)];
+        *charge = charge.saturating_add(repeated_count as u32 * u32::from(has_changed));
+        has_changed
     }
 
     /// Returns true if the slot may add another testimony.
@@ -183,32 +198,6 @@ impl Ledger {
 }
 
 impl Series {
-    /// Applies `entries` of the testimony `number`. If that changes a row, it adds the entries that gave
-    /// a row a further slot to `new_count`.
-    fn attest_rows(
-        &mut self,
-        state: &mut CellState,
-        entries: &[Entry],
-        attester: &Attester,
-        number: u32,
-        new_count: &mut Option<usize>,
-    ) {
-        // This runs `n` times per reading, and only one of them needs the code for the own slot.
-        let changes = match attester.is_own || attester.slot == state.rules.slot {
-            true => self.add_testimony::<true>(state, entries, attester),
-            false => self.add_testimony::<false>(state, entries, attester),
-        };
-        if let Some((first_index, last_index, count)) = changes {
-            self.evidence.push(EvidenceReference {
-                number,
-                first_index,
-                last_index,
-            });
-            *new_count.get_or_insert(0) += count;
-            self.pack_rows_if_due(&state.rules);
-        }
-    }
-
     /// Returns the first and last index of the rows that `entries` changed, and the number that gained a slot.
     #[inline(never)]
     fn add_testimony<const IS_OWN_SLOT: bool>(

@@ -81,7 +81,7 @@ fn deliver(ledger: &mut Ledger, blocks: &[Row], wall_ms: u64) -> Admission {
     blocks
         .iter_mut()
         .for_each(|block| block.stored_s = (wall_ms / 1000) as u32);
-    let admission = ledger.admit_blocks(SENSOR, &mut blocks, 1, 0);
+    let admission = ledger.admit_blocks(SENSOR, &mut blocks, Some(1), 0);
     ledger.vouch_changed_windows(wall_ms);
     admission
 }
@@ -469,7 +469,7 @@ fn vouches_that_never_certify_stop_below_the_signer_quota_and_spare_other_sensor
         }
         let mut blocks = vec![Row::new(reading, Some(&witnesses), Source::Origin(2), 1)];
         blocks[0].stored_s = (START_MS / 1000) as u32;
-        if ledger.admit_blocks(SENSOR, &mut blocks, 1, 0) == Admission::Refused {
+        if ledger.admit_blocks(SENSOR, &mut blocks, Some(1), 0) == Admission::Refused {
             break;
         }
         if index % 600 == 0 {
