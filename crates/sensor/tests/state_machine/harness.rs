@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use pastnet_protocol::{
-    CellId, Decimal, Frame, MAX_FRAME_BYTES, Quorum, RekeySecret, SensorId, split_datagram,
+    CellId, Decimal, Frame, FrameDigest, MAX_FRAME_BYTES, Quorum, RekeySecret, SensorId,
+    split_datagram,
 };
 use pastnet_sensor::{
     CellSecrets, Error, MAX_STATE_BYTES, RequestTimer, Sensor, SensorConfig, TakenReading,
@@ -86,7 +87,7 @@ pub struct Harness {
     unpersisted: Vec<TakenReading>,
     taken_at_ms: BTreeMap<u32, u64>,
     replies: BTreeSet<(u64, Vec<u8>)>,
-    requests: HashSet<Vec<u8>>,
+    requests: HashSet<FrameDigest>,
     /// When the last frame was sent, if it was a new request and no restart has followed.
     new_request_ms: Option<u64>,
 }
@@ -209,8 +210,9 @@ impl Harness {
 
     /// Panics if `frame` is an earlier request, other than one copy of the last frame within 2 s.
     fn record_frame(&mut self, frame: &[u8]) {
-        let is_request = Frame::parse(frame).unwrap().requests_ack();
-        let is_new_request = is_request && self.requests.insert(frame.to_vec());
+        let parsed = Frame::parse(frame).unwrap();
+        let is_request = parsed.requests_ack();
+        let is_new_request = is_request && self.requests.insert(parsed.digest());
         let is_prompt_copy = self.frames.last().is_some_and(|last| last == frame)
             && (self.new_request_ms).is_some_and(|sent_ms| self.wall_ms < sent_ms + 2_000);
         assert!(
