@@ -146,6 +146,11 @@ class Exhibit:
         self.registry.check_disclosure(set(self.ranges))
         is_unattested = self.version > 2 and self.registry.has_unattested_activation()
         require(not is_unattested, "the time of an activation rests on an operator key alone")
+        limits = self.registry.list_values("delivery_limit")
+        has_later_rules = self.registry.is_migrated or any(
+            limit.get("keeps_overdue") for limit in limits
+        )
+        require(self.version > 2 or not has_later_rules, "the exhibit version predates a record")
         self.claim: Json = claim if self.version > 1 else {}
         sites, request = self.claim.get("sites", []), self.claim.get("totals")
         require(len(set(sites)) == len(sites), "a site is named twice")

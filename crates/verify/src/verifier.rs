@@ -81,6 +81,14 @@ impl Exhibit {
                 hex::encode(record.id())
             );
         }
+        // The maker chooses the version, and the frozen rules ignore what these records restrict.
+        let has_later_rules = registry.is_migrated()
+            || (registry.list_delivery_limits()).any(|(_, limit)| limit.keeps_overdue);
+        ensure!(
+            header.version > 2 || !has_later_rules,
+            "exhibit version {} predates a migration or a keeps_overdue limit in {REGISTRY_FILE}",
+            header.version
+        );
         let end_ms = header
             .ranges
             .iter()

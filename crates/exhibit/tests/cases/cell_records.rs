@@ -50,6 +50,53 @@ fn replace_station(cell: &mut TestCell, listed: &[&Record]) {
 pub fn add_cases(cases: &mut CaseWriter<'_>) {
     add_attestation_cases(cases);
     add_declaration_cases(cases);
+    add_raised_limit_cases(cases);
+}
+
+/// The second day's readings arrive at its end, 1 s after a raise of the limit of one minute.
+fn add_raised_limit_cases(cases: &mut CaseWriter<'_>) {
+    let write_exhibit = |directory: &Path, mut history: History| {
+        for (max_delay_ms, keeps_overdue, stored_ms) in
+            [(60_000, false, START_MS), (7 * DAY_MS, true, AT_MS - 2000)]
+        {
+            let record = (history.cell).add_root_record(RecordBody::DeliveryLimit(DeliveryLimit {
+                max_delay_ms,
+                keeps_overdue,
+            }));
+            let activation = create_activation(&record, stored_ms);
+            history.cell.add_root_record(activation);
+        }
+        let readings = (create_day_readings(1).into_iter())
+            .map(|reading| reading.with_received_s((AT_MS / 1000) as u32 - 1));
+        history.seals[1] = vec![create_earlier_cell().sign_seal(0..5, &Vec::from_iter(readings))];
+        history.write(directory);
+    };
+    cases.add_case("raised-limit", (0, "48 verified"), |directory, history| {
+        write_exhibit(directory, history);
+        None
+    });
+    // The rules of version 2 would verify the overdue readings, and those that a migration excludes.
+    for (name, is_raised) in [("raised-version-2", true), ("migrated-version-2", false)] {
+        cases.add_case(name, (1, "predates"), |directory, mut history| {
+            let root = history.cell.registry.fingerprint();
+            if is_raised {
+                write_exhibit(directory, history);
+            } else {
+                history.cell.migrate_registry(&[]);
+                history.write(directory);
+            }
+            replace_text(
+                directory,
+                "exhibit.json",
+                r#""version": 3"#,
+                r#""version": 2"#,
+            );
+            if pastnet_verify::write_derived_files(directory, root).is_ok() {
+                pastnet_verify::write_manifest(directory, &read_header(directory)).unwrap();
+            }
+            None
+        });
+    }
 }
 
 fn add_attestation_cases(cases: &mut CaseWriter<'_>) {
