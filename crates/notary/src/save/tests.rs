@@ -499,3 +499,31 @@ fn spooled_frame_of_the_largest_size_loses_no_block() {
     let counts = Vec::from_iter(crate::packed::iterate_items(&frames).map(count_blocks));
     assert_eq!(counts, [count_blocks(&slot.frame) - 1, 1]);
 }
+
+#[test]
+fn fastest_relay_cannot_choose_which_one_takes_the_first_receive_window() {
+    let find_transmitting_relay = |relays: [u16; 3]| {
+        let mut slot = TestSlot::new(false);
+        slot.origin = Origin::new(1);
+        for relay in relays {
+            slot.relay = StationId(relay);
+            slot.forward_frames(0, 1);
+        }
+        let context = &slot.environment.create_context(1000);
+        slot.origin.handle_timeout(context, &mut slot.actions);
+        for responder in 0..5 {
+            let shares = &[responder; SHARE_BYTES];
+            (slot.origin).handle_shares(context, &mut slot.actions, responder, 1, &[], shares);
+        }
+        (slot.actions.messages.iter()).find_map(|(relay, bytes)| {
+            match PeerMessage::decode(bytes)? {
+                PeerMessage::Saved { window_index, .. } => {
+                    (window_index == Some(0)).then_some(*relay)
+                }
+                _ => None,
+            }
+        })
+    };
+    let relays = [[0, 1, 2], [1, 2, 0], [2, 0, 1]].map(find_transmitting_relay);
+    assert_eq!(relays, [Some(relays[0].unwrap()); 3]);
+}
