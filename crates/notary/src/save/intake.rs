@@ -114,9 +114,12 @@ impl Intake {
         actions: &mut Actions,
         route: Route,
         frame: &Frame<'_>,
+        is_backlog: bool,
         reply: &[u8],
     ) {
-        match self.find_frame(frame) {
+        // No other frame has recorded routes, and at saturation the lookup misses the cache.
+        let has_routes = is_backlog || frame.ack_request().is_retry;
+        match has_routes.then(|| self.find_frame(frame)).flatten() {
             Some(sighting) if !sighting.routes.is_empty() && sighting.reply.is_empty() => {
                 sighting.reply = reply.to_vec();
                 for route in &sighting.routes {

@@ -477,6 +477,7 @@ impl Origin {
         actions: &mut Actions,
         batch_index: usize,
     ) -> bool {
+        let is_backlog = self.is_backlog();
         let (quorum_size, batch) = (context.quorum().size(), &mut self.batches[batch_index]);
         let responders = batch.responses.iter().map(|(slot, _)| *slot).collect();
         let has_all_responses = (context.live_slots - responders).is_empty();
@@ -533,7 +534,7 @@ impl Origin {
                 Some(index) => &encode_gap_report(frame.sensor(), index),
                 None => continue,
             };
-            self.intake.send_reply(actions, route, &frame, reply);
+            (self.intake).send_reply(actions, route, &frame, is_backlog, reply);
             *request = None;
         }
         has_all_responses

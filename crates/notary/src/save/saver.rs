@@ -109,9 +109,10 @@ impl Saver {
         };
         let parsed: Vec<Option<Frame<'_>>> = iterate_items(frames).map(parse_frame).collect();
         let get_access = |frame_index: usize| {
+            let frame = parsed.get(frame_index)?.as_ref()?;
             Some(RowAccess {
-                series_number: parsed.get(frame_index)?.as_ref()?.sensor().number() as usize,
-                first_index: None,
+                series_number: frame.sensor().number() as usize,
+                first_index: frame.first_index(),
                 row_count: 1,
             })
         };
