@@ -3,12 +3,11 @@
 //! A heartbeat that echoes one of this station's probes left the peer between the probe's departure
 //! and the heartbeat's arrival. That bounds the peer's clock from both sides, whatever the delays.
 
-use pastnet_evidence::Parameters;
+use pastnet_evidence::{Parameters, SlotSet};
 use pastnet_protocol::MAX_SLOTS;
 
 use crate::Now;
 use crate::message::{ClockEcho, ClockSample};
-use crate::slots::SlotSet;
 
 /// The largest offset from an agreeing peer that message delays may leave unrefuted.
 pub const MAX_CLOCK_OFFSET_MS: u64 = 10_000;

@@ -4,13 +4,12 @@
 //! [`Store`](crate::store::Store) and adds to [`Actions`], which its caller performs.
 
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Parameters, Registry, Signer, get_period_start_ms};
+use pastnet_evidence::{Parameters, Registry, Signer, SlotSet, get_period_start_ms};
 use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, SensorId, StationId};
 
 use crate::clock::LinkDelays;
 use crate::ledger::Arrival;
 use crate::message::{CellMessage, PeerMessage, SealMessage};
-use crate::slots::SlotSet;
 use crate::{Now, Tuning};
 
 const BATCH_ARRIVAL_MARGIN_MS: u64 = 50;
@@ -170,7 +169,7 @@ pub struct Actions {
     /// By slot, the malformed or wrongly signed messages since the notary was opened.
     pub invalid_counts: [u64; MAX_SLOTS],
     /// The peers whose connections are to be closed.
-    pub stalled_slots: Vec<u8>,
+    pub stalled_stations: Vec<StationId>,
     /// Each seal that was stored, with the number of certificates that it replaced.
     pub stored_seals: Vec<(SegmentId, usize)>,
     /// The longest time for which the log may stay uncommitted.
@@ -185,7 +184,7 @@ impl Actions {
             membership,
             messages: Vec::new(),
             invalid_counts: [0; MAX_SLOTS],
-            stalled_slots: Vec::new(),
+            stalled_stations: Vec::new(),
             stored_seals: Vec::new(),
             commit_delay_ms: None,
             needs_reopen: false,

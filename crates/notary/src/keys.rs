@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use pastnet_evidence::{
-    Record, Signer, Tenure, decode_records, get_key_period, get_period_start_ms,
+    KEY_PERIOD_MS, Record, Signer, Tenure, decode_records, get_key_period, get_period_start_ms,
 };
 use pastnet_protocol::{CellId, SlotSecret};
 use pastnet_storage::FileSystem;
@@ -15,9 +15,14 @@ use pastnet_storage::key_files::{
 use zeroize::Zeroizing;
 
 use crate::marks::MarkStore;
-use crate::trusted_time::TrustedTime;
 use crate::{FatalError, Now, Result};
 
+/// How far a plausible wall clock may be ahead: 7 days after the end of the last key period. All
+/// stations of a cell can share one wrong time source, so their agreement does not justify a larger
+/// step: key evolution is irreversible, and sensors adopt the time in an ack.
+const MAX_FORWARD_STEP_MS: u64 = 7 * 86_400_000 + KEY_PERIOD_MS;
+/// How far a plausible wall clock may be behind.
+const MAX_BACKWARD_STEP_MS: u64 = KEY_PERIOD_MS;
 const SLOT_SECRET_VERSION: u8 = 1;
 /// An operator's confirmation applies only to a wall clock within this distance of it.
 pub const MAX_CONFIRMATION_OFFSET_MS: u64 = 600_000;
@@ -31,7 +36,8 @@ pub fn decode_slot_secret(bytes: &[u8]) -> Option<SlotSecret> {
 pub(crate) struct KeyStore {
     file_system: Arc<dyn FileSystem>,
     pub signer: Signer,
-    pub trusted_time: TrustedTime,
+    /// The last confirmed time, or else the start of the signing key's period.
+    trusted_time: Now,
     /// False from a start with an implausible clock until the time is confirmed.
     may_evolve: bool,
     pub marks: MarkStore,
@@ -42,17 +48,15 @@ impl KeyStore {
         let signer = Signer::from_bytes(&read_required(&*file_system, SIGNER_FILE)?)
             .map_err(|error| create_error(SIGNER_FILE, error))?;
         let marks = MarkStore::open(file_system.clone())?;
-        let trusted_time = TrustedTime(Now {
-            monotonic_ms: now.monotonic_ms,
-            wall_ms: get_period_start_ms(signer.period()),
-        });
+        let wall_ms = get_period_start_ms(signer.period());
         let mut keys = Self {
             file_system,
             signer,
-            trusted_time,
-            may_evolve: trusted_time.is_plausible(now),
+            trusted_time: Now { wall_ms, ..now },
+            may_evolve: false,
             marks,
         };
+        keys.may_evolve = keys.is_clock_plausible(now);
         keys.run_maintenance(now)?;
         Ok(keys)
     }
@@ -72,9 +76,21 @@ impl KeyStore {
         secret.ok_or_else(|| create_error(&name, "expected version 1 and 32 bytes"))
     }
 
+    /// Returns a lower bound on the true time that does not depend on the wall clock.
+    pub fn get_trusted_time_ms(&self, now: Now) -> u64 {
+        self.trusted_time.wall_ms + (now.monotonic_ms - self.trusted_time.monotonic_ms)
+    }
+
+    /// Returns true if a quorum's agreement is enough to accept the wall clock.
+    pub fn is_clock_plausible(&self, now: Now) -> bool {
+        let time_ms = self.get_trusted_time_ms(now);
+        (time_ms.saturating_sub(MAX_BACKWARD_STEP_MS)..=time_ms + MAX_FORWARD_STEP_MS)
+            .contains(&now.wall_ms)
+    }
+
     /// Accepts `now` as the true time, because a quorum or an operator has confirmed it.
     pub fn confirm_time(&mut self, now: Now) -> Result<()> {
-        (self.trusted_time, self.may_evolve) = (TrustedTime(now), true);
+        (self.trusted_time, self.may_evolve) = (now, true);
         self.evolve_signer(now)
     }
 
@@ -82,7 +98,7 @@ impl KeyStore {
     /// confirmed. Returns false if it does not agree.
     pub fn apply_confirmation(&mut self, time_ms: u64, now: Now) -> Result<bool> {
         let is_agreeing = time_ms.abs_diff(now.wall_ms) <= MAX_CONFIRMATION_OFFSET_MS;
-        if is_agreeing && !self.trusted_time.is_plausible(now) {
+        if is_agreeing && !self.is_clock_plausible(now) {
             tracing::info!(time_ms, "an operator confirmed the time");
             self.confirm_time(now)?;
         }
@@ -91,7 +107,7 @@ impl KeyStore {
 
     /// Applies a confirmation from the keys directory, and erases the keys of ended periods.
     pub fn run_maintenance(&mut self, now: Now) -> Result<()> {
-        if !self.trusted_time.is_plausible(now)
+        if !self.is_clock_plausible(now)
             && let Some(time_ms) = read_confirmed_time(&*self.file_system)?
         {
             self.apply_confirmation(time_ms, now)?;
@@ -101,7 +117,7 @@ impl KeyStore {
 
     /// Evolution is irreversible, so it follows the trusted time and never an unconfirmed wall clock.
     fn evolve_signer(&mut self, now: Now) -> Result<()> {
-        let period = get_key_period(self.trusted_time.get_time_ms(now));
+        let period = get_key_period(self.get_trusted_time_ms(now));
         if self.may_evolve && period > self.signer.period() {
             self.signer
                 .evolve_to(period)

@@ -26,14 +26,12 @@ mod relay;
 mod replacement;
 mod save;
 mod seal;
-mod shared;
-mod slots;
+mod station;
 mod store;
 mod sync;
 #[cfg(test)]
 mod test_support;
 mod testimony;
-mod trusted_time;
 mod tuning;
 
 pub use clock::MAX_CLOCK_OFFSET_MS;

@@ -12,6 +12,7 @@ use crate::frame_list::{Receiver, expand_frames};
 pub use crate::ledger::{IndexRange, encode_compact_leaves};
 pub use crate::seal::SealMessage;
 pub use crate::sync::{FetchedEvidence, SetKind, SyncBody, SyncMessage, encode_blocks};
+pub use crate::testimony::CompactTestimony;
 
 /// The version of the backhaul messages.
 pub const MESSAGE_VERSION: u8 = 3;
@@ -115,14 +116,9 @@ pub enum CellMessage<'a> {
         shares: &'a [u8],
     },
     Heartbeat(Heartbeat),
-    /// The sender's new testimony in short form. `key_proof` is empty if it has not changed.
-    Testimony {
-        statement: Statement,
-        signature: Signature,
-        /// Compressed: when sensors' windows close together, six plain copies fill a slow uplink's queue.
-        #[serde(with = "serde_bytes")]
-        compact_leaves: &'a [u8],
-    },
+    /// The sender's new testimony. `key_proof` is empty if it has not changed. `compact_leaves` is
+    /// compressed: when sensors' windows close together, six plain copies fill a slow uplink's queue.
+    Testimony(CompactTestimony),
     Seal(SealMessage),
     Sync(SyncMessage),
     Alarm(AlarmMessage),
@@ -243,11 +239,8 @@ pub struct Block<'a> {
 /// Anti-entropy for registry records. A station only ever pulls.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RegistryMessage {
-    /// A digest of the sender's global records.
-    Digest {
-        digest: u64,
-        needs_reply: bool,
-    },
+    /// A digest of the sender's global records, and whether it needs the receiver's if they differ.
+    Digest(u64, bool),
     Sync(SyncMessage),
 }
 

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pastnet_evidence::read::{Refusal, Request, Response, Selection, StatementQuery, SummaryPoll};
-use pastnet_evidence::{Record, RecordBody, Registry, RootFingerprint, Scope, TimeConfirmation};
+use pastnet_evidence::{
+    Record, RecordBody, Registry, RootFingerprint, Scope, TimeConfirmation, list_station_cells,
+};
 use pastnet_protocol::{CellId, Frame, StationId};
 use pastnet_storage::FileSystem;
 
@@ -14,10 +16,10 @@ use crate::keys::{KeyStore, MAX_CONFIRMATION_OFFSET_MS};
 use crate::message::{CellMessage, PeerMessage, RegistryMessage};
 use crate::notary::{Notary, refuse_request};
 use crate::read::Leases;
-use crate::registry_store::{RegistryStore, list_station_cells};
+use crate::registry_store::RegistryStore;
 use crate::relay::Relay;
 use crate::save::Route;
-use crate::shared::{Outbox, Shared};
+use crate::station::{Outbox, Station};
 use crate::sync::{RecordIo, RecordSync, SyncMessage};
 use crate::{Input, Now, Output, Result, StationLogic, Status, Tuning};
 
@@ -37,7 +39,8 @@ pub struct NodeConfig {
 
 /// The state machine of an honest station.
 pub struct Node {
-    shared: Shared,
+    station: Station,
+    outbox: Outbox,
     record_sync: RecordSync,
     relay: Relay,
     leases: Leases,
@@ -58,20 +61,19 @@ impl Node {
         now: Now,
     ) -> Result<Self> {
         let keys = KeyStore::open(keys, now)?;
-        let shared = Shared {
+        let station = Station {
             now,
-            station: config.station,
-            tuning: config.tuning,
+            config,
             registry_store: RegistryStore::open(&config, &keys, data.clone())?,
             data,
             keys,
-            outbox: Outbox::new(config.station),
         };
         let mut node = Self {
             record_sync: RecordSync::new(config.seed as u32),
-            relay: Relay::open(&shared, (config.seed >> 32) as u16)?,
-            leases: Leases::open(&*shared.data, now)?,
-            shared,
+            relay: Relay::open(&station, (config.seed >> 32) as u16)?,
+            leases: Leases::open(&*station.data, now)?,
+            station,
+            outbox: Outbox::new(config.station),
             notaries: BTreeMap::new(),
             next_incarnation: config.seed as u32,
             applied_record_count: 0,
@@ -84,19 +86,19 @@ impl Node {
 
     /// Opens, adapts, reopens and closes notaries to match the registry.
     fn update_notaries(&mut self) -> Result<()> {
-        self.applied_record_count = self.shared.registry().len();
-        let own_cells = list_station_cells(self.shared.registry(), self.shared.station);
+        self.applied_record_count = self.station.registry().len();
+        let own_cells = list_station_cells(self.station.registry(), self.station.config.station);
         for cell in BTreeSet::from_iter(own_cells.iter().chain(self.notaries.keys()).copied()) {
             if let Some(notary) = self.notaries.get_mut(&cell)
                 && own_cells.contains(&cell)
-                && notary.adapt_to_registry(&self.shared.registry_store)
+                && notary.adapt_to_registry(&self.station.registry_store)
             {
                 continue;
             }
             self.run_notary(cell, |notary, _| notary.close())?;
             let was_caught_up = (self.notaries.remove(&cell)).is_some_and(|old| old.is_caught_up());
             self.next_incarnation = self.next_incarnation.wrapping_add(1);
-            if let Some(mut notary) = Notary::open(&self.shared, cell, self.next_incarnation)? {
+            if let Some(mut notary) = Notary::open(&self.station, cell, self.next_incarnation)? {
                 if was_caught_up {
                     notary.skip_straggler_wait();
                 }
@@ -113,24 +115,23 @@ impl Node {
         cell: CellId,
         handler: impl FnOnce(&mut Notary, &Context<'_>) -> Result<T>,
     ) -> Result<Option<T>> {
-        let (Some(notary), shared) = (self.notaries.get_mut(&cell), &mut self.shared) else {
+        let (Some(notary), station) = (self.notaries.get_mut(&cell), &mut self.station) else {
             return Ok(None);
         };
-        let (clock, keys, now) = (&notary.clock, &mut shared.keys, shared.now);
+        let (clock, keys, now) = (&notary.clock, &mut station.keys, station.now);
         if clock.has_quorum(now)
-            && (keys.trusted_time.is_plausible(now) || clock.is_plausible_to_peers(now))
+            && (keys.is_clock_plausible(now) || clock.is_plausible_to_peers(now))
         {
             keys.confirm_time(now)?;
         }
-        let context = &notary.create_context(shared, now);
+        let context = &notary.create_context(station, now);
         let result = handler(notary, context)?;
-        notary.finish_input(context, &shared.keys.marks)?;
-        for slot in notary.actions.stalled_slots.drain(..) {
-            let station = notary.membership.get_station(slot);
-            (shared.outbox.outputs).push_back(Output::Disconnect { station });
+        notary.finish_input(context, &station.keys.marks)?;
+        for station in notary.actions.stalled_stations.drain(..) {
+            (self.outbox.outputs).push_back(Output::Disconnect { station });
         }
         for (station, message) in notary.actions.messages.drain(..) {
-            shared.outbox.send_encoded(station, message);
+            self.outbox.send_encoded(station, message);
         }
         Ok(Some(result))
     }
@@ -138,117 +139,80 @@ impl Node {
     /// Sends the requests for records that are due, and tells the notaries whose records are held.
     fn advance_record_sync(&mut self, message: Option<(StationId, SyncMessage)>) -> Result<()> {
         let io = &mut RecordIo {
-            now_ms: self.shared.now.monotonic_ms,
-            store: &mut self.shared.registry_store,
-            outbox: &mut self.shared.outbox,
+            now_ms: self.station.now.monotonic_ms,
+            store: &mut self.station.registry_store,
+            outbox: &mut self.outbox,
         };
         self.record_sync.advance(io, message)?;
         for (&cell, notary) in &mut self.notaries {
-            let membership = notary.membership;
-            notary.sync.informed_slots = (membership.list_peer_slots())
-                .filter(|slot| {
-                    self.record_sync
-                        .has_copied(membership.get_station(*slot), cell)
-                })
-                .collect();
+            let is_copied = |slot: &u8| {
+                (self.record_sync).has_copied(notary.membership.get_station(*slot), cell)
+            };
+            let slots = notary.membership.list_peer_slots().filter(is_copied);
+            notary.sync.informed_slots = slots.collect();
         }
         Ok(())
     }
 
     fn handle_peer_message(&mut self, peer: StationId, bytes: &[u8]) -> Result<()> {
-        match PeerMessage::decode(bytes) {
-            Some(PeerMessage::Forward { token, frame } | PeerMessage::Backlog { token, frame }) => {
-                self.handle_forward(Route { relay: peer, token }, frame)?
+        let Some(message) = PeerMessage::decode(bytes) else {
+            for notary in self.notaries.values_mut() {
+                if let Some(slot) = notary.membership.find_slot(peer) {
+                    notary.actions.report_invalid(slot);
+                }
             }
-            Some(PeerMessage::Spooled {
-                cell,
-                token,
-                frames,
-            }) => {
-                self.run_notary(cell, |notary, context| {
-                    notary.handle_spooled(context, Route { relay: peer, token }, frames);
+            return Ok(());
+        };
+        let (store, now) = (&self.station.registry_store, self.station.now);
+        let cell = match message {
+            PeerMessage::Forward { token, frame } | PeerMessage::Backlog { token, frame } => {
+                let Ok(frame) = Frame::parse(frame) else {
+                    self.outbox.send(peer, &PeerMessage::Rejected { token });
+                    return Ok(());
+                };
+                self.run_notary(frame.sensor().cell(), |notary, context| {
+                    notary.handle_forward(context, Route { relay: peer, token }, &frame);
                     Ok(())
                 })?;
+                return Ok(());
             }
-            Some(PeerMessage::Heard {
-                cell,
-                frames,
-                link_tags,
-            }) => {
-                self.run_notary(cell, |notary, context| {
-                    notary.handle_heard(context, peer, frames, link_tags.as_chunks().0);
-                    Ok(())
-                })?;
+            PeerMessage::Spooled { cell, .. } | PeerMessage::Heard { cell, .. } => cell,
+            PeerMessage::Cell { cell, ref message } => {
+                if let CellMessage::Heartbeat(heartbeat) = message
+                    && let Some(notary) = self.notaries.get_mut(&cell)
+                    && let Some(slot) = notary.membership.find_slot(peer)
+                {
+                    notary.clock.record_sample(slot, &heartbeat.clock, now);
+                    let is_equal = heartbeat.registry_digest == store.get_cell_digest(cell);
+                    let scopes = [Scope::Global, Scope::Cell(cell)];
+                    self.record_sync.record_comparison(peer, &scopes, is_equal);
+                    self.advance_record_sync(None)?;
+                }
+                cell
             }
-            Some(PeerMessage::Cell { cell, message }) => {
-                self.handle_cell_message(peer, cell, message)?
+            PeerMessage::Registry(RegistryMessage::Sync(message)) => {
+                return self.advance_record_sync(Some((peer, message)));
             }
-            Some(PeerMessage::Registry(RegistryMessage::Sync(message))) => {
-                self.advance_record_sync(Some((peer, message)))?
-            }
-            Some(PeerMessage::Registry(RegistryMessage::Digest {
-                digest,
-                needs_reply,
-            })) => {
-                if digest != self.shared.registry_store.get_digest(Scope::Global) {
+            PeerMessage::Registry(RegistryMessage::Digest(digest, needs_reply)) => {
+                let own_digest = store.get_digest(Scope::Global);
+                if digest != own_digest {
                     (self.record_sync).record_comparison(peer, &[Scope::Global], false);
                     self.advance_record_sync(None)?;
                     if needs_reply {
-                        self.send_registry_digest(peer, false);
+                        let reply = RegistryMessage::Digest(own_digest, false);
+                        self.outbox.send(peer, &PeerMessage::Registry(reply));
                     }
                 }
+                return Ok(());
             }
-            Some(message) => {
-                (self.relay).handle_message(&mut self.shared.create_relay_io(), peer, &message)
+            _ => {
+                let io = &mut self.station.create_relay_io(&mut self.outbox);
+                self.relay.handle_message(io, peer, &message);
+                return Ok(());
             }
-            None => {
-                for notary in self.notaries.values_mut() {
-                    if let Some(slot) = notary.membership.find_slot(peer) {
-                        notary.actions.report_invalid(slot);
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_cell_message(
-        &mut self,
-        peer: StationId,
-        cell: CellId,
-        message: CellMessage<'_>,
-    ) -> Result<()> {
-        let notary = self.notaries.get_mut(&cell);
-        let Some((slot, notary)) =
-            notary.and_then(|notary| Some((notary.membership.find_slot(peer)?, notary)))
-        else {
-            return Ok(());
         };
-        if let CellMessage::Heartbeat(heartbeat) = &message {
-            (notary.clock).record_sample(slot, &heartbeat.clock, self.shared.now);
-            let digest = self.shared.registry_store.get_cell_digest(cell);
-            let scopes = [Scope::Global, Scope::Cell(cell)];
-            (self.record_sync).record_comparison(
-                peer,
-                &scopes,
-                heartbeat.registry_digest == digest,
-            );
-            self.advance_record_sync(None)?;
-        }
         self.run_notary(cell, |notary, context| {
-            notary.handle_message(context, slot, message)
-        })?;
-        Ok(())
-    }
-
-    fn handle_forward(&mut self, route: Route, frame: &[u8]) -> Result<()> {
-        let Ok(frame) = Frame::parse(frame) else {
-            (self.shared.outbox).send(route.relay, &PeerMessage::Rejected { token: route.token });
-            return Ok(());
-        };
-        self.run_notary(frame.sensor().cell(), |notary, context| {
-            notary.handle_forward(context, route, &frame);
-            Ok(())
+            notary.handle_message(context, peer, message)
         })?;
         Ok(())
     }
@@ -258,7 +222,7 @@ impl Node {
             Ok(request) => request,
             Err(error) => return Ok(refuse_request(error)),
         };
-        let (store, now) = (&mut self.shared.registry_store, self.shared.now);
+        let (store, now) = (&mut self.station.registry_store, self.station.now);
         let cell = match request {
             Request::GetRecords { ids } => return Ok(Response::Records(store.get_records(&ids))),
             Request::ListRecords { scope } => {
@@ -278,7 +242,7 @@ impl Node {
             }
             Request::ConfirmTime(confirmation) => return self.confirm_time(&confirmation),
             Request::Summary { .. } | Request::Poll(_)
-                if !self.shared.keys.trusted_time.is_plausible(now) =>
+                if !self.station.keys.is_clock_plausible(now) =>
             {
                 return Ok(Response::Refused(Refusal::ClockUnconfirmed));
             }
@@ -293,7 +257,7 @@ impl Node {
             }
             | Request::Poll(SummaryPoll { cell, lease_ms, .. }) => {
                 let record_count = store.registry().len();
-                (self.leases).grant_lease(&*self.shared.data, now, record_count, lease_ms)?;
+                (self.leases).grant_lease(&*self.station.data, now, record_count, lease_ms)?;
                 cell
             }
             Request::Evidence { ref selection } => selection.cell,
@@ -311,12 +275,12 @@ impl Node {
     }
 
     fn confirm_time(&mut self, confirmation: &TimeConfirmation) -> Result<Response> {
-        let (now, time_ms) = (self.shared.now, confirmation.time_ms);
-        if !confirmation.is_authorized(self.shared.registry()) {
+        let (now, time_ms) = (self.station.now, confirmation.time_ms);
+        if !confirmation.is_authorized(self.station.registry()) {
             return Ok(refuse_request(
                 "the confirmation is not signed by a current operator key",
             ));
-        } else if self.shared.keys.apply_confirmation(time_ms, now)? {
+        } else if self.station.keys.apply_confirmation(time_ms, now)? {
             return Ok(Response::Stored);
         }
         let direction = ["behind", "ahead of"][usize::from(now.wall_ms > time_ms)];
@@ -328,40 +292,35 @@ impl Node {
     }
 
     fn handle_timeout(&mut self) -> Result<()> {
-        let (now, cells) = (
-            self.shared.now,
-            Vec::from_iter(self.notaries.keys().copied()),
-        );
-        self.relay
-            .handle_timeout(&mut self.shared.create_relay_io())?;
-        self.relay
-            .drain_spool(&mut self.shared.create_relay_io(), |frame| {
-                (self.notaries.get_mut(&frame.sensor().cell()))
-                    .map_or(Some(BlockState::Missing), |notary| {
-                        notary.find_block_state(frame, now)
-                    })
-            });
+        let (now, tuning) = (self.station.now, self.station.config.tuning);
+        let io = &mut self.station.create_relay_io(&mut self.outbox);
+        self.relay.handle_timeout(io)?;
+        self.relay.drain_spool(io, |frame| {
+            match self.notaries.get_mut(&frame.sensor().cell()) {
+                Some(notary) => notary.find_block_state(frame, now),
+                None => Some(BlockState::Missing),
+            }
+        });
+        let cells = Vec::from_iter(self.notaries.keys().copied());
         for &cell in &cells {
             self.run_notary(cell, Notary::handle_timeout)?;
         }
         if now.monotonic_ms < self.maintenance_ms {
             return Ok(());
         }
-        let (cell, tuning) = (
-            cells.first().copied().unwrap_or(CellId(0)),
-            self.shared.tuning,
-        );
+        let cell = cells.first().copied().unwrap_or(CellId(0));
         let delay_ms = tuning.compute_task_delay_ms(cell, now.wall_ms, MAINTENANCE_INTERVAL_MS);
         self.maintenance_ms = now.monotonic_ms + delay_ms;
-        self.shared.keys.run_maintenance(now)?;
-        self.relay.run_maintenance(&self.shared.create_relay_io())?;
+        self.station.keys.run_maintenance(now)?;
+        let io = &self.station.create_relay_io(&mut self.outbox);
+        self.relay.run_maintenance(io)?;
         for peer in self.record_sync.find_stalled_peers(now.monotonic_ms) {
             self.record_sync.handle_unreachable(StationId(peer));
         }
         self.advance_record_sync(None)?;
         for cell in cells {
             let records = self.run_notary(cell, Notary::run_maintenance)?;
-            (self.shared.registry_store).store_records(records.unwrap_or_default())?;
+            (self.station.registry_store).store_records(records.unwrap_or_default())?;
         }
         if self.maintenance_count.is_multiple_of(GOSSIP_INTERVAL) {
             self.gossip_registry(self.maintenance_count / GOSSIP_INTERVAL);
@@ -373,64 +332,50 @@ impl Node {
     /// Compares global records with one fixed cell, a different slot in each `round`. Heartbeats
     /// do the same within a cell, so records spread over a bounded number of connections.
     fn gossip_registry(&mut self, round: u64) {
-        let (registry, number) = (self.shared.registry(), usize::from(self.shared.station.0));
-        let cells = registry.list_cells();
-        let members =
-            (cells.get(number % cells.len().max(1))).and_then(|cell| registry.get_members(*cell));
-        if let Some(members) = members {
+        let (store, number) = (
+            &self.station.registry_store,
+            usize::from(self.station.config.station.0),
+        );
+        let cells = store.registry().list_cells();
+        if let Some(cell) = cells.get(number % cells.len().max(1))
+            && let Some(members) = store.registry().get_members(*cell)
+        {
             let peer = members[(round as usize + number) % members.len()].station;
-            self.send_registry_digest(peer, true);
+            let message = RegistryMessage::Digest(store.get_digest(Scope::Global), true);
+            self.outbox.send(peer, &PeerMessage::Registry(message));
         }
-    }
-
-    /// Offers the global digest to `peer`, which answers with its own if they differ and `needs_reply`.
-    fn send_registry_digest(&mut self, peer: StationId, needs_reply: bool) {
-        let digest = self.shared.registry_store.get_digest(Scope::Global);
-        let message = RegistryMessage::Digest {
-            digest,
-            needs_reply,
-        };
-        (self.shared.outbox).send(peer, &PeerMessage::Registry(message));
     }
 }
 
 impl StationLogic for Node {
     fn handle_input(&mut self, now: Now, input: Input<'_>) -> Result<()> {
-        self.shared.now = now;
+        self.station.now = now;
+        let io = &mut self.station.create_relay_io(&mut self.outbox);
         match input {
-            Input::Radio { source, datagram } => {
-                self.relay
-                    .handle_datagram(&mut self.shared.create_relay_io(), source, datagram)
-            }
+            Input::Radio { source, datagram } => self.relay.handle_datagram(io, source, datagram),
             Input::Peer { station, message } => self.handle_peer_message(station, message)?,
             Input::Unreachable { station } => {
                 self.record_sync.handle_unreachable(station);
-                self.relay
-                    .handle_unreachable_origin(&mut self.shared.create_relay_io(), station);
-                self.notaries
-                    .values_mut()
-                    .for_each(|notary| notary.handle_unreachable(station));
+                self.relay.handle_unreachable_origin(io, station);
+                (self.notaries.values_mut()).for_each(|notary| notary.handle_unreachable(station));
             }
             Input::Request {
                 request_id,
                 message,
             } => {
                 let message = self.handle_request(message)?.encode();
-                self.shared.outbox.outputs.push_back(Output::Response {
+                self.outbox.outputs.push_back(Output::Response {
                     request_id,
                     message,
                 });
             }
             Input::Timeout => self.handle_timeout()?,
         }
-        while let Some(message) = self.shared.outbox.loopback.pop_front() {
-            self.handle_peer_message(self.shared.station, &message)?;
+        while let Some(message) = self.outbox.loopback.pop_front() {
+            self.handle_peer_message(self.station.config.station, &message)?;
         }
-        if self.shared.registry().len() != self.applied_record_count
-            || self
-                .notaries
-                .values()
-                .any(|notary| notary.actions.needs_reopen)
+        if self.station.registry().len() != self.applied_record_count
+            || (self.notaries.values()).any(|notary| notary.actions.needs_reopen)
         {
             self.update_notaries()?;
         }
@@ -438,14 +383,12 @@ impl StationLogic for Node {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.shared.outbox.outputs.pop_front()
+        self.outbox.outputs.pop_front()
     }
 
     fn get_next_timeout(&self) -> u64 {
-        self.notaries.values().map(Notary::get_next_timeout).fold(
-            self.maintenance_ms.min(self.relay.get_next_timeout()),
-            u64::min,
-        )
+        let timeouts_ms = self.notaries.values().map(Notary::get_next_timeout);
+        (timeouts_ms.fold(self.maintenance_ms, u64::min)).min(self.relay.get_next_timeout())
     }
 
     fn is_collecting_batch(&self) -> bool {
@@ -459,7 +402,7 @@ impl StationLogic for Node {
     }
 
     fn get_registry(&self) -> &Registry {
-        self.shared.registry()
+        self.station.registry()
     }
 
     fn set_lora_status(&mut self, status: pastnet_evidence::read::LoraStatus) {
@@ -470,13 +413,13 @@ impl StationLogic for Node {
         Status {
             release: env!("CARGO_PKG_VERSION").to_owned(),
             wall_ms: now.wall_ms,
-            key_period: self.shared.keys.signer.period(),
+            key_period: self.station.keys.signer.period(),
             awaits_time_confirmation: !self.notaries.is_empty()
-                && !self.shared.keys.trusted_time.is_plausible(now),
-            disk_available_bytes: self.shared.data.get_available_bytes(),
+                && !self.station.keys.is_clock_plausible(now),
+            disk_available_bytes: self.station.data.get_available_bytes(),
             relay: self.relay.get_status(),
             slots: (self.notaries.values())
-                .map(|notary| notary.get_status(&notary.create_context(&self.shared, now)))
+                .map(|notary| notary.get_status(&notary.create_context(&self.station, now)))
                 .collect(),
         }
     }

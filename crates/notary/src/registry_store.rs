@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pastnet_evidence::read::TARGET_RESPONSE_BYTES;
-use pastnet_evidence::{Hash, Record, RecordBody, Registry, Scope, decode_records, encode_records};
-use pastnet_protocol::{CellId, StationId};
+use pastnet_evidence::{
+    Hash, Record, RecordBody, Registry, Scope, decode_records, encode_records, list_station_cells,
+};
+use pastnet_protocol::CellId;
 use pastnet_storage::key_files::REGISTRY_FILE;
 use pastnet_storage::{FileSystem, Log};
 
@@ -138,11 +140,4 @@ fn compute_digests(registry: &Registry) -> BTreeMap<Scope, u64> {
         *digests.entry(record.scope()).or_default() ^= u64::from_le_bytes(prefix);
     }
     digests
-}
-
-/// Returns the cells in which `station` holds a slot.
-pub fn list_station_cells(registry: &Registry, station: StationId) -> Vec<CellId> {
-    let mut cells = registry.list_cells();
-    cells.retain(|cell| registry.get_slot(*cell, station).is_some());
-    cells
 }

@@ -4,12 +4,15 @@ use std::collections::VecDeque;
 
 use pastnet_evidence::{KEY_PROOF_BYTES, Signature, Signer, Statement, StatementKind};
 use pastnet_protocol::MAX_SLOTS;
+use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::context::{Actions, Context};
 use crate::ledger::{IndexRange, MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use crate::message::{CellMessage, Evidence, EvidenceId};
-use crate::store::{Store, build_tree};
+use crate::packed::{compress, decompress};
+use crate::store::build_tree;
+use crate::sync::SlotIo;
 
 /// A vouch is urgent if its reading is this old and has no certificate. With the default windows
 /// and all slots signing, readings sampled every 10 s are certified by then.
@@ -32,9 +35,11 @@ const DEFERRED_OVERHEAD_BYTES: usize = 4096;
 const MAX_COMPACT_BYTES: usize = 20 * MAX_TESTIMONY_READINGS;
 
 /// Testimony whose leaves are in short form.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactTestimony {
     pub statement: Statement,
     pub signature: Signature,
+    #[serde(with = "serde_bytes")]
     pub compact_leaves: Vec<u8>,
 }
 
@@ -113,17 +118,13 @@ impl Testifier {
     }
 
     /// Retries the deferred testimony that is due. Returns what must be fetched, and from which slot.
-    pub fn retry_deferred(
-        &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-    ) -> Result<Vec<(u8, Missing)>> {
+    pub fn retry_deferred(&mut self, io: &mut SlotIo<'_>) -> Result<Vec<(u8, Missing)>> {
         let mut missing = Vec::new();
-        let now_ms = context.now.monotonic_ms;
+        let now_ms = io.context.now.monotonic_ms;
         while let Some(mut deferred) =
             (self.deferred).pop_front_if(|deferred| deferred.retry_ms <= now_ms)
         {
-            if self.accept_compact(context, store, &deferred.testimony)? {
+            if self.accept_compact(io, &deferred.testimony)? {
                 continue;
             }
             if now_ms >= deferred.deadline_ms + self.get_backlog_wait_ms(now_ms) {
@@ -132,10 +133,11 @@ impl Testifier {
                     Missing::Testimony(deferred.testimony.get_id()),
                 ));
             } else {
-                if now_ms >= deferred.deadline_ms + context.get_transit_ms()
+                if now_ms >= deferred.deadline_ms + io.context.get_transit_ms()
                     && !std::mem::replace(&mut deferred.has_requested_blocks, true)
                 {
-                    let holes = store
+                    let holes = io
+                        .store
                         .ledger()
                         .list_holes(&deferred.testimony.compact_leaves);
                     missing.extend(
@@ -152,52 +154,50 @@ impl Testifier {
     }
 
     /// Evaluates the changed windows, and signs the vouches if that is due.
-    pub fn handle_timeout(
-        &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
-    ) -> Result<()> {
-        let now = context.now;
+    pub fn handle_timeout(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
+        let now = io.context.now;
         self.vouching_ms = None;
         let is_interval_over = now.monotonic_ms >= self.testimony_ms;
         if is_interval_over {
-            self.testimony_ms =
-                context.get_next_task_ms(context.parameters().testimony_interval_ms);
+            self.testimony_ms = io
+                .context
+                .get_next_task_ms(io.context.parameters().testimony_interval_ms);
         }
         self.urgent_testimony_ms = None;
-        if !context.is_ready() {
+        if !io.context.is_ready() {
             return Ok(());
         }
         if !std::mem::replace(&mut self.has_vouched, true) {
-            store
+            io.store
                 .ledger_mut()
-                .bind_expired_testimony(context.get_expiry_ms());
+                .bind_expired_testimony(io.context.get_expiry_ms());
         }
-        store.ledger_mut().vouch_changed_windows(now.wall_ms);
-        let lead_ms = (URGENT_ROUND_TRIPS * context.delays.min_round_trip_ms).min(URGENT_AGE_MS);
-        let age_ms = now.wall_ms.saturating_sub(store.ledger().oldest_vouch_ms());
+        io.store.ledger_mut().vouch_changed_windows(now.wall_ms);
+        let lead_ms = (URGENT_ROUND_TRIPS * io.context.delays.min_round_trip_ms).min(URGENT_AGE_MS);
+        let age_ms = now
+            .wall_ms
+            .saturating_sub(io.store.ledger().oldest_vouch_ms());
         let is_urgent = age_ms > URGENT_AGE_MS - lead_ms;
-        let is_regular = is_interval_over || store.ledger().is_testimony_full();
+        let is_regular = is_interval_over || io.store.ledger().is_testimony_full();
         if is_urgent && !is_regular {
             if now.monotonic_ms < self.urgent_resume_ms {
                 self.urgent_testimony_ms = Some(self.urgent_resume_ms);
                 return Ok(());
             }
             // The mean interval holds, and a batch that is a little early need not wait.
-            let interval_ms = context.tuning.urgent_testimony_interval_ms;
+            let interval_ms = io.context.tuning.urgent_testimony_interval_ms;
             self.urgent_resume_ms = (self.urgent_resume_ms.saturating_add(interval_ms))
                 .max(now.monotonic_ms.saturating_add(interval_ms / 2));
         }
-        if let Some(signer) = context.get_signer().filter(|_| is_regular || is_urgent) {
-            while store.ledger().has_unsigned_vouches() {
-                self.sign_vouches(context, store, signer)?;
+        if let Some(signer) = io.context.get_signer().filter(|_| is_regular || is_urgent) {
+            while io.store.ledger().has_unsigned_vouches() {
+                self.sign_vouches(io, signer)?;
             }
             if !self.held.is_empty() {
-                actions.schedule_commit(if is_urgent {
+                io.actions.schedule_commit(if is_urgent {
                     0
                 } else {
-                    context.get_batch_arrival_ms()
+                    io.context.get_batch_arrival_ms()
                 });
             }
         }
@@ -213,36 +213,33 @@ impl Testifier {
             } else {
                 key_proof.clone_from(&testimony.signature.key_proof);
             }
-            actions.broadcast(CellMessage::Testimony {
-                statement: testimony.statement,
-                signature: testimony.signature,
-                compact_leaves: &crate::packed::compress(&testimony.compact_leaves),
-            });
+            testimony.compact_leaves = compress(&testimony.compact_leaves);
+            actions.broadcast(CellMessage::Testimony(testimony));
         }
     }
 
     pub fn handle_testimony(
         &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
+        io: &mut SlotIo<'_>,
         slot: u8,
         mut testimony: CompactTestimony,
     ) -> Result<()> {
         let signature = &mut testimony.signature;
-        if signature.station != context.membership.get_station(slot)
-            || testimony.compact_leaves.len() > MAX_COMPACT_BYTES
-            || signature.key_proof.len() > KEY_PROOF_BYTES
-        {
-            actions.report_invalid(slot);
+        let Some(compact_leaves) = decompress(&testimony.compact_leaves).filter(|leaves| {
+            signature.station == io.context.membership.get_station(slot)
+                && leaves.len() <= MAX_COMPACT_BYTES
+                && signature.key_proof.len() <= KEY_PROOF_BYTES
+        }) else {
+            io.actions.report_invalid(slot);
             return Ok(());
-        }
+        };
+        testimony.compact_leaves = compact_leaves;
         if signature.key_proof.is_empty() {
             (signature.key_proof).clone_from(&self.key_proofs[usize::from(slot)]);
         } else {
             self.set_key_proof(slot, &signature.key_proof);
         }
-        if self.accept_compact(context, store, &testimony)? {
+        if self.accept_compact(io, &testimony)? {
             return Ok(());
         }
         let deferred_bytes: usize = (self.deferred.iter())
@@ -250,39 +247,38 @@ impl Testifier {
             .map(|deferred| deferred.testimony.compact_leaves.len() + DEFERRED_OVERHEAD_BYTES)
             .sum();
         if deferred_bytes < MAX_DEFERRED_BYTES_PER_SLOT {
-            let now_ms = context.now.monotonic_ms;
+            let now_ms = io.context.now.monotonic_ms;
             self.deferred.push_back(DeferredTestimony {
                 slot,
                 testimony,
                 retry_ms: now_ms + REBUILD_RETRY_MS,
-                deadline_ms: now_ms + context.delays.max_round_trip_ms.min(MAX_REBUILD_WAIT_MS),
+                deadline_ms: now_ms + io.context.delays.max_round_trip_ms.min(MAX_REBUILD_WAIT_MS),
                 has_requested_blocks: false,
             });
         }
         Ok(())
     }
 
-    fn sign_vouches(
-        &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        signer: &Signer,
-    ) -> Result<()> {
-        store
+    fn sign_vouches(&mut self, io: &mut SlotIo<'_>, signer: &Signer) -> Result<()> {
+        io.store
             .ledger_mut()
-            .take_vouches(&mut self.leaves, context.get_expiry_ms());
+            .take_vouches(&mut self.leaves, io.context.get_expiry_ms());
         if self.leaves.as_bytes().is_empty() {
             return Ok(());
         }
         let tree = build_tree(self.leaves.as_bytes());
         let statement =
-            Statement::from_tree(StatementKind::Testimony, context.membership.cell, &tree);
+            Statement::from_tree(StatementKind::Testimony, io.context.membership.cell, &tree);
         let testimony = CompactTestimony {
             statement,
-            signature: signer.sign(&statement.digest(&context.registry.fingerprint())),
-            compact_leaves: store.ledger().encode_resolved(&self.leaves),
+            signature: signer.sign(&statement.digest(&io.context.registry.fingerprint())),
+            compact_leaves: io.store.ledger().encode_resolved(&self.leaves),
         };
-        self.store_leaves(context, store, &testimony)?;
+        (io.store).store_evidence(
+            io.context,
+            testimony.expand(&self.leaves),
+            Some(&self.leaves),
+        )?;
         self.held.push(testimony);
         Ok(())
     }
@@ -290,48 +286,35 @@ impl Testifier {
     /// Returns false if the local readings do not reproduce the signed root.
     fn accept_compact(
         &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
+        io: &mut SlotIo<'_>,
         testimony: &CompactTestimony,
     ) -> Result<bool> {
-        if store.evidence().is_known(&testimony.get_id()) {
+        if io.store.evidence().is_known(&testimony.get_id()) {
             return Ok(true);
         }
-        let CompactTestimony {
-            statement,
-            signature,
-            compact_leaves,
-        } = testimony;
-        let is_rebuilt = (store
-            .ledger_mut()
-            .rebuild_leaves(compact_leaves, &mut self.leaves))
-        .is_some()
-            && store.verify_statement(context, statement, signature, self.leaves.as_bytes());
+        let (statement, signature) = (&testimony.statement, &testimony.signature);
+        let (ledger, leaves) = (io.store.ledger_mut(), &mut self.leaves);
+        let is_rebuilt = (ledger.rebuild_leaves(&testimony.compact_leaves, leaves)).is_some()
+            && (io.store).verify_statement(io.context, statement, signature, leaves.as_bytes());
         if is_rebuilt {
-            self.store_leaves(context, store, testimony)?;
+            (io.store).store_evidence(io.context, testimony.expand(leaves), Some(leaves))?;
         }
         Ok(is_rebuilt)
-    }
-
-    /// Stores `testimony`, whose long form is in `self.leaves`.
-    fn store_leaves(
-        &self,
-        context: &Context<'_>,
-        store: &mut Store,
-        testimony: &CompactTestimony,
-    ) -> Result<bool> {
-        let evidence = Evidence::Whole {
-            statement: testimony.statement,
-            signature: testimony.signature.clone(),
-            leaves: self.leaves.as_bytes(),
-        };
-        store.store_evidence(context, evidence, Some(&self.leaves))
     }
 }
 
 impl CompactTestimony {
     fn get_id(&self) -> EvidenceId {
         EvidenceId::new(self.signature.station, &self.statement, None)
+    }
+
+    /// Returns the long form, given its `leaves`.
+    pub(crate) fn expand<'a>(&self, leaves: &'a ResolvedLeaves) -> Evidence<'a> {
+        Evidence::Whole {
+            statement: self.statement,
+            signature: self.signature.clone(),
+            leaves: leaves.as_bytes(),
+        }
     }
 }
 
@@ -343,6 +326,7 @@ mod tests {
 
     use super::*;
     use crate::save::Saver;
+    use crate::store::Store;
     use crate::test_support::{CELL, Environment, START_MS};
 
     #[test]
@@ -392,12 +376,12 @@ mod tests {
             let (context, mut signer) = (&environment.create_context(1000), Testifier::default());
             store_frame(context, &mut store);
             signer
-                .handle_timeout(context, &mut store, &mut actions)
+                .handle_timeout(&mut SlotIo::new(context, &mut store, &mut actions))
                 .unwrap();
-            let (context, testimony) = (&receiver.create_context(1000), signer.held.remove(0));
-            testifier
-                .handle_testimony(context, &mut receiver_store, &mut actions, slot, testimony)
-                .unwrap();
+            let (context, mut testimony) = (&receiver.create_context(1000), signer.held.remove(0));
+            testimony.compact_leaves = compress(&testimony.compact_leaves);
+            let io = &mut SlotIo::new(context, &mut receiver_store, &mut actions);
+            testifier.handle_testimony(io, slot, testimony).unwrap();
         }
         assert_eq!(
             (
@@ -410,7 +394,7 @@ mod tests {
         store_frame(context, &mut receiver_store);
         assert_eq!(
             testifier
-                .retry_deferred(context, &mut receiver_store)
+                .retry_deferred(&mut SlotIo::new(context, &mut receiver_store, &mut actions))
                 .unwrap(),
             []
         );

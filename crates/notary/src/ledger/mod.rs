@@ -12,7 +12,7 @@ mod row;
 mod search;
 mod series;
 
-use pastnet_evidence::Registry;
+use pastnet_evidence::{Registry, SlotSet};
 use pastnet_protocol::{CellId, Quorum, SensorId, SlotSecret, WindowLayout, get_clock_error_ms};
 
 pub use self::closed::ClosedRange;
@@ -34,7 +34,6 @@ pub(crate) use self::series::resolved::{
 pub(crate) use self::series::testimony::Attester;
 pub(crate) use self::series::uncertified::{FORK_MARKER, encode_uncertified_leaves};
 use self::series::vouch::UnsignedVouches;
-use crate::slots::SlotSet;
 
 /// The time of a change to the ledger.
 #[derive(Clone, Copy, Debug, Default)]

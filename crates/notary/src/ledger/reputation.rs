@@ -1,10 +1,10 @@
 //! Counts each slot's recent candidates that a valid witness refuted. The counts decide which
 //! candidate is tried first and when a window is repaired, never what is stored or vouched for.
 
+use pastnet_evidence::SlotSet;
 use pastnet_protocol::MAX_SLOTS;
 
 use super::row::{Row, Source};
-use crate::slots::SlotSet;
 
 /// The counts are halved once per this time.
 const HALF_LIFE_MS: u64 = 120_000;

@@ -4,12 +4,11 @@
 
 use std::cmp::Ordering;
 
-use pastnet_evidence::{ReceiveTime, SlotTimes};
+use pastnet_evidence::{ReceiveTime, SlotSet, SlotTimes};
 use pastnet_protocol::{BlockRef, MAX_SLOTS, Quorum, ReadingRef};
 use serde::{Deserialize, Serialize};
 
 use super::ClosedRange;
-use crate::slots::SlotSet;
 
 /// The peer and the path by which a candidate arrived. Each has its own quota.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

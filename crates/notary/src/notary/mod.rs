@@ -4,7 +4,7 @@
 mod read;
 
 use pastnet_evidence::{Parameters, Record, Registry, Tenure};
-use pastnet_protocol::{CellId, Frame, LinkTag, StationId};
+use pastnet_protocol::{CellId, Frame, StationId};
 use pastnet_storage::{Log, SegmentStore, get_segment_directory};
 
 pub use self::read::refuse_request;
@@ -17,16 +17,16 @@ use crate::endorsement::Attester;
 use crate::frame_list::Receiver;
 use crate::ledger::{Ledger, Rules};
 use crate::marks::MarkStore;
-use crate::message::{CellMessage, Heartbeat, SealMessage};
+use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
 use crate::registry_store::RegistryStore;
 use crate::replacement::RecentStatements;
 use crate::save::{FrameInput, Origin, Route, Saver};
 use crate::seal::Sealer;
-use crate::shared::Shared;
+use crate::station::Station;
 use crate::store::{Store, replay};
 use crate::sync::{SlotIo, Synchronizer};
-use crate::testimony::{CompactTestimony, Testifier};
+use crate::testimony::Testifier;
 use crate::{Now, PeerStatus, Result, SlotStatus};
 
 /// For this long a notary that is catching up asks for a heartbeat every second.
@@ -37,21 +37,17 @@ const START_UP_MS: u64 = 30_000;
 #[derive(PartialEq)]
 struct RegistryView {
     parameters: Parameters,
-    tenures: Vec<Tenure>,
-    capture_periods: Vec<Option<u32>>,
+    /// Each with the capture period of its station.
+    tenures: Vec<(Tenure, Option<u32>)>,
 }
 
 impl RegistryView {
     fn new(registry: &Registry, cell: CellId) -> Self {
-        let tenures = registry.list_tenures(cell).to_vec();
-        let capture_periods = tenures
-            .iter()
-            .map(|tenure| registry.get_capture_period(tenure.station))
-            .collect();
+        let tenures = (registry.list_tenures(cell).iter())
+            .map(|tenure| (tenure.clone(), registry.get_capture_period(tenure.station)));
         Self {
             parameters: *registry.parameters(),
-            tenures,
-            capture_periods,
+            tenures: tenures.collect(),
         }
     }
 }
@@ -85,15 +81,15 @@ pub(crate) struct Notary {
 
 impl Notary {
     /// Replays the slot's log and starts to catch up. Returns `None` if its secret is not installed.
-    pub fn open(shared: &Shared, cell: CellId, incarnation: u32) -> Result<Option<Self>> {
-        let registry = shared.registry();
+    pub fn open(station: &Station, cell: CellId, incarnation: u32) -> Result<Option<Self>> {
+        let registry = station.registry();
         let (Some(tenure), Some(membership)) = (
-            registry.get_tenure(cell, shared.station),
-            Membership::new(registry, cell, shared.station),
+            registry.get_tenure(cell, station.config.station),
+            Membership::new(registry, cell, station.config.station),
         ) else {
             return Ok(None);
         };
-        let Some(secret) = shared.keys.read_slot_secret(cell, tenure)? else {
+        let Some(secret) = station.keys.read_slot_secret(cell, tenure)? else {
             tracing::error!(
                 cell = cell.0,
                 slot = tenure.slot,
@@ -110,27 +106,33 @@ impl Notary {
             clock_tolerance_ms: parameters.clock_tolerance_ms,
             witness_retention_ms: parameters.witness_retention_ms,
             tenure_start_ms: tenure.since_ms,
-            packing_age_ms: shared.tuning.packing_age_ms,
+            packing_age_ms: station.config.tuning.packing_age_ms,
         };
         let mut locations = Vec::new();
         let (log, recovery) = Log::open(
-            shared.data.clone(),
+            station.data.clone(),
             &format!("cell-{}/log", cell.0),
             |location, _| locations.push(location),
         )?;
-        let mark = shared.keys.marks.get_slot_mark(cell);
+        let mark = station.keys.marks.get_slot_mark(cell);
         let is_stale = recovery.is_damaged
             || mark.map_or(tenure.generation > 0, |mark| {
                 mark.is_stale || log.sequence() < mark.sequence
             });
         let ledger = Ledger::new(rules, secret, registry);
-        let statements = RecentStatements::open(shared.data.clone(), membership)?;
-        let segments = SegmentStore::open(shared.data.clone(), &get_segment_directory(cell));
+        let statements = RecentStatements::open(station.data.clone(), membership)?;
+        let segments = SegmentStore::open(station.data.clone(), &get_segment_directory(cell));
         let mut notary = Self {
             membership,
             view: RegistryView::new(registry, cell),
             registry_digest: 0,
-            store: Store::new(ledger, log, segments, statements, shared.keys.marks.clone()),
+            store: Store::new(
+                ledger,
+                log,
+                segments,
+                statements,
+                station.keys.marks.clone(),
+            ),
             actions: Actions::new(membership),
             clock: ClockAgreement::new(*parameters, incarnation),
             diagnosis: Diagnosis::default(),
@@ -148,13 +150,13 @@ impl Notary {
             heartbeat_ms: 0,
             is_heartbeat_held: false,
         };
-        notary.adapt_to_registry(&shared.registry_store);
+        notary.adapt_to_registry(&station.registry_store);
         if is_stale {
             notary.store.mark_stale()?;
         }
-        let context = &notary.create_context(shared, shared.now);
+        let context = &notary.create_context(station, station.now);
         let io = &mut SlotIo::new(context, &mut notary.store, &mut notary.actions);
-        replay::restore_state(io, &*shared.data, &locations)?;
+        replay::restore_state(io, &*station.data, &locations)?;
         notary.sync.start(io, incarnation);
         notary.broadcast_heartbeat(context, true);
         Ok(Some(notary))
@@ -213,41 +215,55 @@ impl Notary {
 
     pub fn handle_spooled(&mut self, context: &Context<'_>, route: Route, frames: &[u8]) {
         let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
-        let frames = Vec::from_iter(
-            iterate_items(&frames)
-                .filter_map(|bytes| Frame::parse(bytes).ok())
-                .filter(|frame| {
-                    self.find_block_state(frame, context.now) != Some(BlockState::Certified)
-                }),
-        );
+        let mut frames = Vec::from_iter(iterate_items(&frames).flat_map(Frame::parse));
+        let now = context.now;
+        frames.retain(|frame| self.find_block_state(frame, now) != Some(BlockState::Certified));
         let input = create_frame_input(context, &self.store, &self.saver);
         self.origins[1].handle_spooled(&input, &mut self.actions, route, &frames);
     }
 
-    pub fn handle_heard(
+    /// Handles a `message` that names this notary's cell.
+    pub fn handle_message(
         &mut self,
         context: &Context<'_>,
-        relay: StationId,
-        frames: &[u8],
-        link_tags: &[LinkTag],
-    ) {
-        let input = create_frame_input(context, &self.store, &self.saver);
-        self.origins[0].handle_heard(&input, &mut self.actions, relay, frames, link_tags);
+        peer: StationId,
+        message: PeerMessage<'_>,
+    ) -> Result<()> {
+        match message {
+            PeerMessage::Cell { message, .. }
+                if let Some(slot) = self.membership.find_slot(peer) =>
+            {
+                self.handle_cell_message(context, slot, message)?
+            }
+            PeerMessage::Spooled { token, frames, .. } => {
+                self.handle_spooled(context, Route { relay: peer, token }, frames)
+            }
+            PeerMessage::Heard {
+                frames, link_tags, ..
+            } => {
+                let input = create_frame_input(context, &self.store, &self.saver);
+                let (link_tags, _) = link_tags.as_chunks();
+                self.origins[0].handle_heard(&input, &mut self.actions, peer, frames, link_tags);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
-    pub fn handle_message(
+    fn handle_cell_message(
         &mut self,
         context: &Context<'_>,
         slot: u8,
         message: CellMessage<'_>,
     ) -> Result<()> {
-        let (store, actions) = (&mut self.store, &mut self.actions);
+        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         match message {
             CellMessage::Save(batch) => {
                 if batch.is_backlog() {
                     self.testifier.backlog_ms = Some(context.now.monotonic_ms);
                 }
-                (self.saver).handle_save(context, store, actions, slot, batch)?;
+                self.saver
+                    .handle_save(context, io.store, io.actions, slot, batch)?;
                 // While a slot is missing, the last witness of a reading is urgent.
                 let is_degraded = context.live_slots.len() < self.membership.slot_count();
                 if self.saver.pacing.poll_vouching() || is_degraded {
@@ -260,38 +276,42 @@ impl Notary {
                 refused,
                 shares,
             } => self.origins[usize::from(batch % 2)]
-                .handle_shares(context, actions, slot, batch, &refused, shares),
-            CellMessage::Alarm(message) => {
-                self.alarms
-                    .handle_message(context, store.verifier_mut(), actions, slot, message)
-            }
+                .handle_shares(context, io.actions, slot, batch, &refused, shares),
+            CellMessage::Alarm(message) => self.alarms.handle_message(
+                context,
+                io.store.verifier_mut(),
+                io.actions,
+                slot,
+                message,
+            ),
             CellMessage::Suspicion(sensor, suspicion) => self
                 .detector
                 .handle_suspicion(context, slot, sensor, suspicion),
-            CellMessage::Endorsement(id, signature) => (self.attester.endorsements)
-                .handle_endorsement(
+            CellMessage::Endorsement(id, signature) => {
+                let (endorsements, verifier) =
+                    (&mut self.attester.endorsements, io.store.verifier_mut());
+                endorsements.handle_endorsement(
                     context,
-                    store.verifier_mut(),
-                    actions,
+                    verifier,
+                    io.actions,
                     slot,
                     (id, signature),
-                ),
-            CellMessage::Heartbeat(heartbeat) => self.handle_heartbeat(context, slot, heartbeat)?,
-            CellMessage::Testimony {
-                statement,
-                signature,
-                compact_leaves,
-            } => match crate::packed::decompress(compact_leaves) {
-                Some(compact_leaves) => {
-                    let testimony = CompactTestimony {
-                        statement,
-                        signature,
-                        compact_leaves,
-                    };
-                    (self.testifier).handle_testimony(context, store, actions, slot, testimony)?
+                )
+            }
+            CellMessage::Heartbeat(heartbeat) => {
+                if heartbeat.needs_reply {
+                    // A peer without an echo has just started, and its clock may have changed.
+                    self.send_heartbeat(context, slot, heartbeat.clock.echo.is_none());
                 }
-                None => actions.report_invalid(slot),
-            },
+                let knows_tenures = heartbeat.tenure_count >= self.view.tenures.len();
+                let is_intact = heartbeat.is_intact && knows_tenures;
+                let wait_ms = self.testifier.get_backlog_wait_ms(context.now.monotonic_ms);
+                let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+                (self.sync).handle_heartbeat(io, slot, is_intact, &heartbeat.inventory, wait_ms)?
+            }
+            CellMessage::Testimony(testimony) => {
+                self.testifier.handle_testimony(io, slot, testimony)?
+            }
             CellMessage::Seal(SealMessage::Announce { id }) => {
                 let delay_ms = self.sealer.get_completion_delay_ms(&id.root);
                 self.sync.add_announced_seal(context, slot, id, delay_ms)
@@ -301,11 +321,9 @@ impl Notary {
                     // The signer may have pruned the readings for a seal that this notary lacks.
                     self.sync.segments.set.peers[usize::from(slot)].next_pass_ms = 0;
                 }
-                let io = &mut SlotIo::new(context, store, actions);
                 self.sealer.handle_message(io, slot, message)?
             }
             CellMessage::Sync(message) => {
-                let io = &mut SlotIo::new(context, store, actions);
                 self.sync.handle_message(io, slot, &message)?;
                 for signature in self.sync.testimony.set.signatures.drain(..) {
                     self.testifier.record_key_proof(context, &signature);
@@ -326,25 +344,25 @@ impl Notary {
 
     pub fn handle_timeout(&mut self, context: &Context<'_>) -> Result<()> {
         let now_ms = context.now.monotonic_ms;
+        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         let mut missing_testimony = Vec::new();
         if now_ms >= self.commit_ms {
             // The shares go out before any further work, which the next timeout does.
-            self.store.commit()?;
+            io.store.commit()?;
             self.last_commit_ms = now_ms;
         } else if now_ms >= self.testifier.get_next_timeout().min(self.heartbeat_ms) {
-            missing_testimony = self.testifier.retry_deferred(context, &mut self.store)?;
-            (self.testifier).handle_timeout(context, &mut self.store, &mut self.actions)?;
+            missing_testimony = self.testifier.retry_deferred(io)?;
+            self.testifier.handle_timeout(io)?;
             if now_ms >= self.heartbeat_ms {
                 self.heartbeat_ms =
                     context.get_next_task_ms(context.parameters().testimony_interval_ms);
                 self.is_heartbeat_held = true;
-                self.actions.schedule_commit(context.get_batch_arrival_ms());
+                io.actions.schedule_commit(context.get_batch_arrival_ms());
             }
         }
         for origin in &mut self.origins {
-            origin.handle_timeout(context, &mut self.actions);
+            origin.handle_timeout(context, io.actions);
         }
-        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         self.sync.handle_timeout(io, &missing_testimony)
     }
 
@@ -374,15 +392,15 @@ impl Notary {
         Ok(records)
     }
 
-    pub fn create_context<'a>(&self, shared: &'a Shared, now: Now) -> Context<'a> {
-        let is_clock_plausible = shared.keys.trusted_time.is_plausible(now);
+    pub fn create_context<'a>(&self, station: &'a Station, now: Now) -> Context<'a> {
+        let is_clock_plausible = station.keys.is_clock_plausible(now);
         Context {
             now,
-            tuning: &shared.tuning,
-            registry: shared.registry(),
+            tuning: &station.config.tuning,
+            registry: station.registry(),
             membership: self.membership,
-            signer: &shared.keys.signer,
-            trusted_time_ms: shared.keys.trusted_time.get_time_ms(now),
+            signer: &station.keys.signer,
+            trusted_time_ms: station.keys.get_trusted_time_ms(now),
             is_clock_plausible,
             is_clock_confirmed: is_clock_plausible && self.clock.has_quorum(now),
             is_caught_up: self.is_caught_up(),
@@ -500,22 +518,6 @@ impl Notary {
             self.send_heartbeat(context, slot, needs_reply);
         }
         (self.sync.testimony.set).record_broadcast(self.store.evidence());
-    }
-
-    fn handle_heartbeat(
-        &mut self,
-        context: &Context<'_>,
-        slot: u8,
-        heartbeat: Heartbeat,
-    ) -> Result<()> {
-        if heartbeat.needs_reply {
-            // A peer without an echo has just started, and its clock may have changed.
-            self.send_heartbeat(context, slot, heartbeat.clock.echo.is_none());
-        }
-        let is_intact = heartbeat.is_intact && heartbeat.tenure_count >= self.view.tenures.len();
-        let wait_ms = self.testifier.get_backlog_wait_ms(context.now.monotonic_ms);
-        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
-        (self.sync).handle_heartbeat(io, slot, is_intact, &heartbeat.inventory, wait_ms)
     }
 }
 

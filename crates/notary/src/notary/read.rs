@@ -32,7 +32,8 @@ impl Notary {
             Request::Evidence { selection } => (holdings.collect_evidence(actions, &selection))
                 .map(|(excerpts, complete)| Response::Evidence { excerpts, complete }),
             Request::WriteBack { excerpts, .. } => {
-                match read::store_certificates(context, store, excerpts)? {
+                match read::store_certificates(&mut SlotIo::new(context, store, actions), excerpts)?
+                {
                     true => Ok(Response::Stored),
                     false => Ok(refuse_request(format!(
                         "no excerpt is valid testimony of cell {cell}"

@@ -7,36 +7,32 @@ use pastnet_protocol::{ReadingRef, SensorId};
 
 use super::certificates::MAX_PAGE_EXCERPTS;
 use crate::Result;
-use crate::context::{Actions, Context};
+use crate::context::Context;
 use crate::ledger::{Row, Source};
 use crate::message::Evidence;
 use crate::store::{LogRecord, Store};
+use crate::sync::SlotIo;
 
 /// The decoding budget of a lookup of sealed readings.
 const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
 
 /// Stores a page of certificates from the peer in `slot`. Returns true if one was new.
 pub fn store_certificate_page(
-    context: &Context<'_>,
-    store: &mut Store,
-    actions: &mut Actions,
+    io: &mut SlotIo<'_>,
     slot: u8,
     excerpts: Vec<Excerpt>,
 ) -> Result<bool> {
-    let sequence = store.log().sequence();
-    if excerpts.len() > MAX_PAGE_EXCERPTS || !store_certificates(context, store, excerpts)? {
-        actions.report_invalid(slot);
+    let sequence = io.store.log().sequence();
+    if excerpts.len() > MAX_PAGE_EXCERPTS || !store_certificates(io, excerpts)? {
+        io.actions.report_invalid(slot);
     }
-    Ok(store.log().sequence() > sequence)
+    Ok(io.store.log().sequence() > sequence)
 }
 
 /// Stores those of `excerpts` that form certificates, and commits. Returns false if there are
 /// excerpts and none is valid testimony of this cell. An invalid excerpt does not void the others.
-pub fn store_certificates(
-    context: &Context<'_>,
-    store: &mut Store,
-    excerpts: Vec<Excerpt>,
-) -> Result<bool> {
+pub fn store_certificates(io: &mut SlotIo<'_>, excerpts: Vec<Excerpt>) -> Result<bool> {
+    let (context, store) = (io.context, &mut *io.store);
     let mut by_sensor = BTreeMap::<SensorId, Vec<Evidence<'_>>>::new();
     let has_excerpts = !excerpts.is_empty();
     for excerpt in excerpts {

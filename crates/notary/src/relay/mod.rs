@@ -26,7 +26,7 @@ use self::spool::{Destination, Entry, Spool, get_destination};
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
 use crate::frame_list::Receiver;
 use crate::message::PeerMessage;
-use crate::shared::{Outbox, Shared};
+use crate::station::{Outbox, Station};
 use crate::{FORWARDER_IP, Now, RelayStatus, Result, Tuning};
 
 /// Frames that may await a reply, besides the reserve of [`Admission`]. Half the token space, so
@@ -111,7 +111,7 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    pub fn open(shared: &Shared, first_token: u16) -> Result<Self> {
+    pub fn open(station: &Station, first_token: u16) -> Result<Self> {
         Ok(Self {
             pending: VecDeque::new(),
             first_token,
@@ -120,7 +120,7 @@ impl Relay {
             broadcasts: Broadcasts::default(),
             unreachable_ms: BTreeMap::new(),
             waiting_since_ms: BTreeMap::new(),
-            spool: Spool::open(shared.data.clone(), shared.station)?,
+            spool: Spool::open(station.data.clone(), station.config.station)?,
             windows: BTreeMap::new(),
             drain_ms: u64::MAX,
             held_forwards: Vec::new(),

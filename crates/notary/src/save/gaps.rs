@@ -1,10 +1,10 @@
 //! Decides which streamed frames an origin answers with a gap report. See `journal/cumulative-acks.md`.
 
+use pastnet_evidence::SlotSet;
 use pastnet_protocol::{BlockDigest, Frame, FrameMode, GapCheck};
 
 use super::streamed::{Candidates, StreamedBlocks, list_selections};
 use crate::ledger::Ledger;
-use crate::slots::SlotSet;
 
 /// The loss rate is a moving average over about this many frames.
 const LOSS_AVERAGE_FRAMES: f32 = 64.0;

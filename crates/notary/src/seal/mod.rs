@@ -12,7 +12,7 @@ mod uncertified;
 use std::collections::VecDeque;
 
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Hash, KEY_PROOF_BYTES, Parameters, Signature, Statement};
+use pastnet_evidence::{Hash, KEY_PROOF_BYTES, Parameters, Signature};
 use pastnet_protocol::CellId;
 use pastnet_storage::{MAX_SEGMENT_BYTES, SegmentReader};
 
@@ -26,7 +26,7 @@ pub use self::selection::{compare_leaves, list_unsealable};
 use crate::Result;
 use crate::read::{collect_certificates, store_certificate_page};
 use crate::store::{Store, checkpoint, seals};
-use crate::sync::SlotIo;
+use crate::sync::{SlotIo, SyncIo};
 
 /// The turns for which a proposal is kept.
 const PROPOSAL_LIFETIME_TURNS: u64 = 4;
@@ -92,7 +92,7 @@ impl Sealer {
         slot: u8,
         message: SealMessage,
     ) -> Result<()> {
-        let own_slot = usize::from(io.context.membership.slot);
+        let (own_slot, now_ms) = (usize::from(io.context.membership.slot), io.get_now_ms());
         let is_proposing = self.slots[own_slot].proposal.is_some();
         let state = &mut self.slots[usize::from(slot)];
         let mut is_answered = || {
@@ -101,27 +101,23 @@ impl Sealer {
         };
         match message {
             SealMessage::Propose { segment } => {
-                let header = SegmentReader::from_bytes(&segment)
+                let reader = SegmentReader::from_bytes(&segment).ok();
+                let header = (reader.filter(|_| segment.len() <= MAX_SEGMENT_BYTES))
                     .map(|reader| (reader.statement(), reader.is_uncertified()));
-                match header.ok().filter(|_| segment.len() <= MAX_SEGMENT_BYTES) {
+                let proposal = header.map(|(statement, is_uncertified)| {
+                    let mut proposal =
+                        Proposal::new(slot, statement, Contents::Encoded(segment), now_ms);
                     // An uncertified seal has a quota instead of a turn.
-                    Some((statement, is_in_turn)) => self.add_proposal(
-                        io,
-                        slot,
-                        statement,
-                        Contents::Encoded(segment),
-                        is_in_turn,
-                    ),
-                    None => io.actions.report_invalid(slot),
-                }
+                    proposal.is_in_turn = is_uncertified;
+                    proposal
+                });
+                self.add_proposal(io, slot, proposal)
             }
             SealMessage::ProposeOutline { statement, leaves } => {
-                match PartialLeaves::new(&statement, leaves) {
-                    Some(leaves) => {
-                        self.add_proposal(io, slot, statement, Contents::Outline(leaves), false)
-                    }
-                    None => io.actions.report_invalid(slot),
-                }
+                let proposal = PartialLeaves::new(&statement, leaves).map(|leaves| {
+                    Proposal::new(slot, statement, Contents::Outline(leaves), now_ms)
+                });
+                self.add_proposal(io, slot, proposal)
             }
             SealMessage::Endorse { root, signature } => {
                 return self.handle_endorsement(io, slot, root, signature);
@@ -148,8 +144,7 @@ impl Sealer {
             {
                 state.limits.certificate_request_count -= 1;
                 let excerpts = testimony.select_excerpts(MAX_ANSWER_BYTES, |_| true);
-                let is_new =
-                    store_certificate_page(io.context, io.store, io.actions, slot, excerpts)?;
+                let is_new = store_certificate_page(io, slot, excerpts)?;
                 (state.proposal.iter_mut())
                     .for_each(|proposal| proposal.handle_certificates(is_new));
             }
@@ -158,20 +153,14 @@ impl Sealer {
         self.check_proposal(io, slot)
     }
 
-    fn add_proposal(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        slot: u8,
-        statement: Statement,
-        contents: Contents,
-        is_in_turn: bool,
-    ) {
-        if statement.cell != io.context.membership.cell {
+    /// Replaces the proposal of `slot`. `None` stands for a malformed one.
+    fn add_proposal(&mut self, io: &mut SlotIo<'_>, slot: u8, proposal: Option<Proposal>) {
+        let cell = io.context.membership.cell;
+        let Some(mut proposal) = proposal.filter(|proposal| proposal.statement.cell == cell) else {
             return io.actions.report_invalid(slot);
-        }
-        let mut proposal = Proposal::new(slot, statement, contents, io.context.now.monotonic_ms);
-        proposal.is_in_turn = is_in_turn;
-        let leaf_count = (io.store.ledger().list_series().len()).min(statement.leaf_count as usize);
+        };
+        let sensor_count = io.store.ledger().list_series().len();
+        let leaf_count = sensor_count.min(proposal.statement.leaf_count as usize);
         (self.schedule).record_proposal(proposal.received_ms, slot, leaf_count);
         for (root, signature) in self.slots.iter().flat_map(|state| &state.early_signatures) {
             proposal.add_signature(io, root, signature);

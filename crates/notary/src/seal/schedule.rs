@@ -2,11 +2,10 @@
 //!
 //! No rule here affects safety. Notaries that disagree cause a refused or an overlapping proposal.
 
-use pastnet_evidence::{Hash, Parameters};
+use pastnet_evidence::{Hash, Parameters, SlotSet};
 use pastnet_protocol::CellId;
 
 use crate::Now;
-use crate::slots::SlotSet;
 
 /// Certified readings at which a seal is due whatever the time, which bounds memory.
 pub(super) const BACKLOG_READINGS: usize = 400_000;

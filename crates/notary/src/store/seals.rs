@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{LeafRef, Signature, Statement, Tenure, list_leaf_entries};
+use pastnet_evidence::{LeafRef, Signature, SlotSet, Statement, Tenure, list_leaf_entries};
 use pastnet_protocol::MAX_SLOTS;
 use pastnet_storage::{Segment, SegmentReader};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,6 @@ use crate::Result;
 use crate::ledger::Row;
 use crate::message::encode_value;
 use crate::read::attach_testimony;
-use crate::slots::SlotSet;
 use crate::sync::SlotIo;
 
 /// Seal records at which the log is compacted, which bounds the time of a restart.

@@ -1,12 +1,11 @@
 //! Start-up: decides when a notary has copied enough of what its peers hold to vouch, sign and
 //! answer readers.
 
-use pastnet_evidence::Recovery;
+use pastnet_evidence::{Recovery, SlotSet};
 use pastnet_protocol::MAX_SLOTS;
 
 use super::SlotIo;
 use crate::Result;
-use crate::slots::SlotSet;
 use crate::store::seals::Rebuild;
 use crate::store::{Store, checkpoint};
 

@@ -13,13 +13,15 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 
+use pastnet_evidence::SlotSet;
 use pastnet_evidence::read::SegmentId;
 
 pub use self::blocks::encode_blocks;
 use self::blocks::{BlockSet, ReadingSet, WindowSet};
 use self::catch_up::{CatchUp, Stage};
 pub use self::message::{SetKind, SyncBody, SyncMessage};
-use self::reconciler::{Peer, Reconciler, SyncIo};
+pub(crate) use self::reconciler::SyncIo;
+use self::reconciler::{Peer, Reconciler};
 pub(crate) use self::records::{RecordIo, RecordSync};
 use self::segments::SegmentSet;
 use self::stale::{CertificateSet, StatementSet};
@@ -28,7 +30,6 @@ use self::testimony::TestimonySet;
 use crate::Result;
 use crate::context::{Actions, Context};
 use crate::message::{CellMessage, Inventory};
-use crate::slots::SlotSet;
 use crate::store::Store;
 use crate::testimony::Missing;
 
@@ -206,7 +207,7 @@ impl Synchronizer {
         for slot in SlotSet::from_iter(stalled_peers.concat().iter().map(|peer| *peer as u8)).iter()
         {
             self.handle_unreachable(slot);
-            io.actions.stalled_slots.push(slot);
+            (io.actions.stalled_stations).push(io.context.membership.get_station(slot));
         }
         self.rotation += 1;
         if io.context.is_ready() && !self.readings.is_running() {

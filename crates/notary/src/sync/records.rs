@@ -11,7 +11,7 @@ use super::reconciler::*;
 use crate::Result;
 use crate::message::{PeerMessage, RegistryMessage, decode_value};
 use crate::registry_store::RegistryStore;
-use crate::shared::Outbox;
+use crate::station::Outbox;
 
 /// The least time between the starts of two passes with one peer.
 const PASS_INTERVAL_MS: u64 = 2000;

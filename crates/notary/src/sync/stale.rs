@@ -54,7 +54,7 @@ impl ItemSet for CertificateSet {
         else {
             return Ok(Outcome::Finished);
         };
-        store_certificate_page(io.context, io.store, io.actions, peer as u8, excerpts)?;
+        store_certificate_page(io, peer as u8, excerpts)?;
         fetch.progress = encode_value(&end);
         Ok(match Self::list_ranges(io, &fetch.progress).is_empty() {
             true => Outcome::Finished,

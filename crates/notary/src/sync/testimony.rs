@@ -3,7 +3,7 @@
 //! The key of an id starts with a time. The filter is an incarnation and the
 //! first number in it. A hint that is not empty asks for the readings. An item is [`FetchedEvidence`].
 
-use pastnet_evidence::{Signature, Statement};
+use pastnet_evidence::Signature;
 use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,9 @@ use super::SlotIo;
 use super::reconciler::*;
 use crate::Result;
 use crate::ledger::{ResolvedLeaves, encode_compact_leaves};
-use crate::message::{Evidence, EvidenceId, Inventory, decode_value, encode_value};
+use crate::message::{
+    CompactTestimony, Evidence, EvidenceId, Inventory, decode_value, encode_value,
+};
 use crate::store::{EvidenceTable, LogRecord};
 
 const MAX_ANNOUNCED_IDS: usize = 4096;
@@ -32,12 +34,7 @@ const PASS_INTERVAL_MS: u64 = 2000;
 pub enum FetchedEvidence<'a> {
     Full(#[serde(borrow)] Evidence<'a>),
     /// The receiver rebuilds the leaves from its own readings.
-    Short {
-        statement: Statement,
-        signature: Signature,
-        #[serde(with = "serde_bytes")]
-        compact_leaves: &'a [u8],
-    },
+    Short(CompactTestimony),
 }
 
 /// How far this notary has followed one peer's numbers.
@@ -230,20 +227,17 @@ impl ItemSet for TestimonySet {
         else {
             return Ok(Vec::new());
         };
-        let leaves = hint.is_empty().then(|| evidence.parse_leaves()).flatten();
-        let compact_leaves = leaves.as_deref().map(encode_compact_leaves);
-        Ok(encode_value(
-            &match (evidence.get_parts(), &compact_leaves) {
-                (Some((statement, signature)), Some(compact_leaves)) if id.leaf_index.is_none() => {
-                    FetchedEvidence::Short {
-                        statement: *statement,
-                        signature: signature.clone(),
-                        compact_leaves,
-                    }
-                }
-                _ => FetchedEvidence::Full(evidence),
-            },
-        ))
+        let is_short = hint.is_empty() && id.leaf_index.is_none();
+        let leaves = is_short.then(|| evidence.parse_leaves()).flatten();
+        let compact = (evidence.get_parts().zip(leaves)).map(|(parts, leaves)| CompactTestimony {
+            statement: *parts.0,
+            signature: parts.1.clone(),
+            compact_leaves: encode_compact_leaves(&leaves),
+        });
+        Ok(encode_value(&compact.map_or(
+            FetchedEvidence::Full(evidence),
+            FetchedEvidence::Short,
+        )))
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
@@ -251,21 +245,10 @@ impl ItemSet for TestimonySet {
         let (context, store, mut leaves) = (io.context, &mut *io.store, ResolvedLeaves::default());
         let (evidence, resolved) = match decode_value(item) {
             Some(FetchedEvidence::Full(evidence)) => (evidence, None),
-            Some(FetchedEvidence::Short {
-                statement,
-                signature,
-                compact_leaves,
-            }) => {
+            Some(FetchedEvidence::Short(testimony)) => {
                 // After a failure `leaves` does not match the root.
-                store
-                    .ledger_mut()
-                    .rebuild_leaves(compact_leaves, &mut leaves);
-                let evidence = Evidence::Whole {
-                    statement,
-                    signature,
-                    leaves: leaves.as_bytes(),
-                };
-                (evidence, Some(&leaves))
+                (store.ledger_mut()).rebuild_leaves(&testimony.compact_leaves, &mut leaves);
+                (testimony.expand(&leaves), Some(&leaves))
             }
             None => {
                 // A checkpoint may have replaced the testimony with excerpts under later numbers.

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use pastnet_evidence::Hash;
-use pastnet_notary::message::{CellMessage, PeerMessage};
+use pastnet_notary::message::{CellMessage, CompactTestimony, PeerMessage};
 use pastnet_notary::packed::decompress;
 use pastnet_protocol::bytes::ByteReader;
 use pastnet_protocol::{Fragment, SensorId, StationId};
@@ -63,11 +63,11 @@ impl CertificateProbe {
         let PeerMessage::Cell {
             cell,
             message:
-                CellMessage::Testimony {
+                CellMessage::Testimony(CompactTestimony {
                     statement,
                     compact_leaves,
                     ..
-                },
+                }),
         } = PeerMessage::decode(message)?
         else {
             return None;
@@ -79,7 +79,7 @@ impl CertificateProbe {
         let slot_bit = 1 << registry.get_tenure(cell, sender)?.slot;
         let quorum = registry.parameters().quorum;
         let sensors = context.topology.list_cell_sensors(cell);
-        let compact_leaves = decompress(compact_leaves)?;
+        let compact_leaves = decompress(&compact_leaves)?;
         let mut reader = ByteReader::new(&compact_leaves);
         let mut number = 0u32;
         while !reader.is_empty() {

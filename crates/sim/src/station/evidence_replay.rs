@@ -84,10 +84,8 @@ impl Adversary {
 fn identify_item(item: &[u8]) -> Option<EvidenceId> {
     Some(match decode_value(item)? {
         FetchedEvidence::Full(evidence) => Evidence::get_id(&evidence),
-        FetchedEvidence::Short {
-            statement,
-            signature,
-            ..
-        } => EvidenceId::new(signature.station, &statement, None),
+        FetchedEvidence::Short(short) => {
+            EvidenceId::new(short.signature.station, &short.statement, None)
+        }
     })
 }

@@ -6,7 +6,7 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{
     Excerpt, LeafRef, LeafWriter, MerkleTree, Registry, Statement, StatementKind, hash_leaf,
 };
-use pastnet_notary::message::{CellMessage, encode_compact_leaves};
+use pastnet_notary::message::{CellMessage, CompactTestimony, encode_compact_leaves};
 use pastnet_protocol::{CellId, SensorId};
 use rand::Rng;
 
@@ -116,11 +116,11 @@ impl Adversary {
             if !self.has_behaviour(Behaviour::SelectiveTestimony)
                 && (!self.has_behaviour(Behaviour::Equivocate) || self.random.random())
             {
-                let message = CellMessage::Testimony {
+                let message = CellMessage::Testimony(CompactTestimony {
                     statement,
                     signature: signature.clone(),
-                    compact_leaves: &compact_leaves,
-                };
+                    compact_leaves: compact_leaves.clone(),
+                });
                 self.send_cell_message(peer, cell, message);
             }
         }

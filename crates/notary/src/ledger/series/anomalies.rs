@@ -1,9 +1,10 @@
 //! What a series shows of a captured station or a stolen sensor, without proving either.
 
+use pastnet_evidence::SlotSet;
+
 use super::Series;
 use crate::ledger::Rules;
 use crate::ledger::row::Source;
-use crate::slots::SlotSet;
 
 /// A reading is early if it follows its predecessor by less than the sample period over this.
 const EARLY_DIVISOR: u64 = 4;

@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 
-use pastnet_evidence::{LeafRef, LeafWriter, push_varint};
+use pastnet_evidence::{LeafRef, LeafWriter, SlotSet, push_varint};
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 use pastnet_protocol::{Quorum, SensorId};
 
@@ -16,7 +16,6 @@ use crate::ledger::Rules;
 use crate::ledger::closed::ClosedRange;
 use crate::ledger::row::{Row, Source, flag};
 use crate::packed::{iterate_items, push_item};
-use crate::slots::SlotSet;
 
 /// The span of timestamps between two attempts to pack one sensor's rows, in packing ages.
 const PACKING_INTERVAL_AGES: u64 = 3;

@@ -1,12 +1,11 @@
 //! Chooses the readings for an uncertified seal. Each may have been acknowledged, so none leaves
 //! memory before such a seal holds it.
 
-use pastnet_evidence::{LeafRef, LeafWriter, WITNESS_MISMATCH};
+use pastnet_evidence::{LeafRef, LeafWriter, SlotSet, WITNESS_MISMATCH};
 use pastnet_protocol::{Payload, SensorId};
 
 use crate::ledger::Ledger;
 use crate::ledger::row::{Row, Source, flag};
-use crate::slots::SlotSet;
 
 /// Stands for the `received_s` of a sensor that has forked, in an uncertified seal.
 pub const FORK_MARKER: u32 = WITNESS_MISMATCH;

@@ -1,4 +1,4 @@
-//! The state that a station's relay and all its notaries use.
+//! What a station's relay and notaries read, and the outbox to which they add.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -12,31 +12,30 @@ use crate::keys::KeyStore;
 use crate::message::PeerMessage;
 use crate::registry_store::RegistryStore;
 use crate::relay::RelayIo;
-use crate::{Now, Output, Tuning};
+use crate::{NodeConfig, Now, Output};
 
-pub(crate) struct Shared {
+/// Only the node changes it.
+pub(crate) struct Station {
     /// The time of the input being handled.
     pub now: Now,
-    pub station: StationId,
-    pub tuning: Tuning,
+    pub config: NodeConfig,
     pub data: Arc<dyn FileSystem>,
     pub keys: KeyStore,
     pub registry_store: RegistryStore,
-    pub outbox: Outbox,
 }
 
-impl Shared {
+impl Station {
     pub fn registry(&self) -> &Registry {
         self.registry_store.registry()
     }
 
-    pub fn create_relay_io(&mut self) -> RelayIo<'_> {
+    pub fn create_relay_io<'a>(&'a self, outbox: &'a mut Outbox) -> RelayIo<'a> {
         RelayIo {
             now: self.now,
-            station: self.station,
-            tuning: &self.tuning,
-            registry: self.registry_store.registry(),
-            outbox: &mut self.outbox,
+            station: self.config.station,
+            tuning: &self.config.tuning,
+            registry: self.registry(),
+            outbox,
         }
     }
 }

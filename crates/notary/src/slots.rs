@@ -1,3 +1,0 @@
-//! Sets of the slots of one cell.
-
-pub use pastnet_evidence::SlotSet;
