@@ -251,9 +251,9 @@ fn unsigned_and_uncertified_leaves_have_no_excerpts() {
         store.insert(&segment).unwrap();
         let mut scan = store.begin_scan(1 << 20).unwrap();
         let page = scan.find_leaves(sensor, 0, 6).unwrap();
-        assert_eq!((page.sealed.len(), page.unsigned.len()), (0, 1));
+        assert_eq!((page.sealed.len(), page.uncertified.len()), (0, 1));
         let page = scan.find_excerpts(sensor, 0, 6).unwrap();
-        assert_eq!((page.excerpts.len(), page.unsigned.len()), (0, 1));
+        assert_eq!((page.excerpts.len(), page.uncertified.len()), (0, 1));
     }
 }
 

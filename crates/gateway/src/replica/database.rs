@@ -26,7 +26,7 @@ const VERSION: u32 = 2;
 const KEY_CONTEXT: &str = "pastnet replica entries";
 
 /// A type of value, which is stored under a sensor and a time.
-pub trait Entry: Serialize + DeserializeOwned {
+pub trait StoredValue: Serialize + DeserializeOwned {
     const KIND: u8;
 }
 
@@ -60,7 +60,7 @@ impl Database {
 
     /// Passes the authentic entries of `sensor` with a time in `times` to `visit`, ascending, until it
     /// returns false.
-    pub fn visit_entries<T: Entry>(
+    pub fn visit_entries<T: StoredValue>(
         &mut self,
         sensor: u32,
         times: Range<u64>,
@@ -98,7 +98,7 @@ impl Database {
         }
     }
 
-    pub fn get_entry<T: Entry>(&mut self, sensor: u32, time: u64) -> Option<T> {
+    pub fn get_entry<T: StoredValue>(&mut self, sensor: u32, time: u64) -> Option<T> {
         let mut found = None;
         self.visit_entries(sensor, time..time.saturating_add(1), |_, entry| {
             found.replace(entry).is_some()
@@ -106,7 +106,7 @@ impl Database {
         found
     }
 
-    pub fn put_entry<T: Entry>(&mut self, sensor: u32, time: u64, entry: &T) {
+    pub fn put_entry<T: StoredValue>(&mut self, sensor: u32, time: u64, entry: &T) {
         let value = postcard::to_stdvec(entry).expect("entries have no type that postcard rejects");
         let mac = self.compute_mac(T::KIND, sensor, time, &value);
         let parameters = params![T::KIND, sensor, clamp_time(time), value, mac.as_bytes()];
@@ -206,7 +206,7 @@ fn replace_file(path: &Path, error: &rusqlite::Error) -> Result<Connection> {
 mod tests {
     use super::*;
 
-    impl Entry for String {
+    impl StoredValue for String {
         const KIND: u8 = 99;
     }
 

@@ -10,7 +10,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::basis::{Basis, get_latest_time_ms};
-use super::database::{Database, Entry};
+use super::database::{Database, StoredValue};
 use super::run::Run;
 use super::series::needs_reopening;
 use crate::parameters::VerdictSet;
@@ -67,7 +67,7 @@ enum Hour {
     Compressed(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
-impl Entry for Hour {
+impl StoredValue for Hour {
     const KIND: u8 = 1;
 }
 
@@ -102,7 +102,7 @@ struct Day {
     hours: BTreeMap<u8, Vec<Statistics>>,
 }
 
-impl Entry for Day {
+impl StoredValue for Day {
     const KIND: u8 = 2;
 }
 
@@ -113,7 +113,7 @@ struct DayTotal {
     channels: Vec<Statistics>,
 }
 
-impl Entry for DayTotal {
+impl StoredValue for DayTotal {
     const KIND: u8 = 3;
 }
 

@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 
 use super::cell::{Cell, FORK_MARGIN_MS};
 use super::create_range;
-use super::database::Entry;
+use super::database::StoredValue;
 use super::series::{Content, Series};
 
 /// The seals of one batch, whose leaves are held in memory together, up to one of these limits.
@@ -44,7 +44,7 @@ const MARK_INTERVAL: Duration = Duration::from_secs(600);
 #[derive(Serialize, Deserialize)]
 struct ImportedUntil(u64);
 
-impl Entry for ImportedUntil {
+impl StoredValue for ImportedUntil {
     const KIND: u8 = 4;
 }
 

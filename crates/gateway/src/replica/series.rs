@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
 use super::change_history::{ChangeHistory, ChangedRange};
-use super::database::Entry;
+use super::database::StoredValue;
 use super::history::HOUR_MS;
 use super::run::Run;
 
@@ -72,7 +72,7 @@ pub struct Series {
     pub found_latest: Option<Box<Option<Reading>>>,
 }
 
-impl Entry for Series {
+impl StoredValue for Series {
     const KIND: u8 = 0;
 }
 

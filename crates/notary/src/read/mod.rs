@@ -55,7 +55,7 @@ impl Holdings<'_> {
             let to_ms = page.until_ms;
             let range = SensorRange { to_ms, ..range };
             let listing = Listing {
-                unsealed: self.list_unsealed(range, &page.unsigned),
+                unsealed: self.list_unsealed(range, &page.uncertified),
                 sealed: (page.sealed.iter().map(|leaf| hash_leaf(&leaf.bytes))).collect(),
             };
             listings.push(self.add_contradictions(range, listing)?);
@@ -95,15 +95,15 @@ impl Holdings<'_> {
         Ok(listing)
     }
 
-    /// Returns a leaf of the readings in `range` that are in memory or in `unsigned` leaves.
-    fn list_unsealed(&self, range: SensorRange, unsigned: &[Leaf]) -> Vec<u8> {
+    /// Returns a leaf of the readings in `range` that are in memory or in `uncertified` leaves.
+    fn list_unsealed(&self, range: SensorRange, uncertified: &[Leaf]) -> Vec<u8> {
         let ledger = self.store.ledger();
         let held = ledger.list_unsealed(range);
-        if unsigned.is_empty() {
+        if uncertified.is_empty() {
             return held;
         }
         let marker = (ledger.get_series(range.sensor)).map_or(UNCERTIFIED, Series::get_marker);
-        let stored = (unsigned
+        let stored = (uncertified
             .iter()
             .flat_map(|leaf| list_leaf_entries(&leaf.bytes)))
         .filter(|(reading, _)| range.contains(reading.timestamp_ms))
@@ -144,7 +144,7 @@ impl Holdings<'_> {
                     to_ms: page.until_ms,
                     ..range
                 };
-                let unsealed = self.list_unsealed(range, &page.unsigned);
+                let unsealed = self.list_unsealed(range, &page.uncertified);
                 seals.extend(page.excerpts);
                 ranges.push(range);
                 for point in self.list_refuting_ranges(range, &unsealed)? {

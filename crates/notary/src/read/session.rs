@@ -61,14 +61,15 @@ struct StoredLeaves {
     sealed: BTreeSet<(u64, u64, Hash)>,
     /// A leaf of the sealed readings that stay listed one by one, which spares the follower their seal.
     relisted: Vec<u8>,
-    unsigned: Vec<Leaf>,
+    uncertified: Vec<Leaf>,
 }
 
 impl StoredLeaves {
     fn get_size_bytes(&self) -> usize {
-        let unsigned = (self.unsigned.iter()).map(|leaf| size_of_val(leaf) + leaf.bytes.len());
+        let uncertified =
+            (self.uncertified.iter()).map(|leaf| size_of_val(leaf) + leaf.bytes.len());
         let sealed_bytes = self.sealed.len() * size_of::<(u64, u64, Hash)>();
-        sealed_bytes + self.relisted.len() + unsigned.sum::<usize>()
+        sealed_bytes + self.relisted.len() + uncertified.sum::<usize>()
     }
 
     /// Returns the timestamp before which `MAX_LISTED_SEALS` sealed leaves start after `from_ms`.
@@ -127,7 +128,7 @@ impl RangeLister<'_> {
         if range.from_ms >= range.to_ms {
             return None;
         }
-        let list_entries = |range| match self.holdings.list_unsealed(range, &stored.unsigned) {
+        let list_entries = |range| match self.holdings.list_unsealed(range, &stored.uncertified) {
             unsealed if stored.relisted.is_empty() => unsealed,
             unsealed => merge_listed_leaves(range, [&unsealed, &stored.relisted]),
         };
@@ -160,7 +161,7 @@ impl RangeLister<'_> {
     ) -> io::Result<()> {
         stored.until_ms = (stored.until_ms.min(self.added_from_ms)).max(range.from_ms);
         (stored.sealed).retain(|(_, last_ms, _)| *last_ms >= range.from_ms);
-        (stored.unsigned).retain(|leaf| leaf.last_ms >= range.from_ms);
+        (stored.uncertified).retain(|leaf| leaf.last_ms >= range.from_ms);
         if list_leaf_entries(&stored.relisted).all(|(row, _)| row.timestamp_ms < range.from_ms) {
             stored.relisted = Vec::new();
         }
@@ -186,9 +187,9 @@ impl RangeLister<'_> {
                 (stored.sealed).insert((leaf.first_ms, leaf.last_ms, hash_leaf(&leaf.bytes)));
             }
         }
-        for leaf in page.unsigned {
-            (stored.unsigned).retain(|other| other.bytes != leaf.bytes);
-            stored.unsigned.push(leaf);
+        for leaf in page.uncertified {
+            (stored.uncertified).retain(|other| other.bytes != leaf.bytes);
+            stored.uncertified.push(leaf);
         }
         stored.until_ms = page.until_ms;
         Ok(())

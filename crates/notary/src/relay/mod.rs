@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 use self::admission::Admission;
 use self::broadcast::Broadcasts;
 use self::pacing::{BacklogWindow, Charge};
-use self::spool::{Destination, Entry, Spool, get_destination};
+use self::spool::{Destination, Spool, SpooledFrame, get_destination};
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
 use crate::frame_list::Receiver;
 use crate::message::PeerMessage;
@@ -67,11 +67,11 @@ struct Sender {
     needs_fragments: bool,
 }
 
-enum Source {
+enum FrameSource {
     /// A frame from the radio. Its bytes are kept until it is saved, rejected or spooled.
     Radio(Sender, SmallVec<[u8; 48]>),
     /// The frames of one [`PeerMessage::Spooled`].
-    Spool(Vec<Entry>),
+    Spool(Vec<SpooledFrame>),
 }
 
 struct PendingFrame {
@@ -82,7 +82,7 @@ struct PendingFrame {
     is_origin_unreachable: bool,
     /// What a backlog adds to its destination's [`BacklogWindow`].
     charge: Option<Charge>,
-    source: Source,
+    source: FrameSource,
 }
 
 pub(crate) struct Relay {
@@ -230,7 +230,7 @@ impl Relay {
             origin,
             destination,
             charge,
-            Source::Radio(sender, retained),
+            FrameSource::Radio(sender, retained),
         );
         if is_slow && !is_backlog {
             self.held_forwards.push((origin, message.encode()));
@@ -275,7 +275,7 @@ impl Relay {
             return;
         };
         match (message, &pending.source) {
-            (PeerMessage::Downlink { datagram, .. }, Source::Radio(sender, _))
+            (PeerMessage::Downlink { datagram, .. }, FrameSource::Radio(sender, _))
                 if datagram.len() <= MAX_FRAME_BYTES =>
             {
                 return sender.transmit_reply(io.outbox, datagram);
@@ -285,7 +285,7 @@ impl Relay {
                 &PeerMessage::Saved {
                     ack, window_index, ..
                 },
-                &Source::Radio(sender, _),
+                &FrameSource::Radio(sender, _),
             ) if ack.len() <= MAX_REPLY_BYTES => {
                 if pending.charge.is_none() && window_index == Some(0) && origin != io.station {
                     self.broadcasts.set_standby(sender.sensor, false);
@@ -331,13 +331,13 @@ impl Relay {
         }
         let retry_s = (now_ms / 1000) as u32 + RETRY_DELAY_S;
         match pending.source {
-            Source::Radio(sender, frame) => {
+            FrameSource::Radio(sender, frame) => {
                 self.pending_bytes -= frame.len();
                 if needs_custody && let Ok(frame) = Frame::parse(&frame) {
                     self.spool_frame(io, sender.address, &frame, 0);
                 }
             }
-            Source::Spool(entries) => entries.into_iter().for_each(|entry| match is_settled {
+            FrameSource::Spool(entries) => entries.into_iter().for_each(|entry| match is_settled {
                 true => self.spool.remove_frame(entry),
                 false => self.spool.requeue_frame(destination, entry, retry_s),
             }),
@@ -365,7 +365,7 @@ impl Relay {
             .take_while(|pending| !pending.is_origin_unreachable);
         for pending in unreported_frames {
             pending.is_origin_unreachable = true;
-            if let Source::Radio(sender, frame) = &pending.source
+            if let FrameSource::Radio(sender, frame) = &pending.source
                 && let Ok(frame) = Frame::parse(frame)
             {
                 if frame.mode() != FrameMode::Unicast && is_isolated(frame.sensor().cell()) {
@@ -493,7 +493,13 @@ impl Relay {
             for (destination @ (cell, _), (entries, frames)) in lists {
                 let origin = find_origin(io, destination).unwrap_or(io.station);
                 let (token, charge) = (self.get_next_token(), Some(Charge::Spooled(frames.len())));
-                self.push_pending(now_ms, origin, destination, charge, Source::Spool(entries));
+                self.push_pending(
+                    now_ms,
+                    origin,
+                    destination,
+                    charge,
+                    FrameSource::Spool(entries),
+                );
                 let frames = &compress_backlog(&frames, Receiver::Origin);
                 io.outbox.send(
                     origin,
@@ -513,7 +519,7 @@ impl Relay {
         origin: StationId,
         destination: Destination,
         charge: Option<Charge>,
-        source: Source,
+        source: FrameSource,
     ) {
         if let Some(charge) = charge {
             (self.windows.entry(destination).or_default()).record_message(charge, sent_ms);

@@ -26,11 +26,11 @@ const MAX_EXAMINED_FRAMES: usize = 1024;
 pub type Destination = (CellId, u8);
 
 /// Frames as their entries, and as a packed list.
-type FrameList = (Vec<Entry>, Vec<u8>);
+type FrameList = (Vec<SpooledFrame>, Vec<u8>);
 
 /// A spooled frame. The order of the fields is the order of delivery.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Entry {
+pub struct SpooledFrame {
     /// The monotonic second of the next attempt, or 0 before the first.
     retry_s: u32,
     /// A hash of the sensor and of this station. The relays that spooled the same frames thus work on
@@ -44,7 +44,7 @@ pub struct Spool {
     station: StationId,
     log: Log,
     /// The frames that are not in flight.
-    queues: BTreeMap<Destination, BTreeSet<Entry>>,
+    queues: BTreeMap<Destination, BTreeSet<SpooledFrame>>,
     /// Hashes of the latest blocks, which a sensor repeats in ever different frames until their ack.
     block_hashes: [HashSet<u64>; 2],
     frame_count: usize,
@@ -108,7 +108,7 @@ impl Spool {
         self.block_hashes[0].extend(hashes);
         let location = self.log.append(frame.as_bytes());
         let queue = self.queues.entry(get_destination(frame)).or_default();
-        queue.insert(Entry {
+        queue.insert(SpooledFrame {
             retry_s,
             ..create_entry(self.station, frame, location)
         });
@@ -178,12 +178,12 @@ impl Spool {
         (lists, true)
     }
 
-    fn find_due_entry(&self, destination: Destination, now_s: u32) -> Option<Entry> {
+    fn find_due_entry(&self, destination: Destination, now_s: u32) -> Option<SpooledFrame> {
         (self.queues.get(&destination)?.first().copied()).filter(|entry| entry.retry_s <= now_s)
     }
 
     /// Forgets a frame that was saved or rejected.
-    pub fn remove_frame(&mut self, entry: Entry) {
+    pub fn remove_frame(&mut self, entry: SpooledFrame) {
         self.frame_count -= 1;
         self.frame_bytes -= u64::from(entry.location.length());
         if self.frame_count == 0 {
@@ -192,8 +192,8 @@ impl Spool {
     }
 
     /// Puts a frame back. It follows all untried frames, so that it cannot block them.
-    pub fn requeue_frame(&mut self, destination: Destination, entry: Entry, retry_s: u32) {
-        (self.queues.entry(destination).or_default()).insert(Entry { retry_s, ..entry });
+    pub fn requeue_frame(&mut self, destination: Destination, entry: SpooledFrame, retry_s: u32) {
+        (self.queues.entry(destination).or_default()).insert(SpooledFrame { retry_s, ..entry });
     }
 
     /// Rewrites the log without the settled frames if they dominate it and none is in flight.
@@ -223,8 +223,8 @@ impl Spool {
     }
 }
 
-fn create_entry(station: StationId, frame: &Frame<'_>, location: Location) -> Entry {
-    Entry {
+fn create_entry(station: StationId, frame: &Frame<'_>, location: Location) -> SpooledFrame {
+    SpooledFrame {
         retry_s: 0,
         sensor_rank: compute_hash((station, frame.sensor())) as u32,
         location,

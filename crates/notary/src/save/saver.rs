@@ -389,7 +389,7 @@ impl Saver {
             *spent_bytes += cost_bytes.max(MIN_LOOKUP_BYTES);
         }
         let mut leaves = page.sealed;
-        leaves.extend(page.unsigned);
+        leaves.extend(page.uncertified);
         drop_blocks(&mut self.blocks, &leaves);
         if is_spooled {
             self.spool_leaves.extend(leaves);

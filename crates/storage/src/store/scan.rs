@@ -24,7 +24,7 @@ pub struct LeafPage {
     /// Leaves of signed segments.
     pub sealed: Vec<Leaf>,
     /// Leaves of uncertified seals.
-    pub unsigned: Vec<Leaf>,
+    pub uncertified: Vec<Leaf>,
     /// `to_ms` if the page is complete, else a time above `from_ms` from which to continue.
     pub until_ms: u64,
 }
@@ -34,7 +34,7 @@ pub struct LeafPage {
 pub struct ExcerptPage {
     pub excerpts: Vec<Excerpt>,
     /// As in [`LeafPage`].
-    pub unsigned: Vec<Leaf>,
+    pub uncertified: Vec<Leaf>,
     /// As in [`LeafPage`].
     pub until_ms: u64,
 }
@@ -119,7 +119,7 @@ impl<'a> SegmentScan<'a> {
             if is_signed {
                 &mut page.sealed
             } else {
-                &mut page.unsigned
+                &mut page.uncertified
             }
             .push(leaf);
         }
@@ -144,11 +144,11 @@ impl<'a> SegmentScan<'a> {
                     item: (is_signed, first_ms, last_ms, item),
                 }))
         })?;
-        let (mut excerpts, mut unsigned) = (Vec::new(), Vec::new());
+        let (mut excerpts, mut uncertified) = (Vec::new(), Vec::new());
         for (is_signed, first_ms, last_ms, excerpt) in items {
             match is_signed {
                 true => excerpts.push(excerpt),
-                false => unsigned.push(Leaf {
+                false => uncertified.push(Leaf {
                     sensor,
                     first_ms,
                     last_ms,
@@ -158,7 +158,7 @@ impl<'a> SegmentScan<'a> {
         }
         Ok(ExcerptPage {
             excerpts,
-            unsigned,
+            uncertified,
             until_ms,
         })
     }

@@ -11,7 +11,7 @@ use pastnet_protocol::ReadingRef;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 
 use super::prefetch::RowAccess;
-use super::resolved::{Entry, MAX_TESTIMONY_READINGS, ResolvedLeaves};
+use super::resolved::{MAX_TESTIMONY_READINGS, ResolvedLeaves, ResolvedReading};
 use crate::ledger::row::{Row, flag};
 use crate::ledger::{IndexRange, Ledger};
 
@@ -83,8 +83,9 @@ impl Ledger {
     pub fn encode_resolved(&self, leaves: &ResolvedLeaves) -> Vec<u8> {
         encode_entries(leaves.list_leaves().map(|(number, entries)| {
             let rows = &self.series[number].rows;
-            let get_reading =
-                |entry: &Entry| (rows[entry.row_offset as usize].reading(), entry.received_s);
+            let get_reading = |entry: &ResolvedReading| {
+                (rows[entry.row_offset as usize].reading(), entry.received_s)
+            };
             (number as u32, entries.iter().map(get_reading))
         }))
     }
@@ -146,7 +147,7 @@ impl Ledger {
                     let received_s =
                         ((rows[row_offset].timestamp_ms / 1000) as i64).checked_add(*delay_s)?;
                     let received_s = u32::try_from(received_s).ok();
-                    entries.push(Entry::new(
+                    entries.push(ResolvedReading::new(
                         row_offset,
                         received_s.filter(|time| is_certified(*time))?,
                     ));

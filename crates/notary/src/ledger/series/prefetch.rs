@@ -6,7 +6,7 @@ use std::mem::offset_of;
 use prefetch_index::prefetch_index;
 
 use super::Series;
-use super::resolved::Entry;
+use super::resolved::ResolvedReading;
 use crate::ledger::Ledger;
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -43,7 +43,7 @@ impl Ledger {
 
     /// Like [`Self::prefetch_ahead`] for the sensor numbers and entries after the first of `leaves`.
     #[inline]
-    pub(super) fn prefetch_resolved(&self, leaves: &[(usize, &[Entry])]) {
+    pub(super) fn prefetch_resolved(&self, leaves: &[(usize, &[ResolvedReading])]) {
         if let Some((number, _)) = leaves.get(SERIES_DISTANCE) {
             self.series[*number].prefetch_fields(offset_of!(Series, chunks));
         }

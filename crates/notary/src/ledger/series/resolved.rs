@@ -14,12 +14,12 @@ const MAX_ENTRY_BYTES: usize = MAX_PAYLOAD_BYTES + 32;
 
 /// One reading of a testimony: its offset in `Series::rows`, and its signed receive time.
 #[derive(Clone, Copy)]
-pub(super) struct Entry {
+pub(super) struct ResolvedReading {
     pub row_offset: u32,
     pub received_s: u32,
 }
 
-impl Entry {
+impl ResolvedReading {
     pub fn new(row_offset: usize, received_s: u32) -> Self {
         Self {
             row_offset: row_offset as u32,
@@ -32,7 +32,7 @@ impl Entry {
 #[derive(Default)]
 pub struct ResolvedLeaves {
     packed: Vec<u8>,
-    pub(super) entries: Vec<Entry>,
+    pub(super) entries: Vec<ResolvedReading>,
     /// Entries of the testimony that name no row.
     pub(super) skipped_count: usize,
     /// For each leaf, its sensor number and the end of its entries.
@@ -57,7 +57,7 @@ impl ResolvedLeaves {
 
     /// Appends a leaf with the longest prefix of `entries` that the limits allow, and returns its
     /// length. Leaves must be appended in ascending order of sensor, and entries of index.
-    pub(super) fn push_leaf(&mut self, series: &Series, entries: &[Entry]) -> usize {
+    pub(super) fn push_leaf(&mut self, series: &Series, entries: &[ResolvedReading]) -> usize {
         let has_capacity = self.packed.len() + MAX_TESTIMONY_LEAF_BYTES + 4 <= MAX_TESTIMONY_BYTES;
         let entries = &entries[..entries
             .len()
@@ -87,7 +87,7 @@ impl ResolvedLeaves {
     }
 
     /// Iterates over the leaves as sensor numbers with their entries.
-    pub(super) fn list_leaves(&self) -> impl Iterator<Item = (usize, &[Entry])> {
+    pub(super) fn list_leaves(&self) -> impl Iterator<Item = (usize, &[ResolvedReading])> {
         self.ends.iter().scan(0, |start, &(number, end)| {
             Some((number, &self.entries[std::mem::replace(start, end)..end]))
         })

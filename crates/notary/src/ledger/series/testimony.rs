@@ -9,7 +9,7 @@ use pastnet_protocol::{Payload, SensorId};
 
 use super::Series;
 use super::prefetch::RowAccess;
-use super::resolved::{Entry, ResolvedLeaves};
+use super::resolved::{ResolvedLeaves, ResolvedReading};
 use crate::ledger::quota::SensorUsage;
 use crate::ledger::references::EvidenceReference;
 use crate::ledger::row::{Row, Source, flag};
@@ -111,7 +111,9 @@ impl Ledger {
                             row_offset
                         }
                     };
-                    resolved.entries.push(Entry::new(row_offset, received_s));
+                    resolved
+                        .entries
+                        .push(ResolvedReading::new(row_offset, received_s));
                     hint = row_offset + 1;
                 }
                 (resolved.ends).push((series.sensor.number() as usize, resolved.entries.len()));
@@ -203,7 +205,7 @@ impl Series {
     fn add_testimony<const IS_OWN_SLOT: bool>(
         &mut self,
         state: &mut CellState,
-        entries: &[Entry],
+        entries: &[ResolvedReading],
         attester: &Attester,
     ) -> Option<(u32, u32, usize)> {
         let quorum = state.rules.quorum;
@@ -266,7 +268,7 @@ impl Series {
 
     /// Sorts the unsigned vouches and writes the entry of each to `entries`. A vouch whose reading
     /// has been sealed meanwhile needs no testimony, and is dropped.
-    fn resolve_vouches(&mut self, entries: &mut Vec<Entry>, expiry_ms: u64) {
+    fn resolve_vouches(&mut self, entries: &mut Vec<ResolvedReading>, expiry_ms: u64) {
         let mut vouches = std::mem::take(&mut self.unsigned_vouches);
         vouches.sort_unstable_by_key(|(index, _)| *index);
         vouches.dedup_by_key(|(index, _)| *index);
@@ -282,7 +284,8 @@ impl Series {
                 .iter()
                 .take_while(|row| row.index == index);
             let row_offset = rows.position(is_vouched).map(|distance| start + distance);
-            entries.extend(row_offset.map(|row_offset| Entry::new(row_offset, received_s)));
+            entries
+                .extend(row_offset.map(|row_offset| ResolvedReading::new(row_offset, received_s)));
             hint = row_offset.map_or(usize::MAX, |row_offset| row_offset + 1);
             row_offset.is_some()
         });
