@@ -135,4 +135,6 @@ other reading verified within 60 s and each retired one was shown as such within
 |---|---|---|
 | 1162773 | A range has no quorum for good | The disks of a quorum failed reads while they listed a retiring station's signatures. The list skipped unreadable seals and was still final, so the replacement voided a seal |
 | 3234647 | A follower reports no quorum beside intact stations | Their answers to a request for one record arrived after their summaries had named a second, and counted as withholding it |
+| 4595499 | A refuted reading is `pending` for 0.1 s | The follower split a range and narrowed the previous round's listings, which dropped the refuting reading |
+| 4551269 | A verified reading is `late` | More than `k` stations were declared, so its time was the first undeclared signer's. I6 allows that, and the checkers do not. It is an expected failure |
 | 1124253, 2152551 | A reading is pending in the final query | The run ended early, because a `tainted` that had been withdrawn counted as the reading's verdict |

@@ -360,6 +360,33 @@ fn facts_lack_an_untimely_certificate_until_q_slots_list_it() {
 }
 
 #[test]
+fn listing_reports_a_refutation_from_outside_a_narrower_range() {
+    let range = SensorRange {
+        sensor: SENSOR,
+        from_ms: START_MS,
+        to_ms: START_MS + 1,
+    };
+    for (index, timestamp_ms, listed_s, expected) in [
+        (4, START_MS - 1, START_S, false),
+        (6, START_MS - 1, START_S, true),
+        (6, START_MS - 1, UNCERTIFIED, false),
+        (4, START_MS + 1, START_S, true),
+        (6, START_MS + 1, START_S, false),
+    ] {
+        let mut readings = [
+            TestReading::at_time(5, START_MS).with_received_s(UNCERTIFIED),
+            TestReading::at_time(index, timestamp_ms).with_received_s(listed_s),
+        ];
+        readings.sort_by_key(|reading| reading.index);
+        let listing = create_listing(&readings, &[]);
+        assert_eq!(
+            listing.as_listing_ref().has_outer_refutation(range),
+            expected
+        );
+    }
+}
+
+#[test]
 fn listing_is_not_enclosed_by_a_certificate_that_shares_its_timestamp_with_an_outer_index() {
     let range = SensorRange {
         sensor: SENSOR,

@@ -94,6 +94,7 @@ impl Slot {
     }
 
     /// Returns the end of the prefix of `range` that the summary covers, and writes its listing to `listing`.
+    /// The listing of a wider range covers nothing if narrowing it would hide a conflict.
     pub fn copy_listing(&self, range: SensorRange, listing: &mut Listing) -> Option<u64> {
         let mirror = &self.session.mirror;
         let mirrored = mirror.find_range(range.sensor, range.from_ms)?;
@@ -102,6 +103,12 @@ impl Slot {
         match range.covers(&covered) {
             true => source.unsealed.clone_into(&mut listing.unsealed),
             false => listing.unsealed = source.narrow_leaf(range, take(&mut listing.unsealed)),
+        }
+        if !range.covers(&covered)
+            && !listing.is_enclosed(range)
+            && source.has_outer_refutation(range)
+        {
+            return None;
         }
         source.sealed.clone_into(&mut listing.sealed);
         Some(covered.to_ms.min(range.to_ms))

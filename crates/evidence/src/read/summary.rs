@@ -116,6 +116,25 @@ impl ListingRef<'_> {
         leaf.finish()
     }
 
+    /// Returns whether a reading outside `range` that is listed with a time refutes an uncertified one inside it.
+    pub fn has_outer_refutation(self, range: SensorRange) -> bool {
+        let list_entries = || list_leaf_entries(self.unsealed);
+        let mut indices = list_entries()
+            .filter(|(reading, listed_s)| {
+                range.contains(reading.timestamp_ms) && !is_listed_time(*listed_s)
+            })
+            .map(|(reading, _)| reading.index);
+        let Some(first_index) = indices.next() else {
+            return false;
+        };
+        let last_index = indices.last().unwrap_or(first_index);
+        list_entries().any(|(reading, listed_s)| {
+            is_listed_time(listed_s)
+                && (reading.timestamp_ms < range.from_ms && reading.index >= first_index
+                    || reading.timestamp_ms >= range.to_ms && reading.index <= last_index)
+        })
+    }
+
     /// Returns whether `unsealed` has every reading of the valid `leaf` that is in `range`.
     pub fn has_readings(self, range: SensorRange, leaf: &[u8]) -> bool {
         let mut listed = list_leaf_entries(self.unsealed);
