@@ -288,6 +288,11 @@ pub fn get_traffic_class(message: &[u8]) -> TrafficClass {
     TrafficClass::ALL[usize::from(message.first().map_or(0, |byte| byte >> CLASS_SHIFT))]
 }
 
+/// Changes the traffic class of an encoded [`PeerMessage`].
+pub(crate) fn set_traffic_class(message: &mut [u8], class: TrafficClass) {
+    message[0] = (class as u8) << CLASS_SHIFT | MESSAGE_VERSION;
+}
+
 impl EvidenceId {
     /// Names the testimony of `signer` with `statement`, or its leaf at `leaf_index`.
     pub fn new(signer: StationId, statement: &Statement, leaf_index: Option<u32>) -> Self {

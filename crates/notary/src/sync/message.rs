@@ -64,14 +64,14 @@ pub enum SyncBody {
 
 impl SyncMessage {
     pub(crate) fn get_class(&self) -> TrafficClass {
-        match &self.body {
-            SyncBody::Ids { ids: bytes, .. } | SyncBody::Items(bytes)
-                if bytes.len() >= CHUNK_BYTES / 8 && self.set != SetKind::Testimony =>
-            {
-                TrafficClass::Bulk
-            }
-            _ => TrafficClass::Repair,
+        match self.is_long_answer() && self.set != SetKind::Testimony {
+            true => TrafficClass::Bulk,
+            false => TrafficClass::Repair,
         }
+    }
+
+    pub(crate) fn is_long_answer(&self) -> bool {
+        matches!(&self.body, SyncBody::Ids { ids: bytes, .. } | SyncBody::Items(bytes) if bytes.len() >= CHUNK_BYTES / 8)
     }
 }
 

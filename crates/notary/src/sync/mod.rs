@@ -15,6 +15,7 @@ mod tests;
 
 use pastnet_evidence::SlotSet;
 use pastnet_evidence::read::SegmentId;
+use pastnet_protocol::TrafficClass;
 
 pub use self::blocks::encode_blocks;
 use self::blocks::{BlockSet, ReadingSet, WindowSet};
@@ -29,7 +30,7 @@ pub use self::testimony::FetchedEvidence;
 use self::testimony::TestimonySet;
 use crate::Result;
 use crate::context::{Actions, Context};
-use crate::message::{CellMessage, Inventory};
+use crate::message::{CellMessage, Inventory, set_traffic_class};
 use crate::store::Store;
 use crate::testimony::Missing;
 
@@ -63,7 +64,14 @@ impl SyncIo for SlotIo<'_> {
     }
 
     fn send(&mut self, peer: Peer, message: SyncMessage) {
-        self.actions.send(peer as u8, CellMessage::Sync(message));
+        let is_long_answer = message.is_long_answer();
+        let mut bytes = self.actions.encode_message(CellMessage::Sync(message));
+        // Peers fetch the testimony that a missed seal has pruned. The request for that seal must
+        // not queue behind those answers.
+        if is_long_answer && !self.context.is_caught_up {
+            set_traffic_class(&mut bytes, TrafficClass::Bulk);
+        }
+        self.actions.send_encoded(peer as u8, bytes);
     }
 }
 

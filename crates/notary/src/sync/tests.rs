@@ -1,4 +1,4 @@
-//! The reconciler with a set of numbers, without a store, a node or a network.
+//! The reconciler with a set of numbers, and the classes of answers, without a node or a network.
 
 use std::collections::BTreeSet;
 
@@ -181,4 +181,38 @@ fn empty_answer_causes_no_further_request() {
         TestStation::start(Numbers::new(), [Numbers::from_iter(0..500), Numbers::new()]);
     station.run(0, |_| Some(SyncBody::from_items([[]; 0])));
     assert_eq!(station.requested_counts, [500, 0]);
+}
+
+#[test]
+fn long_testimony_answer_leaves_the_class_of_requests_during_a_catch_up() {
+    use pastnet_deployment::{DeploymentSpec, provision};
+    use pastnet_protocol::TrafficClass::{Bulk, Repair};
+    use rand::SeedableRng;
+
+    use crate::context::Actions;
+    use crate::message::{PeerMessage, get_traffic_class};
+    use crate::test_support::{Environment, START_MS};
+
+    let spec = DeploymentSpec::generate_with_classes(7, &[Default::default()]);
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    let provisioned = provision(&spec, &mut random, START_MS).unwrap();
+    let (environment, mut store) = Environment::open(&provisioned, 0);
+    let mut context = environment.create_context(0);
+    for (is_caught_up, body, expected) in [
+        (false, SyncBody::Items(vec![0; CHUNK_BYTES]), Bulk),
+        (false, SyncBody::Get(vec![0; CHUNK_BYTES]), Repair),
+        (true, SyncBody::Items(vec![0; CHUNK_BYTES]), Repair),
+    ] {
+        context.is_caught_up = is_caught_up;
+        let (set, mut actions) = (SetKind::Testimony, Actions::new(environment.membership));
+        let message = SyncMessage {
+            set,
+            token: 0,
+            body,
+        };
+        super::SlotIo::new(&context, &mut store, &mut actions).send(1, message);
+        let (_, bytes) = &actions.messages[0];
+        assert_eq!(get_traffic_class(bytes), expected);
+        assert!(PeerMessage::decode(bytes).is_some());
+    }
 }
