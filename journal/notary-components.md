@@ -17,5 +17,5 @@ The ledger's fields and rows are private. Code outside it reads rows through a `
 can overlook a packed row. Quota counters panic on underflow instead of saturating, and each pruning recounts the ledger's totals.
 
 **What it did not achieve.** The crate did not shrink: explicit inputs cost lines, and it grew from 13,207 to about 19,000 lines while it gained
-broadcast reception, differential catch-up and replica streams. The dispatcher and the relay still take `&mut Shared`. Sets of slots have a type, but
-slots and indices are plain integers.
+broadcast reception, differential catch-up and replica streams. `Shared` has become `Station`, which only `Node` changes. Sets of slots have a type,
+`SlotSet` in `evidence`, but single slots and indices are plain integers.

@@ -39,10 +39,13 @@ One cell of 933 sensors at 10 s, on the `narrow` profile: 256 kbit/s uplinks, 20
 | Older blocks have buckets of their own | 5.0 s, 159 KB | 4.5 s, 144 KB | 9.8 s, 245 KB |
 | The request ends with its signer again; one group of readings per peer | 4.2 s, 189 KB | 4.0 s, 173 KB | 7.4 s, 317 KB |
 | The recent blocks end before the copy began | 4.2 s, 169 KB | 3.8 s, 161 KB | 8.6 s, 270 KB |
+| With the other changes of the release | 4.0 s, 169 KB | 3.5 s, 156 KB | 8.1 s, 283 KB |
 
-With 11 minutes off, seeds 0 to 4 took a mean of 9.5 s and 520 KB in 0.3.0, and take 9.1 s and 454 KB.
+With 11 minutes off, seeds 0 to 4 took a mean of 9.5 s and 520 KB in 0.3.0, and 9.1 s and 454 KB with the fifth row. All of `sync` executes 3% to 5% more
+instructions than in 0.3.0 (callgrind, seeds 0, 2 and 4, a 375 s run with one catch-up).
 
 - Ending a request with its signer looked like a matter of compression only. It also spreads the 42 testimonies of a minute over five peers instead of two.
 - With two open requests, the first three peers to connect took all six groups of readings.
 - A notary that missed a seal holds older blocks that its peers have pruned. They shared buckets with the recent blocks, so each peer listed 31 KB.
+- Fetched testimony moved to the class of requests, for the sake of backlogs. After a missed seal the peers fetch 1.3 MB of testimony that they have pruned, and the request for the seal queued behind it: 58 s in seed 1. A notary that is catching up now answers in `Bulk`. The peers still fetch that testimony in vain.
 - The faster backfill moved the comparison to a moment at which more blocks were in flight. Each peer still lists about 4 KB in most seeds, which is why the median bytes rose.
