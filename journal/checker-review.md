@@ -203,3 +203,24 @@ Three more corrections of the new rules came from 24,000 seeds, and had a second
 | A run lasts 60 s beyond a stolen sensor's last ack, unless it is declared | `missed_alarm` had fired 2 s after the fork was stored |
 | A final query is judged by the acks before its start | An isolated sensor gained a relay through a replacement, and its ack arrived during that query |
 | With more than `k` declared stations, `verified` may become `received_after_compromise` | I6 excepts that case, and the former rule accepted the same change as `tainted`. No other reason is accepted |
+
+## Changes after 0.3.0
+
+A model instance that wrote none of them compared every test with 15bd3ae. No existing scenario changed its workload, seed or limits.
+
+| Change | Verdict |
+|---|---|
+| A prompt `retired` counts as timely | Accepted. The deadline rule forbids `verified` there, the reading stays in the denominator, and `retired` without an end of service is a violation |
+| The final query waits for the verdicts of withdrawn taints | Accepted. Only the early end of a run moves; its deadline and the rules stay |
+| The taint delay ends at a withdrawal | Accepted. No row can be tainted before a station has heard one. A declaration in force still gives `never`, and so does a run without any sample |
+| The sensor may send one prompt copy of a request | Accepted. It compared whole frames, which a rekey changes, and now compares digests again |
+| Every relay gets the ack of a backlog frame | Stricter on other radios, but on LoRa it passed if the fastest relay always transmitted. A test of that was added |
+| Cutting leaves returns no remainder | Accepted. The only caller discarded it, and the kept lengths are still exact |
+| The test of merged facts evaluates the combined evidence | Accepted. The merge has no caller, and the verdicts are the same |
+| Spooled frames are deferred while a batch queues | Accepted. The origin's window is gone, the relay's has its test, and the counts are now exact |
+| `late-under-declared-stations-4551269` is an expected failure | The checkers are wrong and not the system: I6 excepts more than `k` declared stations. Only that condition may excuse `late` or `retired` |
+
+| Finding | Outcome |
+|---|---|
+| An exhibit relabelled as version 2 was judged by rules that ignore `keeps_overdue`. `pastnet-verify` accepted 24 `late` rows as `verified`, and the Python verifier did not | Both reject a version below 3 with such a limit or a migration. Whenever a record tightens a rule, the frozen rules must refuse it |
+| The mutation `drop-uncertified-seal` still matched, but no longer compiled | Repaired |
