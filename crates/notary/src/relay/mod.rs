@@ -33,6 +33,8 @@ use crate::{FORWARDER_IP, Now, RelayStatus, Result, Tuning};
 /// that a late reply matches no new frame.
 const MAX_PENDING_FRAMES: usize = 32_768;
 const MAX_PENDING_BYTES: usize = 8 << 20;
+/// With more unanswered bytes the origins are probably dropping retries, which would only fill the uplink.
+const CONGESTED_BYTES: usize = 48 << 10;
 const MAX_SEARCHED_FRAMES: usize = 128;
 const REPLY_TIMEOUT_MS: u64 = 15_000;
 /// The timeout of a frame whose origin is unreachable, and of all while the queue is half full.
@@ -182,20 +184,25 @@ impl Relay {
         let is_backlog = is_backlog(frame, io.now.wall_ms);
         let window = self.windows.entry(destination).or_default();
         let is_slow = window.is_slow();
-        // While a backlog queues, a relay on standby forwards only a quarter of its retries.
-        let is_turn = frame.ack_request().is_retry
-            && (u16::from(frame.link_tag()[0]) ^ io.station.0).is_multiple_of(4);
-        let is_standby = is_slow && !is_turn && self.broadcasts.is_standby(frame.sensor());
-        if is_backlog && (is_standby || !window.admits_live_frame(now_ms)) {
+        // While frames queue, a relay on standby forwards only a quarter of the retries.
+        let is_retry = frame.ack_request().is_retry;
+        let is_turn = is_retry && (u16::from(frame.link_tag()[0]) ^ io.station.0).is_multiple_of(4);
+        let is_standby = !is_turn && self.broadcasts.is_standby(frame.sensor());
+        if is_backlog && ((is_slow && is_standby) || !window.admits_live_frame(now_ms)) {
             self.spool_frame(io, address, frame, 0);
+            return;
+        }
+        let since_ms = *self.waiting_since_ms.entry(destination.0).or_insert(now_ms);
+        let is_unreachable = now_ms - since_ms >= UNREACHABLE_AFTER_MS;
+        let is_congested = self.pending_bytes > CONGESTED_BYTES && !(is_backlog || is_unreachable);
+        if is_congested && is_retry && is_standby {
             return;
         }
         let (token, frame_count) = (self.get_next_token(), self.pending.len());
         if !(self.admission).admit_frame(frame, token, frame_count, self.pending_bytes) {
             return self.status.dropped_frames += 1;
         }
-        let since_ms = *self.waiting_since_ms.entry(destination.0).or_insert(now_ms);
-        let is_spooled = match now_ms - since_ms >= UNREACHABLE_AFTER_MS {
+        let is_spooled = match is_unreachable {
             true => self.spool_frame(io, address, frame, 0),
             // The custody receipt makes the sensor wait for the slow ack.
             false => {
