@@ -25,6 +25,8 @@ const REBUILD_RETRY_MS: u64 = 250;
 /// [`MAX_BACKLOG_WAIT_MS`] longer if a batch of a backlog has arrived within this time.
 const BACKLOG_PAUSE_MS: u64 = 3000;
 const MAX_BACKLOG_WAIT_MS: u64 = 8000;
+/// The cell has a backlog while `k + 1` origins have sent such a batch within this time.
+const BACKLOG_PERIOD_MS: u64 = 15_000;
 /// The blocks that are requested for one testimony during that wait, because they are overdue.
 const MAX_REQUESTED_BLOCKS: usize = 256;
 /// The longest wait otherwise, after which the testimony is fetched in full.
@@ -61,8 +63,8 @@ pub struct Testifier {
     leaves: ResolvedLeaves,
     /// The last key proof that each slot sent, this one included.
     key_proofs: [Vec<u8>; MAX_SLOTS],
-    /// When a batch of a backlog last arrived.
-    pub backlog_ms: Option<u64>,
+    /// When a batch of a backlog last arrived from each origin.
+    pub backlog_ms: [Option<u64>; MAX_SLOTS],
     /// In order of `retry_ms`.
     deferred: VecDeque<DeferredTestimony>,
 }
@@ -94,9 +96,15 @@ impl Testifier {
 
     /// Returns how much longer than usual testimony may wait for its blocks.
     pub fn get_backlog_wait_ms(&self, now_ms: u64) -> u64 {
-        let is_recent =
-            (self.backlog_ms).is_some_and(|time_ms| now_ms < time_ms + BACKLOG_PAUSE_MS);
+        let last_ms = self.backlog_ms.iter().flatten().max();
+        let is_recent = last_ms.is_some_and(|time_ms| now_ms < time_ms + BACKLOG_PAUSE_MS);
         MAX_BACKLOG_WAIT_MS * u64::from(is_recent)
+    }
+
+    /// Returns true if an honest origin has lately sent a backlog, so that the uplinks are probably full.
+    pub fn has_backlog(&self, context: &Context<'_>) -> bool {
+        let is_recent = |time_ms: &&u64| context.now.monotonic_ms < *time_ms + BACKLOG_PERIOD_MS;
+        self.backlog_ms.iter().flatten().filter(is_recent).count() > context.quorum().k.into()
     }
 
     pub fn schedule_vouching(&mut self, monotonic_ms: u64) {
@@ -177,7 +185,7 @@ impl Testifier {
         let age_ms = now
             .wall_ms
             .saturating_sub(io.store.ledger().oldest_vouch_ms());
-        let is_urgent = age_ms > URGENT_AGE_MS - lead_ms;
+        let is_urgent = age_ms > URGENT_AGE_MS - lead_ms && !self.has_backlog(io.context);
         let is_regular = is_interval_over || io.store.ledger().is_testimony_full();
         if is_urgent && !is_regular {
             if now.monotonic_ms < self.urgent_resume_ms {

@@ -260,7 +260,7 @@ impl Notary {
         match message {
             CellMessage::Save(batch) => {
                 if batch.is_backlog() {
-                    self.testifier.backlog_ms = Some(context.now.monotonic_ms);
+                    self.testifier.backlog_ms[usize::from(slot)] = Some(context.now.monotonic_ms);
                 }
                 self.saver
                     .handle_save(context, io.store, io.actions, slot, batch)?;
@@ -379,7 +379,7 @@ impl Notary {
         }
         self.saver.run_maintenance();
         let (store, actions) = (&mut self.store, &mut self.actions);
-        let has_backlog = self.testifier.get_backlog_wait_ms(context.now.monotonic_ms) > 0;
+        let has_backlog = self.testifier.has_backlog(context);
         (self.sync).run_maintenance(&mut SlotIo::new(context, store, actions), has_backlog)?;
         self.testifier.schedule_vouching(context.now.monotonic_ms);
         (self.sealer).run_maintenance(&mut SlotIo::new(context, store, actions))?;
