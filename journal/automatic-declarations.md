@@ -69,8 +69,8 @@ With 42 seeds for each of ahead, beside and behind, and seals every hour and eve
 
 | Window | No junk | Two captured stations |
 |---|---|---|
-| 3 readings | 10 to 25 s | 10 to 31 s |
-| 5 readings | 19 to 35 s | 10 to 45 s |
+| 3 readings | 10 to 25 s | 9 to 30 s |
+| 5 readings | 19 to 35 s | 20 to 55 s |
 
 Random seeds found two more gaps. A jammed sensor defers every other witness, and a slot that had vouched for the clone never checked the original's double window.
 And a clone that sends through every origin at once filled each origin's own candidate for the index, so no slot held a whole window of the original. A slot now keeps two of its own.

@@ -69,7 +69,7 @@ an hour at the real rate. Peak resident memory was 62.8 MB, and 37.3 MB after ce
 
 ## The ledger's methods
 
-Turning the free functions and their wrappers into methods, with one result per window from the batched witness check, removed about 770 lines. A loop over
+Turning the free functions and their wrappers into methods, with one result per window from the batched witness check, removed about 710 lines. A loop over
 the ledger alone (admit, vouch, seven testimonies) takes 1.3% more instructions, and the same time within the noise: 340 against 352 ns per reading with large frames.
 
 **Wrong guess.** One path for first and repeated testimony was shorter, and made attesting 17% slower. The repeated case is a cold function again.
