@@ -11,3 +11,4 @@ mapfile -t source_files < <(git ls-files '*.py' ':!*/test_*.py')
 ruff format --no-cache --check "${python_files[@]}"
 ruff check --no-cache "${python_files[@]}"
 mypy --cache-dir "$TOOLS_DIRECTORY/mypy" "${source_files[@]}"
+python -B -m unittest discover --start-directory tests/promises

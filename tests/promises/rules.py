@@ -390,12 +390,14 @@ class Checker:
             )
             stability_count += 1
             row = rows.get(reading)
-            if (
-                row
-                and row.reason in ("notaries_compromised", "received_after_compromise")
-                and self.is_cell_declared(answer, sensor)
-            ):
-                continue
+            if row and self.is_cell_declared(answer, sensor):
+                # The receive time is then that of the first undeclared signer. The rule
+                # `soundness` requires that it misses the deadline.
+                has_risen = (row.received_at_ms or 0) > received_at_ms
+                if row.reason == "notaries_compromised" or (
+                    has_risen and row.reason in ("received_after_compromise", "late", "retired")
+                ):
+                    continue
             # A compromise time is not after the second that was shown as `received_at`.
             if (
                 row

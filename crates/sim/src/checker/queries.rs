@@ -506,9 +506,15 @@ impl QueryCheck<'_> {
                     Verdict::Verified | Verdict::Tainted => continue,
                     // `check_unverifiable_row` tests that more than `k` stations are declared.
                     Verdict::Unverifiable if row.reason == "notaries_compromised" => continue,
-                    // The receive time is then that of the first undeclared signer.
+                    // The receive time has risen to that of the first undeclared signer.
+                    // `check_unverifiable_row` tests that it misses the deadline.
                     Verdict::Unverifiable
-                        if self.is_cell_declared && row.reason == "received_after_compromise" =>
+                        if self.is_cell_declared
+                            && matches!(
+                                &*row.reason,
+                                "received_after_compromise" | "late" | "retired"
+                            )
+                            && row.received_at_ms > Some(received_until_ms) =>
                     {
                         continue;
                     }

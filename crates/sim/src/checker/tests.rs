@@ -96,7 +96,7 @@ fn start_checker() -> Checker {
     let setup = Setup {
         version: HISTORY_VERSION,
         k: 1,
-        cells: vec![vec!["station-0".to_owned()]],
+        cells: vec![vec!["station-0".to_owned(), "station-1".to_owned()]],
         clock_tolerance_ms: 2000,
         witness_retention_ms: 1_000_000,
         max_delivery_delay_ms: Some(500_000),
@@ -726,6 +726,36 @@ fn late_and_retired_need_a_cause_and_never_follow_verified() {
         &[Rule::Stability],
     );
     assert_rules(end, [verified(120)], &[Rule::Deadline]);
+}
+
+#[test]
+fn declared_stations_excuse_a_missed_deadline_only_with_a_later_receive_time() {
+    let declare_stations = |count| {
+        (0..count).map(|number| Event::Declaring {
+            id: format!("station-{number}"),
+            subject: Subject::Station(format!("station-{number}")),
+            compromise_ms: 100_000,
+            stored_ms: None,
+            at_ms: 695_000,
+        })
+    };
+    let mut end = create_declaration(100, 696);
+    if let Event::Declaring { stored_ms, .. } = &mut end[0] {
+        *stored_ms = Some(120_000);
+    }
+    for (declared_count, verified_s, reason, received_s, expected) in [
+        (2, 119, "late", 601, &[][..]),
+        (2, 119, "retired", 120, &[]),
+        (1, 119, "late", 601, &[Rule::Stability]),
+        (1, 119, "retired", 120, &[Rule::Stability]),
+        (2, 119, "late", 600, &[Rule::Soundness]),
+        (2, 120, "retired", 120, &[Rule::Stability]),
+    ] {
+        let mut events = vec![create_single_answer(690, Verdict::Verified, "", verified_s)];
+        events.extend(declare_stations(declared_count).chain(end.clone()));
+        let answer = create_single_answer(700, Verdict::Unverifiable, reason, received_s);
+        assert_rules(events, [answer], expected);
+    }
 }
 
 #[test]

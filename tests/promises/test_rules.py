@@ -1,0 +1,37 @@
+"""Tests of rules that `mutations.py` cannot reach, because they need declared stations."""
+
+import unittest
+
+from history import Answer, Declaration, History, Reading, Row, SensorHistory
+from rules import check_history
+
+READING = Reading(0, 100_000, ("1",))
+STATIONS = ["station-0", "station-1"]
+
+
+def create_answer(at_s: int, reason: str, received_s: int) -> Answer:
+    row = Row(READING, "unverifiable" if reason else "verified", reason, received_s * 1000, 1000)
+    return Answer("test", "sensor", 0, 10**9, at_s * 1000, at_s * 1000, True, False, False, [row])
+
+
+class DeclaredStationsTest(unittest.TestCase):
+    def test_missed_deadline_needs_a_later_receive_time(self) -> None:
+        for declared_count, verified_s, reason, received_s, expected in [
+            (2, 119, "late", 601, set()),
+            (2, 119, "retired", 120, set()),
+            (1, 119, "late", 601, {"stability"}),
+            (1, 119, "retired", 120, {"stability"}),
+            (2, 119, "late", 600, {"soundness"}),
+            (2, 120, "retired", 120, {"stability"}),
+        ]:
+            end = Declaration(100_000, 696_000, 696_000, stored_ms=120_000)
+            sensor = SensorHistory({READING: 100_000}, service_ends=[end], stations=STATIONS)
+            answers = [create_answer(690, "", verified_s), create_answer(700, reason, received_s)]
+            history = History(
+                {"sensor": sensor}, answers.copy, [], max_delivery_delay_ms=500_000, k=1
+            )
+            for station in STATIONS[:declared_count]:
+                history.station_declarations[station] = [Declaration(100_000, 695_000)]
+            # The history has no ack and no final query.
+            rules = set(check_history(history).violations) - {"liveness"}
+            self.assertEqual(rules, expected, (declared_count, verified_s, reason, received_s))
