@@ -131,10 +131,21 @@ suspected their change to how relays forward a backlog. That was wrong: an earli
 [verdicts-without-vetoes.md](verdicts-without-vetoes.md) has the 16 that were faults of the readers. In the five with a retired sensor, every
 other reading verified within 60 s and each retired one was shown as such within 60 s. `min_timely_percent` now counts those as timely.
 
+| Build | Fresh seeds | Failed |
+|---|---|---|
+| Those fixes | 40,000 | 5 |
+| The same, a few commits later | about 31,000 | 4 |
+| After ea99dcd | about 70,000 | 2 |
+| f69d256 | 60,000 | 2 |
+| 9b65dbb | 30,000 | 0 |
+| After 99d6361 | 45,000 | 0 |
+
+Four failures came from the fix itself, two were missed alarms, and one was a cell with three stale members. The others:
+
 | Seeds | Violation | Cause |
 |---|---|---|
 | 1162773 | A range has no quorum for good | The disks of a quorum failed reads while they listed a retiring station's signatures. The list skipped unreadable seals and was still final, so the replacement voided a seal |
 | 3234647 | A follower reports no quorum beside intact stations | Their answers to a request for one record arrived after their summaries had named a second, and counted as withholding it |
 | 4595499 | A refuted reading is `pending` for 0.1 s | The follower split a range and narrowed the previous round's listings, which dropped the refuting reading |
-| 4551269 | A verified reading is `late` | More than `k` stations were declared, so its time was the first undeclared signer's. I6 allows that, and the checkers do not. It is an expected failure |
+| 4551269 | A verified reading is `late` | More than `k` stations were declared, so its time was the first undeclared signer's. I6 allows that. Both checkers now accept a missed deadline in such a cell only if `received_at` has risen |
 | 1124253, 2152551 | A reading is pending in the final query | The run ended early, because a `tainted` that had been withdrawn counted as the reading's verdict |
