@@ -25,6 +25,10 @@ const PATH_CHANGE_S: f64 = 10.0;
 /// The queueing delay of the peers' connections that one-off reads disregard.
 const PEER_DELAY_SLACK_S: f64 = 0.2;
 const PEER_DELAY_INTERVAL_S: f64 = 0.5;
+/// The weight of long reads is this many times as large for a reader that has waited for
+/// [`READ_AGING_S`] without a cancellation. Otherwise a backlog could starve each of many readers.
+const AGED_READ_FACTOR: u32 = 16;
+const READ_AGING_S: f64 = 45.0;
 /// The bounds of the interval at which deliveries are polled while output waits.
 const MIN_POLL_INTERVAL_S: f64 = 0.001;
 const MAX_POLL_INTERVAL_S: f64 = 0.05;
@@ -63,6 +67,8 @@ pub(crate) struct Flow {
     lateness: Option<(f64, f64)>,
     /// For each class, the value of [`Scheduler::turn_count`] at its last turn.
     turns: [u64; TrafficClass::ALL.len()],
+    /// Since when [`TrafficClass::LongRead`] has had frames, and no cancellation.
+    pub read_since_s: Option<f64>,
 }
 
 impl Flow {
@@ -150,6 +156,8 @@ impl Scheduler {
                 continue;
             };
             let queue = connections.get_queue(id);
+            let is_reading = queue.messages.count_class_bytes(TrafficClass::LongRead) > 0;
+            queue.flow.read_since_s = is_reading.then(|| queue.flow.read_since_s.unwrap_or(now_s));
             let (flow, has_frames) = (&queue.flow, list_yielding_classes(queue).next().is_some());
             let age_s = (flow.flights.front()).map_or(0.0, |flight| now_s - flight.sent_s);
             if age_s < flow.get_target_s() + STALL_DELAY_S {
@@ -263,6 +271,9 @@ impl Scheduler {
         let (byte_count, end_offset) =
             queue.release_frames(class, (self.rate * QUANTUM_S) as usize);
         let flow = &mut queue.flow;
+        let is_aged = class == TrafficClass::LongRead
+            && (flow.read_since_s).is_some_and(|since_s| now_s > since_s + READ_AGING_S);
+        let weight = class.get_weight().unwrap_or(1) * if is_aged { AGED_READ_FACTOR } else { 1 };
         flow.flights.push_back(Flight {
             class,
             byte_count,
@@ -273,8 +284,7 @@ impl Scheduler {
         flow.turns[class as usize] = self.turn_count;
         let class_time = &mut self.virtual_times[class as usize];
         self.virtual_time = self.virtual_time.max(*class_time);
-        *class_time =
-            self.virtual_time + byte_count as f64 / f64::from(class.get_weight().unwrap_or(1));
+        *class_time = self.virtual_time + byte_count as f64 / f64::from(weight);
         let load = byte_count as f64 / flow.get_target_s();
         self.paced_until_s += load / self.rate * flow.path_round_trip_s;
         load

@@ -41,6 +41,7 @@ impl SendQueue {
 
     /// Discards what is still queued of the response to the request `number`.
     pub fn cancel_response(&mut self, number: RequestNumber) {
+        self.flow.read_since_s = None;
         for is_short in [true, false] {
             (self.messages).remove_numbered_message(get_response_class(number, is_short), number);
         }
