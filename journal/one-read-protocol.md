@@ -61,7 +61,48 @@ In `burst-crash-narrow` saves fill the uplinks, a poll takes 10 to 25 s, and nea
 | The last two, and 16 ranges a request | 98, 100, 100, 82 |
 | The last two, and excerpts in the class of one-off reads, so that polls do not queue behind them (chosen) | 99.98, 100, 92, 99.94 |
 
-The runs are chaotic. Seed 3 passes, and seed 2 still misses the floor of 99%; its cause has not been traced.
+Seed 2 still missed the floor of 99%, and the cause was not the links: its burst spans the full hour. The seal overlapped the first reading of
+161 open ranges, so every listing named it, and those sensors stood still until the follower had fetched it. That request came last on a full
+link and carried all unsealed testimony again, 700 B a range. The seeds of the table above were not traced, so its rows may reflect seals too.
+
+| Option | Outcome |
+|---|---|
+| Split the range after the seal | Fresh readings lose one round, and the seal is still fetched. Not built |
+| Fetch only the seal, in the follower's class | About 1 KB for each sensor at each seal. Not built |
+| The session keeps listing the sealed readings that it has listed, with the seal's times | Chosen. The follower has their testimony, and otherwise the usual request brings the seal. Alone: 87.2 to 100% and 197 to 38 B per reading with seed 2; the worst of five seeds 99.91% |
+
+## Bytes beside hostile members
+
+`field-hostile-cells` reads 66 to 79 B per reading and `one-injector` 58 to 70, on five seeds each. Both **miss the floor of 60**.
+
+- The guess that junk makes a session send whole ranges again was wrong: it repeats rows between follower and replica, not on the wire.
+- Of 80 B with seed 3, the two captured slots sent 19. Polling a slot less often when its listings do not count would save part of that. Not built.
+- An honest slot's edits take 3.8 KB a poll in the injector's cell and 3.0 KB in the other, because all seven list each injected row and drop it again.
+- On 420 updates, DEFLATE at level 9 would save 7% of the columns, and an adaptive order-2 model 16%. Neither reaches the floor, and both
+  cost the stations CPU time.
+- Once a listing with an injected row before its first certified reading no longer counted as enclosed, stations named the previous reading
+  too. The pool had pruned its testimony, and asked all seven slots for it: 254 B per reading in `one-injector`. Keeping it gave 70.
+
+In `field-hostile-cells`, 47 of the 49 late readings of seed 3 had been certified only after about 55 s or more. The fix was in the sensor's retries.
+
+## The stations' CPU time
+
+The session's digest is now one SHA-256 over all listings instead of a Merkle root, since no part of it is shown alone. With 7,000 sensors a
+cell, 399 stations use 6.8 cores with a gateway and 4.1 without (one run, 60 s and 40 s). That ratio of 1.64 **misses the floor of 1.5**.
+At the basin's load, 300 stations on one machine have a ratio of 1.14, 1.16 and 1.33 in three alternating pairs of 20 s.
+A poll still lists every range again, at about 2 µs each; the change counter above is the remaining remedy.
+
+## Ranges that never close
+
+Holes and unverifiable readings kept their ranges in memory for good, against I10.
+
+| Option | Outcome |
+|---|---|
+| Close them after some time | The replica would show `unverifiable` after `query` has found a timely proof, and miss a late backlog |
+| Suspend by the age of the readings | The backlog of a long outage is old and active |
+| Suspend the ranges without an update for 10 minutes, beyond a budget, and read one again every 10 minutes | Chosen. They count as lagging, so requests go to the stations and stay right. The feed's as-of time falls behind, by hours if many sensors have such ranges |
+
+No random schedule reaches the budget, so only directed tests cover it.
 
 ## Wrong guesses
 
@@ -76,11 +117,11 @@ The runs are chaotic. Seed 3 passes, and seed 2 still misses the floor of 99%; i
   certificate that no slot lists.
 - **A count of leaves bounds memory.** One needed leaf pinned a whole padded testimony, and a listing of any length became rows. Each signer
   now has a byte limit, and a listing far longer than the others is used only if they do not suffice.
+- **A range that gets its first update is progress.** A tail without a quorum was split, its history read and merged back, every 20 ms.
 
 The random schedules found the second to the fifth within a few thousand seeds. They had never run the gateway's follower.
 
 ## Open
 
-A certified reading that is `unverifiable` keeps its range open for good, so a retired sensor that keeps sending uses up the 4 MiB of a session
-that history may take. Ranges beyond that are reported as lagging. One-off reads keep their own page logic in the client, since an exhibit
+One-off reads keep their own page logic in the client, since an exhibit
 needs the same `q` summaries for all sensors of a page.

@@ -64,6 +64,34 @@ and 0.9 KB in the registry and the catalog. The allocator holds the rest for the
 all slots that agree, and readings packed as in the replica, would save about 2 KB. The profile is flat: SHA-256 has 10%, mostly for the
 Merkle tree of each slot's summary at each poll, allocation 9%, and the rest is cache misses in passes over all sensors.
 
+## 40,000 readings a second
+
+399 stations and 400,000 sensors on three machines of 8 cores, and the gateway on a fourth, with a client that reads the whole feed every second.
+Release builds without link-time optimization, one run of 6 to 22 minutes each. Cells seal every 10 minutes at this load. The same binary
+varied between 2.0 and 3.2 cores within one run, so only large differences count. Except in the last row, the sensors shared the gateway's machine.
+
+| Version | Cores between seals | GB before the first seal | Peak GB |
+|---|---|---|---|
+| 0.3.0 | 3.4 to 3.9 | 3.2 | 4.4 |
+| Each mirror's listings in one buffer, a flat digest, no seal fetches, series in an array, one evaluation a round. A second gateway overloaded the machine | 2.3 to 2.5 | 3.2 | |
+| Threads of their own for the followers, one task that stores, mirrors that keep their allocation, ranges in an array | 2.0 to 3.2 | 2.1 | 2.6 |
+| The allocator releases single pages, reused listing buffers, an ordered record index | 2.3 to 2.7 | 1.9 | 2.4 |
+| No room kept for sealed readings | 2.2 to 2.8, mean 2.52 | 1.8 | 1.94 |
+
+Without the feed's client the last row takes 1.9 cores. So memory meets the floor of 2 GB, the CPU time is 1% above that of 2.5 cores, and both
+**miss the targets** of 1. The changes of a row were built together, because a build and a run took ten minutes.
+
+- `block_in_place` in each update kept moving the followers among 80 threads, each with its own heap. A heap profile of three cells extrapolates to 1.4 GB of live data.
+- Transparent huge pages gained no time and cost 0.3 GB, in the overloaded run.
+- `MIMALLOC_PURGE_DELAY=0` costs half as much CPU time again during an import.
+- The profile is flat: evaluation 37%, the feed 20%, decoding updates and testimony 20%, the series 15%. The largest function, the allocator
+  with 10%, waits for cache misses. Each reading is evaluated at least twice, with every claim of its range. One core would need an evaluation that
+  handles only the changed readings, and one listing for all slots that agree.
+- A sensor now takes 3 KB: 1.2 of testimony, 0.6 in the mirrors, 0.7 in its series and 0.5 in its range. The registry and the catalog add 0.4.
+
+A day's export of 40,000 sensors first peaked at 2.1 GB, all of it from the import. An unchanged range kept the room that its evaluation had
+reserved for the 360 readings of a seal, 20 KB a sensor. Without it, and with import batches of 32 MiB, the peak is 0.9 GB.
+
 ## Mistakes
 
 - The import dropped the old rule that a sensor with uncertified rows is read from the stations, because refuted rows are omitted anyway. Those
@@ -76,6 +104,5 @@ Merkle tree of each slot's summary at each poll, allocation 9%, and the rest is 
 
 ## Still open
 
-- Junk makes the follower deliver a whole open range again: 10 times the readings in a cell with an injecting station.
-- Holes and unverifiable readings stay open, and in memory, for ever.
+- Each update has all readings of its open range, so junk makes the follower deliver many rows again.
 - A row without a certificate that arrives in a closed range reaches the feed only within the margins for declared sensors.
