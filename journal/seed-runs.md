@@ -139,6 +139,7 @@ other reading verified within 60 s and each retired one was shown as such within
 | f69d256 | 60,000 | 2 |
 | 9b65dbb | 30,000 | 0 |
 | After 99d6361 | 45,000 | 0 |
+| a5c8edf, with the rule for seed 4551269 | 25,000 | 0 |
 
 Four failures came from the fix itself, two were missed alarms, and one was a cell with three stale members. The others:
 
