@@ -30,3 +30,8 @@ one by one. The rest of the way came from the sensors' shorter window, the gap r
 
 A request for an item is cheaper than its answer, so a captured member can keep pulling segments. The [scheduler](uplink-scheduler.md) bounds that to a share of
 the link, not to a multiple of its bytes.
+
+## Junk and gap checks
+
+A gap check has 5 bits, so junk would pass it once in 32 times and hide a gap. The origin therefore ignores a slot's blocks if its candidates
+were refuted lately and it contradicts another source about the sensor.

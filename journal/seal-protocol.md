@@ -69,3 +69,8 @@ proposals. Overlap costs only space, so there are no locks.
 
 The history is written by the production encoder, signing keys and store on a virtual clock, without running the save and seal
 protocols. Each segment has 1,000 leaves, of which four have 360 readings and the others one.
+
+## Kept certificates that are later than a seal
+
+A kept certificate can become later than the seal when a signer is replaced or declared, and a notary with a damaged segment can accept a
+later one. No peer would sign either, so a proposer first drops every certificate that is no earlier than a stored seal.
