@@ -19,6 +19,8 @@ use crate::sync::SlotIo;
 const URGENT_AGE_MS: u64 = 38_000;
 /// It is urgent this many round trips sooner, which the testimony and a query still take.
 const URGENT_ROUND_TRIPS: u64 = 4;
+/// No vouch is urgent while the cell has a backlog and heartbeats queue for this long.
+const OVERLOAD_DELAY_MS: u64 = 700;
 /// The time between attempts to rebuild short-form testimony whose blocks may still be in flight.
 const REBUILD_RETRY_MS: u64 = 250;
 /// The blocks of a backlog travel in a lower class than their testimony. So testimony waits up to
@@ -185,7 +187,10 @@ impl Testifier {
         let age_ms = now
             .wall_ms
             .saturating_sub(io.store.ledger().oldest_vouch_ms());
-        let is_urgent = age_ms > URGENT_AGE_MS - lead_ms && !self.has_backlog(io.context);
+        let delays = io.context.delays;
+        let is_overloaded = delays.round_trip_ms > delays.min_round_trip_ms + OVERLOAD_DELAY_MS
+            && self.has_backlog(io.context);
+        let is_urgent = age_ms > URGENT_AGE_MS - lead_ms && !is_overloaded;
         let is_regular = is_interval_over || io.store.ledger().is_testimony_full();
         if is_urgent && !is_regular {
             if now.monotonic_ms < self.urgent_resume_ms {
