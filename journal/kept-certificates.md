@@ -33,3 +33,19 @@ Certificates that merely wait for a seal are not listed. A dark cell would other
   file, and padding then replaced their own testimony. A notary now prefers its own if it holds every certificate.
 - That `verify` accepts the test's exhibit. It failed in one of six runs. With three declared stations, completeness is unproven whenever
   all three are among the five that answered. The test now stops two other stations, which makes that case certain.
+- That a timeout with 18 of 40 rows verified meant a missing certificate. Both were archived, and one seal's rows were
+  `notaries_compromised`. See below.
+
+## The spare signature
+
+A notary completes a seal with only `q` signatures if its maintenance runs before the next one arrives. In 14 traced runs, 4 of 266 copies
+were such, and the gateway archived one of them. After a declaration of three of its five signers, readers use another station's
+copy, but the archive had no other.
+
+| Option | Outcome |
+|---|---|
+| Download again after a declaration | Rejected on paper: the cell may be gone by then, and a seal with no better copy is fetched in every pass |
+| Prefer the best copy at the first download | Rejected on paper: the station that does not wait is the first to list the seal |
+| Merge the other copies' signatures before the seal's checkpoint | Built. It runs once per seal, and only without a spare. With two stations down, each other one sends every seal once more |
+
+The archive stops at `q + 1` signatures, so after more than `k + 1` declarations a station's copy can still prove more.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use pastnet_archive::{Checkpoint, CheckpointId, CheckpointPage};
 use pastnet_client::{Query, Series};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::read::{SegmentId, SensorRange};
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Hash, StatementKind};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
@@ -55,8 +55,14 @@ impl Archiver {
         }
         let mut covered_until_ms = get_coverage_end_ms(&checkpoints);
         seals.sort_by_key(|id| id.last_ms);
+        let registry = self.gateway.client.get_registry();
+        let members = registry.get_members(cell).unwrap_or_default();
+        let mut stations = Vec::from_iter(members.iter().map(|member| member.station));
         for seal in seals {
-            let leaves = self.list_leaf_ranges(cell, &seal).await?;
+            let file = self.archive.read_segment(cell, &seal).await?;
+            // Every station has its copy by now, and the checkpoint records that this step is done.
+            (self.add_spare_signature(cell, seal, &file, &mut stations)).await?;
+            let leaves = list_leaf_ranges(&file)?;
             // An uncertified seal has few sensors, so a time that is covered is read for those only.
             let overlap_ms = seal_interval_ms * u64::from(seal.is_signed);
             covered_until_ms = self
@@ -155,16 +161,6 @@ impl Archiver {
         Ok(())
     }
 
-    async fn list_leaf_ranges(&self, cell: CellId, seal: &SegmentId) -> Result<Vec<SensorRange>> {
-        let bytes = self.archive.read_segment(cell, seal).await?;
-        let leaves = SegmentReader::from_bytes(&bytes)?.read_all_leaves()?;
-        Ok(Vec::from_iter(
-            leaves
-                .iter()
-                .filter_map(|leaf| SensorRange::from_leaf(leaf)),
-        ))
-    }
-
     /// Runs `queries` and stores their evidence as one checkpoint, if there are any.
     async fn take_checkpoint(
         &self,
@@ -243,6 +239,14 @@ impl Archiver {
         }
         Ok(false)
     }
+}
+
+fn list_leaf_ranges(segment_file: &[u8]) -> Result<Vec<SensorRange>> {
+    let leaves = SegmentReader::from_bytes(segment_file)?.read_all_leaves()?;
+    let ranges = leaves
+        .iter()
+        .filter_map(|leaf| SensorRange::from_leaf(leaf));
+    Ok(ranges.collect())
 }
 
 fn get_coverage_end_ms(checkpoints: &[CheckpointId]) -> u64 {

@@ -9,6 +9,7 @@ use pastnet_evidence::{
     Excerpt, LeafWriter, MerkleTree, Signer, Statement, StatementKind, hash_leaf,
 };
 use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef};
+use pastnet_storage::Segment;
 use pastnet_storage::key_files::SIGNER_FILE;
 
 use super::common::wait_for;
@@ -97,6 +98,40 @@ fn an_exhibit_from_the_archive_verifies_after_a_replacement_and_with_the_whole_c
     cluster.run_ok(&["down"]);
     fs::remove_dir_all(cluster.get_path("deployment/stations")).unwrap();
     assert_eq!(verify_archived_exhibit(&cluster, &root), Ok(second_count));
+}
+
+#[test]
+fn a_seal_archived_with_only_q_signatures_gets_a_spare_one_before_its_checkpoint() {
+    let cluster = start_cluster();
+    let (cell, root) = (CellId(0), cluster.open_deployment().get_root_fingerprint());
+    let expected_count = wait_until_archived(&cluster, &root.to_string());
+    stop_gateway(&cluster, common::Signal::KILL);
+    let location = cluster.get_path("deployment/gateway/archive");
+    let archive = Archive::open(location.to_str().unwrap(), root).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let read_segment = |id| {
+        let file = runtime.block_on(archive.read_segment(cell, &id)).unwrap();
+        Segment::parse(&file).unwrap().0
+    };
+    let mut ids = (runtime.block_on(archive.list_segments(cell, 0..u64::MAX))).unwrap();
+    ids.retain(|id| id.is_signed && read_segment(*id).signatures().len() > 5);
+    assert!(!ids.is_empty());
+    // This is the state after a download from a station that did not wait for the spare signature.
+    for id in &ids {
+        let mut segment = read_segment(*id);
+        segment.set_signatures(segment.signatures()[..5].to_vec());
+        (runtime.block_on(archive.save_segment(cell, &segment))).unwrap();
+    }
+    fs::remove_dir_all(location.join(format!("v1/{root}/cell-0/checkpoints"))).unwrap();
+
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    wait_until("every archived seal has a spare signature", || {
+        (ids.iter()).all(|id| read_segment(*id).signatures().len() > 5)
+    });
+    assert_eq!(
+        wait_until_archived(&cluster, &root.to_string()),
+        expected_count
+    );
 }
 
 /// Has `station-0` to `station-4` sign a reading of sensor `a`, and gives every station the certificate.
