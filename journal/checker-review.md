@@ -218,7 +218,7 @@ A model instance that wrote none of them compared every test with 15bd3ae. No ex
 | Cutting leaves returns no remainder | Accepted. The only caller discarded it, and the kept lengths are still exact |
 | The test of merged facts evaluates the combined evidence | Accepted. The merge has no caller, and the verdicts are the same |
 | Spooled frames are deferred while a batch queues | Accepted. The origin's window is gone, the relay's has its test, and the counts are now exact |
-| `late-under-declared-stations-4551269` is an expected failure | The checkers are wrong and not the system: I6 excepts more than `k` declared stations. Only that condition may excuse `late` or `retired` |
+| With more than `k` declared stations, `verified` may become `late` or `retired` | Accepted. I6 excepts that case. The receive time must have risen, which is new for `received_after_compromise` too, and must miss the deadline. Both checkers test the four wrong cases |
 
 | Finding | Outcome |
 |---|---|
