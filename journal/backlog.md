@@ -67,6 +67,11 @@ the time until the backlog was seen, over one to four seeds. The steps are cumul
 | A relay on standby leaves a queued backlog to the other | 611 or less | |
 | Answers in 4.5 s instead of 6 | 576 to 599 | Fewer deferrals |
 | The spool does not pause for frames from the radio | 573 to 582 | |
+| Slots propose uncertified seals in turn, not all at the outage's end | 551 to 581 | Those took 1.3 MB |
+| The final code, on five seeds | 558 to 584 | New readings are timely after 10 to 17 s |
+
+Without the spool's wait for the slowest origin, two seeds took 628 s. With the spool ahead of frames from the radio, they took 614 and 618 s.
+At a weight of 1/64, ten one-off readers got no whole response in two minutes, so a reader that has waited for 45 s gets 16 times that.
 
 **Wrong guesses.** Point queries seemed to take a quarter of the link even at low weights, but the account counted responses that their readers
 had cancelled. A longer queue, of 8 s, was meant to keep the links busy and was slower. Offering frames by their hashes was not built: the relay's own
@@ -80,13 +85,17 @@ window, and a later whole block would be a second candidate of the same origin, 
 ## `overload-narrow`
 
 Its backlog took 300 to 460 s while the stations fetched each other's testimony, and the follower's write-backs filled the heartbeats. Logging the
-arrival of each batch at each slot showed three causes. With all three fixed, five seeds passed.
+arrival of each batch at each slot showed the first three causes. With those fixed five seeds passed, but a later build took 263 s on one.
 
 | Cause | Fix | Alone |
 |---|---|---|
 | Testimony that queued behind saves started a backfill of readings that were queued too | A backfill needs a gap in the announcements | Without any backfill, three of four seeds passed |
 | An origin dropped a batch after 25 s, and so never stored what its peers later did | 75 s for a backlog | Not measured |
 | One peer stayed 10 s behind, because equal turns preserve a lag | Every other turn goes to the longest queue | No effect on the outage |
+| Three copies of each retry took up to 5 MB a minute | A relay on standby forwards a quarter of them while 48 KiB are unanswered | With 16 KiB: 183 to 249 s, and 96% seen in one `burst-crash-narrow` |
+| Urgent testimony took 1.4 MB a minute | None while the cell has a backlog and heartbeats queue for 700 ms | 149, 160 and 276 s, against 168, 216 and 268 |
+
+The final code takes 158 to 219 s. Without the condition on heartbeats, one seed of the outage was timely again only after 91 to 100 s.
 
 Two attempts failed. Dropping fresh frames after a queueing delay of 1 or 2.5 s caused retries through all three relays, and cut `burst-crash-narrow`
 to 68 and 92% seen. Counting retries of 100 bytes as a backlog delayed the return to timely readings to 100 s.

@@ -57,6 +57,19 @@ The origin's limit grew only with answers within 100 ms, so with a longer round 
 now apply to the delay above the shortest one of the last 5 to 10 minutes. The period is long so that an overload's own queueing does not
 become the baseline. Only unit tests cover this; it was not measured on a slow network.
 
+## Spools that did not drain
+
+After the load above, the run had not ended in 8 minutes. Polling and profiles showed two causes, one after the other.
+
+| Cause | Fix |
+|---|---|
+| A seal of 40,000 leaves takes longer than a turn of 3 s. Every slot proposed an overlapping one, and checking them took 60 to 78% of the CPU | A proposal suspends the turns for 1 s per 4,000 leaves, once per slot and seal |
+| Retransmissions and 800,000 spooled frames repeated sealed readings. The lookup budget allowed about 100 acks a second, and the spools shrank as slowly | The budget grows with the cell's sensors. Spooled frames have their own, and share a sensor's leaves |
+
+In one run each on an 8-core VM, the sensors then drained after 272 s, and after 277 s with the shared leaves, which tripled the spools' rate at the end.
+The two fixes were not measured apart. The final check of all readings took 998 and 762 s: each late seal overlaps the 15 s of load, and a scan
+keeps only 64 of those 147 to 245 segments open.
+
 ## What remains
 
 A seal of 40,000 leaves still stalls a station for about half a second. An origin and a full socket buffer drop frames without regard to
