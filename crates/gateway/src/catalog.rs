@@ -11,6 +11,10 @@ pub struct Catalog {
     pub registry: Arc<Registry>,
     /// Ascending by name.
     pub sensors: Vec<SensorId>,
+    /// The same sensors, ascending by id.
+    pub sensors_by_id: Vec<SensorId>,
+    /// The sensors with a declaration, in force or not, ascending by id.
+    pub declared_sensors: Vec<SensorId>,
     /// Ascending by name.
     pub sites: Vec<Site>,
     /// Ascending.
@@ -49,8 +53,12 @@ impl Catalog {
             site.coordinates = sensor.coordinates.or(site.coordinates);
             variables.extend(sensor.variables.iter().map(|variable| &variable.name));
         }
+        let sensors_by_id = Vec::from_iter(sensors.iter().map(|(id, _)| *id));
+        let is_declared = |id: &SensorId| !registry.list_sensor_declarations(*id).is_empty();
         sensors.sort_by_key(|(_, sensor)| &sensor.name);
         Self {
+            declared_sensors: sensors_by_id.iter().copied().filter(is_declared).collect(),
+            sensors_by_id,
             sensors: sensors.into_iter().map(|(id, _)| id).collect(),
             sites: sites.into_values().collect(),
             variables: variables.into_iter().cloned().collect(),

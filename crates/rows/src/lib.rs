@@ -9,6 +9,7 @@ mod series;
 mod text;
 mod timestamp;
 
+use std::borrow::Cow;
 use std::io::{self, Write};
 use std::str::FromStr;
 
@@ -84,6 +85,31 @@ impl ChannelLabels {
         channel_index: usize,
         timestamp_ms: u64,
     ) -> io::Result<Self> {
+        let labels = BorrowedLabels::at_time(registry, sensor, channel_index, timestamp_ms)?;
+        Ok(Self {
+            site: labels.site.to_owned(),
+            sensor: labels.sensor.to_owned(),
+            variable: labels.variable.into_owned(),
+            unit: labels.unit.to_owned(),
+        })
+    }
+}
+
+/// [`ChannelLabels`] without allocations. The change feed looks up labels for nearly every row.
+struct BorrowedLabels<'a> {
+    site: &'a str,
+    sensor: &'a str,
+    variable: Cow<'a, str>,
+    unit: &'a str,
+}
+
+impl<'a> BorrowedLabels<'a> {
+    fn at_time(
+        registry: &'a Registry,
+        sensor: SensorId,
+        channel_index: usize,
+        timestamp_ms: u64,
+    ) -> io::Result<Self> {
         let record = registry
             .get_sensor_at(sensor, timestamp_ms)
             .ok_or_else(|| {
@@ -91,14 +117,19 @@ impl ChannelLabels {
             })?;
         let variable = record.variables.get(channel_index);
         Ok(Self {
-            site: record.site.clone(),
-            sensor: record.name.clone(),
+            site: &record.site,
+            sensor: &record.name,
             variable: variable.map_or_else(
-                || format!("channel_{}", channel_index + 1),
-                |variable| variable.name.clone(),
+                || format!("channel_{}", channel_index + 1).into(),
+                |variable| variable.name.as_str().into(),
             ),
-            unit: variable.map_or_else(String::new, |variable| variable.unit.clone()),
+            unit: variable.map_or("", |variable| &variable.unit),
         })
+    }
+
+    /// Returns the labels in the order of their columns.
+    fn to_array(&self) -> [&str; 4] {
+        [self.site, self.sensor, &self.variable, self.unit]
     }
 }
 
@@ -115,7 +146,7 @@ struct Row<'a> {
 trait RowEncoder {
     /// The labels of one channel, prepared once for all its rows.
     type Labels;
-    fn encode_labels(&self, labels: &ChannelLabels) -> Self::Labels;
+    fn encode_labels(&self, labels: &BorrowedLabels<'_>) -> Self::Labels;
     fn write_row(&mut self, labels: &Self::Labels, row: Row<'_>) -> io::Result<()>;
 }
 
@@ -254,9 +285,11 @@ impl RowFilter {
     ) -> io::Result<()> {
         // `None` marks a channel that `series` excludes.
         let mut channels: Vec<Option<E::Labels>> = Vec::new();
+        // The first version starts at 0, so a sensor without amendments needs no allocation.
         let version_starts = Vec::from_iter(
             registry
                 .list_sensor_versions(sensor)
+                .skip(1)
                 .map(|(from_ms, _)| from_ms),
         );
         let mut labelled_version = 0;
@@ -280,13 +313,13 @@ impl RowFilter {
             let clock_error_ms = payload.clock_error().to_ms();
             for (channel_index, value) in payload.values().enumerate() {
                 if channel_index == channels.len() {
-                    let labels = ChannelLabels::at_time(
+                    let labels = BorrowedLabels::at_time(
                         registry,
                         sensor,
                         channel_index,
                         reading.timestamp_ms,
                     )?;
-                    let is_selected = self.series.matches(sensor, &labels.site, &labels.variable);
+                    let is_selected = self.series.matches(sensor, labels.site, &labels.variable);
                     channels.push(is_selected.then(|| encoder.encode_labels(&labels)));
                 }
                 let Some(labels) = &channels[channel_index] else {

@@ -15,7 +15,7 @@ use pastnet_evidence::Verdict;
 use pastnet_protocol::Decimal;
 
 use super::timestamp::MAX_TIMESTAMP_MS;
-use super::{ChannelLabels, Row, RowEncoder, convert_to_f64};
+use super::{BorrowedLabels, Row, RowEncoder, convert_to_f64};
 
 /// No decimal type holds every value, and pandas cannot compute with one. So `value` is a float, and
 /// `exact_value` has its digits.
@@ -122,11 +122,8 @@ impl<W: Write + Send> ParquetEncoder<W> {
 impl<W: Write + Send> RowEncoder for ParquetEncoder<W> {
     type Labels = Labels;
 
-    fn encode_labels(&self, labels: &ChannelLabels) -> Labels {
-        Arc::new(
-            [&labels.site, &labels.sensor, &labels.variable, &labels.unit]
-                .map(|text| convert_label(text)),
-        )
+    fn encode_labels(&self, labels: &BorrowedLabels<'_>) -> Labels {
+        Arc::new(labels.to_array().map(convert_label))
     }
 
     fn write_row(&mut self, labels: &Labels, row: Row<'_>) -> io::Result<()> {

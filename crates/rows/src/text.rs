@@ -7,15 +7,20 @@ use std::io::{self, Write};
 use pastnet_protocol::Decimal;
 
 use super::timestamp::TimestampFormatter;
-use super::{COLUMN_NAMES, ChannelLabels, Row, RowEncoder};
+use super::{BorrowedLabels, COLUMN_NAMES, Row, RowEncoder};
 
 const FLUSH_THRESHOLD_BYTES: usize = 256 * 1024;
+/// Enough for the [`Fragments`] of usual labels.
+const FRAGMENTS_CAPACITY: usize = 192;
 
 /// The constant text of a channel's rows.
 pub(super) struct Fragments {
-    before_index: Vec<u8>,
-    before_value: Vec<u8>,
-    before_verdict: Vec<u8>,
+    /// It ends before the verdict.
+    text: Vec<u8>,
+    /// Where in `text` the index and the timestamp are inserted.
+    index_offset: usize,
+    /// Where in `text` the value is inserted.
+    value_offset: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,17 +84,17 @@ impl<W: Write> TextEncoder<W> {
         };
         let (buffer, reading) = (&mut self.buffer, row.reading);
         let mut integers = itoa::Buffer::new();
-        buffer.extend_from_slice(&fragments.before_index);
+        buffer.extend_from_slice(&fragments.text[..fragments.index_offset]);
         buffer.extend_from_slice(integers.format(reading.index).as_bytes());
         buffer.extend_from_slice(select(b",\"timestamp\":", b","));
         append_string(buffer, Some(self.timestamps.format(reading.timestamp_ms)));
-        buffer.extend_from_slice(&fragments.before_value);
+        buffer.extend_from_slice(&fragments.text[fragments.index_offset..fragments.value_offset]);
         let is_version_1 = self.layout == Layout::Version1Csv;
         append_value(
             buffer,
             row.value.or(row.claimed_value.filter(|_| is_version_1)),
         );
-        buffer.extend_from_slice(&fragments.before_verdict);
+        buffer.extend_from_slice(&fragments.text[fragments.value_offset..]);
         append_string(buffer, Some(reading.verdict.name().as_bytes()));
         buffer.extend_from_slice(select(b",\"reason\":", b","));
         append_string(buffer, reading.verdict.reason().map(str::as_bytes));
@@ -114,32 +119,33 @@ impl<W: Write> TextEncoder<W> {
 impl<W: Write> RowEncoder for TextEncoder<W> {
     type Labels = Fragments;
 
-    fn encode_labels(&self, labels: &ChannelLabels) -> Fragments {
-        let escape = if self.layout == Layout::JsonLines {
-            escape_json
-        } else {
-            escape_csv
+    fn encode_labels(&self, labels: &BorrowedLabels<'_>) -> Fragments {
+        let is_json = self.layout == Layout::JsonLines;
+        // The text before each label, and after it.
+        let delimiters = match is_json {
+            true => [
+                ("{\"site\":", ","),
+                ("\"sensor\":", ",\"index\":"),
+                (",\"variable\":", ",\"value\":"),
+                (",\"unit\":", ",\"verdict\":"),
+            ],
+            false => [("", ","), ("", ","), (",", ","), (",", ",")],
         };
-        let [site, sensor, variable, unit] =
-            [&labels.site, &labels.sensor, &labels.variable, &labels.unit].map(|text| escape(text));
-        let [before_index, before_value, before_verdict] = if self.layout == Layout::JsonLines {
-            [
-                ["{\"site\":", &site, ",\"sensor\":", &sensor, ",\"index\":"].concat(),
-                [",\"variable\":", &variable, ",\"value\":"].concat(),
-                [",\"unit\":", &unit, ",\"verdict\":"].concat(),
-            ]
-        } else {
-            [
-                format!("{site},{sensor},"),
-                format!(",{variable},"),
-                format!(",{unit},"),
-            ]
-        }
-        .map(String::into_bytes);
+        let (labels, mut text) = (labels.to_array(), Vec::with_capacity(FRAGMENTS_CAPACITY));
+        let [_, index_offset, value_offset, _] = std::array::from_fn(|index| {
+            let (label, (prefix, suffix)) = (labels[index], delimiters[index]);
+            text.extend_from_slice(prefix.as_bytes());
+            match is_json {
+                true => serde_json::to_writer(&mut text, label).expect("a string has a JSON form"),
+                false => text.extend_from_slice(escape_csv(label).as_bytes()),
+            }
+            text.extend_from_slice(suffix.as_bytes());
+            text.len()
+        });
         Fragments {
-            before_index,
-            before_value,
-            before_verdict,
+            text,
+            index_offset,
+            value_offset,
         }
     }
 
@@ -154,10 +160,6 @@ impl<W: Write> RowEncoder for TextEncoder<W> {
         }
         Ok(())
     }
-}
-
-fn escape_json(text: &str) -> String {
-    serde_json::to_string(text).expect("a string has a JSON form")
 }
 
 /// Quotes `text` as one CSV field. Text that a spreadsheet would evaluate as a formula gets a

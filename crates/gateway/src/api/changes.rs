@@ -4,14 +4,18 @@
 //! cell therefore holds up another, and no request reads from the stations.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures::future::{join_all, select_ok};
+use futures::stream;
 use pastnet_client::rows::{Format, RowWriter, format_timestamp};
 use pastnet_evidence::{Reading, Verdict};
 use pastnet_protocol::{CellId, SensorId};
@@ -141,11 +145,29 @@ fn digest_selection(sensors: &[SensorId], next_number: u32) -> Option<[u8; 6]> {
     blake3::hash(&bytes).as_bytes().first_chunk().copied()
 }
 
+/// Turns JSON Lines into the elements of a JSON array, each followed by a comma. It keeps the chunks
+/// apart, because growing and copying one buffer of many megabytes causes page faults.
+#[derive(Default)]
+struct ElementChunks(Vec<Vec<u8>>);
+
+impl Write for ElementChunks {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        // JSON Lines has no line break inside a row.
+        let convert_byte = |byte: &u8| if *byte == b'\n' { b',' } else { *byte };
+        (self.0).extend((!lines.is_empty()).then(|| lines.iter().map(convert_byte).collect()));
+        Ok(lines.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// A response in the making.
 struct Feed<'a> {
     selection: &'a RowSelection,
     verdicts: VerdictSet,
-    writer: RowWriter<Vec<u8>>,
+    writer: RowWriter<ElementChunks>,
     changes: Changes,
 }
 
@@ -195,13 +217,18 @@ impl Feed<'_> {
             moved_sensors
                 .extend(all_sensors.filter(|sensor| !registry.list_amendments(*sensor).is_empty()));
         }
-        let mut candidates = Vec::from_iter(
-            sensors
-                .iter()
-                .chain(&moved_sensors)
-                .copied()
-                .filter(|sensor| *sensor >= resume.0),
-        );
+        let mut candidates = match &cursor.copied {
+            Some(copied) => {
+                let (copied_sensors, new_sensors) = sensors.split_at(
+                    sensors.partition_point(|sensor| sensor.number() < copied.next_sensor_number),
+                );
+                let mut changed = snapshot.list_changed_sensors(copied_sensors, &copied.mark);
+                changed.extend(new_sensors.iter().chain(&moved_sensors));
+                changed
+            }
+            None => sensors.to_vec(),
+        };
+        candidates.retain(|sensor| *sensor >= resume.0);
         candidates.sort_unstable();
         candidates.dedup();
         let mut count = 0;
@@ -294,10 +321,14 @@ impl Feed<'_> {
     ) -> ApiResult<()> {
         let registry = gateway.client.get_registry();
         let stations = cells.iter().flat_map(|cell| registry.list_tenures(cell.id));
-        let records = (self
-            .selection
-            .sensors
+        let (catalog, selected) = (&self.selection.catalog, &self.selection.sensors);
+        let candidates = match catalog.registry.len() < registry.len() {
+            true => selected,
+            false => &catalog.declared_sensors,
+        };
+        let records = (candidates
             .iter()
+            .filter(|sensor| selected.binary_search(sensor).is_ok())
             .flat_map(|sensor| registry.list_sensor_declarations(*sensor)))
         .chain(stations.flat_map(|tenure| registry.list_station_declarations(tenure.station)));
         let records = BTreeMap::from_iter(records.map(|record| (record.id(), record)));
@@ -310,25 +341,20 @@ impl Feed<'_> {
         Ok(())
     }
 
-    /// Returns the JSON of the response.
-    fn finish(mut self, cursor: &Cursor) -> ApiResult<Vec<u8>> {
+    /// Returns the JSON of the response, in chunks.
+    fn finish(mut self, cursor: &Cursor) -> ApiResult<Vec<Vec<u8>>> {
         self.changes.cursor = format!("{CURSOR_PREFIX}{}", encode_cursor(cursor));
         self.changes.omitted_row_count = self.writer.omitted_row_count();
-        let (mut body, rows) = (
-            serde_json::to_vec(&self.changes).map_err(ApiError::internal)?,
-            self.writer.finish()?,
-        );
-        // `rows` is the last member. JSON Lines has no line break inside a row, so the rows become its
-        // elements by replacement.
-        let end = body.split_off(body.len() - "]}".len());
-        body.reserve_exact(rows.len() + end.len());
-        body.extend(
-            rows.trim_ascii_end()
-                .iter()
-                .map(|byte| if *byte == b'\n' { b',' } else { *byte }),
-        );
-        body.extend(end);
-        Ok(body)
+        let mut head = serde_json::to_vec(&self.changes).map_err(ApiError::internal)?;
+        let ElementChunks(mut chunks) = self.writer.finish()?;
+        if let Some(last) = chunks.last_mut() {
+            // The last element has no comma.
+            last.pop();
+        }
+        // `rows` is the last member.
+        chunks.push(head.split_off(head.len() - "]}".len()));
+        chunks.insert(0, head);
+        Ok(chunks)
     }
 }
 
@@ -415,14 +441,14 @@ pub async fn get_changes(
     let mut feed = Feed {
         selection: &selection,
         verdicts: options.verdicts,
-        writer: options.create_writer(&selection, Vec::new())?,
+        writer: options.create_writer(&selection, ElementChunks::default())?,
         changes: Changes::default(),
     };
     let (mut attestation, max_count) = (
         Attestation::default(),
         (TARGET_READING_COUNT / cells.len().max(1)).max(MIN_CELL_READING_COUNT),
     );
-    let (body, needs_delay) = block_in_place(|| {
+    let (chunks, needs_delay) = block_in_place(|| {
         let (mut has_batch, mut remaining) = (false, &selection.sensors[..]);
         for cell in &cells {
             let count = remaining.partition_point(|sensor| sensor.cell() == cell.id);
@@ -463,7 +489,11 @@ pub async fn get_changes(
     Ok((
         &attestation,
         [(header::CONTENT_TYPE, "application/json")],
-        body,
+        [(
+            header::CONTENT_LENGTH,
+            chunks.iter().map(Vec::len).sum::<usize>(),
+        )],
+        Body::from_stream(stream::iter(chunks.into_iter().map(Ok::<_, Infallible>))),
     )
         .into_response())
 }

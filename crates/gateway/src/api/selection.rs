@@ -152,7 +152,7 @@ impl SensorFilter {
         }
         let mut sensors: Vec<SensorId> = match self.has_names() {
             true => sensors.into_iter().collect(),
-            false => catalog.registry.list_sensors().map(|(id, _)| id).collect(),
+            false => catalog.sensors_by_id.clone(),
         };
         if let Some(variable) = &self.variable {
             sensors.retain(|id| !series.list_spans(&catalog.registry, *id).is_empty());

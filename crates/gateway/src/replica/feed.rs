@@ -30,7 +30,7 @@ pub struct Mark {
 
 impl Snapshot<'_> {
     /// Returns the present state. Its `as_of_ms` is 0 while the follower has yet to deliver some rows of
-    /// `sensors` from `from_ms` on.
+    /// `sensors`, which ascend, from `from_ms` on.
     pub fn create_mark(&self, sensors: &[SensorId], from_ms: u64) -> Mark {
         let state = self.cell.lock_state();
         let mut as_of_ms = self.proof.map_or(0, |proof| proof.as_of_ms);
@@ -43,9 +43,10 @@ impl Snapshot<'_> {
             }) {
                 as_of_ms = 0;
             }
-            for (_, proof) in (state.lagging.get(sensor).into_iter().flatten())
-                .filter(|(range_ms, _)| range_ms.end > from_ms)
-            {
+        }
+        let is_selected = |(sensor, _): &(&SensorId, _)| sensors.binary_search(sensor).is_ok();
+        for (_, ranges) in state.lagging.iter().filter(is_selected) {
+            for (_, proof) in ranges.iter().filter(|(range_ms, _)| range_ms.end > from_ms) {
                 as_of_ms = as_of_ms.min(proof.map_or(0, |proof| proof.as_of_ms));
             }
         }
@@ -54,6 +55,20 @@ impl Snapshot<'_> {
             logged_until_ms: state.logged_until_ms,
             as_of_ms,
         }
+    }
+
+    /// Returns those of `sensors` for which [`Self::list_changes`] may return a range. One pass under one
+    /// lock lets the processor overlap the cache misses.
+    pub fn list_changed_sensors(&self, sensors: &[SensorId], mark: &Mark) -> Vec<SensorId> {
+        if mark.process_id != *PROCESS_ID {
+            return sensors.to_vec();
+        }
+        let state = self.cell.lock_state();
+        let has_changed = |sensor: &SensorId| {
+            (state.series.get(*sensor))
+                .is_some_and(|series| series.changes.get_last_logged_ms() > mark.logged_until_ms)
+        };
+        sensors.iter().copied().filter(has_changed).collect()
     }
 
     /// Returns the ranges of `sensor` from `from_ms` on that may differ from what they were at `mark`.
