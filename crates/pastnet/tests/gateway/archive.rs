@@ -188,6 +188,19 @@ fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
     };
     let query_counts = || count_rows(&cluster.run_ok(&["query", "--sensor", "a"]));
     let [verified_count, ..] = query_counts();
+    // A certificate's checkpoint covers one aligned seal interval, and shows only the conflicts in it.
+    let deployment = cluster.open_deployment();
+    let registry = deployment.load_registry().unwrap();
+    let refuting_ms = (query_stage_rows(&cluster).iter())
+        .map(|row| {
+            row["timestamp"]
+                .as_str()
+                .unwrap()
+                .parse::<jiff::Timestamp>()
+        })
+        .map(|timestamp| timestamp.unwrap().as_millisecond() as u64)
+        .find(|timestamp_ms| timestamp_ms % registry.parameters().seal_interval_ms != 0)
+        .unwrap();
 
     // Three of the five signers of each certificate are declared, so no signer would seal it.
     for station in ["station-0", "station-1", "station-2"] {
@@ -203,20 +216,7 @@ fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
         ]);
     }
     // The first is in a time that has its checkpoint, and the second follows the last checkpoint.
-    let deployment = cluster.open_deployment();
-    let seals = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let location = cluster.get_path("deployment/gateway/archive");
-        let archive = Archive::open(
-            location.to_str().unwrap(),
-            deployment.get_root_fingerprint(),
-        );
-        archive
-            .unwrap()
-            .list_segments(CellId(0), 0..u64::MAX)
-            .await
-            .unwrap()
-    });
-    write_back_reading(&cluster, 1000, seals[0].first_ms + 1);
+    write_back_reading(&cluster, 1000, refuting_ms - 1);
     write_back_reading(&cluster, 2000, pastnet_deployment::time::get_wall_time_ms());
     // Every further checkpoint then has the summaries of all three declared stations.
     cluster.kill_station("station-5");
