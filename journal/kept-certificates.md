@@ -35,6 +35,9 @@ Certificates that merely wait for a seal are not listed. A dark cell would other
   all three are among the five that answered. The test now stops two other stations, which makes that case certain.
 - That a timeout with 18 of 40 rows verified meant a missing certificate. Both were archived, and one seal's rows were
   `notaries_compromised`. See below.
+- That the archive shows a certificate's `conflict` whenever a query of all times does. Stations search outside a range only for
+  uncertified readings, so a checkpoint without the refuting reading shows `notaries_compromised`. Both are `unverifiable`, and this is
+  unchanged. The test hit it in 1 of 48 runs, and now dates its certificate in the interval of a refuting reading.
 
 ## The spare signature
 
