@@ -79,20 +79,17 @@ impl LeafWriter {
             encode_zigzag(i64::from(received_s) - i64::from(previous.received_s)),
             reading.payload.len() as u64,
         ];
-        if fields[0] | fields[1] | fields[2] | fields[3] < 0x80 {
-            self.bytes
-                .extend_from_slice(&fields.map(|field| field as u8));
-        } else {
-            fields
-                .into_iter()
-                .for_each(|field| push_varint(&mut self.bytes, field));
-        }
-        // A call to `memcpy` costs more than the rest of this function, and most payloads are short.
+        let is_short = fields[0] | fields[1] | fields[2] < 0x80;
+        let [f0, f1, f2, f3] = fields.map(|field| field as u8);
+        // A call to `memcpy` costs more than the rest of this function, and most entries are short.
         match *reading.payload {
-            [a, b] => self.bytes.extend_from_slice(&[a, b]),
-            [a, b, c] => self.bytes.extend_from_slice(&[a, b, c]),
-            [a, b, c, d] => self.bytes.extend_from_slice(&[a, b, c, d]),
-            _ => self.bytes.extend_from_slice(reading.payload),
+            [a, b] if is_short => self.bytes.extend_from_slice(&[f0, f1, f2, f3, a, b]),
+            [a, b, c] if is_short => self.bytes.extend_from_slice(&[f0, f1, f2, f3, a, b, c]),
+            [a, b, c, d] if is_short => self.bytes.extend_from_slice(&[f0, f1, f2, f3, a, b, c, d]),
+            _ => {
+                (fields.into_iter()).for_each(|field| push_varint(&mut self.bytes, field));
+                self.bytes.extend_from_slice(reading.payload);
+            }
         }
         self.predecessor = Predecessor {
             index: reading.index,

@@ -67,7 +67,8 @@ impl StreamedBlocks {
                 entries.remove(oldest);
             }
             if entries.len() == entries.capacity() {
-                entries.reserve_exact(8);
+                entries
+                    .reserve_exact(8 + usize::from(MAX_RANGE_BLOCKS).saturating_sub(entries.len()));
             }
             let digest = BlockDigest::compute(block);
             entries.push(SuppliedDigest {

@@ -92,14 +92,15 @@ fn select_certified(
     seals::prune_redundant_certificates(io)?;
     let delay_ms =
         selection::get_selection_delay_ms(context.parameters(), trigger == Trigger::Backlog);
-    let leaves = Vec::from_iter(selection::select_leaves(io, schedule.turn_ms, delay_ms));
+    let epoch_start_ms = schedule.get_epoch_start_ms(now.wall_ms);
     let (reading_count, earlier_count) =
-        selection::count_readings(&leaves, schedule.get_epoch_start_ms(now.wall_ms));
+        selection::count_readings(io, schedule.turn_ms, delay_ms, epoch_start_ms);
     let is_due = match trigger {
         Trigger::Interval => earlier_count > 0,
         Trigger::Backlog => reading_count >= BACKLOG_READINGS / 2,
     };
-    Ok(is_due.then_some((leaves, reading_count)))
+    let select_leaves = || selection::select_leaves(io, schedule.turn_ms, delay_ms);
+    Ok(is_due.then(|| (select_leaves(), reading_count)))
 }
 
 /// Cuts `leaves` to what fits a segment and returns that, unless there are none.

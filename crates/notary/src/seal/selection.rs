@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{LeafRef, LeafWriter, Parameters, get_key_period, list_leaf_entries};
+use pastnet_evidence::{LeafRef, LeafWriter, Parameters, get_key_period};
 use pastnet_protocol::{MAX_PAYLOAD_BYTES, Quorum, ReadingRef};
 use pastnet_storage::{MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES};
 
 use crate::context::Context;
-use crate::ledger::{Ledger, Row, Series};
+use crate::ledger::{Ledger, Row, Series, flag};
 use crate::read::MAX_REQUESTED_RANGES;
 use crate::sync::SlotIo;
 
@@ -27,6 +27,7 @@ pub(super) type Leaves = Vec<Vec<u8>>;
 
 /// Returns the `received_at` with which a seal can replace the certificate of `row`, if its signatures
 /// count for the timestamps from `earliest_ms` on.
+#[inline]
 fn get_new_seal_time(series: &Series, row: &Row, quorum: Quorum, earliest_ms: u64) -> Option<u32> {
     (row.get_sealable_time(quorum))
         .filter(|_| row.timestamp_ms >= earliest_ms && !series.is_awaiting_withdrawal(row, quorum))
@@ -65,42 +66,52 @@ pub fn list_unsealable(
     Vec::from_iter(latest.map(|(key, score)| (create_range(key), score)))
 }
 
-/// Iterates over leaves of the certified readings that have all the testimony that they are likely to
-/// get: that of every live slot, or what arrives within `delay_ms`. Sealing sooner is safe, but
-/// testimony that lowers a `received_at` makes a reading need a second seal.
-pub(super) fn select_leaves(
-    io: &SlotIo<'_>,
+/// Returns a function that gives the `received_at` of the certified readings that have all the testimony
+/// that they are likely to get: that of every live slot, or what arrives within `delay_ms`. Sealing
+/// sooner is safe, but testimony that lowers a `received_at` makes a reading need a second seal.
+fn create_selector(
+    context: &Context<'_>,
     turn_ms: u64,
     delay_ms: u64,
-) -> impl Iterator<Item = Vec<u8>> {
-    let context = io.context;
+) -> impl Fn(&Series, &Row) -> Option<u32> + use<> {
     let aged_until_s = (context.now.wall_ms.saturating_sub(delay_ms) / 1000) as u32;
     // Signers may already be in the next key period.
     let period = get_key_period(context.now.wall_ms + turn_ms);
-    let (quorum, earliest_ms) = (
-        context.quorum(),
-        context.registry.get_earliest_timestamp_ms(period),
-    );
-    let encode_leaf = move |series: &Series| {
-        series.view_all_rows().encode_leaf(|row| {
-            let has_all_testimony = (context.live_slots - row.attested).is_empty();
-            get_new_seal_time(series, row, quorum, earliest_ms)
-                .filter(|received_s| has_all_testimony || *received_s <= aged_until_s)
+    let earliest_ms = context.registry.get_earliest_timestamp_ms(period);
+    let (quorum, live_slots) = (context.quorum(), context.live_slots);
+    move |series, row| {
+        get_new_seal_time(series, row, quorum, earliest_ms).filter(|received_s| {
+            (live_slots - row.attested).is_empty() || *received_s <= aged_until_s
         })
+    }
+}
+
+/// Returns the leaves of the readings that [`create_selector`] selects.
+pub(super) fn select_leaves(io: &SlotIo<'_>, turn_ms: u64, delay_ms: u64) -> Leaves {
+    let select = create_selector(io.context, turn_ms, delay_ms);
+    let encode_leaf = |series: &Series| {
+        series
+            .view_all_rows()
+            .encode_leaf(|row| select(series, row))
     };
     let leaves = (io.store.ledger().list_series().iter()).filter_map(encode_leaf);
     // The copy has no spare capacity. A station's memory peaks when it collects these leaves.
-    leaves.map(|leaf| leaf[..].to_vec())
+    leaves.map(|leaf| leaf[..].to_vec()).collect()
 }
 
-/// Counts the readings of `leaves`, and those of them with a `received_at` before `cutoff_ms`.
+/// Counts the readings that [`create_selector`] selects, and those with a `received_at` before `cutoff_ms`.
 pub(super) fn count_readings(
-    leaves: impl IntoIterator<Item: AsRef<[u8]>>,
+    io: &SlotIo<'_>,
+    turn_ms: u64,
+    delay_ms: u64,
     cutoff_ms: u64,
 ) -> (usize, usize) {
+    let select = create_selector(io.context, turn_ms, delay_ms);
     let (mut reading_count, mut early_count) = (0, 0);
-    for leaf in leaves {
-        for (_, received_s) in list_leaf_entries(leaf.as_ref()) {
+    for series in io.store.ledger().list_series() {
+        let view = series.view_all_rows();
+        let rows = view.rows().iter().filter(|row| !row.has(flag::VARIANT));
+        for received_s in rows.filter_map(|row| select(series, row)) {
             reading_count += 1;
             early_count += usize::from(u64::from(received_s) * 1000 < cutoff_ms);
         }
@@ -123,8 +134,7 @@ pub(super) fn is_enough_covered(
 ) -> bool {
     let delay_ms = get_selection_delay_ms(io.context.parameters(), false);
     let cutoff_ms = io.context.now.wall_ms.saturating_sub(delay_ms + turn_ms);
-    let (selected_count, aged_count) =
-        count_readings(select_leaves(io, turn_ms, delay_ms), cutoff_ms);
+    let (selected_count, aged_count) = count_readings(io, turn_ms, delay_ms, cutoff_ms);
     4 * exact_count >= (selected_count + pruned_count).max(3 * (aged_count + pruned_count))
 }
 
@@ -137,12 +147,16 @@ pub fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<(usize, Vec
     for leaf in leaves {
         let leaf = LeafRef::parse(leaf).ok().filter(LeafRef::is_certifiable)?;
         let series = ledger.get_series(leaf.sensor())?.view_all_rows();
+        let mut hint = usize::MAX;
         // Returns the timestamp of a reading that lacks a certificate.
         let find_unsupported = |(reading, proposed_s): (ReadingRef<'_>, u32)| {
-            let row = series.find_unsealed_row(reading);
+            let row = series.find_unsealed_row_near(reading, &mut hint);
             let received_s = row.and_then(|row| row.get_sealable_time(ledger.rules().quorum));
             let classify = |received_s| series.classify_time(reading.timestamp_ms, received_s);
-            exact_count += usize::from(received_s == Some(proposed_s));
+            if received_s == Some(proposed_s) {
+                exact_count += 1;
+                return None;
+            }
             // After a delivery limit was raised, the later time can be the timely one.
             let is_worse = |time_s| time_s > proposed_s || classify(time_s) > classify(proposed_s);
             received_s

@@ -177,7 +177,11 @@ impl Series {
     }
 
     fn unpack_chunks(&mut self, is_selected: impl Fn(&Chunk) -> bool) {
-        for chunk in Vec::from_iter(self.chunks.extract_if(.., |chunk| is_selected(chunk))) {
+        let row_count = self.count_rows();
+        let chunks = Vec::from_iter(self.chunks.extract_if(.., |chunk| is_selected(chunk)));
+        // Growing in steps would touch a page of the allocator for each size.
+        self.rows.reserve_exact(row_count - self.count_rows());
+        for chunk in chunks {
             let row_offset = self.find_row_offset(chunk.range.first_index);
             let rows = chunk.unpack().expect("a packed chunk is never modified");
             self.rows.splice(row_offset..row_offset, rows);

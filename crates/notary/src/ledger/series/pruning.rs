@@ -55,7 +55,9 @@ impl Ledger {
     fn assert_totals(&self) {
         let (quorum, mut row_count, mut uncertified_count) = (self.rules().quorum, 0, 0);
         for series @ Series { sensor, rows, .. } in &self.series {
-            assert!(rows.is_sorted_by_key(Row::reading), "order of {sensor:?}");
+            let is_ordered =
+                |row: &Row, next: &Row| row.index < next.index || row.reading() <= next.reading();
+            assert!(rows.is_sorted_by(is_ordered), "order of {sensor:?}");
             let usage = SensorUsage::count_rows(rows, quorum);
             assert!(series.usage == usage, "usage of {sensor:?}");
             row_count += series.count_rows();

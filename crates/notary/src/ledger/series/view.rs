@@ -39,7 +39,19 @@ impl SeriesView<'_> {
 
     /// Returns the row of `reading`, unless it is sealed.
     pub fn find_unsealed_row(&self, reading: ReadingRef<'_>) -> Option<&Row> {
-        self.find_row(reading).filter(|row| !row.has(flag::SEALED))
+        self.find_unsealed_row_near(reading, &mut { usize::MAX })
+    }
+
+    /// Like [`Self::find_unsealed_row`], but tries the offset `hint` first, and moves it past the row.
+    #[inline]
+    pub fn find_unsealed_row_near(
+        &self,
+        reading: ReadingRef<'_>,
+        hint: &mut usize,
+    ) -> Option<&Row> {
+        let row_offset = self.find_reading_near(reading, *hint).ok()?;
+        *hint = row_offset + 1;
+        Some(&self.rows[row_offset]).filter(|row| !row.has(flag::SEALED))
     }
 
     /// See [`Series::is_row_redundant`].
