@@ -219,6 +219,9 @@ A model instance that wrote none of them compared every test with 15bd3ae. No ex
 | The test of merged facts evaluates the combined evidence | Accepted. The merge has no caller, and the verdicts are the same |
 | Spooled frames are deferred while a batch queues | Accepted. The origin's window is gone, the relay's has its test, and the counts are now exact |
 | With more than `k` declared stations, `verified` may become `late` or `retired` | Accepted. I6 excepts that case. The receive time must have risen, which is new for `received_after_compromise` too, and must miss the deadline. Both checkers test the four wrong cases |
+| The window's test moved from the origin to the relay | Accepted. It has the same settling band and the fall to the minimum, and adds the probe |
+| The browser tests await the first of the panel's headings | Accepted. The text must still appear, and in the first heading |
+| The archive test dates its certificate beside the refuting reading | Its assertions are as strict, but the input now avoids a real limit, which `docs/verdicts.md` states and no test covers. With more than `k` declared stations, the archive can give `notaries_compromised` where a query of all times gives `conflict`. No invariant applies there, and both are `unverifiable` |
 
 | Finding | Outcome |
 |---|---|
