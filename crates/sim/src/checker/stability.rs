@@ -35,7 +35,12 @@ impl VerdictHistory {
         // follows from the records alone, and timely evidence can overturn the other reasons.
         let is_kept = match row.verdict {
             Verdict::Verified => !records.is_empty(),
-            Verdict::Unverifiable => matches!(row.reason.as_str(), "conflict" | "clock_unknown"),
+            // `key` lacks the clock error, so an uncertified `clock_unknown` row can be a forged copy of
+            // another reading. `Rule::TimeBounds` forbids `verified` for the row itself.
+            Verdict::Unverifiable => {
+                row.reason == "conflict"
+                    || (row.reason == "clock_unknown" && row.received_at_ms.is_some())
+            }
             Verdict::Tainted | Verdict::Pending => false,
         };
         if is_kept && earlier.is_none_or(|(verdict, _)| row.verdict < verdict) {

@@ -658,6 +658,29 @@ fn only_a_verdict_about_time_may_become_verified() {
 }
 
 #[test]
+fn reading_with_an_unknown_clock_never_verifies_but_its_original_may() {
+    for (received_at_ms, clock_error_ms, expected) in [
+        (None, Some(1000), &[][..]),
+        (None, None, &[Rule::TimeBounds]),
+        (Some(100_000), Some(1000), &[Rule::Stability]),
+    ] {
+        let unknown = Row {
+            reason: "clock_unknown".to_owned(),
+            received_at_ms,
+            clock_error_ms: None,
+            ..create_row(&create_genuine(), Verdict::Unverifiable)
+        };
+        let verified = Row {
+            clock_error_ms,
+            ..create_row(&create_genuine(), Verdict::Verified)
+        };
+        let answers = [(130, unknown), (140, verified)];
+        let answers = answers.map(|(at_s, row)| Event::Query(create_query(at_s, vec![row])));
+        assert_rules(vec![], answers, expected);
+    }
+}
+
+#[test]
 fn declaration_by_the_cell_must_not_lapse() {
     let tainted = Query {
         cell_declarations_ms: vec![Some(95_000)],
