@@ -85,5 +85,6 @@ A station writes 20 to 25 KB/s, so **the target of 12 is missed**. By estimate, 
   A seal had fallen in the outage, and 700 KB of testimony came in long form.
 - With one member off, the ack p99 on satellite is 10 s, and on narrow links 4 to 7 s. Without a fault it is 6.0 to 6.8 s on satellite, and 8.3 s on
   separate machines. An ack takes two round trips, a window and, at 2% loss on four hops, often a TCP timeout. No change was tried.
+- During the catch-up after 14 hours, one run's polls took up to 46 s and saw 90% in time, while the ack p99 stayed at 3 s. That is not traced.
 - Twelve greedy readers leave a thirteenth a thirteenth of the spare uplink, so its polls take up to 47 s. Serving the connection with the fewest
   bytes first would favour it, but could starve long reads, and is not built.
