@@ -348,17 +348,11 @@ impl Fixture {
             }
             Action::Save(reading) => self.save_reading(targets, reading),
             Action::Offer(reading, has_witnesses) => {
-                let ReadingRef {
-                    index,
-                    timestamp_ms,
-                    payload,
-                } = reading.resolve(now_ms);
-                let witnesses = vec![1; LAYOUT.get_witness_bytes(index)];
+                let resolved = reading.resolve(now_ms);
+                let witnesses = vec![1; LAYOUT.get_witness_bytes(resolved.index)];
                 let block = Block {
                     sensor: reading.get_sensor(),
-                    index,
-                    timestamp_ms,
-                    payload,
+                    reading: resolved,
                     witnesses: has_witnesses.then_some(&witnesses),
                 };
                 // The captured node would answer first.

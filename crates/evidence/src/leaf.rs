@@ -29,6 +29,16 @@ pub fn list_leaf_entries(leaf: &[u8]) -> LeafIterator<'_> {
     }
 }
 
+/// Returns the leaf of `entries`: readings in ascending order, each with its `received_s`.
+pub fn encode_leaf_entries<'a>(
+    sensor: SensorId,
+    entries: impl IntoIterator<Item = (ReadingRef<'a>, u32)>,
+) -> Vec<u8> {
+    let mut leaf = LeafWriter::new(sensor);
+    (entries.into_iter()).for_each(|(reading, received_s)| leaf.push(reading, received_s));
+    leaf.finish()
+}
+
 /// Returns whether `received_s` is a time, as opposed to one of the two markers.
 #[inline]
 pub fn is_certified(received_s: u32) -> bool {

@@ -4,6 +4,7 @@
 //! `docs/evidence-format.md` specifies the bytes.
 
 mod compression;
+pub mod encoding;
 mod error;
 mod evaluate;
 mod excerpt;
@@ -36,8 +37,8 @@ pub use excerpt::{
 };
 pub use hash::{Hash, RootFingerprint};
 pub use leaf::{
-    LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, get_leaf_sensor,
-    is_certified, list_leaf_entries, push_varint,
+    LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, encode_leaf_entries,
+    get_leaf_sensor, is_certified, list_leaf_entries, push_varint,
 };
 pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
 pub use reader_store::ReaderStore;

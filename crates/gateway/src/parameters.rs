@@ -11,6 +11,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::time::{TypedTime, parse_time_ms};
 use pastnet_evidence::Verdict;
+use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
@@ -242,21 +243,13 @@ impl From<Verdict> for VerdictName {
 /// Parses the result of [`encode_cursor`].
 pub fn decode_cursor<T: DeserializeOwned>(text: &str) -> Result<T, &'static str> {
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
-    match bytes
-        .strip_prefix(&[CURSOR_VERSION])
-        .map(postcard::take_from_bytes)
-    {
-        Some(Ok((cursor, []))) => Ok(cursor),
-        _ => Err("expected a cursor from an earlier response of this endpoint"),
-    }
+    decode_versioned(CURSOR_VERSION, &bytes)
+        .ok_or("expected a cursor from an earlier response of this endpoint")
 }
 
 /// Returns an opaque, versioned, URL-safe form of `cursor`.
 pub fn encode_cursor(cursor: &impl Serialize) -> String {
-    BASE64_URL_SAFE_NO_PAD.encode(
-        postcard::to_extend(cursor, vec![CURSOR_VERSION])
-            .expect("cursors have no type that postcard rejects"),
-    )
+    BASE64_URL_SAFE_NO_PAD.encode(encode_versioned(CURSOR_VERSION, cursor))
 }
 
 /// A subset of [`Verdict::NAMES`].

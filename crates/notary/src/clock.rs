@@ -128,14 +128,8 @@ impl ClockAgreement {
             upper_ms: lower_ms + i128::from(round_trip_ms),
             updated_ms: now.monotonic_ms,
         };
-        peer.bounds = Some(
-            peer.bounds
-                .map_or(latest, |bounds| bounds.intersect(latest)),
-        );
-        let lag_ms = sample
-            .wall_ms
-            .saturating_add(round_trip_ms)
-            .saturating_sub(now.wall_ms);
+        peer.bounds = Some(peer.bounds.unwrap_or(latest).intersect(latest));
+        let lag_ms = (sample.wall_ms.saturating_add(round_trip_ms)).saturating_sub(now.wall_ms);
         let previous = peer.delays;
         peer.previous_round_trip_ms =
             Some(previous.map_or(round_trip_ms, |delays| delays.round_trip_ms));

@@ -1,21 +1,24 @@
 //! The inputs and outputs that the components of a notary have in common.
 //!
 //! A component owns its state. It reads a [`Context`], changes the slot's
-//! [`Store`](crate::store::Store) and adds to [`Actions`], which its caller performs.
+//! [`Store`] and adds to [`Actions`], which its caller performs.
 
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Parameters, Registry, Signer, SlotSet, get_period_start_ms};
+use pastnet_evidence::{
+    Parameters, Registry, RootFingerprint, Signer, SlotSet, get_period_start_ms,
+};
 use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, SensorId, StationId};
 
 use crate::clock::LinkDelays;
 use crate::ledger::Arrival;
 use crate::message::{CellMessage, PeerMessage, SealMessage};
+use crate::store::Store;
 use crate::{Now, Tuning};
 
 const BATCH_ARRIVAL_MARGIN_MS: u64 = 50;
 
 /// The present holders of a cell's slots, as seen from one of them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Membership {
     pub cell: CellId,
     /// This station's slot.
@@ -73,6 +76,8 @@ pub struct Context<'a> {
     pub tuning: &'a Tuning,
     pub registry: &'a Registry,
     pub membership: Membership,
+    /// Differs each time that the notary is opened.
+    pub incarnation: u32,
     /// The key for summaries. Testimony and seals use [`Self::get_signer`].
     pub signer: &'a Signer,
     /// A lower bound on the true time that does not depend on an unconfirmed wall clock.
@@ -90,6 +95,10 @@ pub struct Context<'a> {
 impl<'a> Context<'a> {
     pub fn parameters(&self) -> &'a Parameters {
         self.registry.parameters()
+    }
+
+    pub fn get_fingerprint(&self) -> RootFingerprint {
+        self.registry.fingerprint()
     }
 
     pub fn quorum(&self) -> Quorum {
@@ -161,33 +170,46 @@ impl<'a> Context<'a> {
     }
 }
 
+/// What a component reads and changes during one input.
+pub struct SlotIo<'a> {
+    pub context: &'a Context<'a>,
+    pub store: &'a mut Store,
+    pub actions: &'a mut Actions,
+}
+
+impl<'a> SlotIo<'a> {
+    pub fn new(context: &'a Context<'a>, store: &'a mut Store, actions: &'a mut Actions) -> Self {
+        Self {
+            context,
+            store,
+            actions,
+        }
+    }
+}
+
 /// What the components of one slot ask their notary to do.
+#[derive(Default)]
 pub struct Actions {
     membership: Membership,
     /// Encoded [`PeerMessage`]s with their receivers, which may include this station.
     pub messages: Vec<(StationId, Vec<u8>)>,
     /// By slot, the malformed or wrongly signed messages since the notary was opened.
     pub invalid_counts: [u64; MAX_SLOTS],
+    /// The blocks that were copied from peers since the notary was opened.
+    pub repaired_block_count: u64,
     /// The peers whose connections are to be closed.
     pub stalled_stations: Vec<StationId>,
     /// Each seal that was stored, with the number of certificates that it replaced.
     pub stored_seals: Vec<(SegmentId, usize)>,
     /// The longest time for which the log may stay uncommitted.
     pub commit_delay_ms: Option<u64>,
-    /// True if stored data proved unreadable, so that the notary must recover and catch up again.
-    pub needs_reopen: bool,
 }
 
 impl Actions {
     pub fn new(membership: Membership) -> Self {
         Self {
             membership,
-            messages: Vec::new(),
-            invalid_counts: [0; MAX_SLOTS],
-            stalled_stations: Vec::new(),
-            stored_seals: Vec::new(),
-            commit_delay_ms: None,
-            needs_reopen: false,
+            ..Self::default()
         }
     }
 

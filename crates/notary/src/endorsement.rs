@@ -6,11 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use pastnet_evidence::{
-    Attestation, Claim, Hash, MAX_ATTESTED_RECORDS, Record, Signature, SignatureVerifier,
-    compute_endorsement_digest,
+    Attestation, Claim, Hash, MAX_ATTESTED_RECORDS, Record, Signature, compute_endorsement_digest,
 };
 
-use crate::context::{Actions, Context};
+use crate::context::{Context, SlotIo};
 use crate::message::CellMessage;
 
 /// The claims' times are multiples of this, so that slots with slightly different clocks agree.
@@ -28,26 +27,23 @@ pub fn compute_claim_time_ms(context: &Context<'_>) -> u64 {
     (context.now.wall_ms + lead_ms.min(MAX_LEAD_MS)).next_multiple_of(ROUND_MS)
 }
 
-/// Each slot's latest valid endorsements, oldest first, with the ids of their claims.
+/// The id of a claim or the root of a seal, and a slot's signature of it.
+pub type Endorsement = (Hash, Signature);
+
+/// Each slot's latest valid endorsements, oldest first.
 #[derive(Default)]
-pub struct Endorsements(BTreeMap<u8, VecDeque<(Hash, Signature)>>);
+pub struct Endorsements(BTreeMap<u8, VecDeque<Endorsement>>);
 
 impl Endorsements {
-    /// Keeps the endorsement of the claim `id` that `slot` sent. It may precede what the claim names.
-    pub fn handle_endorsement(
-        &mut self,
-        context: &Context<'_>,
-        verifier: &mut SignatureVerifier,
-        actions: &mut Actions,
-        slot: u8,
-        (id, signature): (Hash, Signature),
-    ) {
-        let digest = compute_endorsement_digest(&context.registry.fingerprint(), &id);
-        let is_valid = signature.station == context.membership.get_station(slot)
-            && (verifier.verify(context.registry, &digest, &signature)).is_ok();
+    /// Keeps the `endorsement` that `slot` sent. It may precede what its claim names.
+    pub fn handle_endorsement(&mut self, io: &mut SlotIo<'_>, slot: u8, endorsement: Endorsement) {
+        let (id, signature) = &endorsement;
+        let digest = compute_endorsement_digest(&io.context.get_fingerprint(), id);
+        let is_valid = signature.station == io.context.membership.get_station(slot)
+            && io.verify_signature(&digest, signature);
         match is_valid {
-            true => self.insert_endorsement(slot, id, signature),
-            false => actions.report_invalid(slot),
+            true => self.insert_endorsement(slot, endorsement),
+            false => io.actions.report_invalid(slot),
         }
     }
 
@@ -56,21 +52,21 @@ impl Endorsements {
         &mut self,
         context: &Context<'_>,
         claim: &impl Claim,
-    ) -> Option<(Hash, Signature)> {
+    ) -> Option<Endorsement> {
         let id = claim.compute_id();
         let digest = compute_endorsement_digest(&context.registry.fingerprint(), &id);
-        let signature = context.get_signer()?.sign(&digest);
-        claim.may_be_endorsed_by(&signature).then(|| {
-            self.insert_endorsement(context.membership.slot, id, signature.clone());
-            (id, signature)
+        let endorsement = (id, context.get_signer()?.sign(&digest));
+        claim.may_be_endorsed_by(&endorsement.1).then(|| {
+            self.insert_endorsement(context.membership.slot, endorsement.clone());
+            endorsement
         })
     }
 
-    fn insert_endorsement(&mut self, slot: u8, id: Hash, signature: Signature) {
+    fn insert_endorsement(&mut self, slot: u8, endorsement: Endorsement) {
         let kept = self.0.entry(slot).or_default();
-        if kept.iter().all(|(other_id, _)| *other_id != id) {
+        if kept.iter().all(|(id, _)| *id != endorsement.0) {
             kept.drain(..kept.len().saturating_sub(MAX_KEPT_ENDORSEMENTS - 1));
-            kept.push_back((id, signature));
+            kept.push_back(endorsement);
         }
     }
 
@@ -103,11 +99,8 @@ pub struct Attester {
 impl Attester {
     /// Endorses the time of the present round. Returns the attestation to store, once `q` slots have
     /// endorsed a time that has not passed.
-    pub fn run_maintenance(
-        &mut self,
-        context: &Context<'_>,
-        actions: &mut Actions,
-    ) -> Option<Record> {
+    pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>) -> Option<Record> {
+        let context = io.context;
         self.update_records(context);
         let (cell, quorum_size) = (context.membership.cell, context.quorum().size());
         if self.records.is_empty() || context.live_slots.len() < quorum_size {
@@ -129,7 +122,7 @@ impl Attester {
         let claim = create_claim(compute_claim_time_ms(context) + extra_lead_ms);
         if !self.times_ms.contains(&claim.at_ms) {
             let (id, signature) = self.endorsements.endorse_claim(context, &claim)?;
-            actions.broadcast(CellMessage::Endorsement(id, signature));
+            (io.actions).broadcast(CellMessage::Endorsement(id, signature));
             self.times_ms.push(claim.at_ms);
             self.round_count += 1;
         }

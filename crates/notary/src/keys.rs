@@ -46,7 +46,7 @@ pub(crate) struct KeyStore {
 impl KeyStore {
     pub fn open(file_system: Arc<dyn FileSystem>, now: Now) -> Result<Self> {
         let signer = Signer::from_bytes(&read_required(&*file_system, SIGNER_FILE)?)
-            .map_err(|error| create_error(SIGNER_FILE, error))?;
+            .map_err(|error| create_key_file_error(SIGNER_FILE, error))?;
         let marks = MarkStore::open(file_system.clone())?;
         let wall_ms = get_period_start_ms(signer.period());
         let mut keys = Self {
@@ -63,7 +63,7 @@ impl KeyStore {
 
     pub fn read_initial_records(&self) -> Result<Vec<Record>> {
         decode_records(&read_required(&*self.file_system, REGISTRY_FILE)?)
-            .map_err(|error| create_error(REGISTRY_FILE, error))
+            .map_err(|error| create_key_file_error(REGISTRY_FILE, error))
     }
 
     /// Returns `None` if the operator has not installed the secret.
@@ -73,7 +73,7 @@ impl KeyStore {
             return Ok(None);
         };
         let secret = decode_slot_secret(&bytes).map(Some);
-        secret.ok_or_else(|| create_error(&name, "expected version 1 and 32 bytes"))
+        secret.ok_or_else(|| create_key_file_error(&name, "expected version 1 and 32 bytes"))
     }
 
     /// Returns a lower bound on the true time that does not depend on the wall clock.
@@ -121,7 +121,7 @@ impl KeyStore {
         if self.may_evolve && period > self.signer.period() {
             self.signer
                 .evolve_to(period)
-                .map_err(|error| create_error(SIGNER_FILE, error))?;
+                .map_err(|error| create_key_file_error(SIGNER_FILE, error))?;
             self.file_system
                 .replace_secret_file(SIGNER_FILE, &self.signer.to_bytes())?;
         }
@@ -133,10 +133,10 @@ fn read_required(file_system: &dyn FileSystem, name: &str) -> Result<Zeroizing<V
     file_system
         .read_file(name)?
         .map(Zeroizing::new)
-        .ok_or_else(|| create_error(name, "it does not exist"))
+        .ok_or_else(|| create_key_file_error(name, "it does not exist"))
 }
 
-fn create_error(name: &str, reason: impl ToString) -> FatalError {
+pub(crate) fn create_key_file_error(name: &str, reason: impl ToString) -> FatalError {
     FatalError::KeyFile {
         name: name.to_owned(),
         reason: reason.to_string(),

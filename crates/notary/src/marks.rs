@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::{Hash, hash_leaf};
 use pastnet_protocol::CellId;
 use pastnet_storage::{File, FileSystem};
 use serde::{Deserialize, Serialize};
 
-use crate::message::{decode_versioned, encode_versioned};
+use crate::Result;
+use crate::keys::create_key_file_error;
 use crate::packed::{iterate_items, push_item};
-use crate::{FatalError, Result};
 
 const DURABLE_FILE: &str = "marks";
 const RECENT_FILE: &str = "marks.recent";
@@ -54,11 +55,9 @@ impl MarkStore {
     pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Self> {
         let durable_bytes = (file_system.read_file(DURABLE_FILE)?)
             .unwrap_or_else(|| encode_versioned(MARKS_VERSION, &Marks::default()));
-        let durable =
-            decode_versioned(MARKS_VERSION, &durable_bytes).ok_or_else(|| FatalError::KeyFile {
-                name: DURABLE_FILE.to_owned(),
-                reason: "it is malformed or has another version".to_owned(),
-            })?;
+        let durable = decode_versioned(MARKS_VERSION, &durable_bytes).ok_or_else(|| {
+            create_key_file_error(DURABLE_FILE, "it is malformed or has another version")
+        })?;
         let recent_file = match file_system.open_file(RECENT_FILE)? {
             Some(file) => file,
             None => {

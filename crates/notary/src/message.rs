@@ -2,8 +2,10 @@
 //!
 //! Fields described as packed are lists in the format of [`crate::packed`].
 
+pub use pastnet_evidence::encoding::{decode_value, encode_value};
+use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::{Excerpt, Signature, Statement};
-use pastnet_protocol::{CellId, LinkTag, SensorId, StationId, TrafficClass};
+use pastnet_protocol::{CellId, LinkTag, ReadingRef, SensorId, StationId, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 pub use crate::alarm::{AlarmMessage, Suspicion};
@@ -201,7 +203,7 @@ pub struct Inventory {
 }
 
 /// Names a testimony, or one leaf of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EvidenceId {
     pub signer: StationId,
     pub root_prefix: [u8; 8],
@@ -227,10 +229,8 @@ pub enum Evidence<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Block<'a> {
     pub sensor: SensorId,
-    pub index: u32,
-    pub timestamp_ms: u64,
-    #[serde(with = "serde_bytes")]
-    pub payload: &'a [u8],
+    #[serde(borrow)]
+    pub reading: ReadingRef<'a>,
     /// `None` if the sender knows the reading only from testimony or a seal.
     #[serde(borrow, with = "serde_bytes")]
     pub witnesses: Option<&'a [u8]>,
@@ -302,31 +302,6 @@ impl EvidenceId {
             leaf_index,
         }
     }
-}
-
-/// Returns `version`, then `value` in postcard encoding.
-pub(crate) fn encode_versioned(version: u8, value: &impl Serialize) -> Vec<u8> {
-    encode_value(&(version, value))
-}
-
-pub(crate) fn decode_versioned<'a, T: Deserialize<'a>>(version: u8, bytes: &'a [u8]) -> Option<T> {
-    decode_value(bytes.strip_prefix(&[version])?)
-}
-
-/// Returns `value` in postcard encoding, as the items of packed lists are.
-pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    let size = postcard::experimental::serialized_size(value)
-        .expect("postcard supports every message type");
-    let mut bytes = vec![0; size];
-    postcard::to_slice(value, &mut bytes).expect("the buffer has the serialized size");
-    bytes
-}
-
-/// Parses a value that fills `bytes` exactly.
-pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
-    postcard::take_from_bytes(bytes)
-        .ok()
-        .and_then(|(value, remainder)| remainder.is_empty().then_some(value))
 }
 
 #[cfg(test)]

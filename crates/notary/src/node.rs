@@ -69,7 +69,7 @@ impl Node {
             keys,
         };
         let mut node = Self {
-            record_sync: RecordSync::new(config.seed as u32),
+            record_sync: RecordSync::default(),
             relay: Relay::open(&station, (config.seed >> 32) as u16)?,
             leases: Leases::open(&*station.data, now)?,
             station,
@@ -140,6 +140,7 @@ impl Node {
     fn advance_record_sync(&mut self, message: Option<(StationId, SyncMessage)>) -> Result<()> {
         let io = &mut RecordIo {
             now_ms: self.station.now.monotonic_ms,
+            incarnation: self.station.config.seed as u32,
             store: &mut self.station.registry_store,
             outbox: &mut self.outbox,
         };
@@ -375,7 +376,7 @@ impl StationLogic for Node {
             self.handle_peer_message(self.station.config.station, &message)?;
         }
         if self.station.registry().len() != self.applied_record_count
-            || (self.notaries.values()).any(|notary| notary.actions.needs_reopen)
+            || (self.notaries.values()).any(Notary::needs_reopen)
         {
             self.update_notaries()?;
         }

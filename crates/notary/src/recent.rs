@@ -23,6 +23,10 @@ impl<K, V, const CAPACITY: usize> Default for RecentMap<K, V, CAPACITY> {
 }
 
 impl<K: Eq + Hash, V, const CAPACITY: usize> RecentMap<K, V, CAPACITY> {
+    pub fn contains_key(&self, key: &K) -> bool {
+        (self.generations.iter()).any(|generation| generation.contains_key(key))
+    }
+
     pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
         (self.generations.iter_mut()).find_map(|generation| generation.get_mut(&key))
     }

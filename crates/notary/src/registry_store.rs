@@ -11,7 +11,7 @@ use pastnet_protocol::CellId;
 use pastnet_storage::key_files::REGISTRY_FILE;
 use pastnet_storage::{FileSystem, Log};
 
-use crate::keys::KeyStore;
+use crate::keys::{KeyStore, create_key_file_error};
 use crate::marks::MarkStore;
 use crate::{FatalError, NodeConfig, Result};
 
@@ -28,25 +28,20 @@ impl RegistryStore {
     /// If the log has lost committed records, marks the station's slots as stale and rewrites it.
     pub fn open(config: &NodeConfig, keys: &KeyStore, data: Arc<dyn FileSystem>) -> Result<Self> {
         let mut records = keys.read_initial_records()?;
-        let mut decode_error = None;
-        let (mut log, recovery) =
-            Log::open(data, LOG_DIRECTORY, |_, bytes| {
-                match decode_records(bytes) {
-                    Ok(decoded) => records.extend(decoded),
-                    Err(error) => decode_error = Some(error),
-                }
-            })?;
-        if let Some(error) = decode_error {
-            return Err(FatalError::Format(format!("registry log: {error}")));
+        let mut logged = Vec::new();
+        let (mut log, recovery) = Log::open(data, LOG_DIRECTORY, |_, bytes| {
+            logged.push(decode_records(bytes))
+        })?;
+        for decoded in logged {
+            records.extend(
+                decoded.map_err(|error| FatalError::Format(format!("registry log: {error}")))?,
+            );
         }
         let mut registry = Registry::new(config.root);
         let (_, error) = registry.insert_valid(records);
         if registry.list_cells().is_empty() {
             let reason = error.map_or("it defines no cell".to_owned(), |error| error.to_string());
-            return Err(FatalError::KeyFile {
-                name: REGISTRY_FILE.to_owned(),
-                reason,
-            });
+            return Err(create_key_file_error(REGISTRY_FILE, reason));
         }
         if recovery.is_damaged || log.sequence() < keys.marks.get_registry_sequence() {
             (keys.marks).mark_all_stale(list_station_cells(&registry, config.station))?;

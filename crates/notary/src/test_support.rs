@@ -76,6 +76,7 @@ impl Environment {
             tuning: &self.tuning,
             registry: &self.registry,
             membership: self.membership,
+            incarnation: 0,
             signer: &self.keys.signer,
             trusted_time_ms: START_MS,
             is_clock_plausible: true,

@@ -2,17 +2,16 @@
 
 use std::collections::VecDeque;
 
-use pastnet_evidence::{KEY_PROOF_BYTES, Signature, Signer, Statement, StatementKind};
+use pastnet_evidence::{KEY_PROOF_BYTES, Signature, Signer, Statement};
 use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::context::{Actions, Context};
+use crate::context::{Actions, Context, SlotIo};
 use crate::ledger::{IndexRange, MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use crate::message::{CellMessage, Evidence, EvidenceId};
 use crate::packed::{compress, decompress};
-use crate::store::build_tree;
-use crate::sync::SlotIo;
+use crate::store::create_statement;
 
 /// A vouch is urgent if its reading is this old and has no certificate. With the default windows
 /// and all slots signing, readings sampled every 10 s are certified by then.
@@ -138,23 +137,15 @@ impl Testifier {
                 continue;
             }
             if now_ms >= deferred.deadline_ms + self.get_backlog_wait_ms(now_ms) {
-                missing.push((
-                    deferred.slot,
-                    Missing::Testimony(deferred.testimony.get_id()),
-                ));
+                let id = deferred.testimony.get_id();
+                missing.push((deferred.slot, Missing::Testimony(id)));
             } else {
                 if now_ms >= deferred.deadline_ms + io.context.get_transit_ms()
                     && !std::mem::replace(&mut deferred.has_requested_blocks, true)
                 {
-                    let holes = io
-                        .store
-                        .ledger()
-                        .list_holes(&deferred.testimony.compact_leaves);
-                    missing.extend(
-                        holes
-                            .take(MAX_REQUESTED_BLOCKS)
-                            .map(|hole| (deferred.slot, Missing::Blocks(hole))),
-                    );
+                    let holes = (io.store.ledger()).list_holes(&deferred.testimony.compact_leaves);
+                    let holes = holes.take(MAX_REQUESTED_BLOCKS).map(Missing::Blocks);
+                    missing.extend(holes.map(|hole| (deferred.slot, hole)));
                 }
                 deferred.retry_ms = now_ms + REBUILD_RETRY_MS;
                 self.deferred.push_back(deferred);
@@ -165,33 +156,27 @@ impl Testifier {
 
     /// Evaluates the changed windows, and signs the vouches if that is due.
     pub fn handle_timeout(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
-        let now = io.context.now;
-        self.vouching_ms = None;
+        let (context, now, ledger) = (io.context, io.context.now, io.store.ledger_mut());
+        (self.vouching_ms, self.urgent_testimony_ms) = (None, None);
         let is_interval_over = now.monotonic_ms >= self.testimony_ms;
         if is_interval_over {
-            self.testimony_ms = io
-                .context
-                .get_next_task_ms(io.context.parameters().testimony_interval_ms);
+            self.testimony_ms =
+                context.get_next_task_ms(context.parameters().testimony_interval_ms);
         }
-        self.urgent_testimony_ms = None;
-        if !io.context.is_ready() {
+        if !context.is_ready() {
             return Ok(());
         }
         if !std::mem::replace(&mut self.has_vouched, true) {
-            io.store
-                .ledger_mut()
-                .bind_expired_testimony(io.context.get_expiry_ms());
+            ledger.bind_expired_testimony(context.get_expiry_ms());
         }
-        io.store.ledger_mut().vouch_changed_windows(now.wall_ms);
-        let lead_ms = (URGENT_ROUND_TRIPS * io.context.delays.min_round_trip_ms).min(URGENT_AGE_MS);
-        let age_ms = now
-            .wall_ms
-            .saturating_sub(io.store.ledger().oldest_vouch_ms());
-        let delays = io.context.delays;
+        ledger.vouch_changed_windows(now.wall_ms);
+        let delays = context.delays;
+        let lead_ms = (URGENT_ROUND_TRIPS * delays.min_round_trip_ms).min(URGENT_AGE_MS);
+        let age_ms = now.wall_ms.saturating_sub(ledger.oldest_vouch_ms());
         let is_overloaded = delays.round_trip_ms > delays.min_round_trip_ms + OVERLOAD_DELAY_MS
-            && self.has_backlog(io.context);
+            && self.has_backlog(context);
         let is_urgent = age_ms > URGENT_AGE_MS - lead_ms && !is_overloaded;
-        let is_regular = is_interval_over || io.store.ledger().is_testimony_full();
+        let is_regular = is_interval_over || ledger.is_testimony_full();
         if is_urgent && !is_regular {
             if now.monotonic_ms < self.urgent_resume_ms {
                 self.urgent_testimony_ms = Some(self.urgent_resume_ms);
@@ -207,11 +192,8 @@ impl Testifier {
                 self.sign_vouches(io, signer)?;
             }
             if !self.held.is_empty() {
-                io.actions.schedule_commit(if is_urgent {
-                    0
-                } else {
-                    io.context.get_batch_arrival_ms()
-                });
+                let delay_ms = context.get_batch_arrival_ms() * u64::from(!is_urgent);
+                io.actions.schedule_commit(delay_ms);
             }
         }
         Ok(())
@@ -273,25 +255,17 @@ impl Testifier {
     }
 
     fn sign_vouches(&mut self, io: &mut SlotIo<'_>, signer: &Signer) -> Result<()> {
-        io.store
-            .ledger_mut()
-            .take_vouches(&mut self.leaves, io.context.get_expiry_ms());
+        (io.store.ledger_mut()).take_vouches(&mut self.leaves, io.context.get_expiry_ms());
         if self.leaves.as_bytes().is_empty() {
             return Ok(());
         }
-        let tree = build_tree(self.leaves.as_bytes());
-        let statement =
-            Statement::from_tree(StatementKind::Testimony, io.context.membership.cell, &tree);
+        let statement = create_statement(io.context.membership.cell, self.leaves.as_bytes());
         let testimony = CompactTestimony {
             statement,
             signature: signer.sign(&statement.digest(&io.context.registry.fingerprint())),
             compact_leaves: io.store.ledger().encode_resolved(&self.leaves),
         };
-        (io.store).store_evidence(
-            io.context,
-            testimony.expand(&self.leaves),
-            Some(&self.leaves),
-        )?;
+        io.store_evidence(testimony.expand(&self.leaves), Some(&self.leaves))?;
         self.held.push(testimony);
         Ok(())
     }
@@ -305,12 +279,11 @@ impl Testifier {
         if io.store.evidence().is_known(&testimony.get_id()) {
             return Ok(true);
         }
-        let (statement, signature) = (&testimony.statement, &testimony.signature);
         let (ledger, leaves) = (io.store.ledger_mut(), &mut self.leaves);
         let is_rebuilt = (ledger.rebuild_leaves(&testimony.compact_leaves, leaves)).is_some()
-            && (io.store).verify_statement(io.context, statement, signature, leaves.as_bytes());
+            && io.is_authentic(&testimony.expand(leaves));
         if is_rebuilt {
-            (io.store).store_evidence(io.context, testimony.expand(leaves), Some(leaves))?;
+            io.store_evidence(testimony.expand(leaves), Some(leaves))?;
         }
         Ok(is_rebuilt)
     }
@@ -371,14 +344,7 @@ mod tests {
         });
         let frame = Frame::parse(&buffer[..transmission.unwrap().length]).unwrap();
         let store_frame = |context: &Context<'_>, store: &mut Store| {
-            let (ledger, segments) = store.split_ledger();
-            assert!(Saver::default().restore_frame(
-                ledger,
-                segments,
-                &frame,
-                1,
-                context.get_arrival()
-            ));
+            assert!(Saver::default().restore_frame(store, &frame, 1, context.get_arrival()));
         };
 
         let (receiver, mut receiver_store) = Environment::open(&provisioned, 6);

@@ -2,6 +2,7 @@
 
 /// One reading of a sensor, ordered by `(index, timestamp_ms, payload)`.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct ReadingRef<'a> {
     pub index: u32,
     /// Unix milliseconds on the sensor's clock.

@@ -1,12 +1,12 @@
 //! The names in a station's keys directory, which provisioning writes and the station reads.
 
+use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_protocol::CellId;
 
 use crate::FileSystem;
 
-/// The version byte, then Unix milliseconds as a little-endian `u64`.
 const CONFIRMED_TIME_FILE: &str = "confirmed-time";
-const CONFIRMED_TIME_VERSION: u8 = 1;
+const TIME_FILE_VERSION: u8 = 1;
 
 /// The file with [`pastnet_evidence::Signer::to_bytes`].
 pub const SIGNER_FILE: &str = "signer";
@@ -20,15 +20,28 @@ pub fn get_slot_file_name(cell: CellId, slot: u8, generation: u16) -> String {
 
 /// Confirms `time_ms` to the station with the directory `keys`, whether it is running or about to start.
 pub fn write_confirmed_time(keys: &dyn FileSystem, time_ms: u64) -> std::io::Result<()> {
-    let bytes = [&[CONFIRMED_TIME_VERSION][..], &time_ms.to_le_bytes()].concat();
-    keys.replace_file(CONFIRMED_TIME_FILE, &bytes)
+    write_time_file(keys, CONFIRMED_TIME_FILE, time_ms)
 }
 
 /// Returns the time that [`write_confirmed_time`] last wrote.
 pub fn read_confirmed_time(keys: &dyn FileSystem) -> std::io::Result<Option<u64>> {
-    let bytes = keys.read_file(CONFIRMED_TIME_FILE)?.unwrap_or_default();
-    let time = bytes.strip_prefix(&[CONFIRMED_TIME_VERSION]);
-    Ok(time
-        .and_then(|time| time.try_into().ok())
-        .map(u64::from_le_bytes))
+    read_time_file(keys, CONFIRMED_TIME_FILE)
+}
+
+/// Replaces the file `name` with the version byte, then `time_ms` as a little-endian `u64`.
+pub fn write_time_file(
+    directory: &dyn FileSystem,
+    name: &str,
+    time_ms: u64,
+) -> std::io::Result<()> {
+    directory.replace_file(
+        name,
+        &encode_versioned(TIME_FILE_VERSION, &time_ms.to_le_bytes()),
+    )
+}
+
+/// Reverses [`write_time_file`]. Returns `None` if the file is absent or malformed.
+pub fn read_time_file(directory: &dyn FileSystem, name: &str) -> std::io::Result<Option<u64>> {
+    let bytes = directory.read_file(name)?.unwrap_or_default();
+    Ok(decode_versioned(TIME_FILE_VERSION, &bytes).map(u64::from_le_bytes))
 }

@@ -46,15 +46,29 @@ pub struct SensorRange {
 }
 
 impl SensorRange {
+    pub fn new(sensor: SensorId, from_ms: u64, to_ms: u64) -> Self {
+        Self {
+            sensor,
+            from_ms,
+            to_ms,
+        }
+    }
+
+    /// Returns the shortest range with all of `timestamps_ms`, unless there are none.
+    pub fn from_timestamps(
+        sensor: SensorId,
+        timestamps_ms: impl IntoIterator<Item = u64>,
+    ) -> Option<Self> {
+        let bounds = timestamps_ms.into_iter().map(|time_ms| (time_ms, time_ms));
+        let (first_ms, last_ms) =
+            bounds.reduce(|all, next| (all.0.min(next.0), all.1.max(next.1)))?;
+        Some(Self::new(sensor, first_ms, last_ms.saturating_add(1)))
+    }
+
     /// Returns the shortest range with every reading of the canonical `leaf`, unless that is empty.
     pub fn from_leaf(leaf: &[u8]) -> Option<Self> {
-        let list_timestamps =
-            || crate::list_leaf_entries(leaf).map(|(reading, _)| reading.timestamp_ms);
-        Some(Self {
-            sensor: crate::get_leaf_sensor(leaf)?,
-            from_ms: list_timestamps().min()?,
-            to_ms: list_timestamps().max()?.saturating_add(1),
-        })
+        let timestamps_ms = crate::list_leaf_entries(leaf).map(|(reading, _)| reading.timestamp_ms);
+        Self::from_timestamps(crate::get_leaf_sensor(leaf)?, timestamps_ms)
     }
 
     /// Returns whether the range includes `timestamp_ms`.

@@ -28,9 +28,7 @@ pub fn merge_listed_leaves(range: SensorRange, leaves: [&[u8]; 2]) -> Vec<u8> {
         Vec::from_iter(entries.filter(|(reading, _)| range.contains(reading.timestamp_ms)));
     entries.sort_by_key(|&(reading, listed_s)| (reading, !is_listed_time(listed_s), listed_s));
     entries.dedup_by_key(|(reading, _)| *reading);
-    let mut leaf = LeafWriter::new(range.sensor);
-    (entries.into_iter()).for_each(|(reading, listed_s)| leaf.push(reading, listed_s));
-    leaf.finish()
+    crate::encode_leaf_entries(range.sensor, entries)
 }
 
 /// What a station holds of one sensor in one time range.

@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 
 use pastnet_evidence::CompromiseCause::{Fork, Tamper};
 use pastnet_protocol::SensorId;
-use pastnet_storage::SegmentStore;
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_CASES_PER_RUN, Observation};
-use crate::context::{Actions, Context};
-use crate::ledger::{Ledger, PROOF_BITS, Series, SuspectWindow};
+use crate::context::SlotIo;
+use crate::ledger::{PROOF_BITS, Series, SuspectWindow};
 use crate::message::CellMessage;
 use crate::read::find_certified_conflict;
+use crate::store::Store;
 
-/// What one lookup of [`Ledger::restore_pruned_windows`] reads. A slot can cause three in a second.
+/// What one lookup of `Ledger::restore_pruned_windows` reads. A slot can cause three in a second.
 const LOOKUP_BUDGET_BYTES: usize = 512 << 10;
 const RETRY_INTERVAL_MS: u64 = 10_000;
 /// The most windows of one sensor that await a certificate.
@@ -86,26 +86,15 @@ pub struct Detector {
 }
 
 impl Detector {
-    pub fn handle_suspicion(
-        &mut self,
-        context: &Context<'_>,
-        slot: u8,
-        sensor: SensorId,
-        suspicion: Suspicion,
-    ) {
-        if context.has_sensor(sensor) {
-            let suspicions = self.sensors.entry(sensor).or_default();
-            suspicions.0.insert(slot, suspicion);
-        }
+    /// Records the `suspicion` that `slot` has of `sensor`, which must be one of the cell's.
+    pub fn handle_suspicion(&mut self, slot: u8, sensor: SensorId, suspicion: Suspicion) {
+        let suspicions = self.sensors.entry(sensor).or_default();
+        suspicions.0.insert(slot, suspicion);
     }
 
     /// Checks the ledger's new suspect windows and tamper readings, and returns what is proven.
-    pub fn collect_observations(
-        &mut self,
-        context: &Context<'_>,
-        (ledger, segments): (&mut Ledger, &SegmentStore),
-        actions: &mut Actions,
-    ) -> Vec<Observation> {
+    pub fn collect_observations(&mut self, io: &mut SlotIo<'_>) -> Vec<Observation> {
+        let (context, (ledger, segments)) = (io.context, io.store.split_ledger());
         let (registry, slot) = (context.registry, context.membership.slot);
         let is_undeclared = |sensor: SensorId| registry.find_cell_declaration(sensor).is_none();
         // Without the segment, a later window that lies wholly after the fork shows it.
@@ -120,16 +109,16 @@ impl Detector {
         }
         let mut case_count = 0;
         while case_count < MAX_CASES_PER_RUN
-            && let Some((sensor, windows)) = ledger.alarms_mut().suspects.pop_first()
+            && let Some((sensor, windows)) = io.store.ledger_mut().alarms_mut().suspects.pop_first()
         {
-            let has_forked = ledger.get_series(sensor).is_some_and(Series::has_forked);
+            let has_forked = (io.store.ledger().get_series(sensor)).is_some_and(Series::has_forked);
             if has_forked && !is_undeclared(sensor) {
                 continue;
             }
             case_count += 1;
             let (since_ms, mut changed) = (registry.get_cleared_time_ms(sensor), None);
             for window in windows {
-                let Some(new) = confirm_window(ledger, segments, sensor, &window, since_ms) else {
+                let Some(new) = confirm_window(io.store, sensor, &window, since_ms) else {
                     if has_forked {
                         let windows = self.unconfirmed.entry(sensor).or_default();
                         windows.push(window);
@@ -137,7 +126,7 @@ impl Detector {
                     }
                     continue;
                 };
-                ledger.mark_forked(sensor);
+                io.store.ledger_mut().mark_forked(sensor);
                 if new.conflict.1 > since_ms && new.bits > 0 {
                     let suspicions = self.sensors.entry(sensor).or_default();
                     changed = suspicions.add_window(slot, new).or(changed);
@@ -147,11 +136,11 @@ impl Detector {
                 }
             }
             if let Some(suspicion) = changed {
-                actions.broadcast(CellMessage::Suspicion(sensor, suspicion));
+                (io.actions).broadcast(CellMessage::Suspicion(sensor, suspicion));
             }
         }
-        let tamper_readings =
-            std::iter::from_fn(|| ledger.alarms_mut().tamper_readings.pop_first());
+        let alarms = io.store.ledger_mut().alarms_mut();
+        let tamper_readings = std::iter::from_fn(|| alarms.tamper_readings.pop_first());
         let mut observations = Vec::from_iter(
             (tamper_readings.take(MAX_CASES_PER_RUN))
                 .map(|(sensor, reading)| ((sensor, Tamper), reading)),
@@ -168,15 +157,14 @@ impl Detector {
 /// Returns the suspicion of `window` if it has a conflict: the first that is dated after `since_ms`, or
 /// else any. A closed index alone proves nothing: it may have expired.
 fn confirm_window(
-    ledger: &Ledger,
-    segments: &SegmentStore,
+    store: &Store,
     sensor: SensorId,
     SuspectWindow { rows, bits }: &SuspectWindow,
     since_ms: u64,
 ) -> Option<Suspicion> {
     let conflicts = rows.iter().filter_map(|(row, vouched_ms)| {
         // A damaged segment must not stop the station. The other slots hold the same windows.
-        let certified_ms = find_certified_conflict(ledger, segments, sensor, row).inspect_err(
+        let certified_ms = find_certified_conflict(store, sensor, row).inspect_err(
             |error| tracing::warn!(sensor = sensor.0, %error, "a suspected fork cannot be checked"),
         );
         let conflict_ms = (*vouched_ms).max(certified_ms.ok()?)?;

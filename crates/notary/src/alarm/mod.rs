@@ -10,15 +10,14 @@ mod detector;
 use std::collections::BTreeMap;
 
 use pastnet_evidence::{
-    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Hash, Record, Registry,
-    Signature, SignatureVerifier,
+    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Record, Registry,
 };
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
 pub use self::detector::{Detector, Suspicion};
-use crate::context::{Actions, Context};
-use crate::endorsement::{Endorsements, ROUND_MS, compute_claim_time_ms};
+use crate::context::{Context, SlotIo};
+use crate::endorsement::{Endorsement, Endorsements, ROUND_MS, compute_claim_time_ms};
 use crate::message::CellMessage;
 
 /// The claims that this slot remembers of one case.
@@ -40,8 +39,8 @@ pub struct AlarmMessage {
     pub sensor: SensorId,
     pub cause: CompromiseCause,
     pub findings: Vec<Finding>,
-    /// The sender's, with the id of its claim.
-    pub endorsement: Option<(Hash, Signature)>,
+    /// The sender's.
+    pub endorsement: Option<Endorsement>,
 }
 
 #[derive(Default)]
@@ -65,20 +64,14 @@ pub struct Alarms {
 
 impl Alarms {
     /// Keeps the valid statements of a message from `slot`.
-    pub fn handle_message(
-        &mut self,
-        context: &Context<'_>,
-        verifier: &mut SignatureVerifier,
-        actions: &mut Actions,
-        slot: u8,
-        message: AlarmMessage,
-    ) {
+    pub fn handle_message(&mut self, io: &mut SlotIo<'_>, slot: u8, message: AlarmMessage) {
+        let context = io.context;
         let (registry, subject @ (sensor, _)) = (context.registry, (message.sensor, message.cause));
         if !context.has_sensor(sensor) || registry.find_cell_declaration(sensor).is_some() {
             return;
         }
         if message.findings.len() > context.membership.slot_count() {
-            return actions.report_invalid(slot);
+            return io.actions.report_invalid(slot);
         }
         let case = self.cases.entry(subject).or_default();
         for finding in message.findings {
@@ -89,24 +82,20 @@ impl Alarms {
                 let (index, dated_ms) = (finding.index, finding.dated_ms);
                 let digest =
                     Finding::compute_digest(&registry.fingerprint(), subject, index, dated_ms);
-                match verifier.verify(registry, &digest, &finding.signature) {
-                    Ok(_) => case.add_finding(signer_slot, finding),
-                    Err(_) => return actions.report_invalid(slot),
+                match io.verify_signature(&digest, &finding.signature) {
+                    true => case.add_finding(signer_slot, finding),
+                    false => return io.actions.report_invalid(slot),
                 }
             }
         }
         if let Some(endorsement) = message.endorsement {
-            (case.endorsements).handle_endorsement(context, verifier, actions, slot, endorsement);
+            case.endorsements.handle_endorsement(io, slot, endorsement);
         }
     }
 
     /// Signs a finding for each new one of `observations`, and advances the cases. Returns the declarations to store.
-    pub fn run_maintenance(
-        &mut self,
-        context: &Context<'_>,
-        actions: &mut Actions,
-        observations: Vec<Observation>,
-    ) -> Vec<Record> {
+    pub fn advance(&mut self, io: &mut SlotIo<'_>, observations: Vec<Observation>) -> Vec<Record> {
+        let context = io.context;
         let Some(signer) = context.get_signer() else {
             return Vec::new();
         };
@@ -138,7 +127,7 @@ impl Alarms {
         let messages = (self.cases.iter_mut())
             .filter_map(|(subject, case)| case.poll_message(context, *subject));
         for message in messages.take(MAX_CASES_PER_RUN) {
-            actions.broadcast(CellMessage::Alarm(message));
+            io.actions.broadcast(CellMessage::Alarm(message));
         }
         Vec::from_iter((self.cases.values()).filter_map(|case| case.assemble_record(context)))
     }
@@ -216,12 +205,18 @@ mod tests {
     use pastnet_evidence::{Declaration, RecordBody, Subject};
 
     use super::*;
+    use crate::context::Actions;
     use crate::message::PeerMessage;
+    use crate::store::Store;
     use crate::test_support::{CELL, Environment, START_MS};
 
     /// Runs seven slots for 20 s, of which `observer_count` observe a fork, and returns the first record.
-    fn run_alarms(environments: &[Environment], observer_count: usize) -> Option<Record> {
-        let (mut slots, mut verifier) = (<[Alarms; 7]>::default(), SignatureVerifier::default());
+    fn run_alarms(
+        environments: &[Environment],
+        store: &mut Store,
+        observer_count: usize,
+    ) -> Option<Record> {
+        let mut slots = <[Alarms; 7]>::default();
         for (elapsed_ms, slot) in (0..140).map(|step| (step as u64 / 7 * 1000, step % 7)) {
             let context = environments[slot].create_context(elapsed_ms);
             let mut actions = Actions::new(context.membership);
@@ -230,9 +225,8 @@ mod tests {
                 (7, START_MS),
             );
             let observations = Vec::from_iter((slot < observer_count).then_some(observation));
-            if let Some(record) =
-                (slots[slot].run_maintenance(&context, &mut actions, observations)).pop()
-            {
+            let io = &mut SlotIo::new(&context, store, &mut actions);
+            if let Some(record) = slots[slot].advance(io, observations).pop() {
                 return Some(record);
             }
             for (station, bytes) in std::mem::take(&mut actions.messages) {
@@ -245,13 +239,8 @@ mod tests {
                 };
                 let peer = usize::from(context.membership.find_slot(station).unwrap());
                 let context = environments[peer].create_context(elapsed_ms);
-                slots[peer].handle_message(
-                    &context,
-                    &mut verifier,
-                    &mut actions,
-                    slot as u8,
-                    message,
-                );
+                let io = &mut SlotIo::new(&context, store, &mut actions);
+                slots[peer].handle_message(io, slot as u8, message);
             }
         }
         None
@@ -263,8 +252,10 @@ mod tests {
             provision(&DeploymentSpec::generate(7, 1), &mut rand::rng(), START_MS).unwrap();
         let mut environments =
             Vec::from_iter((0..7).map(|slot| Environment::open(&provisioned, slot).0));
-        assert_eq!(run_alarms(&environments, 2), None);
-        let record = run_alarms(&environments, 3).unwrap();
+        // Alarms use only the store's signature verifier.
+        let store = &mut Environment::open(&provisioned, 0).1;
+        assert_eq!(run_alarms(&environments, store, 2), None);
+        let record = run_alarms(&environments, store, 3).unwrap();
         assert!(record.get_issued_at_ms() > START_MS);
         provisioned
             .registry
@@ -288,6 +279,6 @@ mod tests {
                 .registry
                 .insert_valid(vec![record.clone().unwrap()]);
         }
-        assert_eq!(run_alarms(&environments, 3), None);
+        assert_eq!(run_alarms(&environments, store, 3), None);
     }
 }

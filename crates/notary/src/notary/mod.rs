@@ -11,7 +11,7 @@ pub use self::read::refuse_request;
 use crate::alarm::{Alarms, Detector};
 use crate::backlog::{BlockState, expand_backlog, is_backlog};
 use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
-use crate::context::{Actions, Context, Membership};
+use crate::context::{Actions, Context, Membership, SlotIo};
 use crate::diagnosis::Diagnosis;
 use crate::endorsement::Attester;
 use crate::frame_list::Receiver;
@@ -21,11 +21,11 @@ use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
 use crate::registry_store::RegistryStore;
 use crate::replacement::RecentStatements;
-use crate::save::{FrameInput, Origin, Route, Saver};
+use crate::save::{Origin, OriginIo, Route, Saver};
 use crate::seal::Sealer;
 use crate::station::Station;
 use crate::store::{Store, replay};
-use crate::sync::{SlotIo, Synchronizer};
+use crate::sync::Synchronizer;
 use crate::testimony::Testifier;
 use crate::{Now, PeerStatus, Result, SlotStatus};
 
@@ -54,6 +54,7 @@ impl RegistryView {
 
 pub(crate) struct Notary {
     pub membership: Membership,
+    incarnation: u32,
     view: RegistryView,
     registry_digest: u64,
     store: Store,
@@ -124,6 +125,7 @@ impl Notary {
         let segments = SegmentStore::open(station.data.clone(), &get_segment_directory(cell));
         let mut notary = Self {
             membership,
+            incarnation,
             view: RegistryView::new(registry, cell),
             registry_digest: 0,
             store: Store::new(
@@ -144,7 +146,7 @@ impl Notary {
             attester: Attester::default(),
             sessions: Default::default(),
             sealer: Sealer::new(cell, parameters),
-            sync: Synchronizer::new(incarnation),
+            sync: Synchronizer::default(),
             commit_ms: u64::MAX,
             last_commit_ms: 0,
             heartbeat_ms: 0,
@@ -157,7 +159,7 @@ impl Notary {
         let context = &notary.create_context(station, station.now);
         let io = &mut SlotIo::new(context, &mut notary.store, &mut notary.actions);
         replay::restore_state(io, &*station.data, &locations)?;
-        notary.sync.start(io, incarnation);
+        notary.sync.start(io);
         notary.broadcast_heartbeat(context, true);
         Ok(Some(notary))
     }
@@ -194,7 +196,11 @@ impl Notary {
         self.registry_digest = registry_store.get_cell_digest(cell);
         self.store.ledger_mut().update_sensors(registry);
         self.saver.rekeys.load(registry, cell, slot);
-        !self.actions.needs_reopen && self.view == RegistryView::new(registry, cell)
+        !self.needs_reopen() && self.view == RegistryView::new(registry, cell)
+    }
+
+    pub fn needs_reopen(&self) -> bool {
+        self.store.needs_reopen()
     }
 
     /// Returns true if a timer ends the present batch window, and no frame is likely to be sent sooner.
@@ -204,9 +210,21 @@ impl Notary {
 
     pub fn handle_forward(&mut self, context: &Context<'_>, route: Route, frame: &Frame<'_>) {
         let is_backlog = is_backlog(frame, context.now.wall_ms);
-        let input = create_frame_input(context, &self.store, &self.saver);
-        let origin = &mut self.origins[usize::from(is_backlog)];
-        origin.handle_forward(&input, &mut self.actions, route, frame);
+        let (origins, io) = &mut self.split_origins(context);
+        origins[usize::from(is_backlog)].handle_forward(io, route, frame);
+    }
+
+    fn split_origins<'a>(
+        &'a mut self,
+        context: &'a Context<'a>,
+    ) -> (&'a mut [Origin], OriginIo<'a>) {
+        let io = OriginIo {
+            context,
+            ledger: self.store.ledger(),
+            saver: &self.saver,
+            actions: &mut self.actions,
+        };
+        (&mut self.origins, io)
     }
 
     pub fn find_block_state(&mut self, frame: &Frame<'_>, now: Now) -> Option<BlockState> {
@@ -218,8 +236,8 @@ impl Notary {
         let mut frames = Vec::from_iter(iterate_items(&frames).flat_map(Frame::parse));
         let now = context.now;
         frames.retain(|frame| self.find_block_state(frame, now) != Some(BlockState::Certified));
-        let input = create_frame_input(context, &self.store, &self.saver);
-        self.origins[1].handle_spooled(&input, &mut self.actions, route, &frames);
+        let (origins, io) = &mut self.split_origins(context);
+        origins[1].handle_spooled(io, route, &frames);
     }
 
     /// Handles a `message` that names this notary's cell.
@@ -241,9 +259,8 @@ impl Notary {
             PeerMessage::Heard {
                 frames, link_tags, ..
             } => {
-                let input = create_frame_input(context, &self.store, &self.saver);
-                let (link_tags, _) = link_tags.as_chunks();
-                self.origins[0].handle_heard(&input, &mut self.actions, peer, frames, link_tags);
+                let (origins, io) = &mut self.split_origins(context);
+                origins[0].handle_heard(io, peer, frames, link_tags.as_chunks().0);
             }
             _ => {}
         }
@@ -262,8 +279,7 @@ impl Notary {
                 if batch.is_backlog() {
                     self.testifier.backlog_ms[usize::from(slot)] = Some(context.now.monotonic_ms);
                 }
-                self.saver
-                    .handle_save(context, io.store, io.actions, slot, batch)?;
+                self.saver.handle_save(io, slot, batch)?;
                 // While a slot is missing, the last witness of a reading is urgent.
                 let is_degraded = context.live_slots.len() < self.membership.slot_count();
                 if self.saver.pacing.poll_vouching() || is_degraded {
@@ -277,26 +293,13 @@ impl Notary {
                 shares,
             } => self.origins[usize::from(batch % 2)]
                 .handle_shares(context, io.actions, slot, batch, &refused, shares),
-            CellMessage::Alarm(message) => self.alarms.handle_message(
-                context,
-                io.store.verifier_mut(),
-                io.actions,
-                slot,
-                message,
-            ),
-            CellMessage::Suspicion(sensor, suspicion) => self
-                .detector
-                .handle_suspicion(context, slot, sensor, suspicion),
+            CellMessage::Alarm(message) => self.alarms.handle_message(io, slot, message),
+            CellMessage::Suspicion(sensor, _) if !context.has_sensor(sensor) => {}
+            CellMessage::Suspicion(sensor, suspicion) => {
+                self.detector.handle_suspicion(slot, sensor, suspicion)
+            }
             CellMessage::Endorsement(id, signature) => {
-                let (endorsements, verifier) =
-                    (&mut self.attester.endorsements, io.store.verifier_mut());
-                endorsements.handle_endorsement(
-                    context,
-                    verifier,
-                    io.actions,
-                    slot,
-                    (id, signature),
-                )
+                (self.attester.endorsements).handle_endorsement(io, slot, (id, signature))
             }
             CellMessage::Heartbeat(heartbeat) => {
                 if heartbeat.needs_reply {
@@ -313,8 +316,9 @@ impl Notary {
                 self.testifier.handle_testimony(io, slot, testimony)?
             }
             CellMessage::Seal(SealMessage::Announce { id }) => {
-                let delay_ms = self.sealer.get_completion_delay_ms(&id.root);
-                self.sync.add_announced_seal(context, slot, id, delay_ms)
+                let delay_ms =
+                    (self.sealer).get_completion_delay_ms(context.parameters(), &id.root);
+                self.sync.add_announced_seal(io, slot, id, delay_ms)
             }
             CellMessage::Seal(message) => {
                 if let SealMessage::GetCertificates { .. } = message {
@@ -378,16 +382,15 @@ impl Notary {
             self.broadcast_heartbeat(context, true);
         }
         self.saver.run_maintenance();
-        let (store, actions) = (&mut self.store, &mut self.actions);
-        let has_backlog = self.testifier.has_backlog(context);
-        (self.sync).run_maintenance(&mut SlotIo::new(context, store, actions), has_backlog)?;
+        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+        self.sync
+            .run_maintenance(io, self.testifier.has_backlog(context))?;
         self.testifier.schedule_vouching(context.now.monotonic_ms);
-        (self.sealer).run_maintenance(&mut SlotIo::new(context, store, actions))?;
-        let mut records = Vec::from_iter(self.attester.run_maintenance(context, actions));
+        self.sealer.run_maintenance(io)?;
+        let mut records = Vec::from_iter(self.attester.run_maintenance(io));
         if context.get_signer().is_some() {
-            let stored = store.split_ledger();
-            let observations = self.detector.collect_observations(context, stored, actions);
-            records.extend(self.alarms.run_maintenance(context, actions, observations));
+            let observations = self.detector.collect_observations(io);
+            records.extend(self.alarms.advance(io, observations));
         }
         Ok(records)
     }
@@ -399,6 +402,7 @@ impl Notary {
             tuning: &station.config.tuning,
             registry: station.registry(),
             membership: self.membership,
+            incarnation: self.incarnation,
             signer: &station.keys.signer,
             trusted_time_ms: station.keys.get_trusted_time_ms(now),
             is_clock_plausible,
@@ -497,7 +501,7 @@ impl Notary {
                 .map(|series| (series.find_newest_timestamp_ms() / 1000) as u32)
                 .collect(),
             fetched_testimonies: self.sync.testimony.set.fetched_count,
-            repaired_blocks: self.sync.count_stored_blocks(),
+            repaired_blocks: self.actions.repaired_block_count,
         }
     }
 
@@ -518,19 +522,5 @@ impl Notary {
             self.send_heartbeat(context, slot, needs_reply);
         }
         (self.sync.testimony.set).record_broadcast(self.store.evidence());
-    }
-}
-
-fn create_frame_input<'a>(
-    context: &'a Context<'a>,
-    store: &'a Store,
-    saver: &'a Saver,
-) -> FrameInput<'a> {
-    FrameInput {
-        context,
-        ledger: store.ledger(),
-        rekeys: &saver.rekeys,
-        streamed_blocks: &saver.streamed_blocks,
-        is_busy: saver.pacing.is_busy(),
     }
 }

@@ -4,19 +4,20 @@ use pastnet_evidence::read::{Refusal, Request, Response, TARGET_RESPONSE_BYTES};
 
 use super::Notary;
 use crate::Result;
-use crate::context::Context;
-use crate::read::{self, Holdings};
+use crate::context::{Context, SlotIo};
+use crate::read;
+use crate::replacement::list_statements;
+use crate::seal::list_unsealable;
 use crate::store::seals;
-use crate::sync::SlotIo;
 
 const MAX_LISTED_SEGMENTS: usize = 4096;
 
 impl Notary {
     /// Answers a request that names this notary's cell.
     pub fn handle_request(&mut self, context: &Context<'_>, request: Request) -> Result<Response> {
-        let (store, actions) = (&mut self.store, &mut self.actions);
-        store.commit_testimony()?;
-        let (holdings, cell) = (Holdings { context, store }, context.membership.cell.0);
+        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+        io.store.commit_testimony()?;
+        let (segments, cell) = (io.store.segments(), context.membership.cell.0);
         let response = match request {
             Request::Summary { .. } | Request::Poll(_) | Request::ListUnsealable { .. }
                 if !context.is_caught_up =>
@@ -25,42 +26,35 @@ impl Notary {
             }
             Request::Summary {
                 nonce, selection, ..
-            } => (holdings.create_summary(nonce, selection)).map(Response::Summary),
+            } => (io.create_summary(nonce, selection)).map(Response::Summary),
             Request::Poll(poll) => Ok((self.sessions)
-                .handle_poll(&holdings, actions, &poll)
+                .handle_poll(io, &poll)
                 .map_or_else(Response::Refused, |update| Response::Update(update.into()))),
-            Request::Evidence { selection } => (holdings.collect_evidence(actions, &selection))
+            Request::Evidence { selection } => (io.collect_evidence(&selection))
                 .map(|(excerpts, complete)| Response::Evidence { excerpts, complete }),
             Request::WriteBack { excerpts, .. } => {
-                match read::store_certificates(&mut SlotIo::new(context, store, actions), excerpts)?
-                {
-                    true => Ok(Response::Stored),
-                    false => Ok(refuse_request(format!(
-                        "no excerpt is valid testimony of cell {cell}"
-                    ))),
-                }
+                let is_stored = read::store_certificates(io, excerpts)?;
+                let reason = format!("no excerpt is valid testimony of cell {cell}");
+                Ok(acknowledge_request(is_stored, reason))
             }
-            Request::ListSegments { from_ms, to_ms, .. } => (store.segments())
+            Request::ListSegments { from_ms, to_ms, .. } => segments
                 .list_intact(from_ms, to_ms, None, MAX_LISTED_SEGMENTS)
                 .map(|segments| Response::Segments {
                     has_more: segments.len() == MAX_LISTED_SEGMENTS,
                     segments,
                 }),
-            Request::ListUnsealable { to_ms, .. } => Ok(Response::Unsealable(
-                crate::seal::list_unsealable(context, store.ledger(), to_ms),
-            )),
-            Request::ListStatements(query) => {
-                crate::replacement::list_statements(context, store, &query)
+            Request::ListUnsealable { to_ms, .. } => {
+                Ok(Response::Unsealable(list_unsealable(io, to_ms)))
             }
+            Request::ListStatements(query) => list_statements(io, &query),
             Request::PutSegment { id, bytes, .. } => {
-                match seals::restore_seal(&mut SlotIo::new(context, store, actions), id, &bytes)? {
-                    true => Ok(Response::Stored),
-                    false => Ok(refuse_request(format!(
-                        "the file is not a seal of cell {cell} with a quorum of valid signatures"
-                    ))),
-                }
+                let is_stored = seals::restore_seal(io, id, &bytes)?;
+                let reason = format!(
+                    "the file is not a seal of cell {cell} with a quorum of valid signatures"
+                );
+                Ok(acknowledge_request(is_stored, reason))
             }
-            Request::GetSegment { id, offset, .. } => (store.segments())
+            Request::GetSegment { id, offset, .. } => segments
                 .read_chunk(&id, offset, TARGET_RESPONSE_BYTES)
                 .map(|(bytes, size_bytes)| Response::SegmentChunk { bytes, size_bytes }),
             _ => Ok(refuse_request("the request names no cell")),
@@ -68,6 +62,14 @@ impl Notary {
         Ok(response.unwrap_or_else(|error| {
             refuse_request(format!("the station cannot read its data: {error}"))
         }))
+    }
+}
+
+/// Returns the response to a write, which is invalid for `reason` unless it `is_stored`.
+pub fn acknowledge_request(is_stored: bool, reason: impl ToString) -> Response {
+    match is_stored {
+        true => Response::Stored,
+        false => refuse_request(reason),
     }
 }
 

@@ -7,9 +7,8 @@ use pastnet_evidence::{Excerpt, LeafRef};
 use pastnet_protocol::SensorId;
 
 use crate::Result;
-use crate::context::{Actions, Context};
-use crate::store::{LogRecord, Store};
-use crate::sync::SlotIo;
+use crate::context::SlotIo;
+use crate::store::LogRecord;
 
 /// The most ranges in one request for certificates.
 pub const MAX_REQUESTED_RANGES: usize = 1024;
@@ -20,7 +19,7 @@ const MAX_PAGE_LEAF_BYTES: usize = 8 << 20;
 pub const MAX_PAGE_EXCERPTS: usize = 4096;
 
 /// The sensor and timestamp at which a page ends.
-type PageEnd = (SensorId, u64);
+pub type PageEnd = (SensorId, u64);
 
 /// Returns the testimony that certifies the unsealed readings in the first of `ranges`, and its end
 /// unless it covers them all.
@@ -42,9 +41,7 @@ pub fn collect_certificates(
     }
     answered.sort_by_key(|range| range.sensor);
     let mut excerpts = Vec::new();
-    visit_certificates(io.context, io.store, io.actions, &answered, |found| {
-        excerpts.extend(found)
-    });
+    visit_certificates(io, &answered, |found| excerpts.extend(found));
     // Cutting the list in sensor order leaves the first certificates whole.
     excerpts.sort_by_key(Excerpt::get_sensor);
     excerpts.truncate(MAX_PAGE_EXCERPTS);
@@ -59,9 +56,7 @@ pub fn collect_certificates(
 /// Calls `visit` with the needed excerpts of each testimony that certifies an unsealed reading in
 /// `ranges`, which are ordered by sensor.
 pub fn visit_certificates(
-    context: &Context<'_>,
-    store: &Store,
-    actions: &mut Actions,
+    SlotIo { context, store, .. }: &SlotIo<'_>,
     ranges: &[SensorRange],
     mut visit: impl FnMut(Vec<Excerpt>),
 ) {
@@ -82,7 +77,7 @@ pub fn visit_certificates(
         }
     }
     for (number, sensors) in needed {
-        if let Some(bytes) = store.read_evidence(actions, number)
+        if let Some(bytes) = store.read_evidence(number)
             && let Some(LogRecord::Evidence(evidence)) = LogRecord::decode(&bytes)
             && let Some(attester) = store.get_attester(context, &evidence)
         {

@@ -5,34 +5,23 @@ use std::io;
 
 use pastnet_evidence::read::{EvidenceBundle, SensorRange};
 use pastnet_evidence::{Excerpt, Signature};
-use pastnet_storage::{Segment, SegmentStore};
+use pastnet_storage::Segment;
 
 use super::visit_certificates;
-use crate::context::Context;
+use crate::context::SlotIo;
 use crate::seal::compare_leaves;
-use crate::sync::SlotIo;
 
 /// Bounds what a peer can attach to a seal: several times the size of sparse testimony.
 const MAX_BYTES_PER_READING: usize = 4096;
 
 /// Returns the seal `segment`, whose canonical leaves are `leaves`, with the testimony that it should
 /// have, unless it has that already. Call this before the seal prunes the ledger.
-pub fn attach_testimony(
-    io: &mut SlotIo<'_>,
-    segment: &Segment,
-    leaves: &[Vec<u8>],
-) -> Option<Segment> {
+pub fn attach_testimony(io: &SlotIo<'_>, segment: &Segment, leaves: &[Vec<u8>]) -> Option<Segment> {
     let mut testimony = Vec::new();
     if segment.is_overdue(leaves, io.context.parameters()) {
-        let ranges = Vec::from_iter(
-            leaves
-                .iter()
-                .filter_map(|leaf| SensorRange::from_leaf(leaf)),
-        );
+        let ranges = Vec::from_iter(leaves.iter().flat_map(|leaf| SensorRange::from_leaf(leaf)));
         let mut bundle = EvidenceBundle::default();
-        visit_certificates(io.context, io.store, io.actions, &ranges, |excerpts| {
-            bundle.add_excerpts(excerpts)
-        });
+        visit_certificates(io, &ranges, |excerpts| bundle.add_excerpts(excerpts));
         if !bundle.is_empty() {
             testimony = bundle.encode();
         }
@@ -52,11 +41,8 @@ pub fn attach_testimony(
 }
 
 /// Returns the testimony kept for those of `seals` that have at most `k` undeclared signatures.
-pub(super) fn read_kept_testimony(
-    context: &Context<'_>,
-    segments: &SegmentStore,
-    seals: &[Excerpt],
-) -> io::Result<Vec<Excerpt>> {
+pub fn read_kept_testimony(io: &SlotIo<'_>, seals: &[Excerpt]) -> io::Result<Vec<Excerpt>> {
+    let (context, segments) = (io.context, io.store.segments());
     let (registry, mut untrusted, mut excerpts) = (context.registry, BTreeMap::new(), Vec::new());
     for seal in seals {
         let (cell, root) = (seal.statement.cell, seal.statement.root);

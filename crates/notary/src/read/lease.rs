@@ -7,12 +7,12 @@ use std::io;
 
 use pastnet_evidence::read::MAX_LEASE_MS;
 use pastnet_storage::FileSystem;
+use pastnet_storage::key_files::{read_time_file, write_time_file};
 
 use crate::Now;
 
-/// A format version, and a Unix time in milliseconds after which no lease is left.
+/// Holds the Unix time in milliseconds after which no lease is left.
 const LEASE_FILE: &str = "lease";
-const VERSION: u8 = 1;
 
 /// The leases of one station. Times are monotonic unless they say otherwise.
 #[derive(Default)]
@@ -27,11 +27,7 @@ pub struct Leases {
 impl Leases {
     /// Honours the leases that the station may have granted before its restart.
     pub fn open(data: &dyn FileSystem, now: Now) -> io::Result<Self> {
-        let stored_wall_ms = data.read_file(LEASE_FILE)?.and_then(|bytes| {
-            Some(u64::from_le_bytes(
-                bytes.strip_prefix(&[VERSION])?.try_into().ok()?,
-            ))
-        });
+        let stored_wall_ms = read_time_file(data, LEASE_FILE)?;
         let remaining_ms = stored_wall_ms.unwrap_or(0).saturating_sub(now.wall_ms);
         Ok(Self {
             until_ms: now.monotonic_ms + remaining_ms.min(MAX_LEASE_MS),
@@ -50,10 +46,7 @@ impl Leases {
         let lease_ms = lease_ms.min(MAX_LEASE_MS);
         if lease_ms > 0 && now.wall_ms + lease_ms > self.stored_wall_ms {
             let wall_ms = now.wall_ms + 2 * MAX_LEASE_MS;
-            data.replace_file(
-                LEASE_FILE,
-                &[&[VERSION][..], &wall_ms.to_le_bytes()].concat(),
-            )?;
+            write_time_file(data, LEASE_FILE, wall_ms)?;
             self.stored_wall_ms = wall_ms;
         }
         self.update_record_count(record_count);

@@ -12,13 +12,15 @@ use std::io;
 
 use pastnet_evidence::read::{
     Cursor, EvidenceBundle, Listing, Selection, SensorRange, Summary, SummaryBody,
-    TARGET_RESPONSE_BYTES, is_listed_time,
+    TARGET_RESPONSE_BYTES,
 };
-use pastnet_evidence::{LeafWriter, UNCERTIFIED, hash_leaf, list_leaf_entries};
-use pastnet_protocol::{ReadingRef, SensorId};
+use pastnet_evidence::{UNCERTIFIED, encode_leaf_entries, hash_leaf, list_leaf_entries};
+use pastnet_protocol::SensorId;
 use pastnet_storage::{Leaf, SegmentScan};
 
-pub use self::certificates::{MAX_REQUESTED_RANGES, collect_certificates, visit_certificates};
+pub use self::certificates::{
+    MAX_REQUESTED_RANGES, PageEnd, collect_certificates, visit_certificates,
+};
 pub use self::contradictions::find_certified_conflict;
 use self::contradictions::find_contradictions;
 pub use self::kept_testimony::attach_testimony;
@@ -26,9 +28,8 @@ use self::kept_testimony::read_kept_testimony;
 pub use self::lease::Leases;
 pub use self::session::Sessions;
 pub use self::write_back::{store_certificate_page, store_certificates};
-use crate::context::{Actions, Context};
+use crate::context::SlotIo;
 use crate::ledger::Series;
-use crate::store::Store;
 
 /// A summary covers about this much evidence: 150,000 sealed readings or 13,000 unsealed ones.
 /// Acks wait while a page is decoded, so pages are small.
@@ -40,32 +41,23 @@ const BUNDLE_RATIO: usize = 8;
 /// Testimony padded by a hostile signer can exceed its estimate. A page above this is cut shorter.
 const MAX_EVIDENCE_BYTES: usize = 3 * TARGET_RESPONSE_BYTES;
 
-/// What one slot holds, as a reader sees it.
-pub struct Holdings<'a> {
-    pub context: &'a Context<'a>,
-    pub store: &'a Store,
-}
-
-impl Holdings<'_> {
+impl SlotIo<'_> {
     /// Lists and signs as much of `selection` as fits one page.
     pub fn create_summary(&self, nonce: [u8; 16], selection: Selection) -> io::Result<Summary> {
         let mut listings = Vec::new();
         let complete = self.scan_selection(&selection, SUMMARY_BUDGET_BYTES, |scan, range| {
             let page = scan.find_leaves(range.sensor, range.from_ms, range.to_ms)?;
-            let to_ms = page.until_ms;
-            let range = SensorRange { to_ms, ..range };
+            let range = SensorRange::new(range.sensor, range.from_ms, page.until_ms);
             let listing = Listing {
                 unsealed: self.list_unsealed(range, &page.uncertified),
                 sealed: (page.sealed.iter().map(|leaf| hash_leaf(&leaf.bytes))).collect(),
             };
             listings.push(self.add_contradictions(range, listing)?);
-            Ok(to_ms)
+            Ok(range.to_ms)
         })?;
         let covered = selection.list_covered_ranges(complete);
         let sensors: Vec<SensorId> = covered.map(|range| range.sensor).collect();
-        let Context {
-            registry, signer, ..
-        } = self.context;
+        let registry = self.context.registry;
         let body = SummaryBody {
             nonce,
             record_ids: registry.list_relevant_record_ids(selection.cell, &sensors),
@@ -74,13 +66,13 @@ impl Holdings<'_> {
             complete,
             listings,
         };
-        let signature = signer.sign(&body.digest(&registry.fingerprint()));
+        let signature = (self.context.signer).sign(&body.digest(&registry.fingerprint()));
         Ok(Summary { body, signature })
     }
 
     /// Adds to the `listing` of `range` the nearest certified readings outside it that refute one in it.
     fn add_contradictions(&self, range: SensorRange, mut listing: Listing) -> io::Result<Listing> {
-        for point in self.list_refuting_ranges(range, &listing.unsealed)? {
+        for point in find_contradictions(self.store, range, &listing.unsealed)? {
             let mut scan = self.store.segments().begin_scan(SUMMARY_BUDGET_BYTES)?;
             for leaf in (scan.find_leaves(point.sensor, point.from_ms, point.to_ms)?).sealed {
                 let hash = hash_leaf(&leaf.bytes);
@@ -90,7 +82,7 @@ impl Holdings<'_> {
             }
             let added = self.list_unsealed(point, &[]);
             let entries = list_leaf_entries(&listing.unsealed).chain(list_leaf_entries(&added));
-            listing.unsealed = encode_entries(range.sensor, entries.collect());
+            listing.unsealed = encode_leaf_entries(range.sensor, BTreeMap::from_iter(entries));
         }
         Ok(listing)
     }
@@ -103,51 +95,25 @@ impl Holdings<'_> {
             return held;
         }
         let marker = (ledger.get_series(range.sensor)).map_or(UNCERTIFIED, Series::get_marker);
-        let stored = (uncertified
-            .iter()
-            .flat_map(|leaf| list_leaf_entries(&leaf.bytes)))
-        .filter(|(reading, _)| range.contains(reading.timestamp_ms))
-        .map(|(reading, _)| (reading, marker));
-        encode_entries(
-            range.sensor,
-            stored.chain(list_leaf_entries(&held)).collect(),
-        )
-    }
-
-    /// Applies [`find_contradictions`] to the uncertified readings of `leaf`, which lists `range`.
-    fn list_refuting_ranges(
-        &self,
-        range: SensorRange,
-        leaf: &[u8],
-    ) -> io::Result<Vec<SensorRange>> {
-        let uncertified = list_leaf_entries(leaf).filter(|entry| !is_listed_time(entry.1));
-        let mut indices = uncertified.map(|(reading, _)| reading.index);
-        let Some(first_index) = indices.next() else {
-            return Ok(Vec::new());
-        };
-        let indices = first_index..=indices.last().unwrap_or(first_index);
-        find_contradictions(self.store.ledger(), self.store.segments(), range, indices)
+        let stored = (uncertified.iter().flat_map(Leaf::list_entries))
+            .filter(|(reading, _)| range.contains(reading.timestamp_ms))
+            .map(|(reading, _)| (reading, marker));
+        let entries = BTreeMap::from_iter(stored.chain(list_leaf_entries(&held)));
+        encode_leaf_entries(range.sensor, entries)
     }
 
     /// Returns the seals and certificates of `selection`, and how much of it they cover.
-    pub fn collect_evidence(
-        &self,
-        actions: &mut Actions,
-        selection: &Selection,
-    ) -> io::Result<(EvidenceBundle, Cursor)> {
+    pub fn collect_evidence(&self, selection: &Selection) -> io::Result<(EvidenceBundle, Cursor)> {
         let mut budget_bytes = EVIDENCE_BUDGET_BYTES;
         loop {
             let (mut seals, mut ranges) = (Vec::new(), Vec::new());
             let complete = self.scan_selection(selection, budget_bytes, |scan, range| {
                 let page = scan.find_excerpts(range.sensor, range.from_ms, range.to_ms)?;
-                let range = SensorRange {
-                    to_ms: page.until_ms,
-                    ..range
-                };
+                let range = SensorRange::new(range.sensor, range.from_ms, page.until_ms);
                 let unsealed = self.list_unsealed(range, &page.uncertified);
                 seals.extend(page.excerpts);
                 ranges.push(range);
-                for point in self.list_refuting_ranges(range, &unsealed)? {
+                for point in find_contradictions(self.store, range, &unsealed)? {
                     let mut scan = self.store.segments().begin_scan(budget_bytes)?;
                     seals.extend(
                         (scan.find_excerpts(point.sensor, point.from_ms, point.to_ms)?).excerpts,
@@ -156,15 +122,9 @@ impl Holdings<'_> {
                 }
                 Ok(range.to_ms)
             })?;
-            seals.extend(read_kept_testimony(
-                self.context,
-                self.store.segments(),
-                &seals,
-            )?);
+            seals.extend(read_kept_testimony(self, &seals)?);
             let mut bundle = EvidenceBundle::from(seals);
-            visit_certificates(self.context, self.store, actions, &ranges, |excerpts| {
-                bundle.add_excerpts(excerpts)
-            });
+            visit_certificates(self, &ranges, |excerpts| bundle.add_excerpts(excerpts));
             if bundle.estimate_size_bytes() <= MAX_EVIDENCE_BYTES || budget_bytes == 1 {
                 return Ok((bundle, complete));
             }
@@ -198,12 +158,4 @@ impl Holdings<'_> {
         }
         Ok(selection.get_end_cursor())
     }
-}
-
-fn encode_entries(sensor: SensorId, entries: BTreeMap<ReadingRef<'_>, u32>) -> Vec<u8> {
-    let mut leaf = LeafWriter::new(sensor);
-    for (reading, received_s) in entries {
-        leaf.push(reading, received_s);
-    }
-    leaf.finish()
 }

@@ -11,8 +11,8 @@ use pastnet_evidence::read::{
 use pastnet_evidence::{Hash, Scope, hash_leaf, list_leaf_entries};
 use pastnet_storage::{Leaf, SegmentScan};
 
-use super::{Holdings, SUMMARY_BUDGET_BYTES};
-use crate::context::{Actions, Context};
+use super::SUMMARY_BUDGET_BYTES;
+use crate::context::{Context, SlotIo};
 use crate::message::Evidence;
 use crate::packed::iterate_items;
 use crate::store::LogRecord;
@@ -82,7 +82,7 @@ impl StoredLeaves {
 
 /// Lists the ranges of one update.
 struct RangeLister<'a> {
-    holdings: &'a Holdings<'a>,
+    io: &'a SlotIo<'a>,
     /// Started on first use, because that lists a directory.
     scan: Option<SegmentScan<'a>>,
     as_of_ms: u64,
@@ -128,7 +128,7 @@ impl RangeLister<'_> {
         if range.from_ms >= range.to_ms {
             return None;
         }
-        let list_entries = |range| match self.holdings.list_unsealed(range, &stored.uncertified) {
+        let list_entries = |range| match self.io.list_unsealed(range, &stored.uncertified) {
             unsealed if stored.relisted.is_empty() => unsealed,
             unsealed => merge_listed_leaves(range, [&unsealed, &stored.relisted]),
         };
@@ -147,7 +147,7 @@ impl RangeLister<'_> {
         let sealed = sealed.map(|(.., hash)| *hash).collect();
         let mut listing = Listing { unsealed, sealed };
         if !listing.is_enclosed(range) {
-            listing = self.holdings.add_contradictions(range, listing).ok()?;
+            listing = self.io.add_contradictions(range, listing).ok()?;
         }
         Some((range.to_ms, listing))
     }
@@ -170,7 +170,7 @@ impl RangeLister<'_> {
         }
         let is_full = stored.get_limit_ms(range.from_ms) < stored.until_ms
             || stored.get_size_bytes() > MAX_STORED_BYTES;
-        let segments = self.holdings.store.segments();
+        let segments = self.io.store.segments();
         let scan = match &mut self.scan {
             Some(scan) => scan,
             empty => empty.insert(segments.begin_scan(SUMMARY_BUDGET_BYTES)?),
@@ -201,11 +201,10 @@ impl Sessions {
     /// ends the session.
     pub fn handle_poll(
         &mut self,
-        holdings: &Holdings<'_>,
-        actions: &mut Actions,
+        io: &SlotIo<'_>,
         poll: &SummaryPoll,
     ) -> Result<SummaryUpdate, Refusal> {
-        let Holdings { context, store } = *holdings;
+        let SlotIo { context, store, .. } = io;
         let now_ms = context.now.monotonic_ms;
         let added_from_ms = (store.segments().take_earliest_added_time_ms()).unwrap_or(u64::MAX);
         self.0.retain(|_, session| {
@@ -213,7 +212,7 @@ impl Sessions {
             now_ms < session.polled_ms + SESSION_TIMEOUT_MS
         });
         let mut session = match (self.0.remove(&poll.session_id), poll.sequence) {
-            (_, 0) => Session::new(holdings),
+            (_, 0) => Session::new(io),
             (Some(session), sequence) if sequence == session.next_sequence => session,
             _ => return Err(Refusal::UnknownSession),
         };
@@ -223,7 +222,7 @@ impl Sessions {
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
         let record_ids = session.list_new_record_ids(context);
         let mut lister = RangeLister {
-            holdings,
+            io,
             scan: None,
             as_of_ms: context.get_as_of_ms(),
             added_from_ms: std::mem::replace(&mut session.added_from_ms, u64::MAX),
@@ -232,7 +231,7 @@ impl Sessions {
         };
         let (mirror, next_number) = (&mut session.mirror, &mut session.next_number);
         let mut writer = mirror.start_update(|range, listed| lister.list_range(range, listed));
-        let announcements = add_testimony(holdings, actions, poll, next_number, &mut writer);
+        let announcements = add_testimony(io, poll, next_number, &mut writer);
         let update = writer.finish(
             &context.registry.fingerprint(),
             (&poll.nonce, context.get_as_of_ms(), record_ids),
@@ -249,7 +248,7 @@ impl Sessions {
 }
 
 impl Session {
-    fn new(Holdings { context, store }: &Holdings<'_>) -> Self {
+    fn new(SlotIo { context, store, .. }: &SlotIo<'_>) -> Self {
         let interval_ms = context.parameters().testimony_interval_ms.max(1);
         let interval_count = (ANNOUNCED_HISTORY_MS / interval_ms) as usize + 1;
         let count = MAX_ANNOUNCEMENTS.min(interval_count * context.membership.slot_count());
@@ -273,8 +272,7 @@ impl Session {
 /// Adds the whole testimony that `poll` asks for, and returns the announcements of the other
 /// testimony from `next_number` on.
 fn add_testimony(
-    Holdings { context, store }: &Holdings<'_>,
-    actions: &mut Actions,
+    SlotIo { context, store, .. }: &SlotIo<'_>,
     poll: &SummaryPoll,
     next_number: &mut u32,
     writer: &mut UpdateWriter<'_, StoredLeaves>,
@@ -297,7 +295,7 @@ fn add_testimony(
         if sent_bytes > MAX_TESTIMONY_BYTES || !is_pushed && number >= first_new_number {
             let id = TestimonyId::new(id.signer, &id.root_prefix);
             announcements.push(Announcement { number, id });
-        } else if let Some(bytes) = store.read_evidence(actions, number)
+        } else if let Some(bytes) = store.read_evidence(number)
             && let Some(LogRecord::Evidence(Evidence::Whole {
                 signature, leaves, ..
             })) = LogRecord::decode(&bytes)

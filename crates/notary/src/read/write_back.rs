@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::{Excerpt, LeafRef, list_leaf_entries};
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Excerpt, LeafRef, encode_leaf_entries};
 use pastnet_protocol::{ReadingRef, SensorId};
+use pastnet_storage::Leaf;
 
 use super::certificates::MAX_PAGE_EXCERPTS;
 use crate::Result;
-use crate::context::Context;
+use crate::context::SlotIo;
 use crate::ledger::{Row, Source};
 use crate::message::Evidence;
-use crate::store::{LogRecord, Store};
-use crate::sync::SlotIo;
+use crate::store::LogRecord;
 
 /// The decoding budget of a lookup of sealed readings.
 const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
@@ -32,13 +33,12 @@ pub fn store_certificate_page(
 /// Stores those of `excerpts` that form certificates, and commits. Returns false if there are
 /// excerpts and none is valid testimony of this cell. An invalid excerpt does not void the others.
 pub fn store_certificates(io: &mut SlotIo<'_>, excerpts: Vec<Excerpt>) -> Result<bool> {
-    let (context, store) = (io.context, &mut *io.store);
     let mut by_sensor = BTreeMap::<SensorId, Vec<Evidence<'_>>>::new();
     let has_excerpts = !excerpts.is_empty();
     for excerpt in excerpts {
         let sensor = excerpt.get_sensor();
         let evidence = Evidence::Excerpt(excerpt);
-        let Some(sensor) = sensor.filter(|_| store.verify_evidence(context, &evidence)) else {
+        let Some(sensor) = sensor.filter(|_| io.verify_evidence(&evidence)) else {
             continue;
         };
         by_sensor.entry(sensor).or_default().push(evidence);
@@ -47,20 +47,22 @@ pub fn store_certificates(io: &mut SlotIo<'_>, excerpts: Vec<Excerpt>) -> Result
         return Ok(false);
     }
     for (sensor, mut evidence_list) in by_sensor {
-        evidence_list.retain(|evidence| !evidence.has_retiring_signer(context));
-        let Some(certified) = find_new_certificates(context, store, sensor, &evidence_list) else {
+        evidence_list.retain(|evidence| !evidence.has_retiring_signer(io.context));
+        let Some(certified) = find_new_certificates(io, sensor, &evidence_list) else {
             continue;
         };
-        let arrival = context.get_arrival();
+        let arrival = io.context.get_arrival();
         if let Ok(leaf) = LeafRef::parse(&certified) {
-            store.ledger_mut().open_certified_readings(&leaf, arrival);
+            io.store
+                .ledger_mut()
+                .open_certified_readings(&leaf, arrival);
         }
-        store.append_record(&LogRecord::Certified(&certified));
+        io.store.append_record(&LogRecord::Certified(&certified));
         for evidence in evidence_list {
-            store.store_evidence(context, evidence, None)?;
+            io.store_evidence(evidence, None)?;
         }
     }
-    store.commit()?;
+    io.store.commit()?;
     Ok(true)
 }
 
@@ -69,8 +71,7 @@ pub fn store_certificates(io: &mut SlotIo<'_>, excerpts: Vec<Excerpt>) -> Result
 /// certificate out of the log, so the earlier time must also change the timeliness.
 /// A stale disk restores whatever a seal would not have pruned, since it may have listed that.
 fn find_new_certificates(
-    context: &Context<'_>,
-    store: &Store,
+    SlotIo { context, store, .. }: &SlotIo<'_>,
     sensor: SensorId,
     evidence_list: &[Evidence<'_>],
 ) -> Option<Vec<u8>> {
@@ -115,18 +116,15 @@ fn find_new_certificates(
     }));
     let closed = (times.keys()).filter(|reading| series.is_closed(reading.index));
     let closed_ms = closed.map(|reading| reading.timestamp_ms);
-    let lookup = (closed_ms.clone().min().zip(closed_ms.max())).and_then(|(first_ms, last_ms)| {
-        let (segments, range_ms) = (store.segments(), first_ms..last_ms + 1);
+    let lookup = SensorRange::from_timestamps(sensor, closed_ms).and_then(|range| {
+        let (segments, range_ms) = (store.segments(), range.from_ms..range.to_ms);
         (segments.find_leaves_cached(sensor, range_ms, LOOKUP_BUDGET_BYTES)).ok()
     });
     let leaves = lookup.unwrap_or_default().0.sealed;
-    for (reading, sealed_s) in leaves
-        .iter()
-        .flat_map(|leaf| list_leaf_entries(&leaf.bytes))
-    {
+    for (reading, sealed_s) in leaves.iter().flat_map(Leaf::list_entries) {
         if (times.get(&reading)).is_some_and(|time_s| !is_better(&reading, *time_s, sealed_s)) {
             times.remove(&reading);
         }
     }
-    (!times.is_empty()).then(|| super::encode_entries(sensor, times))
+    (!times.is_empty()).then(|| encode_leaf_entries(sensor, times))
 }

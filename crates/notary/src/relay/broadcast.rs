@@ -5,12 +5,11 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
-use std::net::SocketAddr;
 
 use pastnet_protocol::{CellId, Fragment, Frame, LinkTag, SensorId, StationId, encode_gap_report};
 use smallvec::SmallVec;
 
-use super::RelayIo;
+use super::{RelayIo, Sender};
 use crate::FORWARDER_IP;
 use crate::frame_list::{Receiver, compress_frames};
 use crate::message::{PeerMessage, RelayHint};
@@ -34,10 +33,8 @@ const MAX_BATCH_BYTES: usize = 4_096;
 const MAX_HINT_REPLY_BYTES: usize = 9;
 
 struct HeldFrame {
-    address: SocketAddr,
+    sender: Sender,
     bytes: SmallVec<[u8; 48]>,
-    sensor: SensorId,
-    origin: StationId,
     is_forwarded: bool,
     /// The answer, which is sent again if the sensor repeats the frame.
     reply: SmallVec<[u8; MAX_HINT_REPLY_BYTES]>,
@@ -90,18 +87,12 @@ impl Broadcasts {
 
     /// Takes a broadcast frame from the radio. Returns false if it is a request that the caller
     /// must forward.
-    pub fn take_frame(
-        &mut self,
-        io: &mut RelayIo<'_>,
-        address: SocketAddr,
-        origin: StationId,
-        frame: &Frame<'_>,
-    ) -> bool {
+    pub fn take_frame(&mut self, io: &mut RelayIo<'_>, sender: Sender, frame: &Frame<'_>) -> bool {
         let (sensor, link_tag, bytes) = (frame.sensor(), frame.link_tag(), frame.as_bytes());
         if let Some(held) = (self.held.get_mut(link_tag)).filter(|held| *held.bytes == *bytes) {
-            held.address = address;
+            held.sender.address = sender.address;
             if !held.reply.is_empty() {
-                io.outbox.transmit(address, &held.reply);
+                io.outbox.transmit(sender.address, &held.reply);
             }
             return true;
         }
@@ -110,17 +101,15 @@ impl Broadcasts {
         // A request that this station is the origin of crosses no link on its way in or out.
         let is_forwarded = !turn.is_standby
             || frame.ack_request().is_retry
-            || (frame.requests_ack() && origin == io.station);
+            || (frame.requests_ack() && sender.origin == io.station);
         let held = HeldFrame {
-            address,
+            sender,
             bytes: SmallVec::from_slice(bytes),
-            sensor,
-            origin,
             is_forwarded,
             reply: SmallVec::new(),
         };
         (self.held).insert(link_tag, held, bytes.len() / FRAME_UNIT_BYTES);
-        self.add_to_batch(io, origin, frame, is_forwarded)
+        self.add_to_batch(io, sender.origin, frame, is_forwarded)
     }
 
     /// Adds `frame` to the batch for `origin`, or only its link tag unless `is_forwarded`. Returns
@@ -153,11 +142,7 @@ impl Broadcasts {
     }
 
     pub fn get_next_timeout(&self) -> u64 {
-        self.batches
-            .values()
-            .map(|batch| batch.flush_ms)
-            .min()
-            .unwrap_or(u64::MAX)
+        (self.batches.values()).fold(u64::MAX, |next_ms, batch| batch.flush_ms.min(next_ms))
     }
 
     /// Sends the batches that are due.
@@ -193,26 +178,26 @@ impl Broadcasts {
         origin: StationId,
         link_tag: LinkTag,
         hint: RelayHint<'_>,
-    ) -> Option<(SocketAddr, Vec<u8>)> {
-        let held = (self.held.get_mut(link_tag)).filter(|held| held.origin == origin)?;
-        let turn = self.turns.get_mut(held.sensor)?;
+    ) -> Option<(Sender, Vec<u8>)> {
+        let held = (self.held.get_mut(link_tag)).filter(|held| held.sender.origin == origin)?;
+        let turn = self.turns.get_mut(held.sender.sensor)?;
         match hint {
             RelayHint::Standby(is_standby) => turn.is_standby = is_standby,
             RelayHint::Pull if !held.is_forwarded => {
                 (held.is_forwarded, turn.is_standby) = (true, false);
-                let (address, bytes) = (held.address, held.bytes.to_vec());
+                let (sender, bytes) = (held.sender, held.bytes.to_vec());
                 let is_batched = self.add_to_batch(io, origin, &Frame::parse(&bytes).ok()?, true);
-                return (!is_batched).then_some((address, bytes));
+                return (!is_batched).then_some((sender, bytes));
             }
             // A later frame may be the sensor's reaction. On LoRa the copies of several relays would collide.
             RelayHint::Reply(reply)
                 if held.reply.is_empty()
                     && turn.latest_tag == link_tag
-                    && (held.is_forwarded || held.address.ip() != FORWARDER_IP)
+                    && (held.is_forwarded || held.sender.address.ip() != FORWARDER_IP)
                     && reply.len() <= MAX_HINT_REPLY_BYTES =>
             {
                 held.reply = SmallVec::from_slice(reply);
-                io.outbox.transmit(held.address, reply);
+                io.outbox.transmit(held.sender.address, reply);
             }
             _ => {}
         }

@@ -61,12 +61,13 @@ pub(crate) struct RelayIo<'a> {
     pub outbox: &'a mut Outbox,
 }
 
-/// Where the replies to a frame go.
+/// Where a frame from the radio came from, and the origin that it names.
 #[derive(Clone, Copy)]
 struct Sender {
     address: SocketAddr,
     sensor: SensorId,
     needs_fragments: bool,
+    origin: StationId,
 }
 
 enum FrameSource {
@@ -162,24 +163,25 @@ impl Relay {
         let Some((frame, origin)) = Frame::parse(datagram).ok().and_then(add_origin) else {
             return self.status.invalid_frames += 1;
         };
+        let sender = Sender {
+            address,
+            sensor: frame.sensor(),
+            needs_fragments: frame.ack_request().needs_fragments,
+            origin,
+        };
         if frame.mode() != FrameMode::Unicast
             && !(frame.requests_ack() && is_backlog(&frame, io.now.wall_ms))
-            && self.broadcasts.take_frame(io, address, origin, &frame)
+            && self.broadcasts.take_frame(io, sender, &frame)
         {
             self.status.forwarded_frames += 1;
         } else {
-            self.forward_request(io, address, origin, &frame);
+            self.forward_request(io, sender, &frame);
         }
     }
 
     /// Forwards a frame that asks for an ack, and keeps it until the outcome is known.
-    fn forward_request(
-        &mut self,
-        io: &mut RelayIo<'_>,
-        address: SocketAddr,
-        origin: StationId,
-        frame: &Frame<'_>,
-    ) {
+    fn forward_request(&mut self, io: &mut RelayIo<'_>, sender: Sender, frame: &Frame<'_>) {
+        let origin = sender.origin;
         let (now_ms, destination) = (io.now.monotonic_ms, get_destination(frame));
         let is_backlog = is_backlog(frame, io.now.wall_ms);
         let window = self.windows.entry(destination).or_default();
@@ -189,7 +191,7 @@ impl Relay {
         let is_turn = is_retry && (u16::from(frame.link_tag()[0]) ^ io.station.0).is_multiple_of(4);
         let is_standby = !is_turn && self.broadcasts.is_standby(frame.sensor());
         if is_backlog && ((is_slow && is_standby) || !window.admits_live_frame(now_ms)) {
-            self.spool_frame(io, address, frame, 0);
+            self.spool_frame(io, sender, frame, 0);
             return;
         }
         let since_ms = *self.waiting_since_ms.entry(destination.0).or_insert(now_ms);
@@ -202,43 +204,23 @@ impl Relay {
         if !(self.admission).admit_frame(frame, token, frame_count, self.pending_bytes) {
             return self.status.dropped_frames += 1;
         }
+        let retry_s = (now_ms / 1000) as u32 + CERTIFICATE_WAIT_S;
         let is_spooled = match is_unreachable {
-            true => self.spool_frame(io, address, frame, 0),
+            true => self.spool_frame(io, sender, frame, 0),
             // The custody receipt makes the sensor wait for the slow ack.
-            false => {
-                is_slow
-                    && is_backlog
-                    && self.spool_frame(
-                        io,
-                        address,
-                        frame,
-                        (now_ms / 1000) as u32 + CERTIFICATE_WAIT_S,
-                    )
-            }
-        };
-        let sender = Sender {
-            address,
-            sensor: frame.sensor(),
-            needs_fragments: frame.ack_request().needs_fragments,
+            false => is_slow && is_backlog && self.spool_frame(io, sender, frame, retry_s),
         };
         let frame = frame.as_bytes();
         let retained = SmallVec::from_slice(if is_spooled { &[] } else { frame });
         self.pending_bytes += retained.len();
         self.status.forwarded_frames += 1;
-        let (charge, message) = match is_backlog {
-            true => (
-                Some(Charge::Live(frame.len())),
-                PeerMessage::Backlog { token, frame },
-            ),
-            false => (None, PeerMessage::Forward { token, frame }),
+        let message = match is_backlog {
+            true => PeerMessage::Backlog { token, frame },
+            false => PeerMessage::Forward { token, frame },
         };
-        self.push_pending(
-            now_ms,
-            origin,
-            destination,
-            charge,
-            FrameSource::Radio(sender, retained),
-        );
+        let charge = is_backlog.then_some(Charge::Live(frame.len()));
+        let source = FrameSource::Radio(sender, retained);
+        self.push_pending(now_ms, origin, destination, charge, source);
         if is_slow && !is_backlog {
             self.held_forwards.push((origin, message.encode()));
             self.forward_ms = self.forward_ms.min(now_ms + FORWARD_DELAY_MS);
@@ -256,11 +238,11 @@ impl Relay {
     ) {
         let token = match *message {
             PeerMessage::Hint { link_tag, hint } => {
-                if let Some((address, bytes)) =
+                if let Some((sender, bytes)) =
                     self.broadcasts.handle_hint(io, origin, link_tag, hint)
                     && let Ok(frame) = Frame::parse(&bytes)
                 {
-                    self.forward_request(io, address, origin, &frame);
+                    self.forward_request(io, sender, &frame);
                 }
                 return;
             }
@@ -271,14 +253,9 @@ impl Relay {
             | PeerMessage::Deferred { token } => token,
             _ => return,
         };
-        let entry = self
-            .pending
-            .get_mut(usize::from(token.wrapping_sub(self.first_token)));
-        let Some(pending) = entry
-            .as_deref()
-            .and_then(Option::as_ref)
-            .filter(|pending| pending.origin == origin)
-        else {
+        let offset = usize::from(token.wrapping_sub(self.first_token));
+        let entry = self.pending.get(offset).and_then(Option::as_ref);
+        let Some(pending) = entry.filter(|pending| pending.origin == origin) else {
             return;
         };
         match (message, &pending.source) {
@@ -312,7 +289,7 @@ impl Relay {
             // After a duplicate the other relay waits for the cell, and spools if it must.
             _ => drop(self.waiting_since_ms.remove(&pending.destination.0)),
         }
-        if let Some(pending) = entry.and_then(Option::take) {
+        if let Some(pending) = self.pending[offset].take() {
             let is_deferred = matches!(message, PeerMessage::Deferred { .. });
             self.finish_pending(io, pending, !is_deferred, is_deferred);
         }
@@ -341,7 +318,7 @@ impl Relay {
             FrameSource::Radio(sender, frame) => {
                 self.pending_bytes -= frame.len();
                 if needs_custody && let Ok(frame) = Frame::parse(&frame) {
-                    self.spool_frame(io, sender.address, &frame, 0);
+                    self.spool_frame(io, sender, &frame, 0);
                 }
             }
             FrameSource::Spool(entries) => entries.into_iter().for_each(|entry| match is_settled {
@@ -440,7 +417,7 @@ impl Relay {
     fn spool_frame(
         &mut self,
         io: &RelayIo<'_>,
-        address: SocketAddr,
+        sender: Sender,
         frame: &Frame<'_>,
         retry_s: u32,
     ) -> bool {
@@ -460,7 +437,8 @@ impl Relay {
         }
         let mut receipt = [0; MAX_REPLY_BYTES];
         let length = encode_custody_receipt(frame, &mut receipt);
-        self.receipts.push((address, receipt[..length].to_vec()));
+        self.receipts
+            .push((sender.address, receipt[..length].to_vec()));
         self.commit_ms = self
             .commit_ms
             .min(io.now.monotonic_ms + SPOOL_COMMIT_DELAY_MS);
@@ -483,14 +461,9 @@ impl Relay {
         let mut destinations = self.spool.list_destinations(now_s);
         destinations.retain(|_| self.pending.len() < MAX_PENDING_FRAMES);
         for destinations in destinations.chunk_by(|left, right| left.0 == right.0) {
-            let get_quota = |key: &Destination| {
-                (
-                    *key,
-                    self.windows
-                        .entry(*key)
-                        .or_default()
-                        .get_spool_quota(now_ms),
-                )
+            let get_quota = |&key| {
+                let window = self.windows.entry(key).or_default();
+                (key, window.get_spool_quota(now_ms))
             };
             let quotas = destinations.iter().map(get_quota).collect();
             let (lists, has_more) = self.spool.take_frames(quotas, now_s, &mut find_state);
@@ -500,13 +473,8 @@ impl Relay {
             for (destination @ (cell, _), (entries, frames)) in lists {
                 let origin = find_origin(io, destination).unwrap_or(io.station);
                 let (token, charge) = (self.get_next_token(), Some(Charge::Spooled(frames.len())));
-                self.push_pending(
-                    now_ms,
-                    origin,
-                    destination,
-                    charge,
-                    FrameSource::Spool(entries),
-                );
+                let source = FrameSource::Spool(entries);
+                self.push_pending(now_ms, origin, destination, charge, source);
                 let frames = &compress_backlog(&frames, Receiver::Origin);
                 io.outbox.send(
                     origin,

@@ -1,6 +1,6 @@
 //! The disk queue of frames that a relay could not get saved, with one queue per addressed origin.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use super::pacing::Quota;
 use crate::Result;
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
 use crate::packed::push_item;
+use crate::recent::RecentMap;
 
 const LOG_DIRECTORY: &str = "spool";
 const MAX_FRAMES: usize = 500_000;
@@ -46,7 +47,7 @@ pub struct Spool {
     /// The frames that are not in flight.
     queues: BTreeMap<Destination, BTreeSet<SpooledFrame>>,
     /// Hashes of the latest blocks, which a sensor repeats in ever different frames until their ack.
-    block_hashes: [HashSet<u64>; 2],
+    block_hashes: RecentMap<u64, (), MAX_GENERATION_BLOCKS>,
     frame_count: usize,
     frame_bytes: u64,
 }
@@ -89,29 +90,23 @@ impl Spool {
         let mut hashes = Vec::new();
         let result = layout.map(|layout| {
             frame.decode_blocks(&layout, |block| {
-                let reading = block.reading;
-                let fields = (reading.index, reading.timestamp_ms, reading.payload);
                 let source = (frame.sensor(), frame.key_epoch());
-                hashes.push(compute_hash((source, fields, block.witnesses)));
+                hashes.push(compute_hash((source, block.reading, block.witnesses)));
             })
         });
-        let is_known = |hash| self.block_hashes.iter().any(|known| known.contains(hash));
+        let is_known = |hash| self.block_hashes.contains_key(hash);
         if result == Some(Ok(())) && hashes.iter().all(is_known) {
             return true;
         }
         if self.frame_count >= MAX_FRAMES || self.frame_bytes >= MAX_BYTES {
             return false;
         }
-        if self.block_hashes[0].len() >= MAX_GENERATION_BLOCKS {
-            self.block_hashes = [HashSet::new(), std::mem::take(&mut self.block_hashes[0])];
+        for hash in hashes {
+            self.block_hashes.insert(hash, (), 0);
         }
-        self.block_hashes[0].extend(hashes);
         let location = self.log.append(frame.as_bytes());
-        let queue = self.queues.entry(get_destination(frame)).or_default();
-        queue.insert(SpooledFrame {
-            retry_s,
-            ..create_entry(self.station, frame, location)
-        });
+        let entry = create_entry(self.station, frame, location);
+        self.requeue_frame(get_destination(frame), entry, retry_s);
         self.frame_count += 1;
         self.frame_bytes += u64::from(location.length());
         true
@@ -139,15 +134,10 @@ impl Spool {
     ) -> (BTreeMap<Destination, FrameList>, bool) {
         let mut lists = BTreeMap::<_, FrameList>::new();
         for _ in 0..MAX_EXAMINED_FRAMES {
-            let next = (quotas.iter_mut())
-                .filter(|(_, quota)| quota.byte_count > 0 || quota.is_awaited)
-                .filter_map(|(destination, quota)| {
-                    Some((
-                        self.find_due_entry(*destination, now_s)?,
-                        *destination,
-                        quota,
-                    ))
-                })
+            let open =
+                (quotas.iter_mut()).filter(|(_, quota)| quota.byte_count > 0 || quota.is_awaited);
+            let next = open
+                .filter_map(|(key, quota)| Some((self.find_due_entry(*key, now_s)?, *key, quota)))
                 .min_by_key(|(entry, ..)| *entry);
             let Some((entry, destination, quota)) = next.filter(|next| next.2.byte_count > 0)
             else {
@@ -199,10 +189,9 @@ impl Spool {
     /// Rewrites the log without the settled frames if they dominate it and none is in flight.
     pub fn compact(&mut self) -> Result<()> {
         let live_bytes = self.frame_bytes + 16 * self.frame_count as u64;
-        let max_log_bytes = if self.frame_count == 0 {
-            4096
-        } else {
-            2 * live_bytes + MAX_GARBAGE_BYTES
+        let max_log_bytes = match self.frame_count {
+            0 => 4096,
+            _ => 2 * live_bytes + MAX_GARBAGE_BYTES,
         };
         if self.log.size_bytes() <= max_log_bytes
             || self.queues.values().map(BTreeSet::len).sum::<usize>() < self.frame_count

@@ -6,8 +6,7 @@ use std::io;
 use pastnet_evidence::read::{Response, StatementCursor, StatementQuery};
 use pastnet_evidence::{KEY_PROOF_BYTES, Signature, Statement, get_key_period};
 
-use crate::context::Context;
-use crate::store::Store;
+use crate::context::SlotIo;
 
 const PAGE_BYTES: usize = 64 << 10;
 /// The wire size of a statement and its signature, without the key proof.
@@ -15,17 +14,12 @@ const ENTRY_BYTES: usize = 104;
 
 /// Answers `Request::ListStatements` with the statements from `min(from_period, latest period)` on.
 /// Each entry proves itself, so this needs no quorum.
-pub fn list_statements(
-    context: &Context<'_>,
-    store: &Store,
-    query: &StatementQuery,
-) -> io::Result<Response> {
-    let (registry, segments) = (context.registry, store.segments());
+pub fn list_statements(io: &SlotIo<'_>, query: &StatementQuery) -> io::Result<Response> {
+    let (registry, segments) = (io.context.registry, io.store.segments());
     let add_cursor =
         |entry: (Statement, Signature)| (StatementCursor::new(&entry.0, &entry.1), entry);
-    let mut signed = BTreeMap::from_iter(
-        (store.statements().list_statements(query.signer, &[])).map(add_cursor),
-    );
+    let recent = io.store.statements().list_statements(query.signer, &[]);
+    let mut signed = BTreeMap::from_iter(recent.map(add_cursor));
     // This is 0 while no signature is known, since the latest one can be of any age.
     let get_first_period = |signed: &BTreeMap<_, (_, Signature)>| {
         (signed.values().next()).map_or(0, |(_, latest)| latest.period.min(query.from_period))
@@ -65,6 +59,6 @@ pub fn list_statements(
     Ok(Response::Statements {
         statements,
         has_more: !signed.is_empty(),
-        is_final: context.is_caught_up && registry.is_station_retiring(query.cell, query.signer),
+        is_final: io.context.is_caught_up && registry.is_station_retiring(query.cell, query.signer),
     })
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::{Hash, Signature, Statement, StatementKind, hash_leaf};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::FileSystem;
@@ -14,7 +15,7 @@ use serde_bytes::ByteBuf;
 
 use crate::Result;
 use crate::context::Membership;
-use crate::message::{EvidenceId, decode_versioned, encode_versioned};
+use crate::message::EvidenceId;
 
 /// Two key periods of urgent testimony every second and regular testimony every 5 s, in about
 /// 900 KB. The statements of logged testimony are kept beyond it.
@@ -128,11 +129,6 @@ impl RecentStatements {
                 (statement, signature)
             })
         })
-    }
-
-    pub fn list_ids(&self, signer: StationId) -> impl Iterator<Item = EvidenceId> {
-        (self.list_statements(signer, &[]))
-            .map(move |entry| EvidenceId::new(signer, &entry.0, None))
     }
 
     pub fn find_statement(&self, id: &EvidenceId) -> Option<(Statement, Signature)> {

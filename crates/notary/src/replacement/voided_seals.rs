@@ -5,8 +5,7 @@ use pastnet_evidence::read::SegmentId;
 use pastnet_storage::{FileSystem, SegmentReader};
 
 use crate::Result;
-use crate::context::Context;
-use crate::sync::SlotIo;
+use crate::context::{Context, SlotIo};
 
 /// Returns the ended tenures against which the seals in `data` have not been checked, and the paths
 /// of the empty files that record the check.

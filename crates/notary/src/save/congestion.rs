@@ -10,30 +10,22 @@ const PROMPT_DELAY_MS: u64 = 100;
 /// The shortest delay of the last two such periods is the backhaul's own, and the rest is queueing.
 const BASE_DELAY_PERIOD_MS: u64 = 300_000;
 
+#[derive(Default)]
 pub struct CongestionLimit {
-    limit_bytes: usize,
+    /// The limit is [`MAX_UNANSWERED_BYTES`] minus this.
+    reduction_bytes: usize,
     /// The shortest delay in the previous and in the present period. It is 0 before the first.
     min_delays_ms: [u64; 2],
     period_end_ms: u64,
-}
-
-impl Default for CongestionLimit {
-    fn default() -> Self {
-        Self {
-            limit_bytes: MAX_UNANSWERED_BYTES,
-            min_delays_ms: [0; 2],
-            period_end_ms: 0,
-        }
-    }
 }
 
 impl CongestionLimit {
     /// Returns the limit in bytes, given the age of the oldest unanswered batch.
     pub fn update_limit(&mut self, oldest_age_ms: u64) -> usize {
         if oldest_age_ms >= self.get_base_delay_ms() + CONGESTION_DELAY_MS {
-            self.limit_bytes = MAX_CONGESTED_BYTES;
+            self.reduction_bytes = MAX_UNANSWERED_BYTES - MAX_CONGESTED_BYTES;
         }
-        self.limit_bytes
+        MAX_UNANSWERED_BYTES - self.reduction_bytes
     }
 
     /// Records that a quorum has answered a batch of `batch_bytes` after `delay_ms`.
@@ -44,7 +36,7 @@ impl CongestionLimit {
         }
         self.min_delays_ms[1] = self.min_delays_ms[1].min(delay_ms);
         if delay_ms <= self.get_base_delay_ms() + PROMPT_DELAY_MS {
-            self.limit_bytes = (self.limit_bytes + batch_bytes / 4).min(MAX_UNANSWERED_BYTES);
+            self.reduction_bytes = self.reduction_bytes.saturating_sub(batch_bytes / 4);
         }
     }
 

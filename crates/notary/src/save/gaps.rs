@@ -3,7 +3,8 @@
 use pastnet_evidence::SlotSet;
 use pastnet_protocol::{BlockDigest, Frame, FrameMode, GapCheck};
 
-use super::streamed::{Candidates, StreamedBlocks, list_selections};
+use super::OriginIo;
+use super::streamed::{Candidates, list_selections};
 use crate::ledger::Ledger;
 
 /// The loss rate is a moving average over about this many frames.
@@ -27,11 +28,11 @@ impl GapReporter {
     /// arrived, because every released firmware starts its repetition on such a report.
     pub fn choose_index(
         &mut self,
-        ledger: &Ledger,
-        streamed_blocks: &StreamedBlocks,
+        io: &OriginIo<'_>,
         frame: &Frame<'_>,
         check: GapCheck,
     ) -> Option<u32> {
+        let (ledger, streamed_blocks) = (io.ledger, &io.saver.streamed_blocks);
         let first_index = frame.first_index()?;
         let gap_index = find_gap(ledger, frame, check.block_count());
         if check.block_count() == 0

@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 
 use pastnet_protocol::{Frame, LinkTag, SensorId, StationId, encode_gap_report};
 
-use super::Route;
+use super::{OriginIo, Route};
 use crate::context::{Actions, Context};
 use crate::message::{PeerMessage, RelayHint};
 use crate::recent::RecentMap;
@@ -49,7 +49,7 @@ impl Intake {
             .filter(|sighting| sighting.sensor == frame.sensor())
     }
 
-    /// Records the first copy of the authentic `frame`. If it has a `route`, so may later copies.
+    /// Records the first copyof the authentic `frame`. If it has a `route`, so may later copies.
     pub fn record_frame(
         &mut self,
         now_ms: u64,
@@ -71,21 +71,17 @@ impl Intake {
     /// Returns true if `frame` has arrived before, and then handles this copy. A request has a `route`.
     pub fn handle_duplicate(
         &mut self,
-        context: &Context<'_>,
-        actions: &mut Actions,
+        OriginIo {
+            context, actions, ..
+        }: &mut OriginIo<'_>,
         relay: StationId,
         route: Option<Route>,
         frame: &Frame<'_>,
     ) -> bool {
-        let Some(Sighting {
-            relay: first_relay,
-            routes,
-            reply,
-            ..
-        }) = self.find_frame(frame)
-        else {
+        let Some(sighting) = self.find_frame(frame) else {
             return false;
         };
+        let (routes, reply) = (&mut sighting.routes, &sighting.reply);
         if let Some(route @ Route { token, .. }) = route {
             if (1..MAX_ROUTES).contains(&routes.len())
                 && routes.iter().all(|route| route.relay != relay)
@@ -101,8 +97,8 @@ impl Intake {
         }
         // This station forwards its own requests even on standby, so they decide no turn.
         let is_own_request =
-            route.is_some() && *first_relay == context.membership.get_own_station();
-        if *first_relay != relay && !is_own_request {
+            route.is_some() && sighting.relay == context.membership.get_own_station();
+        if sighting.relay != relay && !is_own_request {
             send_hint(actions, relay, frame.link_tag(), RelayHint::Standby(true));
         }
         true

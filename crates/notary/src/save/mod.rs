@@ -11,7 +11,7 @@ mod streamed;
 #[cfg(test)]
 mod tests;
 
-pub use self::origin::{FrameInput, Origin, Route};
+pub use self::origin::{Origin, OriginIo, Route};
 pub use self::saver::Saver;
 
 /// An attempt field of at least this value is a challenge, from whose ack the sensor takes an upper

@@ -10,9 +10,7 @@ use smallvec::SmallVec;
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, get_relay_rank};
-use super::rekey::Rekeys;
-use super::streamed::StreamedBlocks;
-use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
+use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver};
 use crate::backlog::{BACKLOG_FRAME_BYTES, compress_backlog};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
@@ -55,14 +53,18 @@ pub struct Route {
     pub token: u16,
 }
 
-/// What an origin reads to accept a frame.
-pub struct FrameInput<'a> {
+/// What an origin reads and sends to accept a frame.
+pub struct OriginIo<'a> {
     pub context: &'a Context<'a>,
     pub ledger: &'a Ledger,
-    pub rekeys: &'a Rekeys,
-    pub streamed_blocks: &'a StreamedBlocks,
-    /// See [`super::pacing::Pacing::is_busy`].
-    pub is_busy: bool,
+    pub saver: &'a Saver,
+    pub actions: &'a mut Actions,
+}
+
+impl OriginIo<'_> {
+    fn send(&mut self, relay: StationId, message: PeerMessage<'_>) {
+        self.actions.send_to_station(relay, &message);
+    }
 }
 
 /// A frame that awaits its ack.
@@ -175,18 +177,12 @@ impl Origin {
 
     /// Adds a frame that asks for an ack to the next batch, if its link tag is valid and no other
     /// relay has forwarded it.
-    pub fn handle_forward(
-        &mut self,
-        input: &FrameInput<'_>,
-        actions: &mut Actions,
-        route: Route,
-        frame: &Frame<'_>,
-    ) {
-        let (context, Route { relay, token }) = (input.context, route);
+    pub fn handle_forward(&mut self, io: &mut OriginIo<'_>, route: Route, frame: &Frame<'_>) {
+        let (context, Route { relay, token }) = (io.context, route);
         // Every relay forwards a retry, and on LoRa their copies of the message would all collide.
         let may_rekey = !frame.ack_request().is_retry || get_relay_rank(frame, relay) >> 31 == 0;
-        if let Some(datagram) = input.rekeys.get_message(frame).filter(|_| may_rekey) {
-            actions.send_to_station(relay, &PeerMessage::Downlink { token, datagram });
+        if let Some(datagram) = io.saver.rekeys.get_message(frame).filter(|_| may_rekey) {
+            io.send(relay, PeerMessage::Downlink { token, datagram });
         }
         // Recovery takes only the rate that new frames leave, or each timeout would cause more.
         let is_repeated = frame.ack_request().is_retry
@@ -194,63 +190,57 @@ impl Origin {
                 && (1..MIN_CHALLENGE).contains(&frame.header().attempt));
         let is_authentic = match (is_repeated || self.is_backlog()) && self.is_queueing(context) {
             true => None,
-            false => self.authenticate_frame(input, frame),
+            false => self.authenticate_frame(io, frame),
         };
         match is_authentic {
             None if self.is_backlog() => {
-                return actions.send_to_station(relay, &PeerMessage::Deferred { token });
+                return io.send(relay, PeerMessage::Deferred { token });
             }
             None => return self.refused_frames += 1,
             Some(true) if frame.requests_ack() => {}
-            Some(_) => return actions.send_to_station(relay, &PeerMessage::Rejected { token }),
+            Some(_) => {
+                return io.send(relay, PeerMessage::Rejected { token });
+            }
         }
         if frame.mode() != FrameMode::Unicast {
-            if (self.intake).handle_duplicate(context, actions, relay, Some(route), frame) {
+            if (self.intake).handle_duplicate(io, relay, Some(route), frame) {
                 return;
             }
             let route = (frame.ack_request().is_retry || self.is_backlog()).then_some(route);
             (self.intake).record_frame(context.now.monotonic_ms, relay, route, frame);
         }
         let gap_index = frame.ack_request().range.and_then(|range| {
-            find_gap(input.ledger, frame, range.block_count)
+            find_gap(io.ledger, frame, range.block_count)
                 .or(frame.first_index()?.checked_sub(range.block_count.into()))
         });
         self.next.requests.push(Some(Request { route, gap_index }));
-        self.add_frame(input, actions, frame);
+        self.add_frame(io, frame);
     }
 
     /// Adds the authentic ones of a relay's spooled `frames` to the next batch.
-    pub fn handle_spooled(
-        &mut self,
-        input: &FrameInput<'_>,
-        actions: &mut Actions,
-        route: Route,
-        frames: &[Frame<'_>],
-    ) {
-        let (context, Route { relay, token }) = (input.context, route);
+    pub fn handle_spooled(&mut self, io: &mut OriginIo<'_>, route: Route, frames: &[Frame<'_>]) {
+        let (context, Route { relay, token }) = (io.context, route);
         if self.is_queueing(context) {
-            return actions.send_to_station(relay, &PeerMessage::Deferred { token });
+            return io.send(relay, PeerMessage::Deferred { token });
         }
         // One batch must hold all of them.
         if self.next.frames.len() >= MAX_BATCH_BYTES / 2
             || self.next.frame_count >= MAX_LIST_FRAMES / 2
         {
-            self.flush_batch(context, actions);
+            self.flush_batch(context, io.actions);
         }
         let (number, initial_count, mut is_deferred) =
             (self.next.number, self.next.frame_count, false);
         for frame in frames {
-            match self.authenticate_frame(input, frame) {
-                Some(true) => remove_request(input.ledger, frame, |frame| {
-                    self.add_frame(input, actions, frame)
-                }),
+            match self.authenticate_frame(io, frame) {
+                Some(true) => remove_request(io.ledger, frame, |frame| self.add_frame(io, frame)),
                 is_authentic => is_deferred |= is_authentic.is_none(),
             }
         }
         if is_deferred || self.next.number != number {
-            actions.send_to_station(relay, &PeerMessage::Deferred { token });
+            io.send(relay, PeerMessage::Deferred { token });
         } else if self.next.frame_count == initial_count {
-            actions.send_to_station(relay, &PeerMessage::Duplicate { token });
+            io.send(relay, PeerMessage::Duplicate { token });
         } else {
             self.next.spool_routes.push(route);
         }
@@ -259,15 +249,14 @@ impl Origin {
     /// Adds the authentic streamed `frames` of `relay` to the next batch, and reports their gaps.
     pub fn handle_heard(
         &mut self,
-        input: &FrameInput<'_>,
-        actions: &mut Actions,
+        io: &mut OriginIo<'_>,
         relay: StationId,
         frames: &[u8],
         link_tags: &[LinkTag],
     ) {
-        let now_ms = input.context.now.monotonic_ms;
+        let now_ms = io.context.now.monotonic_ms;
         // Blocks that only this slot holds would later spoil the short form of its testimony.
-        if input.context.live_slots.len() == 1 {
+        if io.context.live_slots.len() == 1 {
             return;
         }
         self.intake.handle_announcements(now_ms, relay, link_tags);
@@ -276,56 +265,51 @@ impl Origin {
             let FrameMode::Streamed(check) = frame.mode() else {
                 continue;
             };
-            if frame.sensor().cell() != input.context.membership.cell
-                || (self.intake).handle_duplicate(input.context, actions, relay, None, &frame)
+            if frame.sensor().cell() != io.context.membership.cell
+                || (self.intake).handle_duplicate(io, relay, None, &frame)
             {
                 continue;
             }
-            let is_authentic = self.authenticate_frame(input, &frame);
+            let is_authentic = self.authenticate_frame(io, &frame);
             self.refused_frames += u64::from(is_authentic.is_none());
             let is_authentic = is_authentic == Some(true);
-            let may_check = is_authentic && input.context.is_caught_up;
-            let (ledger, blocks) = (input.ledger, input.streamed_blocks);
-            let gap_index = (may_check
-                .then(|| {
-                    self.gap_reporter
-                        .choose_index(ledger, blocks, &frame, check)
-                })
-                .flatten())
-            // The retransmission asks for an ack, and so gets the rekey message.
-            .or_else(|| input.rekeys.get_message(&frame).and(frame.first_index()));
+            let may_check = is_authentic && io.context.is_caught_up;
+            let choose_index = || self.gap_reporter.choose_index(io, &frame, check);
+            let gap_index = (may_check.then(choose_index).flatten())
+                // The retransmission asks for an ack, and so gets the rekey message.
+                .or_else(|| io.saver.rekeys.get_message(&frame).and(frame.first_index()));
             if is_authentic {
                 self.intake.record_frame(now_ms, relay, None, &frame);
-                self.add_frame(input, actions, &frame);
+                self.add_frame(io, &frame);
             }
             if let Some(index) = gap_index {
-                self.intake.report_gap(actions, relay, &frame, index);
+                self.intake.report_gap(io.actions, relay, &frame, index);
             }
         }
     }
 
     /// Returns whether the link tag is valid, or `None` if the frame must be dropped unexamined.
-    fn authenticate_frame(&mut self, input: &FrameInput<'_>, frame: &Frame<'_>) -> Option<bool> {
-        let context = input.context;
+    fn authenticate_frame(&mut self, io: &OriginIo<'_>, frame: &Frame<'_>) -> Option<bool> {
+        let context = io.context;
         if !self.has_capacity(context) {
             return None;
         }
         // A slot that is cut off from its cell may lack the record of a new sensor. For any other, the
         // frame is another network's, which a relay would otherwise spool for good.
-        let Some(series) = input.ledger.get_series(frame.sensor()) else {
+        let Some(series) = io.ledger.get_series(frame.sensor()) else {
             return (context.is_caught_up && context.is_clock_confirmed).then_some(false);
         };
-        (input.rekeys.has_own_keys(frame)).then(|| {
+        (io.saver.rekeys.has_own_keys(frame)).then(|| {
             frame.origin() == context.membership.slot && frame.verify_link_tag(series.link_key())
         })
     }
 
-    fn add_frame(&mut self, input: &FrameInput<'_>, actions: &mut Actions, frame: &Frame<'_>) {
-        let context = input.context;
+    fn add_frame(&mut self, io: &mut OriginIo<'_>, frame: &Frame<'_>) {
+        let context = io.context;
         let (tuning, now) = (context.tuning, context.now);
         if self.next.frames.is_empty() {
             let mut delay_ms = compute_flush_delay_ms(context, now.wall_ms);
-            if input.is_busy {
+            if io.saver.pacing.is_busy() {
                 delay_ms = delay_ms.min(BUSY_WINDOW_MS.max(context.delays.min_round_trip_ms));
             }
             self.flush_ms = self.flush_ms.min(now.monotonic_ms + delay_ms);
@@ -333,7 +317,7 @@ impl Origin {
         push_item(&mut self.next.frames, frame.as_bytes());
         self.next.frame_count += 1;
         if self.next.frames.len() >= MAX_BATCH_BYTES || self.next.frame_count >= MAX_LIST_FRAMES {
-            self.flush_batch(context, actions);
+            self.flush_batch(context, io.actions);
         } else if self.next.frames.len() >= tuning.early_batch_bytes
             || self.is_backlog()
             || frame.is_empty()

@@ -1,10 +1,10 @@
 //! Every slot's side of a save: stores a batch, commits, and only then returns its shares.
 
-use pastnet_evidence::{LeafRef, is_certified};
+use pastnet_evidence::is_certified;
 use pastnet_protocol::{
     Frame, FrameDigest, MAX_SLOTS, RangeDigest, SensorId, Share, compute_digests, compute_shares,
 };
-use pastnet_storage::{Leaf, SegmentStore};
+use pastnet_storage::Leaf;
 
 use super::pacing::Pacing;
 use super::rekey::Rekeys;
@@ -12,7 +12,7 @@ use super::streamed::StreamedBlocks;
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
-use crate::context::{Actions, Context};
+use crate::context::{Actions, SlotIo};
 use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Source};
 use crate::message::{CellMessage, SaveBatch};
 use crate::packed::{iterate_items, push_item};
@@ -73,12 +73,11 @@ impl Saver {
     /// Stores the frames of `batch`, and holds their shares until [`Self::release_shares`].
     pub fn handle_save(
         &mut self,
-        context: &Context<'_>,
-        store: &mut Store,
-        actions: &mut Actions,
+        io: &mut SlotIo<'_>,
         origin: u8,
         batch: SaveBatch<'_>,
     ) -> Result<()> {
+        let (context, store, actions) = (io.context, &mut *io.store, &mut *io.actions);
         let Some(frames) = &batch.expand_frames() else {
             actions.report_invalid(origin);
             return Ok(());
@@ -95,10 +94,9 @@ impl Saver {
             && hold_ms <= MAX_CLOCK_OFFSET_MS
             && (hold_ms == 0 || held.count() < MAX_EARLY_BATCHES);
         let gives_share = |frame: &Frame<'_>| {
-            let max_lateness_ms = if frame.header().attempt >= MIN_CHALLENGE {
-                tolerance_ms
-            } else {
-                MAX_LATENESS_MS
+            let max_lateness_ms = match frame.header().attempt {
+                MIN_CHALLENGE.. => tolerance_ms,
+                _ => MAX_LATENESS_MS,
             };
             may_share && wall_ms.saturating_sub(stated_time_ms) <= max_lateness_ms
         };
@@ -130,8 +128,7 @@ impl Saver {
             request_count += u16::from(request_index.is_some());
             let is_spooled = batch.is_backlog() && request_index.is_none();
             let admission = frame.as_ref().map_or(Admission::Refused, |frame| {
-                let (ledger, segments) = store.split_ledger();
-                self.admit_frame(ledger, segments, frame, arrival)
+                self.admit_frame(store, frame, arrival)
             });
             let accepted = frame
                 .filter(|_| admission != Admission::Refused)
@@ -194,11 +191,7 @@ impl Saver {
                 message,
             });
             // The batches of one window arrive within a fraction of the round trip.
-            let spread_ms = context
-                .delays
-                .round_trip_ms
-                .min(context.tuning.batch_window_ms)
-                / 8;
+            let spread_ms = (context.delays.round_trip_ms).min(context.tuning.batch_window_ms) / 8;
             let delay_ms = context.tuning.commit_delay_ms.max(spread_ms);
             actions.schedule_commit(delay_ms * u64::from(self.pacing.expects_other_origins()));
         }
@@ -253,17 +246,17 @@ impl Saver {
     /// Replays a logged frame. Returns false if its sensor is unknown.
     pub fn restore_frame(
         &mut self,
-        ledger: &mut Ledger,
-        segments: &SegmentStore,
+        store: &mut Store,
         frame: &Frame<'_>,
         window_length: u8,
         arrival: Arrival,
     ) -> bool {
-        let is_valid = self.decode_frame(ledger, frame, Some(window_length), arrival.stored_s);
+        let is_valid =
+            self.decode_frame(store.ledger(), frame, Some(window_length), arrival.stored_s);
         let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
         if is_valid {
-            self.drop_sealed_blocks(ledger, segments, sensor, None);
-            ledger.admit_blocks(sensor, &mut self.blocks, None, now_ms);
+            self.drop_sealed_blocks(store, sensor, None);
+            (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, None, now_ms);
         }
         is_valid
     }
@@ -281,7 +274,7 @@ impl Saver {
         let Some(series) = series.filter(|_| self.decode_frame(ledger, frame, None, 0)) else {
             return Some(BlockState::Missing);
         };
-        self.drop_sealed_blocks(ledger, store.segments(), sensor, Some(SPOOL_BUDGET_INDEX))
+        self.drop_sealed_blocks(store, sensor, Some(SPOOL_BUDGET_INDEX))
             .then_some(())?;
         let (Some(first), Some(last)) = (self.blocks.first(), self.blocks.last()) else {
             return Some(BlockState::Certified);
@@ -300,20 +293,15 @@ impl Saver {
         self.blocks.iter().map(get_state).min()
     }
 
-    fn admit_frame(
-        &mut self,
-        ledger: &mut Ledger,
-        segments: &SegmentStore,
-        frame: &Frame<'_>,
-        arrival: Arrival,
-    ) -> Admission {
+    fn admit_frame(&mut self, store: &mut Store, frame: &Frame<'_>, arrival: Arrival) -> Admission {
         let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
-        let is_valid = (ledger.get_series(sensor)).is_some_and(|series| series.is_defined())
-            && self.decode_frame(ledger, frame, None, arrival.stored_s)
-            && self.drop_sealed_blocks(ledger, segments, sensor, Some(frame.origin()));
+        let is_valid = (store.ledger().get_series(sensor))
+            .is_some_and(|series| series.is_defined())
+            && self.decode_frame(store.ledger(), frame, None, arrival.stored_s)
+            && self.drop_sealed_blocks(store, sensor, Some(frame.origin()));
         let limit = Some(MAX_PER_ORIGIN_AND_INDEX);
         match is_valid {
-            true => ledger.admit_blocks(sensor, &mut self.blocks, limit, now_ms),
+            true => (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, limit, now_ms),
             false => Admission::Refused,
         }
     }
@@ -340,23 +328,15 @@ impl Saver {
     /// Removes the decoded blocks whose readings were pruned into a segment. Returns false if that
     /// needs a lookup and `slot` has no budget for it. Replay has no slot, and trusts only certified seals,
     /// because an uncertified seal from just before a kill may not be durable.
-    fn drop_sealed_blocks(
-        &mut self,
-        ledger: &Ledger,
-        segments: &SegmentStore,
-        sensor: SensorId,
-        slot: Option<u8>,
-    ) -> bool {
+    fn drop_sealed_blocks(&mut self, store: &Store, sensor: SensorId, slot: Option<u8>) -> bool {
+        let (ledger, segments) = (store.ledger(), store.segments());
         let Some(series) = ledger.get_series(sensor) else {
             return false;
         };
         let is_pruned = |block: &Row| series.is_pruned(block.reading());
         let drop_blocks = |blocks: &mut Vec<Row>, leaves: &[Leaf]| {
-            for leaf in leaves
-                .iter()
-                .filter_map(|leaf| LeafRef::parse(&leaf.bytes).ok())
-            {
-                let mut sealed = (leaf.iter())
+            for leaf in leaves {
+                let mut sealed = (leaf.list_entries())
                     .filter(|(_, received_s)| slot.is_some() || is_certified(*received_s))
                     .map(|(reading, _)| reading)
                     .peekable();

@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::context::Actions;
+use crate::context::{Actions, SlotIo};
 use crate::frame_list::{Receiver, compress_frames};
 use crate::message::{CellMessage, PeerMessage, SaveBatch};
 use crate::packed::push_item;
@@ -80,9 +80,8 @@ impl TestSlot {
             frames: &compress_frames(&frames, Receiver::Slot),
         };
         let origin = context.membership.slot;
-        (self.saver)
-            .handle_save(context, &mut self.store, &mut self.actions, origin, batch)
-            .unwrap();
+        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+        self.saver.handle_save(io, origin, batch).unwrap();
     }
 
     /// Returns the number of shares in each answer that the saver has sent by `elapsed_ms`.
@@ -100,18 +99,16 @@ impl TestSlot {
 
     /// Gives the origin `count` copies of the frame.
     fn forward_frames(&mut self, elapsed_ms: u64, count: usize) {
-        let input = FrameInput {
+        let io = &mut OriginIo {
             context: &self.environment.create_context(elapsed_ms),
             ledger: self.store.ledger(),
-            rekeys: &self.saver.rekeys,
-            streamed_blocks: &self.saver.streamed_blocks,
-            is_busy: self.saver.pacing.is_busy(),
+            saver: &self.saver,
+            actions: &mut self.actions,
         };
         let frame = Frame::parse(&self.frame).unwrap();
         for _ in 0..count {
             (self.origin).handle_forward(
-                &input,
-                &mut self.actions,
+                io,
                 Route {
                     relay: self.relay,
                     token: 0,
@@ -123,20 +120,14 @@ impl TestSlot {
 
     /// Gives the origin one message with `count` spooled copies of the frame.
     fn spool_frames(&mut self, elapsed_ms: u64, count: usize) {
-        let input = FrameInput {
+        let io = &mut OriginIo {
             context: &self.environment.create_context(elapsed_ms),
             ledger: self.store.ledger(),
-            rekeys: &self.saver.rekeys,
-            streamed_blocks: &self.saver.streamed_blocks,
-            is_busy: false,
+            saver: &self.saver,
+            actions: &mut self.actions,
         };
         let (relay, frames) = (self.relay, vec![Frame::parse(&self.frame).unwrap(); count]);
-        (self.origin).handle_spooled(
-            &input,
-            &mut self.actions,
-            Route { relay, token: 0 },
-            &frames,
-        );
+        (self.origin).handle_spooled(io, Route { relay, token: 0 }, &frames);
     }
 
     /// Runs the origin's next timeout, which must send a batch to every slot. Returns its time.
@@ -329,12 +320,13 @@ fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_lo
         slot.frame = buffer[..length].to_vec();
         slot.save_frame(0, 0);
         let frame = Frame::parse(&slot.frame).unwrap();
-        reporter.choose_index(
-            slot.store.ledger(),
-            &slot.saver.streamed_blocks,
-            &frame,
-            check,
-        )
+        let io = OriginIo {
+            context: &slot.environment.create_context(0),
+            ledger: slot.store.ledger(),
+            saver: &slot.saver,
+            actions: &mut slot.actions,
+        };
+        reporter.choose_index(&io, &frame, check)
     };
     let reports = [0, 2, 3, 5, 7, 8].map(|index| deliver(index, 0));
     assert_eq!(reports, [None, Some(1), None, Some(4), Some(6), Some(7)]);

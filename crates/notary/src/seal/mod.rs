@@ -12,7 +12,7 @@ mod uncertified;
 use std::collections::VecDeque;
 
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Hash, KEY_PROOF_BYTES, Parameters, Signature};
+use pastnet_evidence::{Hash, KEY_PROOF_BYTES, Parameters};
 use pastnet_protocol::CellId;
 use pastnet_storage::{MAX_SEGMENT_BYTES, SegmentReader};
 
@@ -20,13 +20,15 @@ pub use self::message::SealMessage;
 use self::outline::{PartialLeaves, encode_requested_leaves};
 use self::proposal::{Contents, Proposal, ProposerLimits};
 use self::proposer::Proposer;
-use self::schedule::Schedule;
+use self::schedule::{Schedule, get_turn_ms};
 use self::selection::is_enough_covered;
 pub use self::selection::{compare_leaves, list_unsealable};
 use crate::Result;
+use crate::context::SlotIo;
+use crate::endorsement::Endorsement;
 use crate::read::{collect_certificates, store_certificate_page};
 use crate::store::{Store, checkpoint, seals};
-use crate::sync::{SlotIo, SyncIo};
+use crate::sync::SyncIo;
 
 /// The turns for which a proposal is kept.
 const PROPOSAL_LIFETIME_TURNS: u64 = 4;
@@ -52,7 +54,7 @@ struct SlotState {
     proposal: Option<Proposal>,
     limits: ProposerLimits,
     /// Unverified signatures that arrived before their proposal.
-    early_signatures: VecDeque<(Hash, Signature)>,
+    early_signatures: VecDeque<Endorsement>,
     /// The slot's requests since the last maintenance.
     request_count: usize,
 }
@@ -69,12 +71,12 @@ impl Sealer {
     }
 
     /// Returns how much longer the announced seal `root` should wait for its proposal to complete here.
-    pub fn get_completion_delay_ms(&self, root: &Hash) -> u64 {
+    pub fn get_completion_delay_ms(&self, parameters: &Parameters, root: &Hash) -> u64 {
         let mut proposals = self.slots.iter().flat_map(|state| &state.proposal);
         let is_pending = proposals.any(|proposal| {
             proposal.statement.root == *root && !matches!(proposal.contents, Contents::Unavailable)
         });
-        u64::from(is_pending) * self.schedule.turn_ms / 3
+        u64::from(is_pending) * get_turn_ms(parameters) / 3
     }
 
     /// Fails the open request to `slot`.
@@ -120,7 +122,7 @@ impl Sealer {
                 self.add_proposal(io, slot, proposal)
             }
             SealMessage::Endorse { root, signature } => {
-                return self.handle_endorsement(io, slot, root, signature);
+                return self.add_endorsement(io, slot, (root, signature));
             }
             SealMessage::GetLeaves { root, leaf_indices } => {
                 let segment =
@@ -162,8 +164,8 @@ impl Sealer {
         let sensor_count = io.store.ledger().list_series().len();
         let leaf_count = sensor_count.min(proposal.statement.leaf_count as usize);
         (self.schedule).record_proposal(proposal.received_ms, slot, leaf_count);
-        for (root, signature) in self.slots.iter().flat_map(|state| &state.early_signatures) {
-            proposal.add_signature(io, root, signature);
+        for endorsement in self.slots.iter().flat_map(|state| &state.early_signatures) {
+            proposal.add_signature(io, endorsement);
         }
         self.slots[usize::from(slot)].proposal = Some(proposal);
     }
@@ -181,14 +183,8 @@ impl Sealer {
         encode_requested_leaves(rules.cell, &leaves.ok()?, leaf_indices)
     }
 
-    fn handle_endorsement(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        slot: u8,
-        root: Hash,
-        signature: Signature,
-    ) -> Result<()> {
-        let membership = io.context.membership;
+    fn add_endorsement(&mut self, io: &mut SlotIo<'_>, slot: u8, new: Endorsement) -> Result<()> {
+        let (membership, (_, signature)) = (io.context.membership, &new);
         if signature.station != membership.get_station(slot)
             || signature.key_proof.len() != KEY_PROOF_BYTES
         {
@@ -196,9 +192,9 @@ impl Sealer {
             return Ok(());
         }
         for proposer in 0..self.slots.len() as u8 {
-            // Another proposer may have put `root` in a false statement, so only this case is proof.
+            // Another proposer may have put the root in a false statement, so only this case is proof.
             if let Some(proposal) = &mut self.slots[usize::from(proposer)].proposal
-                && !proposal.add_signature(io, &root, &signature)
+                && !proposal.add_signature(io, &new)
                 && proposer == membership.slot
             {
                 io.actions.report_invalid(slot);
@@ -209,13 +205,13 @@ impl Sealer {
         if early_signatures.len() == MAX_EARLY_SIGNATURES_PER_SLOT {
             early_signatures.pop_front();
         }
-        early_signatures.push_back((root, signature));
+        early_signatures.push_back(new);
         Ok(())
     }
 
     /// Completes, retries or drops each pending proposal, and proposes what is due. Runs once a second.
     pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
-        let (now_ms, turn_ms) = (io.context.now.monotonic_ms, self.schedule.turn_ms);
+        let (now_ms, turn_ms) = (io.get_now_ms(), get_turn_ms(io.context.parameters()));
         let get_age_ms = |proposal: &Proposal| now_ms - proposal.received_ms;
         io.store.segments().release_lookup_cache();
         for slot in 0..self.slots.len() as u8 {
@@ -261,15 +257,13 @@ impl Sealer {
         slot: u8,
         awaits_spare: bool,
     ) -> Result<()> {
-        let (state, quorum_size) = (
-            &mut self.slots[usize::from(slot)],
-            io.context.quorum().size(),
-        );
+        let state = &mut self.slots[usize::from(slot)];
+        let quorum_size = io.context.quorum().size();
         let required_count =
             quorum_size + usize::from(awaits_spare && io.context.live_slots.len() > quorum_size);
         let complete = state.proposal.take_if(|proposal| {
             proposal.signatures.len() >= required_count
-                && proposal.decode(io, &mut state.limits, self.schedule.turn_ms)
+                && proposal.decode(io, &mut state.limits)
                 && proposal.attach_signatures(io, required_count)
         });
         if let Some(proposal) = complete
@@ -297,7 +291,7 @@ impl Sealer {
         if sealed_count > 0 {
             let (wall_ms, schedule) = (io.context.now.wall_ms, &mut self.schedule);
             let is_sufficient = schedule.is_epoch_sealed(wall_ms)
-                || is_enough_covered(io, schedule.turn_ms, sealed_count, sealed_count);
+                || is_enough_covered(io, sealed_count, sealed_count);
             schedule.record_seal(wall_ms, &id.root, is_sufficient);
         }
     }

@@ -1,15 +1,16 @@
 //! One slot's proposal: decoding it, deciding whether to sign it, and collecting its signatures.
 
-use pastnet_evidence::{Hash, Signature, Signer, Statement};
+use pastnet_evidence::{Signature, Signer, Statement};
 use pastnet_storage::Segment;
 
 use super::outline::PartialLeaves;
-use super::schedule::{BACKLOG_READINGS, Schedule};
+use super::schedule::{BACKLOG_READINGS, Schedule, get_turn_ms};
 use super::selection::{Leaves, compare_leaves, is_enough_covered, is_near_limit};
 use super::{SealMessage, uncertified};
 use crate::Result;
+use crate::context::SlotIo;
+use crate::endorsement::Endorsement;
 use crate::store::seals;
-use crate::sync::SlotIo;
 
 /// A compressed size that only a proposal cut to the file size limit is likely to reach.
 const LARGE_FILE_BYTES: usize = 3 << 20;
@@ -82,17 +83,12 @@ impl Proposal {
     }
 
     /// Adds `signature` if it is for `root` and new. Returns false if it is that, and invalid.
-    pub fn add_signature(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        root: &Hash,
-        signature: &Signature,
-    ) -> bool {
+    pub fn add_signature(&mut self, io: &mut SlotIo<'_>, (root, signature): &Endorsement) -> bool {
         let is_known = (self.signatures.iter()).any(|other| other.station == signature.station);
         if self.statement.root != *root || is_known {
             return true;
         }
-        let is_valid = (io.store).verify_signature(io.context, &self.statement, signature);
+        let is_valid = io.verify_statement(&self.statement, signature);
         self.signatures.extend(is_valid.then(|| signature.clone()));
         is_valid
     }
@@ -125,14 +121,10 @@ impl Proposal {
     }
 
     /// Returns true once the contents are decoded. Until then it asks the proposer for the leaves
-    /// that it lacks. A slot whose last proposal failed must first wait for `turn_ms`.
-    pub fn decode(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        limits: &mut ProposerLimits,
-        turn_ms: u64,
-    ) -> bool {
+    /// that it lacks. A slot whose last proposal failed must first wait for one turn.
+    pub fn decode(&mut self, io: &mut SlotIo<'_>, limits: &mut ProposerLimits) -> bool {
         let (now_ms, root) = (io.context.now.monotonic_ms, self.statement.root);
+        let turn_ms = get_turn_ms(io.context.parameters());
         let decoded = match &mut self.contents {
             Contents::Encoded(bytes) if now_ms >= limits.decode_after_ms => {
                 limits.decode_after_ms = now_ms + turn_ms;
@@ -223,9 +215,9 @@ impl Proposal {
         limits: &mut ProposerLimits,
         schedule: &Schedule,
     ) -> Result<Decision> {
-        let (context, turn_ms) = (io.context, schedule.turn_ms);
+        let context = io.context;
         let is_backlogged = io.store.ledger().certified_count() >= BACKLOG_READINGS * 3 / 4;
-        let is_decoded = (self.is_in_turn || is_backlogged) && self.decode(io, limits, turn_ms);
+        let is_decoded = (self.is_in_turn || is_backlogged) && self.decode(io, limits);
         let (true, Contents::Decoded(segment, leaves)) = (is_decoded, &self.contents) else {
             return Ok(Decision::Retry);
         };
@@ -261,7 +253,7 @@ impl Proposal {
         }
         // A later time than the local one is harmless, because the certificate is then kept for a
         // later seal. Refusing it would let a captured slot veto seals with one late testimony.
-        self.is_sufficient = self.is_in_turn && is_enough_covered(io, turn_ms, exact_count, 0);
+        self.is_sufficient = self.is_in_turn && is_enough_covered(io, exact_count, 0);
         let is_useful = 2 * exact_count >= segment.reading_count() as usize
             && (self.is_sufficient
                 || (is_backlogged && exact_count >= BACKLOG_READINGS * 3 / 8)

@@ -12,9 +12,8 @@ use super::schedule::{BACKLOG_READINGS, Schedule, Trigger};
 use super::selection::{self, Leaves, TARGET_SEGMENT_BYTES};
 use super::{SealMessage, uncertified};
 use crate::Result;
-use crate::context::Context;
+use crate::context::SlotIo;
 use crate::store::seals;
-use crate::sync::SlotIo;
 
 #[derive(Default)]
 pub struct Proposer {
@@ -31,12 +30,8 @@ impl Proposer {
         io: &mut SlotIo<'_>,
         schedule: &mut Schedule,
     ) -> Result<Option<Proposal>> {
-        let Context {
-            now,
-            membership,
-            live_slots,
-            ..
-        } = *io.context;
+        let (now, membership, live_slots) =
+            (io.context.now, io.context.membership, io.context.live_slots);
         let has_quorum = live_slots.len() >= io.context.quorum().size();
         let Some(signer) = io.context.get_signer().filter(|_| has_quorum) else {
             return Ok(None);
@@ -93,13 +88,12 @@ fn select_certified(
     let delay_ms =
         selection::get_selection_delay_ms(context.parameters(), trigger == Trigger::Backlog);
     let epoch_start_ms = schedule.get_epoch_start_ms(now.wall_ms);
-    let (reading_count, earlier_count) =
-        selection::count_readings(io, schedule.turn_ms, delay_ms, epoch_start_ms);
+    let (reading_count, earlier_count) = selection::count_readings(io, delay_ms, epoch_start_ms);
     let is_due = match trigger {
         Trigger::Interval => earlier_count > 0,
         Trigger::Backlog => reading_count >= BACKLOG_READINGS / 2,
     };
-    let select_leaves = || selection::select_leaves(io, schedule.turn_ms, delay_ms);
+    let select_leaves = || selection::select_leaves(io, delay_ms);
     Ok(is_due.then(|| (select_leaves(), reading_count)))
 }
 

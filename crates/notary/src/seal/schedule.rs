@@ -22,13 +22,13 @@ pub(super) enum Trigger {
     Backlog,
 }
 
+#[derive(Default)]
 pub(super) struct Schedule {
     slot_count: u64,
     interval_ms: u64,
     offset_ms: u64,
     tolerance_ms: u64,
-    /// How long a proposer has before the next slot takes over.
-    pub turn_ms: u64,
+    turn_ms: u64,
     /// The last epoch in which a seal took most of the sealable readings.
     sealed_epoch: Option<u64>,
     /// The epoch and turn of this notary's last attempt.
@@ -51,13 +51,8 @@ impl Schedule {
             interval_ms,
             offset_ms: crate::tuning::compute_cell_offset_ms(cell, interval_ms),
             tolerance_ms: parameters.clock_tolerance_ms,
-            turn_ms: (interval_ms / 60).clamp(MIN_TURN_MS, MAX_TURN_MS),
-            sealed_epoch: None,
-            attempted_turn: None,
-            backlog_since_ms: None,
-            backlog_first_slot: 0,
-            proposers: SlotSet::default(),
-            busy_until_ms: 0,
+            turn_ms: get_turn_ms(parameters),
+            ..Self::default()
         }
     }
 
@@ -143,6 +138,11 @@ impl Schedule {
     fn get_turn(&self, wall_ms: u64, lead_ms: u64) -> u64 {
         (wall_ms - self.get_epoch_start_ms(wall_ms)).saturating_add(lead_ms) / self.turn_ms
     }
+}
+
+/// Returns how long a proposer has before the next slot takes over.
+pub(super) fn get_turn_ms(parameters: &Parameters) -> u64 {
+    (parameters.seal_interval_ms / 60).clamp(MIN_TURN_MS, MAX_TURN_MS)
 }
 
 /// Counts the `live_slots` before `slot` in the rotation that starts at `first_slot`.

@@ -7,10 +7,10 @@ use pastnet_evidence::{LeafRef, LeafWriter, Parameters, get_key_period};
 use pastnet_protocol::{MAX_PAYLOAD_BYTES, Quorum, ReadingRef};
 use pastnet_storage::{MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES};
 
-use crate::context::Context;
+use super::schedule::get_turn_ms;
+use crate::context::{Context, SlotIo};
 use crate::ledger::{Ledger, Row, Series, flag};
 use crate::read::MAX_REQUESTED_RANGES;
-use crate::sync::SlotIo;
 
 /// The canonical size to which a segment is cut: about 850,000 single-channel readings.
 pub(super) const TARGET_SEGMENT_BYTES: usize = 6 << 20;
@@ -34,15 +34,9 @@ fn get_new_seal_time(series: &Series, row: &Row, quorum: Quorum, earliest_ms: u6
 }
 
 /// Answers `Request::ListUnsealable`.
-pub fn list_unsealable(
-    context: &Context<'_>,
-    ledger: &Ledger,
-    to_ms: u64,
-) -> Vec<(SensorRange, u32)> {
-    let (quorum, length_ms) = (
-        context.quorum(),
-        context.parameters().seal_interval_ms.max(1),
-    );
+pub fn list_unsealable(io: &SlotIo<'_>, to_ms: u64) -> Vec<(SensorRange, u32)> {
+    let (context, ledger, quorum) = (io.context, io.store.ledger(), io.context.quorum());
+    let length_ms = context.parameters().seal_interval_ms.max(1);
     let earliest_ms = (context.registry).get_earliest_timestamp_ms(context.signer.period());
     let (to_ms, mut scores) = (to_ms - to_ms % length_ms, BTreeMap::<_, u32>::new());
     for series in (ledger.list_series().iter()).map(|series| series.view_timestamps(0, to_ms)) {
@@ -51,17 +45,14 @@ pub fn list_unsealable(
                 && get_new_seal_time(&series, row, quorum, earliest_ms).is_none()
             {
                 let timeliness = series.classify_time(row.timestamp_ms, time.get_received_s());
-                let key = (row.timestamp_ms / length_ms, series.sensor());
+                let key = (row.timestamp_ms / length_ms * length_ms, series.sensor());
                 *scores.entry(key).or_default() +=
                     4 - timeliness as u32 + u32::from(time.trusted_s.is_some());
             }
         }
     }
-    let create_range = |(number, sensor): (u64, _)| SensorRange {
-        sensor,
-        from_ms: number * length_ms,
-        to_ms: (number + 1) * length_ms,
-    };
+    let create_range =
+        |(start_ms, sensor)| SensorRange::new(sensor, start_ms, start_ms + length_ms);
     let latest = scores.into_iter().rev().take(MAX_UNSEALABLE_RANGES);
     Vec::from_iter(latest.map(|(key, score)| (create_range(key), score)))
 }
@@ -69,14 +60,10 @@ pub fn list_unsealable(
 /// Returns a function that gives the `received_at` of the certified readings that have all the testimony
 /// that they are likely to get: that of every live slot, or what arrives within `delay_ms`. Sealing
 /// sooner is safe, but testimony that lowers a `received_at` makes a reading need a second seal.
-fn create_selector(
-    context: &Context<'_>,
-    turn_ms: u64,
-    delay_ms: u64,
-) -> impl Fn(&Series, &Row) -> Option<u32> + use<> {
+fn create_selector(context: &Context<'_>, delay_ms: u64) -> impl Fn(&Series, &Row) -> Option<u32> {
     let aged_until_s = (context.now.wall_ms.saturating_sub(delay_ms) / 1000) as u32;
     // Signers may already be in the next key period.
-    let period = get_key_period(context.now.wall_ms + turn_ms);
+    let period = get_key_period(context.now.wall_ms + get_turn_ms(context.parameters()));
     let earliest_ms = context.registry.get_earliest_timestamp_ms(period);
     let (quorum, live_slots) = (context.quorum(), context.live_slots);
     move |series, row| {
@@ -87,8 +74,8 @@ fn create_selector(
 }
 
 /// Returns the leaves of the readings that [`create_selector`] selects.
-pub(super) fn select_leaves(io: &SlotIo<'_>, turn_ms: u64, delay_ms: u64) -> Leaves {
-    let select = create_selector(io.context, turn_ms, delay_ms);
+pub(super) fn select_leaves(io: &SlotIo<'_>, delay_ms: u64) -> Leaves {
+    let select = create_selector(io.context, delay_ms);
     let encode_leaf = |series: &Series| {
         series
             .view_all_rows()
@@ -100,13 +87,8 @@ pub(super) fn select_leaves(io: &SlotIo<'_>, turn_ms: u64, delay_ms: u64) -> Lea
 }
 
 /// Counts the readings that [`create_selector`] selects, and those with a `received_at` before `cutoff_ms`.
-pub(super) fn count_readings(
-    io: &SlotIo<'_>,
-    turn_ms: u64,
-    delay_ms: u64,
-    cutoff_ms: u64,
-) -> (usize, usize) {
-    let select = create_selector(io.context, turn_ms, delay_ms);
+pub(super) fn count_readings(io: &SlotIo<'_>, delay_ms: u64, cutoff_ms: u64) -> (usize, usize) {
+    let select = create_selector(io.context, delay_ms);
     let (mut reading_count, mut early_count) = (0, 0);
     for series in io.store.ledger().list_series() {
         let view = series.view_all_rows();
@@ -126,15 +108,11 @@ pub(super) fn get_selection_delay_ms(parameters: &Parameters, is_backlogged: boo
 
 /// Returns true if `exact_count` is most of what any honest proposer must have selected, and a
 /// fair part of what this notary would select now. `pruned_count` of them have left the ledger.
-pub(super) fn is_enough_covered(
-    io: &SlotIo<'_>,
-    turn_ms: u64,
-    exact_count: usize,
-    pruned_count: usize,
-) -> bool {
+pub(super) fn is_enough_covered(io: &SlotIo<'_>, exact_count: usize, pruned_count: usize) -> bool {
     let delay_ms = get_selection_delay_ms(io.context.parameters(), false);
-    let cutoff_ms = io.context.now.wall_ms.saturating_sub(delay_ms + turn_ms);
-    let (selected_count, aged_count) = count_readings(io, turn_ms, delay_ms, cutoff_ms);
+    let age_ms = delay_ms + get_turn_ms(io.context.parameters());
+    let cutoff_ms = io.context.now.wall_ms.saturating_sub(age_ms);
+    let (selected_count, aged_count) = count_readings(io, delay_ms, cutoff_ms);
     4 * exact_count >= (selected_count + pruned_count).max(3 * (aged_count + pruned_count))
 }
 
@@ -164,12 +142,8 @@ pub fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<(usize, Vec
                 .then_some(reading.timestamp_ms)
         };
         let timestamps = Vec::from_iter(leaf.iter().map(find_unsupported));
-        let runs = timestamps.split(Option::is_none).filter_map(|run| {
-            Some(SensorRange {
-                sensor: leaf.sensor(),
-                from_ms: *run.iter().flatten().min()?,
-                to_ms: run.iter().flatten().max()?.saturating_add(1),
-            })
+        let runs = (timestamps.split(Option::is_none)).filter_map(|run| {
+            SensorRange::from_timestamps(leaf.sensor(), run.iter().flatten().copied())
         });
         ranges.extend(runs.take(MAX_REQUESTED_RANGES - ranges.len()));
     }

@@ -13,8 +13,8 @@ use pastnet_evidence::{LeafRef, UNCERTIFIED, is_valid_reading};
 
 use super::schedule::Schedule;
 use super::selection::{Leaves, get_selection_delay_ms};
+use crate::context::SlotIo;
 use crate::ledger::{FORK_MARKER, Ledger, Series, encode_uncertified_leaves};
-use crate::sync::SlotIo;
 
 /// The canonical size of an uncertified seal. Each slot can get one signed per seal interval.
 const MAX_SEAL_BYTES: usize = 64 << 10;

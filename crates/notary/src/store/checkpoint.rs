@@ -4,9 +4,9 @@ use pastnet_evidence::get_key_period;
 
 use super::{LogRecord, Store, push_stored_block};
 use crate::Result;
+use crate::context::SlotIo;
 use crate::ledger::flag;
 use crate::message::Evidence;
-use crate::sync::SlotIo;
 
 /// The log size that one row and its testimony take, roughly, when a checkpoint copies them.
 const CHECKPOINT_BYTES_PER_ROW: u64 = 100;
@@ -85,7 +85,7 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
     }
     for (number, sensors) in store.ledger.list_needed_evidence() {
         limit_checkpoint_buffer(store)?;
-        let Some(bytes) = store.read_evidence(io.actions, number) else {
+        let Some(bytes) = store.read_evidence(number) else {
             return Ok(());
         };
         let Some(LogRecord::Evidence(evidence)) = LogRecord::decode(&bytes) else {

@@ -1,16 +1,16 @@
 //! Verifies testimony, applies it to the ledger and logs it.
 
 use pastnet_evidence::{
-    Excerpt, LeafRef, MAX_TESTIMONY_LEAF_BYTES, MerkleTree, Registry, Signature, Statement,
+    Excerpt, Hash, LeafRef, MAX_TESTIMONY_LEAF_BYTES, MerkleTree, Registry, Signature, Statement,
     StatementKind, get_leaf_sensor, has_impossible_time, hash_leaf, is_valid_reading,
 };
-use pastnet_protocol::{SensorId, StationId};
+use pastnet_protocol::{CellId, SensorId, StationId};
 use pastnet_storage::Location;
 
 use super::compression::read_record;
 use super::{LogRecord, Store};
 use crate::Result;
-use crate::context::{Actions, Context};
+use crate::context::{Context, SlotIo};
 use crate::ledger::{Attester, MAX_TESTIMONY_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves};
 use crate::message::{Evidence, EvidenceId};
 use crate::packed::iterate_items;
@@ -112,74 +112,65 @@ fn parse_leaf(bytes: &[u8]) -> Option<LeafRef<'_>> {
     })
 }
 
-/// Builds the Merkle tree of packed `leaves`.
-pub fn build_tree(leaves: &[u8]) -> MerkleTree {
+/// Returns the statement of the testimony with the packed `leaves`.
+pub fn create_statement(cell: CellId, leaves: &[u8]) -> Statement {
+    Statement::from_tree(StatementKind::Testimony, cell, &build_tree(leaves))
+}
+
+fn build_tree(leaves: &[u8]) -> MerkleTree {
     let leaves = iterate_items(leaves).take(MAX_TESTIMONY_READINGS + 1);
     MerkleTree::from_leaf_hashes(leaves.map(hash_leaf).collect())
 }
 
-impl Store {
+impl SlotIo<'_> {
     /// Returns true if `evidence` from a peer or a reader is well-formed testimony of this cell
     /// with a valid signature.
-    pub fn verify_evidence(&mut self, context: &Context<'_>, evidence: &Evidence<'_>) -> bool {
-        let is_authentic = match evidence {
+    pub fn verify_evidence(&mut self, evidence: &Evidence<'_>) -> bool {
+        let is_authentic = self.is_authentic(evidence);
+        let is_usable = |leaf: &LeafRef<'_>| {
+            self.store.ledger.get_series(leaf.sensor()).is_some()
+                && leaf.iter().all(|(reading, _)| is_valid_reading(reading))
+        };
+        is_authentic
+            && self.store.get_attester(self.context, evidence).is_some()
+            && (evidence.parse_leaves()).is_some_and(|leaves| leaves.iter().all(is_usable))
+    }
+
+    /// Returns true if the statement of `evidence` covers its leaves and has a valid signature.
+    pub fn is_authentic(&mut self, evidence: &Evidence<'_>) -> bool {
+        match evidence {
             Evidence::Whole {
                 statement,
                 signature,
                 leaves,
-            } => self.verify_statement(context, statement, signature, leaves),
-            Evidence::Excerpt(excerpt) => {
-                excerpt.verify(context.registry, &mut self.verifier).is_ok()
+            } => {
+                *statement == create_statement(self.store.cell(), leaves)
+                    && self.verify_statement(statement, signature)
             }
-        };
-        let is_usable = |leaf: &LeafRef<'_>| {
-            self.ledger.get_series(leaf.sensor()).is_some()
-                && leaf.iter().all(|(reading, _)| is_valid_reading(reading))
-        };
-        is_authentic
-            && self.get_attester(context, evidence).is_some()
-            && evidence
-                .parse_leaves()
-                .is_some_and(|leaves| leaves.iter().all(is_usable))
-    }
-
-    /// Returns true if `statement` is the testimony of `leaves`, and `signature` is valid for it.
-    pub fn verify_statement(
-        &mut self,
-        context: &Context<'_>,
-        statement: &Statement,
-        signature: &Signature,
-        leaves: &[u8],
-    ) -> bool {
-        let tree = build_tree(leaves);
-        *statement == Statement::from_tree(StatementKind::Testimony, self.cell(), &tree)
-            && self.verify_signature(context, statement, signature)
+            Evidence::Excerpt(excerpt) => {
+                (excerpt.verify(self.context.registry, &mut self.store.verifier)).is_ok()
+            }
+        }
     }
 
     /// Keeps the `statement` of testimony that a peer holds. Returns false if `signature` is invalid.
-    pub fn import_statement(
-        &mut self,
-        context: &Context<'_>,
-        statement: &Statement,
-        signature: &Signature,
-    ) -> bool {
-        let is_valid = self.is_cell_testimony(statement)
-            && self.verify_signature(context, statement, signature);
+    pub fn import_statement(&mut self, statement: &Statement, signature: &Signature) -> bool {
+        let is_valid =
+            self.store.is_cell_testimony(statement) && self.verify_statement(statement, signature);
         if is_valid {
-            self.statements.insert(statement, signature, false);
+            self.store.statements.insert(statement, signature, false);
         }
         is_valid
     }
 
-    /// Returns true if `signature` is valid for `statement`.
-    pub fn verify_signature(
-        &mut self,
-        context: &Context<'_>,
-        statement: &Statement,
-        signature: &Signature,
-    ) -> bool {
-        let digest = statement.digest(&context.registry.fingerprint());
-        (self.verifier.verify(context.registry, &digest, signature)).is_ok()
+    pub fn verify_statement(&mut self, statement: &Statement, signature: &Signature) -> bool {
+        let digest = statement.digest(&self.context.get_fingerprint());
+        self.verify_signature(&digest, signature)
+    }
+
+    pub fn verify_signature(&mut self, digest: &Hash, signature: &Signature) -> bool {
+        let registry = self.context.registry;
+        (self.store.verifier.verify(registry, digest, signature)).is_ok()
     }
 
     /// Records verified testimony, and logs it if it changed a row. Returns false if its signer's
@@ -187,47 +178,76 @@ impl Store {
     /// from the present rows.
     pub fn store_evidence(
         &mut self,
-        context: &Context<'_>,
         evidence: Evidence<'_>,
         resolved: Option<&ResolvedLeaves>,
     ) -> Result<bool> {
-        let id = evidence.get_id();
-        let Some(attester) = self.get_attester(context, &evidence) else {
+        let (context, store, id) = (self.context, &mut *self.store, evidence.get_id());
+        let Some(attester) = store.get_attester(context, &evidence) else {
             return Ok(true);
         };
         if let Some(slot) = context.membership.find_slot(id.signer)
             && resolved
                 .is_none_or(|leaves| leaves.max_lead_ms > context.parameters().clock_tolerance_ms)
-            && let known @ None = &mut self.false_testimony[usize::from(slot)]
+            && let known @ None = &mut store.false_testimony[usize::from(slot)]
         {
             *known = evidence.find_false_testimony(context.registry);
         }
-        let has_capacity = self.ledger.has_testimony_capacity(&attester);
+        let has_capacity = store.ledger.has_testimony_capacity(&attester);
         if (id.leaf_index.is_none() && !has_capacity) || evidence.has_retiring_signer(context) {
             return Ok(false);
         }
-        let open_own_entries = self.ledger.counters().open_own_entries;
-        let number = self.evidence.next_number();
+        let open_own_entries = store.ledger.counters().open_own_entries;
+        let number = store.evidence.next_number();
         let has_changed = match resolved {
-            Some(leaves) => self.ledger.apply_resolved(leaves, &attester, number),
-            None => self.apply_evidence(context, &evidence, &attester),
+            Some(leaves) => store.ledger.apply_resolved(leaves, &attester, number),
+            None => self.apply_evidence(&evidence, &attester),
         };
+        let store = &mut *self.store;
         if let Some((statement, signature)) = evidence.get_parts() {
-            self.statements.insert(statement, signature, has_changed);
+            store.statements.insert(statement, signature, has_changed);
         }
         if has_changed {
             // Own testimony is durable before anyone sees it, so a new one proves that the log lost it.
             // That does not hold at a closed index, whose testimony was pruned on purpose.
-            if self.ledger.counters().open_own_entries > open_own_entries && !self.has_caught_up {
-                self.mark_stale()?;
+            if store.ledger.counters().open_own_entries > open_own_entries && !store.has_caught_up {
+                store.mark_stale()?;
             }
-            self.append_evidence(evidence);
+            store.append_evidence(evidence);
         } else {
-            self.evidence.mark_redundant(id);
+            store.evidence.mark_redundant(id);
         }
         Ok(true)
     }
 
+    /// Replays a [`LogRecord::Evidence`]. Returns false if a replacement has voided it.
+    pub fn restore_evidence(&mut self, evidence: &Evidence<'_>, location: Location) -> bool {
+        if let Some((statement, signature)) = evidence.get_parts() {
+            self.store.statements.insert(statement, signature, true);
+        }
+        let (context, id) = (self.context, evidence.get_id());
+        let Some(attester) = self.store.get_attester(context, evidence) else {
+            let tenure = context.registry.get_tenure(self.store.cell(), id.signer);
+            let station = context.membership.get_own_station();
+            return tenure.is_none_or(|tenure| !tenure.may_void_data_of(station));
+        };
+        if self.apply_evidence(evidence, &attester) {
+            (self.store.evidence).insert(id, location, evidence.get_time_bucket());
+        }
+        true
+    }
+
+    fn apply_evidence(&mut self, evidence: &Evidence<'_>, attester: &Attester) -> bool {
+        let (ledger, arrival) = (&mut self.store.ledger, self.context.get_arrival());
+        // An excerpt is accepted beyond its signer's quota, but then only supports existing rows.
+        let may_create_rows =
+            matches!(evidence, Evidence::Whole { .. }) || ledger.has_testimony_capacity(attester);
+        let leaves = evidence.parse_leaves().unwrap_or_default();
+        let number = self.store.evidence.next_number();
+        ledger.apply_leaves(&leaves, attester, number, may_create_rows, arrival)
+    }
+}
+
+impl Store {
     /// Logs `evidence`, and returns its number.
     pub(super) fn append_evidence(&mut self, evidence: Evidence<'_>) -> u32 {
         let (id, time_bucket) = (evidence.get_id(), evidence.get_time_bucket());
@@ -235,36 +255,13 @@ impl Store {
         self.evidence.insert(id, location, time_bucket)
     }
 
-    /// Replays a [`LogRecord::Evidence`]. Returns false if a replacement has voided it.
-    pub fn restore_evidence(
-        &mut self,
-        context: &Context<'_>,
-        evidence: &Evidence<'_>,
-        location: Location,
-    ) -> bool {
-        if let Some((statement, signature)) = evidence.get_parts() {
-            self.statements.insert(statement, signature, true);
-        }
-        let id = evidence.get_id();
-        let Some(attester) = self.get_attester(context, evidence) else {
-            let tenure = context.registry.get_tenure(self.cell(), id.signer);
-            let station = context.membership.get_own_station();
-            return tenure.is_none_or(|tenure| !tenure.may_void_data_of(station));
-        };
-        if self.apply_evidence(context, evidence, &attester) {
-            self.evidence
-                .insert(id, location, evidence.get_time_bucket());
-        }
-        true
-    }
-
     /// Returns the log record of testimony `number`. If it is unreadable, the notary is reopened,
     /// finds its log damaged and catches up.
-    pub fn read_evidence(&self, actions: &mut Actions, number: u32) -> Option<Vec<u8>> {
+    pub fn read_evidence(&self, number: u32) -> Option<Vec<u8>> {
         let result = read_record(&self.log, self.evidence.get_location(number)?);
         if let Err(error) = &result {
             tracing::error!(cell = self.cell().0, %error, "stored testimony is unreadable");
-            actions.needs_reopen = true;
+            self.needs_reopen.set(true);
         }
         result.ok()
     }
@@ -287,19 +284,5 @@ impl Store {
 
     fn is_cell_testimony(&self, statement: &Statement) -> bool {
         statement.kind == StatementKind::Testimony && statement.cell == self.cell()
-    }
-
-    fn apply_evidence(
-        &mut self,
-        context: &Context<'_>,
-        evidence: &Evidence<'_>,
-        attester: &Attester,
-    ) -> bool {
-        // An excerpt is accepted beyond its signer's quota, but then only supports existing rows.
-        let may_create_rows = matches!(evidence, Evidence::Whole { .. })
-            || self.ledger.has_testimony_capacity(attester);
-        let leaves = evidence.parse_leaves().unwrap_or_default();
-        let (number, arrival) = (self.evidence.next_number(), context.get_arrival());
-        (self.ledger).apply_leaves(&leaves, attester, number, may_create_rows, arrival)
     }
 }

@@ -1,10 +1,11 @@
 //! The index of the stored testimony. The bytes stay in the log, and memory holds their locations.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pastnet_storage::Location;
 
 use crate::message::EvidenceId;
+use crate::recent::RecentMap;
 
 /// Ids of testimony that added nothing, remembered so that each peer's copy is not fetched in turn.
 const MAX_REDUNDANT_IDS: usize = 8192;
@@ -18,8 +19,7 @@ pub struct EvidenceTable {
     next_number: u32,
     /// Testimony from this number on may not be durable, and is shown to nobody.
     committed_count: u32,
-    /// Two generations of up to [`MAX_REDUNDANT_IDS`] each, the newer first.
-    redundant_ids: [BTreeSet<EvidenceId>; 2],
+    redundant_ids: RecentMap<EvidenceId, (), MAX_REDUNDANT_IDS>,
 }
 
 impl EvidenceTable {
@@ -77,7 +77,7 @@ impl EvidenceTable {
                 leaf_index: None,
                 ..*id
             })
-            || self.redundant_ids.iter().any(|ids| ids.contains(id))
+            || self.redundant_ids.contains_key(id)
     }
 
     /// Returns the number that the next [`Self::insert`] assigns.
@@ -97,9 +97,6 @@ impl EvidenceTable {
 
     /// Records that the testimony `id` changed no row.
     pub fn mark_redundant(&mut self, id: EvidenceId) {
-        if self.redundant_ids[0].len() == MAX_REDUNDANT_IDS {
-            self.redundant_ids[1] = std::mem::take(&mut self.redundant_ids[0]);
-        }
-        self.redundant_ids[0].insert(id);
+        self.redundant_ids.insert(id, (), 0);
     }
 }

@@ -9,12 +9,14 @@ mod record;
 pub mod replay;
 pub mod seals;
 
+use std::cell::Cell;
+
 use pastnet_evidence::{Excerpt, SignatureVerifier};
 use pastnet_protocol::CellId;
 use pastnet_storage::{Location, Log, SegmentStore};
 
 use self::compression::RecordCompressor;
-pub use self::evidence::build_tree;
+pub use self::evidence::create_statement;
 pub use self::evidence_table::EvidenceTable;
 pub use self::record::{LogRecord, push_stored_block};
 use self::seals::StoredSeal;
@@ -43,6 +45,8 @@ pub struct Store {
     /// The monotonic time of the last checkpoint, or else of the replay.
     checkpoint_ms: u64,
     is_stale: bool,
+    /// Set when a log record proves unreadable, so that the notary must recover and catch up again.
+    needs_reopen: Cell<bool>,
     /// True once a catch-up has completed in this process, after which the disk cannot be an old copy.
     has_caught_up: bool,
     /// The log's sequence at the last [`Self::commit`].
@@ -75,6 +79,7 @@ impl Store {
             false_testimony: Default::default(),
             marks,
             is_stale: false,
+            needs_reopen: Cell::new(false),
             has_caught_up: false,
             commit_count: 0,
         }
@@ -118,8 +123,8 @@ impl Store {
         &self.statements
     }
 
-    pub fn verifier_mut(&mut self) -> &mut SignatureVerifier {
-        &mut self.verifier
+    pub fn needs_reopen(&self) -> bool {
+        self.needs_reopen.get()
     }
 
     /// Checks the next segment, and compares the next directory with the catalog.

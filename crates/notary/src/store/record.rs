@@ -1,12 +1,11 @@
 //! The records of a slot's log.
 
-use pastnet_protocol::{ReadingRef, SensorId, StationId};
+use pastnet_evidence::encoding::{decode_versioned, encode_value, encode_versioned};
+use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{ClosedRange, Row, Rules, Source};
-use crate::message::{
-    Block, Evidence, EvidenceId, decode_versioned, encode_value, encode_versioned,
-};
+use crate::message::{Block, Evidence, EvidenceId};
 use crate::packed::push_item;
 
 const LOG_RECORD_VERSION: u8 = 1;
@@ -59,16 +58,9 @@ pub(super) struct StoredBlock<'a> {
 
 impl<'a> Block<'a> {
     pub(crate) fn from_row(sensor: SensorId, row: &'a Row) -> Self {
-        let ReadingRef {
-            index,
-            timestamp_ms,
-            payload,
-        } = row.reading();
         Self {
             sensor,
-            index,
-            timestamp_ms,
-            payload,
+            reading: row.reading(),
             witnesses: row.witnesses(),
         }
     }
@@ -84,15 +76,7 @@ impl<'a> Block<'a> {
     }
 
     pub(crate) fn to_row(self, source: Source, stored_s: u32) -> Row {
-        Row::new(self.reading(), self.witnesses, source, stored_s)
-    }
-
-    pub(crate) fn reading(&self) -> ReadingRef<'a> {
-        ReadingRef {
-            index: self.index,
-            timestamp_ms: self.timestamp_ms,
-            payload: self.payload,
-        }
+        Row::new(self.reading, self.witnesses, source, stored_s)
     }
 }
 

@@ -8,12 +8,12 @@ use super::compression::read_record;
 use super::record::StoredBlock;
 use super::seals::{self, SealRecord};
 use super::{LogRecord, Store, checkpoint, push_stored_block};
+use crate::context::SlotIo;
 use crate::ledger::{Arrival, Row, Source};
 use crate::message::decode_value;
 use crate::packed::iterate_items;
 use crate::replacement::{list_unchecked_retirements, list_voided_seals};
 use crate::save::Saver;
-use crate::sync::SlotIo;
 use crate::{FatalError, Result};
 
 /// Replays the log records at `locations`, without what a replacement has voided.
@@ -30,12 +30,12 @@ pub fn restore_state(
     }
     // A discarded seal must not keep its indices closed. The other seals close theirs again.
     let resets_closed_ranges = !tenures.is_empty() && io.store.is_stale;
-    let (mut is_complete, mut saver) = (true, Saver::default());
+    let mut is_complete = true;
     for &location in locations {
         let bytes = read_record(&io.store.log, location)?;
         match LogRecord::decode(&bytes).ok_or_else(|| create_format_error(io.store))? {
             LogRecord::Closed { .. } if resets_closed_ranges => {}
-            record => is_complete &= replay_record(io, &mut saver, record, location)?,
+            record => is_complete &= replay_record(io, record, location)?,
         }
     }
     io.store.evidence.mark_committed();
@@ -58,43 +58,37 @@ fn create_format_error(store: &Store) -> FatalError {
 }
 
 /// Applies `record` to the ledger. Returns false if it shows that the disk has lost data.
-fn replay_record(
-    io: &mut SlotIo<'_>,
-    saver: &mut Saver,
-    record: LogRecord<'_>,
-    location: Location,
-) -> Result<bool> {
+fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location) -> Result<bool> {
     let (monotonic_ms, mut is_complete) = (io.context.now.monotonic_ms, true);
     let get_arrival = |stored_s| Arrival {
         monotonic_ms,
         stored_s,
     };
-    let (ledger, segments) = io.store.split_ledger();
+    let Store {
+        ledger, segments, ..
+    } = &mut *io.store;
     match record {
         LogRecord::Frames {
             stored_s,
             window_lengths,
             frames,
         } => {
+            let mut saver = Saver::default();
             for (bytes, &length) in iterate_items(frames).zip(window_lengths) {
                 is_complete &= Frame::parse(bytes).is_ok_and(|frame| {
-                    saver.restore_frame(ledger, segments, &frame, length, get_arrival(stored_s))
+                    saver.restore_frame(io.store, &frame, length, get_arrival(stored_s))
                 });
             }
         }
         LogRecord::Blocks(blocks) => {
             for stored in iterate_items(blocks).filter_map(decode_value::<StoredBlock>) {
-                let (sensor, row) = (
-                    stored.block.sensor,
-                    stored.block.to_row(stored.source, stored.stored_s),
-                );
+                let sensor = stored.block.sensor;
+                let row = stored.block.to_row(stored.source, stored.stored_s);
                 is_complete &= ledger.get_series(sensor).is_some();
                 ledger.admit_blocks(sensor, &mut vec![row], None, monotonic_ms);
             }
         }
-        LogRecord::Evidence(evidence) => {
-            is_complete = io.store.restore_evidence(io.context, &evidence, location)
-        }
+        LogRecord::Evidence(evidence) => is_complete = io.restore_evidence(&evidence, location),
         LogRecord::Certified(leaf) => (LeafRef::parse(leaf).iter())
             .for_each(|leaf| ledger.open_certified_readings(leaf, get_arrival(0))),
         LogRecord::InUncertifiedSeal(leaf) => {

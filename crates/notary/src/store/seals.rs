@@ -7,18 +7,18 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
-use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{LeafRef, Signature, SlotSet, Statement, Tenure, list_leaf_entries};
+use pastnet_evidence::read::{SegmentId, SensorRange};
+use pastnet_evidence::{LeafRef, Signature, SlotSet, Statement, Tenure};
 use pastnet_protocol::MAX_SLOTS;
 use pastnet_storage::{Segment, SegmentReader};
 use serde::{Deserialize, Serialize};
 
 use super::{LogRecord, Store, checkpoint};
 use crate::Result;
+use crate::context::SlotIo;
 use crate::ledger::Row;
 use crate::message::encode_value;
 use crate::read::attach_testimony;
-use crate::sync::SlotIo;
 
 /// Seal records at which the log is compacted, which bounds the time of a restart.
 const MAX_LOGGED_SEALS: usize = 16;
@@ -75,7 +75,7 @@ pub fn filter_signatures(
             && !registry.is_station_retiring(statement.cell, signature.station)
             && (!id.is_signed
                 || id.first_ms >= registry.get_earliest_timestamp_ms(signature.period))
-            && io.store.verify_signature(io.context, statement, signature)
+            && io.verify_statement(statement, signature)
         {
             signed_slots.insert(tenure.slot);
             counted.push(signature.clone());
@@ -198,13 +198,12 @@ pub fn prune_redundant_certificates(io: &mut SlotIo<'_>) -> Result<()> {
         let series = series.view_all_rows();
         let is_kept = |row: &&Row| row.is_certified(quorum) && series.is_closed(row.index);
         let timestamps = (series.rows().iter().filter(is_kept)).map(|row| row.timestamp_ms);
-        let page =
-            (timestamps.clone().min().zip(timestamps.max())).and_then(|(first_ms, last_ms)| {
-                scan.find_leaves(series.sensor(), first_ms, last_ms + 1)
-                    .ok()
-            });
+        let Some(range) = SensorRange::from_timestamps(series.sensor(), timestamps) else {
+            continue;
+        };
+        let page = scan.find_leaves(range.sensor, range.from_ms, range.to_ms);
         for leaf in page.unwrap_or_default().sealed {
-            let times = BTreeMap::from_iter(list_leaf_entries(&leaf.bytes));
+            let times = BTreeMap::from_iter(leaf.list_entries());
             let get_time = |row: &Row| times.get(&row.reading()).filter(|_| is_kept(&row)).copied();
             copies.extend(series.encode_leaf(get_time));
         }

@@ -8,9 +8,9 @@ use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
-use super::SlotIo;
 use super::reconciler::*;
 use crate::Result;
+use crate::context::SlotIo;
 use crate::ledger::{Admission, IndexRange, RepairBudget, Row, Series, Source};
 use crate::message::{Block, decode_value, encode_value};
 use crate::packed::{compress, decompress, iterate_items, push_item};
@@ -70,7 +70,7 @@ fn store_blocks<'a>(
     let (ledger, mut record, mut rows, mut stored_count) =
         (io.store.ledger_mut(), Vec::new(), Vec::new(), 0);
     for block in blocks.take(MAX_BLOCKS) {
-        let Some(block) = block.filter(|block| is_valid_reading(block.reading())) else {
+        let Some(block) = block.filter(|block| is_valid_reading(block.reading)) else {
             io.actions.report_invalid(slot);
             break;
         };
@@ -80,14 +80,14 @@ fn store_blocks<'a>(
         // A copy includes what the peer got from other peers, forgeries too. A notary that lost
         // nothing keeps half of the peer's quota for repair.
         let is_expected = match purpose {
-            Purpose::Repair => series.is_awaited(block.index),
+            Purpose::Repair => series.is_awaited(block.reading.index),
             _ => is_stale || ledger.has_spare_repair_capacity(slot, block.sensor),
         };
-        let witness_bytes = series.layout().get_witness_bytes(block.index);
+        let witness_bytes = series.layout().get_witness_bytes(block.reading.index);
         // A block that conflicts with a sealed reading is useless, but a stale disk may have acked it.
         if !is_expected
             || (block.witnesses).is_some_and(|witnesses| witnesses.len() != witness_bytes)
-            || (series.is_pruned(block.reading()) && !(is_stale && purpose == Purpose::CatchUp))
+            || (series.is_pruned(block.reading) && !(is_stale && purpose == Purpose::CatchUp))
         {
             continue;
         }
@@ -107,6 +107,7 @@ fn store_blocks<'a>(
         io.store.append_record(&LogRecord::Blocks(&record));
         (io.actions).schedule_commit(io.context.tuning.batch_window_ms);
     }
+    io.actions.repaired_block_count += stored_count;
     stored_count
 }
 
@@ -122,7 +123,6 @@ pub struct ReadingSet {
     /// The next sensor number of each unfinished group.
     cursors: BTreeMap<usize, usize>,
     next_backfill_ms: u64,
-    pub stored_count: u64,
 }
 
 impl Reconciler<ReadingSet> {
@@ -196,7 +196,7 @@ impl ItemSet for ReadingSet {
                     leaf.push(row.reading(), UNCERTIFIED);
                     lengths.push(offered.map_or(0, |bytes| bytes.len() as u16 + 1));
                     witnesses.extend(offered.unwrap_or_default());
-                    payload_bytes += block.payload.len();
+                    payload_bytes += block.reading.payload.len();
                 }
                 leaves.extend((!leaf.is_empty()).then(|| leaf.finish()));
             }
@@ -220,10 +220,7 @@ impl ItemSet for ReadingSet {
             return Ok(Outcome::Postponed);
         };
         let leaves = columns.decode().unwrap_or_default();
-        let leaves = leaves
-            .iter()
-            .take(MAX_BLOCKS)
-            .flat_map(|leaf| LeafRef::parse(leaf));
+        let leaves = (leaves.iter().take(MAX_BLOCKS)).flat_map(|leaf| LeafRef::parse(leaf));
         let readings = leaves.flat_map(|leaf| {
             leaf.iter()
                 .map(move |(reading, _)| (leaf.sensor(), reading))
@@ -234,15 +231,14 @@ impl ItemSet for ReadingSet {
                 .zip(lengths.unwrap_or_default())
                 .map(|((sensor, reading), length)| {
                     let length = usize::from(length).checked_sub(1);
+                    let witnesses = length.and_then(|length| witnesses.split_off(..length));
                     Some(Block {
                         sensor,
-                        index: reading.index,
-                        timestamp_ms: reading.timestamp_ms,
-                        payload: reading.payload,
-                        witnesses: length.and_then(|length| witnesses.split_off(..length)),
+                        reading,
+                        witnesses,
                     })
                 });
-        self.stored_count += store_blocks(io, reply.peer, blocks, Purpose::Backfill);
+        store_blocks(io, reply.peer, blocks, Purpose::Backfill);
         let (group, sensor_count) = (reply.fetch.id, io.store.ledger().list_series().len());
         match self.cursors.get_mut(&group) {
             Some(cursor) if *cursor < end_number => *cursor = end_number,
@@ -262,9 +258,7 @@ impl ItemSet for ReadingSet {
 ///
 /// The filter is the result of [`Self::create_filter`].
 #[derive(Default)]
-pub struct BlockSet {
-    pub stored_count: u64,
-}
+pub struct BlockSet;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BlockId {
@@ -290,7 +284,7 @@ fn get_block_id(mut block: Block<'_>) -> BlockId {
         witness_hash: block.witnesses.take().map(|bytes| compute_digest(&bytes)),
         reading_hash: compute_digest(&block),
         sensor: block.sensor,
-        index: block.index,
+        index: block.reading.index,
     }
 }
 
@@ -363,15 +357,12 @@ impl ItemSet for BlockSet {
 
     /// Testimony covers an index whose blocks are all certified, with those before them.
     fn is_offered(io: &SlotIo<'_>, id: BlockId) -> bool {
-        io.store
-            .ledger()
-            .get_series(id.sensor)
-            .is_none_or(|series| {
-                let view = series.view_indices(id.index, id.index);
-                let is_redundant =
-                    |row: &Row| view.is_block_redundant(row.reading(), io.context.quorum());
-                !view.get_index_rows(id.index).iter().all(is_redundant)
-            })
+        (io.store.ledger().get_series(id.sensor)).is_none_or(|series| {
+            let view = series.view_indices(id.index, id.index);
+            let is_redundant =
+                |row: &Row| view.is_block_redundant(row.reading(), io.context.quorum());
+            !view.get_index_rows(id.index).iter().all(is_redundant)
+        })
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, id: BlockId) -> Result<bool> {
@@ -401,8 +392,7 @@ impl ItemSet for BlockSet {
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
-        self.stored_count +=
-            store_blocks(io, reply.peer, decode_blocks(reply.item), Purpose::CatchUp);
+        store_blocks(io, reply.peer, decode_blocks(reply.item), Purpose::CatchUp);
         Ok(Outcome::Finished)
     }
 }
@@ -414,7 +404,6 @@ impl ItemSet for BlockSet {
 #[derive(Default)]
 pub struct WindowSet {
     budget: RepairBudget,
-    pub stored_count: u64,
 }
 
 impl Reconciler<WindowSet> {
@@ -451,9 +440,11 @@ impl ItemSet for WindowSet {
     }
 
     fn create_hint(&self, io: &SlotIo<'_>, fetch: &Fetch<Self>, token: u32) -> Vec<u8> {
-        let (salt, rows) = (token as u8, io.store.ledger().list_window_rows(fetch.id));
-        let fingerprints = (rows.iter().take(MAX_FINGERPRINTS))
-            .flat_map(|row| compute_digest::<2>(&(salt, Block::from_row(fetch.id.sensor, row))));
+        let (salt, range) = (token as u8, fetch.id);
+        let series = io.store.ledger().get_series(range.sensor).into_iter();
+        let rows = series.flat_map(|series| series.get_rows(range.first_index, range.last_index));
+        let fingerprints = (rows.take(MAX_FINGERPRINTS))
+            .flat_map(|row| compute_digest::<2>(&(salt, Block::from_row(range.sensor, row))));
         [salt].into_iter().chain(fingerprints).collect()
     }
 
@@ -462,15 +453,16 @@ impl ItemSet for WindowSet {
             return Ok(Vec::new());
         };
         let (held, _) = held[..held.len().min(2 * MAX_FINGERPRINTS)].as_chunks::<2>();
-        let blocks = (io.store.ledger().list_offers(range).into_iter())
-            .map(|row| Block::offer_row(range.sensor, row, io.store.ledger().rules()))
+        let (ledger, rules) = (io.store.ledger(), io.store.ledger().rules());
+        let blocks = (ledger.get_series(range.sensor).into_iter())
+            .flat_map(|series| series.list_offers(rules, range))
+            .map(|row| Block::offer_row(range.sensor, row, rules))
             .filter(|block| !held.contains(&compute_digest(&(salt, block))));
         Ok(encode_blocks(blocks))
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         let stored_count = store_blocks(io, reply.peer, decode_blocks(reply.item), Purpose::Repair);
-        self.stored_count += stored_count;
         self.budget.credit += CREDIT_PER_BLOCK * stored_count as usize;
         Ok(Outcome::Finished)
     }

@@ -4,8 +4,8 @@
 use pastnet_evidence::{Recovery, SlotSet};
 use pastnet_protocol::MAX_SLOTS;
 
-use super::SlotIo;
 use crate::Result;
+use crate::context::SlotIo;
 use crate::store::seals::Rebuild;
 use crate::store::{Store, checkpoint};
 

@@ -29,30 +29,12 @@ use self::stale::{CertificateSet, StatementSet};
 pub use self::testimony::FetchedEvidence;
 use self::testimony::TestimonySet;
 use crate::Result;
-use crate::context::{Actions, Context};
+use crate::context::SlotIo;
 use crate::message::{CellMessage, Inventory, set_traffic_class};
-use crate::store::Store;
 use crate::testimony::Missing;
 
 /// How long an announced seal may take to complete locally, besides the transit of its signatures.
 const ANNOUNCEMENT_DELAY_MS: u64 = 1000;
-
-/// What the sets of a slot read and change.
-pub struct SlotIo<'a> {
-    pub context: &'a Context<'a>,
-    pub store: &'a mut Store,
-    pub actions: &'a mut Actions,
-}
-
-impl<'a> SlotIo<'a> {
-    pub fn new(context: &'a Context<'a>, store: &'a mut Store, actions: &'a mut Actions) -> Self {
-        Self {
-            context,
-            store,
-            actions,
-        }
-    }
-}
 
 impl SyncIo for SlotIo<'_> {
     fn get_now_ms(&self) -> u64 {
@@ -61,6 +43,10 @@ impl SyncIo for SlotIo<'_> {
 
     fn get_round_trip_ms(&self) -> u64 {
         self.context.delays.round_trip_ms
+    }
+
+    fn get_incarnation(&self) -> u32 {
+        self.context.incarnation
     }
 
     fn send(&mut self, peer: Peer, message: SyncMessage) {
@@ -75,6 +61,7 @@ impl SyncIo for SlotIo<'_> {
     }
 }
 
+#[derive(Default)]
 pub struct Synchronizer {
     pub catch_up: CatchUp,
     readings: Reconciler<ReadingSet>,
@@ -93,35 +80,11 @@ pub struct Synchronizer {
 }
 
 impl Synchronizer {
-    pub fn new(incarnation: u32) -> Self {
-        Self {
-            catch_up: CatchUp::default(),
-            readings: Reconciler::new(incarnation),
-            testimony: Reconciler::new(incarnation),
-            certificates: Reconciler::new(incarnation),
-            blocks: Reconciler::new(incarnation),
-            segments: Reconciler::new(incarnation),
-            statements: Reconciler::new(incarnation),
-            windows: Reconciler::new(incarnation),
-            reachable_slots: SlotSet::EMPTY,
-            informed_slots: SlotSet::EMPTY,
-            rotation: 0,
-        }
-    }
-
     /// Begins the catch-up of the store, whose log has been replayed.
-    pub fn start(&mut self, io: &SlotIo<'_>, incarnation: u32) {
+    pub fn start(&mut self, io: &SlotIo<'_>) {
         self.catch_up.started_ms = io.get_now_ms();
-        self.testimony
-            .set
-            .start_announcements(io.store.evidence(), incarnation);
+        self.testimony.set.start_announcements(io);
         self.readings.start_backfill(io);
-    }
-
-    pub fn count_stored_blocks(&self) -> u64 {
-        self.readings.set.stored_count
-            + self.blocks.set.stored_count
-            + self.windows.set.stored_count
     }
 
     pub fn handle_heartbeat(
@@ -169,15 +132,9 @@ impl Synchronizer {
     }
 
     /// `delay_ms` is the further time that the proposal of the seal `id` may need here.
-    pub fn add_announced_seal(
-        &mut self,
-        context: &Context<'_>,
-        slot: u8,
-        id: SegmentId,
-        delay_ms: u64,
-    ) {
-        let delay_ms = delay_ms + ANNOUNCEMENT_DELAY_MS + context.delays.round_trip_ms;
-        (self.segments).queue_item(slot.into(), id, context.now.monotonic_ms + delay_ms, false);
+    pub fn add_announced_seal(&mut self, io: &SlotIo<'_>, slot: u8, id: SegmentId, delay_ms: u64) {
+        let delay_ms = delay_ms + ANNOUNCEMENT_DELAY_MS + io.get_round_trip_ms();
+        (self.segments).queue_item(slot.into(), id, io.get_now_ms() + delay_ms, false);
     }
 
     pub fn handle_message(

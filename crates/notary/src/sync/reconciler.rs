@@ -45,6 +45,9 @@ pub trait SyncIo {
     fn get_round_trip_ms(&self) -> u64 {
         0
     }
+    /// Returns a number that differs between the owner's restarts.
+    fn get_incarnation(&self) -> u32;
+
     fn send(&mut self, peer: Peer, message: SyncMessage);
 }
 
@@ -156,21 +159,22 @@ pub struct Reconciler<S: ItemSet> {
     pub item_bytes: usize,
     peers: BTreeMap<Peer, PeerState<S>>,
     claims: BTreeMap<S::Id, Claim>,
-    last_token: u32,
+    request_count: u32,
 }
 
-impl<S: ItemSet> Reconciler<S> {
-    /// The tokens depend on `incarnation`, so that an answer to an earlier one matches no request.
-    pub fn new(incarnation: u32) -> Self {
+impl<S: ItemSet> Default for Reconciler<S> {
+    fn default() -> Self {
         Self {
             set: S::default(),
             item_bytes: S::ITEM_BYTES,
             peers: BTreeMap::new(),
             claims: BTreeMap::new(),
-            last_token: incarnation.wrapping_mul(0x9E37_79B9),
+            request_count: 0,
         }
     }
+}
 
+impl<S: ItemSet> Reconciler<S> {
     /// Starts a comparison with `peer`, in place of a running one.
     pub fn start_pass(&mut self, peer: Peer, filter: &impl Serialize) {
         let state = self.peers.entry(peer).or_default();
@@ -253,9 +257,9 @@ impl<S: ItemSet> Reconciler<S> {
                 && !state.requests.iter().any(Request::is_for_ids)
             {
                 let buckets = Page::read(&mut self.set, io, query)?.hash_buckets();
-                self.last_token = self.last_token.wrapping_add(1);
+                let token = create_token(io, &mut self.request_count);
                 let body = SyncBody::List(query.clone(), buckets);
-                (state.requests).push(Request::send(io, peer, self.last_token, body));
+                state.requests.push(Request::send(io, peer, token, body));
             }
         }
         Ok(())
@@ -265,10 +269,7 @@ impl<S: ItemSet> Reconciler<S> {
     pub fn request_items(&mut self, io: &mut S::Io<'_>, peers: &[Peer]) -> Result<()> {
         for max_open_count in 0..S::OPEN_REQUESTS {
             for &peer in peers {
-                let requests = self
-                    .peers
-                    .get(&peer)
-                    .map_or(&[][..], |state| &state.requests);
+                let requests = &self.peers.entry(peer).or_default().requests;
                 let open_count = requests.iter().filter(|open| !open.is_for_ids()).count();
                 let is_sent = open_count > max_open_count || self.request_batch(io, peer, false)?;
                 if !is_sent && open_count == 0 {
@@ -309,9 +310,10 @@ impl<S: ItemSet> Reconciler<S> {
             return Ok(false);
         }
         let open_count: usize = state.requests.iter().map(|open| open.fetches.len()).sum();
-        let transmission_ms = (open_count + fetches.len()) * self.item_bytes / MIN_BYTES_PER_MS;
-        let timeout_ms = BASE_TIMEOUT_MS + 2 * io.get_round_trip_ms() + transmission_ms as u64;
-        self.last_token = self.last_token.wrapping_add(1);
+        let open_bytes = (open_count + fetches.len()) * self.item_bytes;
+        let transmission_ms = (open_bytes / MIN_BYTES_PER_MS) as u64;
+        let timeout_ms = BASE_TIMEOUT_MS + 2 * io.get_round_trip_ms() + transmission_ms;
+        let token = create_token(io, &mut self.request_count);
         let mut list = Vec::new();
         for fetch in &fetches {
             let claim = self.claims.entry(fetch.id).or_default();
@@ -324,9 +326,9 @@ impl<S: ItemSet> Reconciler<S> {
             }
             claim.holder = Some(peer);
             push_item(&mut list, &encode_value(&fetch.id));
-            push_item(&mut list, &self.set.create_hint(io, fetch, self.last_token));
+            push_item(&mut list, &self.set.create_hint(io, fetch, token));
         }
-        let request = Request::send(io, peer, self.last_token, SyncBody::Get(list));
+        let request = Request::send(io, peer, token, SyncBody::Get(list));
         state.requests.push(Request { fetches, ..request });
         Ok(true)
     }
@@ -425,6 +427,12 @@ impl<S: ItemSet> Reconciler<S> {
         }
         Ok(())
     }
+}
+
+/// Tokens depend on the incarnation, so that an answer to an earlier one matches no request.
+fn create_token(io: &impl SyncIo, request_count: &mut u32) -> u32 {
+    *request_count = request_count.wrapping_add(1);
+    (io.get_incarnation().wrapping_mul(0x9E37_79B9)).wrapping_add(*request_count)
 }
 
 impl<S: ItemSet> Fetch<S> {

@@ -28,6 +28,7 @@ struct Pull {
 
 pub(crate) struct RecordIo<'a> {
     pub now_ms: u64,
+    pub incarnation: u32,
     pub store: &'a mut RegistryStore,
     pub outbox: &'a mut Outbox,
 }
@@ -35,6 +36,10 @@ pub(crate) struct RecordIo<'a> {
 impl SyncIo for RecordIo<'_> {
     fn get_now_ms(&self) -> u64 {
         self.now_ms
+    }
+
+    fn get_incarnation(&self) -> u32 {
+        self.incarnation
     }
 
     fn send(&mut self, peer: Peer, message: SyncMessage) {

@@ -10,9 +10,9 @@ use pastnet_protocol::MAX_SLOTS;
 use pastnet_storage::MAX_SEGMENT_BYTES;
 use serde_bytes::Bytes;
 
-use super::SlotIo;
 use super::reconciler::*;
 use crate::Result;
+use crate::context::SlotIo;
 use crate::message::{decode_value, encode_value};
 use crate::store::seals;
 

@@ -2,13 +2,13 @@
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Excerpt, Signature, Statement};
-use pastnet_protocol::{SensorId, StationId};
+use pastnet_protocol::StationId;
 
-use super::SlotIo;
 use super::reconciler::*;
 use crate::Result;
+use crate::context::SlotIo;
 use crate::message::{EvidenceId, decode_value, encode_value};
-use crate::read::{MAX_REQUESTED_RANGES, collect_certificates, store_certificate_page};
+use crate::read::{MAX_REQUESTED_RANGES, PageEnd, collect_certificates, store_certificate_page};
 
 /// The certificates at closed indices, whose testimony the disk has dropped.
 ///
@@ -17,12 +17,10 @@ use crate::read::{MAX_REQUESTED_RANGES, collect_certificates, store_certificate_
 #[derive(Default)]
 pub struct CertificateSet;
 
-type Cursor = (SensorId, u64);
-
 impl CertificateSet {
-    /// Returns the next closed spans from `progress`, which is empty or a [`Cursor`].
+    /// Returns the next closed spans from `progress`, which is empty or a [`PageEnd`].
     pub fn list_ranges(io: &SlotIo<'_>, progress: &[u8]) -> Vec<SensorRange> {
-        let (sensor, from_ms): Cursor = decode_value(progress).unwrap_or_default();
+        let (sensor, from_ms): PageEnd = decode_value(progress).unwrap_or_default();
         let spans = io.store.ledger().list_closed_spans(sensor, from_ms);
         spans.take(MAX_REQUESTED_RANGES).collect()
     }
@@ -50,7 +48,7 @@ impl ItemSet for CertificateSet {
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         let Reply { peer, fetch, item } = reply;
-        let Some((excerpts, Some(end))) = decode_value::<(Vec<Excerpt>, Option<Cursor>)>(item)
+        let Some((excerpts, Some(end))) = decode_value::<(Vec<Excerpt>, Option<PageEnd>)>(item)
         else {
             return Ok(Outcome::Finished);
         };
@@ -80,12 +78,9 @@ impl ItemSet for StatementSet {
     fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
         let signer = decode_value(&query.filter).unwrap_or(StationId(0));
         let add_key = |id: EvidenceId| (u64::from_be_bytes(id.root_prefix) >> 32, id);
-        Ok(io
-            .store
-            .statements()
-            .list_ids(signer)
-            .map(add_key)
-            .collect())
+        let statements = io.store.statements().list_statements(signer, &[]);
+        let ids = statements.map(|(statement, _)| EvidenceId::new(signer, &statement, None));
+        Ok(ids.map(add_key).collect())
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, id: EvidenceId) -> Result<bool> {
@@ -99,7 +94,7 @@ impl ItemSet for StatementSet {
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         if let Some((statement, signature)) = decode_value::<(Statement, Signature)>(reply.item)
-            && !(io.store).import_statement(io.context, &statement, &signature)
+            && !io.import_statement(&statement, &signature)
         {
             io.actions.report_invalid(reply.peer as u8);
         }

@@ -7,9 +7,9 @@ use pastnet_evidence::Signature;
 use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
 
-use super::SlotIo;
 use super::reconciler::*;
 use crate::Result;
+use crate::context::SlotIo;
 use crate::ledger::{ResolvedLeaves, encode_compact_leaves};
 use crate::message::{
     CompactTestimony, Evidence, EvidenceId, Inventory, decode_value, encode_value,
@@ -96,8 +96,9 @@ impl TestimonySet {
     }
 
     /// Leaves the testimony that was replayed from the log to the peers' passes.
-    pub fn start_announcements(&mut self, evidence: &EvidenceTable, incarnation: u32) {
-        (self.incarnation, self.announced_count) = (incarnation, evidence.committed_count());
+    pub fn start_announcements(&mut self, io: &SlotIo<'_>) {
+        self.incarnation = io.context.incarnation;
+        self.announced_count = io.store.evidence().committed_count();
     }
 
     pub fn get_incarnation(&self, peer: Peer) -> Option<u32> {
@@ -222,7 +223,7 @@ impl ItemSet for TestimonySet {
 
     fn read_item(io: &mut SlotIo<'_>, id: EvidenceId, hint: &[u8]) -> Result<Vec<u8>> {
         let number = io.store.evidence().find_number(&id);
-        let bytes = number.and_then(|number| io.store.read_evidence(io.actions, number));
+        let bytes = number.and_then(|number| io.store.read_evidence(number));
         let Some(LogRecord::Evidence(evidence)) = bytes.as_deref().and_then(LogRecord::decode)
         else {
             return Ok(Vec::new());
@@ -242,12 +243,12 @@ impl ItemSet for TestimonySet {
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         let Reply { peer, fetch, item } = reply;
-        let (context, store, mut leaves) = (io.context, &mut *io.store, ResolvedLeaves::default());
+        let (context, mut leaves) = (io.context, ResolvedLeaves::default());
         let (evidence, resolved) = match decode_value(item) {
             Some(FetchedEvidence::Full(evidence)) => (evidence, None),
             Some(FetchedEvidence::Short(testimony)) => {
                 // After a failure `leaves` does not match the root.
-                (store.ledger_mut()).rebuild_leaves(&testimony.compact_leaves, &mut leaves);
+                (io.store.ledger_mut()).rebuild_leaves(&testimony.compact_leaves, &mut leaves);
                 (testimony.expand(&leaves), Some(&leaves))
             }
             None => {
@@ -257,10 +258,10 @@ impl ItemSet for TestimonySet {
             }
         };
         let id = evidence.get_id();
-        if fetch.id != id || store.evidence().is_known(&id) {
+        if fetch.id != id || io.store.evidence().is_known(&id) {
             return Ok(Outcome::Finished);
         }
-        if !store.verify_evidence(context, &evidence) {
+        if !io.verify_evidence(&evidence) {
             if resolved.is_some() && fetch.progress.is_empty() {
                 fetch.progress.push(1);
                 return Ok(Outcome::Partial);
@@ -272,9 +273,9 @@ impl ItemSet for TestimonySet {
         self.fetched_count += 1;
         (self.signatures).extend(evidence.get_parts().map(|(_, signature)| signature.clone()));
         // Only a certificate justifies an excerpt beyond its signer's quota.
-        let has_capacity = (store.get_attester(context, &evidence))
-            .is_some_and(|attester| store.ledger().has_testimony_capacity(&attester));
-        if !(has_capacity && store.store_evidence(context, evidence, resolved)?) {
+        let has_capacity = (io.store.get_attester(context, &evidence))
+            .is_some_and(|attester| io.store.ledger().has_testimony_capacity(&attester));
+        if !(has_capacity && io.store_evidence(evidence, resolved)?) {
             return Ok(Outcome::Postponed);
         }
         io.actions.schedule_commit(context.tuning.commit_delay_ms);

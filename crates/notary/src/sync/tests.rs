@@ -24,6 +24,10 @@ impl SyncIo for TestIo {
         self.now_ms
     }
 
+    fn get_incarnation(&self) -> u32 {
+        0
+    }
+
     fn send(&mut self, peer: Peer, message: SyncMessage) {
         self.outbox.push((peer, message));
     }
@@ -66,7 +70,7 @@ struct TestStation {
 
 impl TestStation {
     fn start(own: Numbers, peers: [Numbers; 2]) -> Self {
-        let mut reconciler = Reconciler::new(0);
+        let mut reconciler = Reconciler::default();
         (0..2).for_each(|peer| reconciler.start_pass(peer, &()));
         let create_io = |numbers| TestIo {
             numbers,
@@ -93,7 +97,7 @@ impl TestStation {
             for (peer, request) in requests {
                 let io = &mut self.peers[usize::from(peer)];
                 self.requested_counts[usize::from(peer)] += request.body.list_requests().count();
-                (Reconciler::<NumberSet>::new(1).handle_message(io, 9, &request)).unwrap();
+                (Reconciler::<NumberSet>::default().handle_message(io, 9, &request)).unwrap();
                 let mut answer = io.outbox.remove(0).1;
                 match &answer.body {
                     SyncBody::Ids { ids, .. } => self.listed_bytes += ids.len(),
@@ -210,7 +214,7 @@ fn long_testimony_answer_leaves_the_class_of_requests_during_a_catch_up() {
             token: 0,
             body,
         };
-        super::SlotIo::new(&context, &mut store, &mut actions).send(1, message);
+        crate::context::SlotIo::new(&context, &mut store, &mut actions).send(1, message);
         let (_, bytes) = &actions.messages[0];
         assert_eq!(get_traffic_class(bytes), expected);
         assert!(PeerMessage::decode(bytes).is_some());

@@ -236,9 +236,11 @@ fn forged_offers_at_one_timestamp_keep_the_summary_within_a_message() {
         }
         let blocks = &encode_blocks(payloads.iter().map(|(index, payload)| Block {
             sensor: SENSOR,
-            index: *index,
-            timestamp_ms,
-            payload,
+            reading: pastnet_protocol::ReadingRef {
+                index: *index,
+                timestamp_ms,
+                payload,
+            },
             witnesses: None,
         }));
         // The forged testimony opens windows, for which `honest` soon asks each peer.

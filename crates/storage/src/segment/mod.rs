@@ -49,6 +49,13 @@ pub struct Leaf {
     pub bytes: Vec<u8>,
 }
 
+impl Leaf {
+    /// Iterates over the readings, each with its `received_s`.
+    pub fn list_entries(&self) -> pastnet_evidence::LeafIterator<'_> {
+        pastnet_evidence::list_leaf_entries(&self.bytes)
+    }
+}
+
 /// A compressed segment in memory, whose root and index were computed from its leaves.
 #[derive(Debug, Clone)]
 pub struct Segment {

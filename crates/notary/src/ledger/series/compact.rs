@@ -103,11 +103,7 @@ impl Ledger {
             .filter(|&(series, index)| {
                 series.is_awaited(index) && series.get_rows(index, index).is_empty()
             })
-            .map(|(series, index)| IndexRange {
-                sensor: series.sensor,
-                first_index: index,
-                last_index: index,
-            })
+            .map(|(series, index)| series.create_range(index, index))
     }
 
     /// Rebuilds the `leaves` of a testimony from the likeliest local reading at each index, or

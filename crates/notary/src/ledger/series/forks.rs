@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pastnet_evidence::list_leaf_entries;
 use pastnet_protocol::{MAX_SLOTS, SensorId};
 use pastnet_storage::Leaf;
 
@@ -153,10 +152,7 @@ impl Series {
                 .find(|index| !self.get_index_rows(*index).iter().any(is_settled))?;
             let timestamps = first_ms.saturating_sub(margin_ms)..last_ms.saturating_add(margin_ms);
             let leaves = find_leaves(self.sensor, timestamps)?;
-            for (reading, _) in leaves
-                .iter()
-                .flat_map(|leaf| list_leaf_entries(&leaf.bytes))
-            {
+            for (reading, _) in leaves.iter().flat_map(Leaf::list_entries) {
                 if (first_index..=last_index).contains(&reading.index)
                     && let Err(row_offset) = self.find_reading(reading)
                 {

@@ -290,7 +290,7 @@ impl Series {
 
     /// Returns the unpacked rows from `first_index` to `last_index` inclusive.
     #[inline]
-    fn get_rows(&self, first_index: u32, last_index: u32) -> &[Row] {
+    pub fn get_rows(&self, first_index: u32, last_index: u32) -> &[Row] {
         &self.rows[self.find_range(first_index, last_index)]
     }
 

@@ -124,19 +124,6 @@ impl Ledger {
         ranges
     }
 
-    /// Returns the unpacked rows in `range`.
-    pub fn list_window_rows(&self, range: IndexRange) -> &[Row] {
-        (self.get_series(range.sensor)).map_or(&[], |series| {
-            series.get_rows(range.first_index, range.last_index)
-        })
-    }
-
-    /// See [`Series::list_offers`].
-    pub fn list_offers(&self, range: IndexRange) -> Vec<&Row> {
-        (self.get_series(range.sensor))
-            .map_or(Vec::new(), |series| series.list_offers(self.rules(), range))
-    }
-
     /// Returns the rows of `series` that a notary with an empty disk cannot get from testimony or
     /// segments: those without a certificate, and those whose witnesses can still complete a window.
     pub fn list_unsettled_rows<'a>(&self, series: &'a Series) -> impl Iterator<Item = &'a Row> {

@@ -1,7 +1,7 @@
 //! Chooses the readings for an uncertified seal. Each may have been acknowledged, so none leaves
 //! memory before such a seal holds it.
 
-use pastnet_evidence::{LeafRef, LeafWriter, SlotSet, WITNESS_MISMATCH};
+use pastnet_evidence::{LeafRef, SlotSet, WITNESS_MISMATCH, encode_leaf_entries};
 use pastnet_protocol::{Payload, SensorId};
 
 use crate::ledger::Ledger;
@@ -22,10 +22,8 @@ pub fn encode_uncertified_leaves(
 ) -> Vec<Vec<u8>> {
     rows.sort_unstable_by_key(|(sensor, row)| (*sensor, row.reading()));
     let encode_leaf = |rows: &[(SensorId, &Row)]| {
-        let mut leaf = LeafWriter::new(rows[0].0);
-        rows.iter()
-            .for_each(|(_, row)| leaf.push(row.reading(), get_marker(rows[0].0)));
-        leaf.finish()
+        let (sensor, marker) = (rows[0].0, get_marker(rows[0].0));
+        encode_leaf_entries(sensor, rows.iter().map(|(_, row)| (row.reading(), marker)))
     };
     rows.chunk_by(|left, right| left.0 == right.0)
         .map(encode_leaf)

@@ -9,7 +9,7 @@ use pastnet_protocol::{BlockRef, Quorum, ReadingRef, SensorId};
 
 use super::Series;
 use crate::ledger::row::{Row, flag};
-use crate::ledger::{Attester, Ledger, Rules};
+use crate::ledger::{Attester, Ledger};
 
 /// The size of an excerpt without its readings, roughly.
 const EXCERPT_OVERHEAD_BYTES: usize = 400;
@@ -163,6 +163,30 @@ impl Ledger {
         spans.filter(|range| range.from_ms < range.to_ms)
     }
 
+    /// Returns the time spans, before and after `range`, that hold a certified or sealed reading
+    /// which contradicts a reading in `range` with an index in `indices`. The one nearest to `range`
+    /// in each span does.
+    pub fn find_contradicting_spans(
+        &self,
+        range: SensorRange,
+        indices: RangeInclusive<u32>,
+    ) -> Option<[Option<Range<u64>>; 2]> {
+        let (series, quorum) = (self.get_series(range.sensor)?, self.rules().quorum);
+        let certified = (series.rows.chunks(1)).filter(|rows| rows[0].is_certified(quorum));
+        let runs = (series.closed_ranges().iter().copied())
+            .chain(series.chunks.iter().map(|chunk| chunk.range))
+            .chain(certified.map(Row::get_span));
+        let before = (runs.clone())
+            .filter(|run| run.first_ms < range.from_ms && run.last_index >= *indices.start())
+            .max_by_key(|run| run.last_index)
+            .map(|run| run.first_ms..range.from_ms.min(run.last_ms.saturating_add(1)));
+        let after = runs
+            .filter(|run| run.last_ms >= range.to_ms && run.first_index <= *indices.end())
+            .min_by_key(|run| run.first_index)
+            .map(|run| run.first_ms.max(range.to_ms)..run.last_ms.saturating_add(1));
+        Some([before, after])
+    }
+
     /// Iterates over the candidate blocks at `index`, with the slots that supplied them. Returns
     /// `None` if `sensor` is unknown, or the index is decided and its witnesses are gone.
     pub fn list_block_candidates(
@@ -191,29 +215,5 @@ impl Series {
         (window.ok().filter(|window| !window.is_changed))
             .and_then(|window| self.find_complete_range(window.first_index, window.last_index))
             .is_some_and(|range| self.rows[range.end - 1].has(flag::HAS_WITNESSES))
-    }
-
-    /// Returns the time spans, before and after `range`, that hold a certified or sealed reading
-    /// which contradicts a reading in `range` with an index in `indices`. The one nearest to `range`
-    /// in each span does.
-    pub fn find_contradicting_spans(
-        &self,
-        range: SensorRange,
-        indices: RangeInclusive<u32>,
-        rules: &Rules,
-    ) -> [Option<Range<u64>>; 2] {
-        let certified = (self.rows.chunks(1)).filter(|rows| rows[0].is_certified(rules.quorum));
-        let runs = (self.closed_ranges().iter().copied())
-            .chain(self.chunks.iter().map(|chunk| chunk.range))
-            .chain(certified.map(Row::get_span));
-        let before = (runs.clone())
-            .filter(|run| run.first_ms < range.from_ms && run.last_index >= *indices.start())
-            .max_by_key(|run| run.last_index)
-            .map(|run| run.first_ms..range.from_ms.min(run.last_ms.saturating_add(1)));
-        let after = runs
-            .filter(|run| run.last_ms >= range.to_ms && run.first_index <= *indices.end())
-            .min_by_key(|run| run.first_index)
-            .map(|run| run.first_ms.max(range.to_ms)..run.last_ms.saturating_add(1));
-        [before, after]
     }
 }
