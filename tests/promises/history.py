@@ -235,7 +235,8 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
                 history.sensors[name].summarized_count = count
         elif kind == "setup":
             cells = event.get("cells", [])
-            for key in event.keys() & {"max_delivery_delay_ms", "witness_retention_ms", "k"}:
+            parameters = {"max_delivery_delay_ms", "witness_retention_ms", "k", "allows_copies"}
+            for key in event.keys() & parameters:
                 setattr(history, key, event[key])
         elif kind == "declared":
             declarations[event["id"]].acknowledged_ms = at_ms
@@ -361,7 +362,7 @@ def load_scenario_history(path: Path) -> History:
                     + parse_rows(query.get("omitted_rows", []), is_in_default_output=False),
                 )
 
-    history = History(defaultdict(SensorHistory), read_answers, [], allows_copies=True)
+    history = History(defaultdict(SensorHistory), read_answers, [])
     load_events(read_events(path, '{"event":"query"'), history)
     # A cell's declaration is acknowledged once a complete answer has it.
     cell_declarations: dict[tuple[str, int], Declaration] = {}

@@ -213,7 +213,11 @@ class Checker:
             verdict, end_ms = verdicts.get(reading, ("pending", 0))
             # Timely evidence can overturn the other reasons. `reading` lacks the clock error, so
             # this can be a forged copy; `time_bounds` forbids `verified` for the row itself.
-            may_be_copy = row.reason == "clock_unknown" and row.received_at_ms is None
+            may_be_copy = (
+                self.history.allows_copies
+                and row.reason == "clock_unknown"
+                and (row.received_at_ms, row.clock_error_ms) == (None, None)
+            )
             is_provisional = may_be_copy or row.reason in PROVISIONAL_REASONS
             new_verdict = "pending" if is_provisional else row.verdict
             is_opposite = "verified" in (verdict, new_verdict) and "pending" not in (

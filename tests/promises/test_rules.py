@@ -39,15 +39,16 @@ class DeclaredStationsTest(unittest.TestCase):
 
 class UnknownClockTest(unittest.TestCase):
     def test_reading_never_verifies_but_its_original_may(self) -> None:
-        for received_at_ms, clock_error_ms, expected in [
-            (None, 1000, set()),
-            (None, None, {"time_bounds"}),
-            (119_000, 1000, {"one_verdict"}),
+        for allows_copies, received_at_ms, clock_error_ms, expected in [
+            (True, None, 1000, set()),
+            (True, None, None, {"time_bounds"}),
+            (True, 119_000, 1000, {"one_verdict"}),
+            (False, None, 1000, {"one_verdict"}),
         ]:
             answers = [create_answer(130, "clock_unknown", 119), create_answer(140, "", 119)]
             answers[0].rows[0] = Row(READING, "unverifiable", "clock_unknown", received_at_ms, None)
             answers[1].rows[0] = Row(READING, "verified", "", 119_000, clock_error_ms)
             sensor = SensorHistory({READING: 100_000}, stations=STATIONS)
-            history = History({"sensor": sensor}, answers.copy, [])
+            history = History({"sensor": sensor}, answers.copy, [], allows_copies)
             rules = set(check_history(history).violations) - {"liveness"}
-            self.assertEqual(rules, expected, (received_at_ms, clock_error_ms))
+            self.assertEqual(rules, expected, (allows_copies, received_at_ms, clock_error_ms))

@@ -143,6 +143,9 @@ pub struct Setup {
     pub max_sampling_delay_ms: Option<u64>,
     /// Latency is measured for the readings taken from this time on.
     pub warm_up_end_ms: u64,
+    /// Whether a station is captured during the run, and so may add uncertified copies of a reading.
+    #[serde(default)]
+    pub allows_copies: bool,
     pub at_ms: u64,
 }
 

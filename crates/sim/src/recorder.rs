@@ -6,6 +6,7 @@ use anyhow::Result;
 
 use crate::checker::{Checker, Report};
 use crate::history::{Event, HISTORY_VERSION, HistoryWriter, Rule, SensorFacts, Setup};
+use crate::scenario::FaultKind;
 use crate::timeline::Timeline;
 use crate::topology::Topology;
 
@@ -45,6 +46,8 @@ impl Recorder {
                 .map(|(_, limit)| limit.max_delay_ms),
             max_sampling_delay_ms: Some(0),
             warm_up_end_ms: timeline.warm_up_end_ms,
+            allows_copies: (timeline.faults.iter())
+                .any(|fault| matches!(fault.kind, FaultKind::Capture { .. })),
             at_ms: timeline.start_ms,
         }));
         for sensor in &topology.sensors {

@@ -231,10 +231,11 @@ impl QueryCheck<'_> {
             self.check_taint(key, row);
         }
         self.check_received_limit(key, row);
+        let (verdicts, allows_copies) = (&mut self.log.verdicts, self.setup.allows_copies);
         if let Some(records) = &self.records
             && self.query.is_complete
             && !self.is_cell_declared
-            && let Some(problem) = self.log.verdicts.add_row(self.query, records, key, row)
+            && let Some(problem) = verdicts.add_row(self.query, records, key, row, allows_copies)
         {
             self.report_reading(Rule::Stability, key, &problem);
         }

@@ -102,6 +102,7 @@ fn start_checker() -> Checker {
         max_delivery_delay_ms: Some(500_000),
         max_sampling_delay_ms: Some(0),
         warm_up_end_ms: 0,
+        allows_copies: false,
         at_ms: 0,
     };
     let facts = SensorFacts {
@@ -659,10 +660,11 @@ fn only_a_verdict_about_time_may_become_verified() {
 
 #[test]
 fn reading_with_an_unknown_clock_never_verifies_but_its_original_may() {
-    for (received_at_ms, clock_error_ms, expected) in [
-        (None, Some(1000), &[][..]),
-        (None, None, &[Rule::TimeBounds]),
-        (Some(100_000), Some(1000), &[Rule::Stability]),
+    for (allows_copies, received_at_ms, clock_error_ms, expected) in [
+        (true, None, Some(1000), &[][..]),
+        (true, None, None, &[Rule::TimeBounds]),
+        (true, Some(100_000), Some(1000), &[Rule::Stability]),
+        (false, None, Some(1000), &[Rule::Stability]),
     ] {
         let unknown = Row {
             reason: "clock_unknown".to_owned(),
@@ -674,9 +676,14 @@ fn reading_with_an_unknown_clock_never_verifies_but_its_original_may() {
             clock_error_ms,
             ..create_row(&create_genuine(), Verdict::Verified)
         };
-        let answers = [(130, unknown), (140, verified)];
-        let answers = answers.map(|(at_s, row)| Event::Query(create_query(at_s, vec![row])));
-        assert_rules(vec![], answers, expected);
+        let mut checker = start_checker();
+        checker.setup.as_mut().unwrap().allows_copies = allows_copies;
+        for (at_s, row) in [(130, unknown), (140, verified)] {
+            let answer = Event::Query(create_query(at_s, vec![row]));
+            checker.observe_event(&answer).unwrap();
+        }
+        let rules = Vec::from_iter(checker.violations.counts.into_keys());
+        assert_eq!(rules, expected);
     }
 }
 
