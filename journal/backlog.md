@@ -99,3 +99,25 @@ The final code takes 158 to 219 s. Without the condition on heartbeats, one seed
 
 Two attempts failed. Dropping fresh frames after a queueing delay of 1 or 2.5 s caused retries through all three relays, and cut `burst-crash-narrow`
 to 68 and 92% seen. Counting retries of 100 bytes as a backlog delayed the return to timely readings to 100 s.
+
+## A small radio's backlog
+
+In seed 93326 a sensor with 51-byte packets had 130 blocks to deliver after its last sample, one per frame, over satellite links. It had 400 s and
+delivered 57. Only fresh frames taught it anything, and there were none. Its timeout stayed at 30 s from an earlier interference, although acks took
+under 3 s. It kept choosing two captured origins, and a custody receipt held each such frame for a minute, in one of only two positions of its window.
+
+The table has that scenario under 24 or 48 seeds. A run that passes ends when all is verified; the deadline is at 604 s.
+
+| Cumulative step | Failed | End of the run |
+|---|---|---|
+| Before | 24 of 24 | |
+| A frame that a later one overtakes by 6 s fails, and its origin is backed off | 8 of 24 | |
+| An ack within 3 s corrects a timeout above 6 s | 0 of 48 | 411 to 582 s |
+| The two frames go to different origins. Chosen | 0 of 48 | 363 to 497 s |
+| The first two timeouts back their origins off too | 0 of 48 | 375 to 483 s, with a median of 411 instead of 458. Left out: under congestion a timeout says nothing about its origin |
+
+Only radios below 144 bytes do this. With the first, second and last step on every radio, four seeds of `backhaul-outage-45m` took 543 to 603 s instead of 558 to 584, and
+`overload-narrow` 155 to 207 s instead of 158 to 174. A large frame is expensive to repeat, and a backlog has only a few.
+
+**Wrong guess.** That overtaking alone would free the window. With a short round trip both frames went to the same failed origin within its turn of 3 s, so
+nothing was left to overtake. The directed test showed that; the scenario did not.

@@ -2,7 +2,8 @@
 
 use pastnet_protocol::lora::{SPREADING_FACTORS, get_max_packet_bytes};
 use pastnet_protocol::{
-    MAX_FRAME_BYTES, MAX_RANGE_BLOCKS, Quorum, SensorId, WindowLayout, get_default_window_length,
+    MAX_FRAME_BYTES, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, Quorum, SensorId, WindowLayout,
+    get_default_window_length,
 };
 
 use crate::{Error, Result};
@@ -93,6 +94,11 @@ impl SensorConfig {
             max_frame_bytes: get_max_packet_bytes(spreading_factor),
             ..self
         }
+    }
+
+    /// Whether a reply can exceed the radio's packets. A frame then holds only a few blocks.
+    pub(crate) fn has_small_radio(&self) -> bool {
+        usize::from(self.max_frame_bytes) < MAX_REPLY_BYTES
     }
 
     /// The schedule of this sensor's witnesses.

@@ -14,6 +14,8 @@ const MAX_IN_FLIGHT: usize = 4;
 const MAX_BACKLOG_IN_FLIGHT: usize = 2;
 /// The timeout of a backlog frame doubles within this range. A custody receipt sets it to the end.
 const BACKLOG_TIMEOUTS_MS: Range<u32> = 6_000..48_000;
+/// A backlog frame that is acked within this time has met no congestion.
+const MAX_PROMPT_ROUND_TRIP_MS: u64 = 3_000;
 /// An origin waits this much longer for individual shares.
 const INDIVIDUAL_SHARES_DELAY_MS: u32 = 600;
 /// This many consecutive timeouts are treated as random loss and do not lengthen the timeout.
@@ -54,7 +56,7 @@ pub(crate) enum AttemptKind {
     /// A fresh frame whose ack proves the present time.
     Challenge,
     /// Stations save old blocks with the rate that fresh ones leave, so the time of this frame's ack
-    /// says nothing about the link.
+    /// is only an upper bound of the link's round trip.
     Backlog,
 }
 
@@ -99,6 +101,10 @@ impl Attempt {
 
     pub fn is_active(&self) -> bool {
         matches!(self.state, AttemptState::InFlight | AttemptState::InCustody)
+    }
+
+    fn is_active_backlog(&self) -> bool {
+        self.is_active() && self.kind == AttemptKind::Backlog
     }
 
     fn deadline(&self) -> u64 {
@@ -215,11 +221,9 @@ impl Link {
 
     pub fn has_backlog_capacity(&self) -> bool {
         let attempts = self.attempts.iter();
-        let is_backlog = |attempt: &&Attempt| attempt.kind == AttemptKind::Backlog;
-        (attempts
-            .filter(|attempt| attempt.is_active())
-            .filter(is_backlog))
-        .count()
+        attempts
+            .filter(|attempt| attempt.is_active_backlog())
+            .count()
             < MAX_BACKLOG_IN_FLIGHT
     }
 
@@ -249,7 +253,13 @@ impl Link {
 
     /// Chooses the origin of the next frame.
     pub fn choose_origin(&mut self, wall_ms: u64, config: &SensorConfig) -> u8 {
-        (self.router).choose_origin(wall_ms, self.failure_count, self.excluded_slots, config)
+        // Otherwise one failed origin would get both backlog frames during its turn.
+        let avoided_slots = (self.attempts.iter())
+            .filter(|attempt| attempt.is_active_backlog() && config.has_small_radio())
+            .fold(self.excluded_slots, |slots, attempt| {
+                slots | 1 << attempt.origin
+            });
+        (self.router).choose_origin(wall_ms, self.failure_count, avoided_slots, config)
     }
 
     /// Records a transmitted frame and sets its timeout, replacing the least useful attempt. On
@@ -360,15 +370,37 @@ impl Link {
         valid_slots: u16,
         config: &SensorConfig,
     ) {
-        let attempt = &mut self.attempts[attempt_index];
-        attempt.state = AttemptState::Unused;
+        let attempt = self.attempts[attempt_index];
+        self.attempts[attempt_index].state = AttemptState::Unused;
         self.router.record_ack(attempt.origin, valid_slots, config);
         match attempt.kind {
-            AttemptKind::Backlog => self.backlog_failure_count = 0,
+            AttemptKind::Backlog => self.record_backlog_ack(&attempt, round_trip_ms, config),
             _ => self.round_trip.record_sample(round_trip_ms),
         }
         self.requests_individual_shares = false;
         self.resume();
+    }
+
+    /// On a small radio a backlog takes about a hundred frames, possibly with no fresh one between
+    /// them, so their acks must reveal losses and the round trip. See `journal/backlog.md`.
+    fn record_backlog_ack(&mut self, acked: &Attempt, round_trip_ms: u64, config: &SensorConfig) {
+        self.backlog_failure_count = 0;
+        let is_prompt = round_trip_ms < MAX_PROMPT_ROUND_TRIP_MS;
+        if !config.has_small_radio() || !(is_prompt || acked.state == AttemptState::InFlight) {
+            return;
+        }
+        if is_prompt && self.round_trip.get_timeout_ms(false) > BACKLOG_TIMEOUTS_MS.start {
+            self.round_trip.record_sample(round_trip_ms);
+        }
+        // Without congestion, a frame that a later one has overtaken is lost, as in RFC 8985.
+        for attempt in &mut self.attempts {
+            if attempt.is_active_backlog()
+                && attempt.sent_at + u64::from(BACKLOG_TIMEOUTS_MS.start) <= acked.sent_at
+            {
+                attempt.state = AttemptState::TimedOut;
+                self.router.record_failure(attempt.origin);
+            }
+        }
     }
 
     /// Ends the backoff. After an outage the long timeouts of the frames in flight no longer apply.

@@ -2,8 +2,8 @@
 
 use pastnet_protocol::lora::DutyCycle;
 use pastnet_protocol::{
-    BlockRef, KEY_PERIOD_MS, MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES, Quorum, RekeyChain, RekeySecret,
-    SensorId, SlotKeys, SlotSecret, get_time_period,
+    BlockRef, KEY_PERIOD_MS, MAX_PAYLOAD_BYTES, Quorum, RekeyChain, RekeySecret, SensorId,
+    SlotKeys, SlotSecret, get_time_period,
 };
 
 use crate::buffer::{Buffer, BufferEntry, Context};
@@ -274,22 +274,19 @@ impl Sensor {
             .for_each(|entry| use_block(entry.to_block(&mut scratch)));
     }
 
-    pub(crate) fn has_small_radio(&self) -> bool {
-        usize::from(self.config.max_frame_bytes) < MAX_REPLY_BYTES
-    }
-
     /// The bytes that buffered blocks may take.
     pub(crate) fn get_buffer_capacity(&self) -> usize {
         let layout = self.config.layout();
         let is_armed = self.config.has_tamper_input && !self.is_tampered;
-        let reserved_bytes = REASSEMBLY_BYTES * usize::from(self.has_small_radio())
+        let reserved_bytes = REASSEMBLY_BYTES * usize::from(self.config.has_small_radio())
             + tamper::get_reserved_bytes(&layout) * usize::from(is_armed);
         MEMORY_BYTES - get_secret_bytes(&layout) - reserved_bytes
     }
 
     /// Whether the reassembly buffer is needed, and free of blocks from an earlier configuration.
     pub(crate) fn can_reassemble(&self) -> bool {
-        self.has_small_radio() && usize::from(self.buffer.used_bytes) <= self.get_buffer_capacity()
+        self.config.has_small_radio()
+            && usize::from(self.buffer.used_bytes) <= self.get_buffer_capacity()
     }
 
     pub(crate) fn iter_buffer(&self) -> impl Iterator<Item = BufferEntry<'_>> + Clone {

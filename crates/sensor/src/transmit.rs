@@ -214,7 +214,10 @@ impl Sensor {
             get_bytes(self.next_index()) > get_bytes(self.next_index().saturating_sub(1));
         block_count
             - u32::from(
-                is_next_larger && self.has_small_radio() && self.can_defer() && block_count > 3,
+                is_next_larger
+                    && self.config.has_small_radio()
+                    && self.can_defer()
+                    && block_count > 3,
             )
     }
 

@@ -41,6 +41,8 @@ pub struct MockCell {
     pub is_spooling: bool,
     /// The same for the frames whose first block is over a minute old.
     pub spools_backlog: bool,
+    /// The same for the frames with one of these origins.
+    pub spooling_slots: u16,
 }
 
 impl MockCell {
@@ -57,6 +59,7 @@ impl MockCell {
             corrupt_slots: 0,
             is_spooling: false,
             spools_backlog: false,
+            spooling_slots: 0,
         }
     }
 
@@ -122,7 +125,8 @@ impl MockCell {
         let mut reply = [0; MAX_REPLY_BYTES];
         let is_backlog =
             !frame.is_empty() && self.blocks[&first_index].timestamp_ms + 60_000 < wall_ms;
-        if self.is_spooling || (self.spools_backlog && is_backlog) {
+        let is_origin_spooling = self.spooling_slots >> frame.origin() & 1 != 0;
+        if self.is_spooling || is_origin_spooling || (self.spools_backlog && is_backlog) {
             let length = encode_custody_receipt(&frame, &mut reply);
             return Some(reply[..length].to_vec());
         }

@@ -209,3 +209,68 @@ fn waiting_sources_never_evict() {
     harness.run_for(3_600_000);
     assert!(!harness.sensor.can_take_reading(1));
 }
+
+/// Has a closing sensor with a small radio deliver the backlog of a 15-minute jam, with a round trip
+/// of 1 s. Returns the time, the origin and the index of each frame.
+fn drain_backlog(
+    earlier_round_trip_ms: u64,
+    spooling_slots: u16,
+    loss: f64,
+) -> Vec<(u64, u8, Option<u32>)> {
+    let config = SensorConfig {
+        max_frame_bytes: 51,
+        max_blocks_per_frame: 1,
+        ..create_config()
+    };
+    let mut harness = Harness::with_config(config, 0);
+    harness.reply_delay_ms = earlier_round_trip_ms;
+    harness.run_for(600_000);
+    harness.loss = 1.0;
+    harness.run_for(900_000);
+    (harness.loss, harness.reply_delay_ms) = (loss, 1_000);
+    (harness.cell.spooling_slots, harness.is_sampling) = (spooling_slots, false);
+    harness.sensor.close_windows(harness.get_now());
+    (harness.frames, harness.packets) = (Vec::new(), Vec::new());
+    harness.run_for(3_600_000);
+    assert!(harness.sensor.is_drained());
+    assert_eq!(harness.frames.len(), harness.packets.len());
+    let frames = (harness.frames.iter()).map(|bytes| Frame::parse(bytes).unwrap());
+    (harness.packets.iter().zip(frames))
+        .map(|((time_ms, _), frame)| (*time_ms, frame.origin(), frame.first_index()))
+        .collect()
+}
+
+/// Returns the median time after which a frame is retransmitted, of those that are.
+fn get_median_timeout_ms(frames: &[(u64, u8, Option<u32>)]) -> u64 {
+    let get_timeout_ms = |(offset, (sent_ms, _, index)): (usize, &(u64, u8, Option<u32>))| {
+        let retransmission = frames[offset + 1..].iter().find(|other| other.2 == *index);
+        Some(retransmission?.0 - sent_ms)
+    };
+    let mut timeouts_ms = Vec::from_iter(frames.iter().enumerate().filter_map(get_timeout_ms));
+    timeouts_ms.sort_unstable();
+    timeouts_ms[timeouts_ms.len() / 2]
+}
+
+#[test]
+fn a_backlog_backs_off_from_origins_whose_frames_get_only_custody_receipts() {
+    for spooling_slots in [0b100_0100, 0b000_0110] {
+        let frames = drain_backlog(120, spooling_slots, 0.0);
+        let is_wasted = |frame: &&(u64, u8, _)| spooling_slots >> frame.1 & 1 == 1;
+        // The sixth failure of an origin starts the longest backoff.
+        let wasted_count = frames.iter().filter(is_wasted).count();
+        assert!(wasted_count <= 2 * 6, "{spooling_slots:b}: {wasted_count}");
+    }
+}
+
+#[test]
+fn a_backlog_frame_in_custody_times_out_once_later_frames_are_acked() {
+    let timeout_ms = get_median_timeout_ms(&drain_backlog(120, 0b100, 0.0));
+    assert!(timeout_ms <= 10_000, "{timeout_ms} ms");
+}
+
+#[test]
+fn a_backlog_does_not_keep_the_timeout_of_an_earlier_long_round_trip() {
+    let frames = drain_backlog(14_000, 0, 0.3);
+    let timeout_ms = get_median_timeout_ms(&frames[frames.len() / 2..]);
+    assert!(timeout_ms <= 10_000, "{timeout_ms} ms");
+}
