@@ -1,6 +1,6 @@
 //! The receive time that testimony proves, and what it means for a reading.
 
-use pastnet_evidence::Registry;
+use pastnet_evidence::{DeliveryLimit, Registry};
 use pastnet_protocol::{MAX_SLOTS, Quorum, SensorId};
 use smallvec::SmallVec;
 
@@ -107,8 +107,8 @@ pub struct Deadlines {
     compromise_time_ms: Option<u64>,
     /// Each end of service in force, with the time at which the cell stored it.
     service_ends: Vec<(u64, u64)>,
-    /// Each maximum delivery delay, with the time at which the cell stored it, latest record first.
-    delivery_limits: Vec<(u64, u64)>,
+    /// Each delivery limit, with the time at which the cell stored it, latest record first.
+    delivery_limits: Vec<(DeliveryLimit, u64)>,
 }
 
 impl Deadlines {
@@ -124,10 +124,7 @@ impl Deadlines {
             .list_delivery_limits()
             .rev()
             .filter_map(|(record, limit)| {
-                Some((
-                    limit.max_delay_ms,
-                    registry.get_stored_time_ms(record, sensor.cell())?,
-                ))
+                Some((*limit, registry.get_stored_time_ms(record, sensor.cell())?))
             });
         Self {
             compromise_time_ms: registry.get_compromise_time_ms(sensor),
@@ -155,12 +152,24 @@ impl Deadlines {
             .any(|(end_ms, _)| timestamp_ms >= *end_ms)
         {
             Timeliness::Retired
-        } else if (self.delivery_limits.iter().find(was_stored))
-            .is_some_and(|(max_delay_ms, _)| first_ms.saturating_sub(timestamp_ms) > *max_delay_ms)
-        {
+        } else if self.is_late(timestamp_ms, first_ms) {
             Timeliness::Late
         } else {
             Timeliness::Timely
         }
+    }
+
+    /// Only newer records can have `keeps_overdue`, which also applies the preceding limit.
+    fn is_late(&self, timestamp_ms: u64, mut received_ms: u64) -> bool {
+        while let Some((limit, stored_ms)) =
+            (self.delivery_limits.iter()).find(|(_, stored_ms)| *stored_ms <= received_ms)
+        {
+            let is_late = received_ms.saturating_sub(timestamp_ms) > limit.max_delay_ms;
+            if is_late || !limit.keeps_overdue || *stored_ms <= timestamp_ms {
+                return is_late;
+            }
+            received_ms = stored_ms - 1;
+        }
+        false
     }
 }
