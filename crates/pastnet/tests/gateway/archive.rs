@@ -178,14 +178,61 @@ fn write_back_reading(cluster: &Cluster, index: u32, timestamp_ms: u64) {
     });
 }
 
+fn declare_three_stations(cluster: &Cluster) {
+    for station in ["station-0", "station-1", "station-2"] {
+        cluster.run_ok(&[
+            "declare",
+            "--station",
+            station,
+            "--at",
+            "now",
+            "--reason",
+            "stolen",
+            "--yes",
+        ]);
+    }
+}
+
+fn count_rows(csv: &str) -> [usize; 3] {
+    [",verified,", ",conflict", ",notaries_compromised"].map(|text| csv.matches(text).count())
+}
+
+/// Waits until an exhibit from the archive has the `expected` result of [`count_rows`].
+fn wait_for_archived_counts(cluster: &Cluster, root: &str, expected: [usize; 3]) {
+    wait_for("the archive to have the certificates", || {
+        // The rows match the evidence, and the only finding is that of the declared signers.
+        match verify_archived_exhibit(cluster, root) {
+            Err(output) if output.contains("completeness is unproven") => {}
+            result => return Err(format!("{result:?}")),
+        }
+        match count_rows(&fs::read_to_string(cluster.get_path("exhibit/readings.csv")).unwrap()) {
+            counts if counts == expected => Ok(()),
+            counts => Err(format!("it has the row counts {counts:?}")),
+        }
+    });
+}
+
+#[test]
+fn a_voided_certificate_that_only_another_interval_refutes_is_unverifiable_in_the_archive() {
+    let cluster = start_cluster();
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    let verified_count = wait_until_archived(&cluster, &root);
+    declare_three_stations(&cluster);
+    // The readings that refute index 1 are all in earlier seal intervals.
+    let timestamp_ms = pastnet_deployment::time::get_wall_time_ms();
+    write_back_reading(&cluster, 1, timestamp_ms);
+    cluster.kill_station("station-5");
+    cluster.kill_station("station-6");
+    let all_times = cluster.run_ok(&["query", "--sensor", "a"]);
+    assert_eq!(count_rows(&all_times), [verified_count, 2, 0]);
+    wait_for_archived_counts(&cluster, &root, [verified_count, 0, 2]);
+}
+
 #[test]
 fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
     let cluster = start_cluster();
     let root = cluster.open_deployment().get_root_fingerprint().to_string();
     wait_until_archived(&cluster, &root);
-    let count_rows = |csv: &str| {
-        [",verified,", ",conflict", ",notaries_compromised"].map(|text| csv.matches(text).count())
-    };
     let query_counts = || count_rows(&cluster.run_ok(&["query", "--sensor", "a"]));
     let [verified_count, ..] = query_counts();
     // A certificate's checkpoint covers one aligned seal interval, and shows only the conflicts in it.
@@ -203,18 +250,7 @@ fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
         .unwrap();
 
     // Three of the five signers of each certificate are declared, so no signer would seal it.
-    for station in ["station-0", "station-1", "station-2"] {
-        cluster.run_ok(&[
-            "declare",
-            "--station",
-            station,
-            "--at",
-            "now",
-            "--reason",
-            "stolen",
-            "--yes",
-        ]);
-    }
+    declare_three_stations(&cluster);
     // The first is in a time that has its checkpoint, and the second follows the last checkpoint.
     write_back_reading(&cluster, 1000, refuting_ms - 1);
     write_back_reading(&cluster, 2000, pastnet_deployment::time::get_wall_time_ms());
@@ -224,17 +260,7 @@ fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
     let expected = query_counts();
     // Each reading has a row for each of the two variables.
     assert_eq!(expected, [verified_count, 2, 2]);
-    wait_for("the archive to have both certificates", || {
-        // The rows match the evidence, and the only finding is that of the declared signers.
-        match verify_archived_exhibit(&cluster, &root) {
-            Err(output) if output.contains("completeness is unproven") => {}
-            result => return Err(format!("{result:?}")),
-        }
-        match count_rows(&fs::read_to_string(cluster.get_path("exhibit/readings.csv")).unwrap()) {
-            counts if counts == expected => Ok(()),
-            counts => Err(format!("it has the row counts {counts:?}")),
-        }
-    });
+    wait_for_archived_counts(&cluster, &root, expected);
 
     cluster.run_ok(&["down"]);
     let names = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
