@@ -221,9 +221,11 @@ A model instance that wrote none of them compared every test with 15bd3ae. No ex
 | With more than `k` declared stations, `verified` may become `late` or `retired` | Accepted. I6 excepts that case. The receive time must have risen, which is new for `received_after_compromise` too, and must miss the deadline. Both checkers test the four wrong cases |
 | The window's test moved from the origin to the relay | Accepted. It has the same settling band and the fall to the minimum, and adds the probe |
 | The browser tests await the first of the panel's headings | Accepted. The text must still appear, and in the first heading |
-| The archive test dates its certificate beside the refuting reading | Its assertions are as strict, but the input now avoids a real limit, which `docs/verdicts.md` states and no test covers. With more than `k` declared stations, the archive can give `notaries_compromised` where a query of all times gives `conflict`. No invariant applies there, and both are `unverifiable` |
+| The archive test dates its certificate beside the refuting reading | Its assertions are as strict, but the input now avoids a real limit, which `docs/verdicts.md` states and a test of its own now covers. With more than `k` declared stations, the archive can give `notaries_compromised` where a query of all times gives `conflict`. No invariant applies there, and both are `unverifiable` |
+| An uncertified `clock_unknown` row may be followed by `verified` (22e0628) | The former rule was wrong: in seed 13252 one answer has the genuine row, `pending` with a clock error of 16 s, and a captured origin's copy without one. The new rule was weaker than necessary. It also passed a reader that loses or invents a clock error, in runs where nobody can forge a copy. Both checkers now make the exception only if the history's setup says that a station is captured, and only for a row without a clock error. Keying rows on the clock error was rejected: it makes the exception in every run, and for certified rows too |
 
 | Finding | Outcome |
 |---|---|
 | An exhibit relabelled as version 2 was judged by rules that ignore `keeps_overdue`. `pastnet-verify` accepted 24 `late` rows as `verified`, and the Python verifier did not | Both reject a version below 3 with such a limit or a migration. Whenever a record tightens a rule, the frozen rules must refuse it |
+| The same limit under `--records` still made `pastnet-verify` report 24 such rows as changed to `verified` | The frozen rules apply `keeps_overdue`, which no released record has. Two further tests show that version 2 can neither omit a migration that its summaries list, nor hide a backdated amendment from migrated records |
 | The mutation `drop-uncertified-seal` still matched, but no longer compiled | Repaired |

@@ -119,6 +119,8 @@ The notary's part went from 632 to 383 lines, and the whole from about 1,700 to 
 Seed 1124025 stopped a cell with three stale members: the successor, a voided member, and one that had been captured. The replacement
 reopens every notary, and that one's catch-up found the testimony of its captor, which it took as proof of an old disk. A disk cannot become
 old within one process, so only the first catch-up of a process now draws that conclusion. A restart at that moment still does.
+That stays: the station cannot tell its captor's signature from one that its own log lost, and three unavailable members exceed `f - 1`. Counting a voided
+member as an intact peer would change the quorum argument that the model checks.
 
 ## The two open limits cost only time
 
