@@ -150,3 +150,18 @@ Four failures came from the fix itself, two were missed alarms, and one was a ce
 | 4595499 | A refuted reading is `pending` for 0.1 s | The follower split a range and narrowed the previous round's listings, which dropped the refuting reading |
 | 4551269 | A verified reading is `late` | More than `k` stations were declared, so its time was the first undeclared signer's. I6 allows that. Both checkers now accept a missed deadline in such a cell only if `received_at` has risen |
 | 1124253, 2152551 | A reading is pending in the final query | The run ended early, because a `tainted` that had been withdrawn counted as the reading's verdict |
+
+# Seeds 0 to 99,999
+
+| Build | Seeds | Failed |
+|---|---|---|
+| de95e0b | Of 0 to 99,999 | 93326, a small radio's backlog; see [backlog.md](backlog.md#a-small-radios-backlog). 13252 was a wrong rule; see [checker-review.md](checker-review.md) |
+| 21119e0 with the checkers of 1abda37, and a draft of that fix on every radio | 0 to 99,999 | 0, in 314 simulated days with 17 million honest readings |
+| The same with the sensor of ccf3b39 | The 1,337 with new firmware on a small radio and the most kinds of faults that cause a backlog, of 20,056 such seeds | 0 |
+
+The full run took 325 to 527 s on each of 16 machines with 8 cores. The reproductions with real processes passed at 21119e0: a taint after wipes, replacements
+and restarts, a split reading in three runs, a receipt before the compromise, a cell's declaration in four modes, a backdated amendment in two, and
+a restart of 500 sensors. The 30 model checks passed, with 19.7 million states for the cell, 6.2 million for a replacement and 3.7 million for verdicts.
+
+**One seed can stand for a whole scenario.** The schedule of 93326 failed under all of 24 other seeds, so the cause was a rate and no race. Running a failed
+seed's file with `--count` tells those apart in a minute, and shows the margin that a fix leaves.
