@@ -194,18 +194,15 @@ impl ClockAgreement {
 
     /// Returns how far the round trip to `slot` exceeds the shortest one so far.
     pub fn get_queueing_ms(&self, slot: u8) -> Option<u64> {
-        Some(
-            self.get_round_trip_ms(slot)? - self.peers[usize::from(slot)].delays?.min_round_trip_ms,
-        )
+        let min_round_trip_ms = self.peers[usize::from(slot)].delays?.min_round_trip_ms;
+        Some(self.get_round_trip_ms(slot)? - min_round_trip_ms)
     }
 
     /// Returns how far the clock of `slot` is proved to be ahead of this station's, or behind if negative.
     pub fn get_offset_ms(&self, slot: u8, now: Now) -> Option<i64> {
         let (lower_ms, upper_ms) = self.get_offset_bounds(slot, now)?;
-        Some(
-            0.clamp(lower_ms, upper_ms)
-                .clamp(i64::MIN.into(), i64::MAX.into()) as i64,
-        )
+        let offset_ms = 0.clamp(lower_ms, upper_ms);
+        Some(offset_ms.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
     }
 
     /// Returns true if `q` clocks, this station's included, agree with it.

@@ -3,7 +3,7 @@
 //! A component owns its state. It reads a [`Context`], changes the slot's
 //! [`Store`] and adds to [`Actions`], which its caller performs.
 
-use pastnet_evidence::read::SegmentId;
+use pastnet_evidence::read::{SegmentId, SlotStatus};
 use pastnet_evidence::{
     Parameters, Registry, RootFingerprint, Signer, SlotSet, get_period_start_ms,
 };
@@ -195,8 +195,8 @@ pub struct Actions {
     pub messages: Vec<(StationId, Vec<u8>)>,
     /// By slot, the malformed or wrongly signed messages since the notary was opened.
     pub invalid_counts: [u64; MAX_SLOTS],
-    /// The blocks that were copied from peers since the notary was opened.
-    pub repaired_block_count: u64,
+    /// The counters of the components since the notary was opened.
+    pub status: SlotStatus,
     /// The peers whose connections are to be closed.
     pub stalled_stations: Vec<StationId>,
     /// Each seal that was stored, with the number of certificates that it replaced.

@@ -130,10 +130,8 @@ impl KeyStore {
 }
 
 fn read_required(file_system: &dyn FileSystem, name: &str) -> Result<Zeroizing<Vec<u8>>> {
-    file_system
-        .read_file(name)?
-        .map(Zeroizing::new)
-        .ok_or_else(|| create_key_file_error(name, "it does not exist"))
+    let bytes = file_system.read_file(name)?.map(Zeroizing::new);
+    bytes.ok_or_else(|| create_key_file_error(name, "it does not exist"))
 }
 
 pub(crate) fn create_key_file_error(name: &str, reason: impl ToString) -> FatalError {

@@ -215,12 +215,11 @@ pub struct EvidenceId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Evidence<'a> {
     /// All leaves, packed and ordered by sensor.
-    Whole {
-        statement: Statement,
-        signature: Signature,
-        #[serde(with = "serde_bytes")]
-        leaves: &'a [u8],
-    },
+    Whole(
+        Statement,
+        Signature,
+        #[serde(with = "serde_bytes")] &'a [u8],
+    ),
     /// One leaf with its inclusion proof.
     Excerpt(Excerpt),
 }
@@ -247,16 +246,12 @@ pub enum RegistryMessage {
 impl<'a> PeerMessage<'a> {
     /// Returns the bytes of the message.
     pub fn encode(&self) -> Vec<u8> {
-        encode_versioned(
-            (self.get_class() as u8) << CLASS_SHIFT | MESSAGE_VERSION,
-            self,
-        )
+        encode_versioned(get_first_byte(self.get_class()), self)
     }
 
     /// Parses `bytes`. Returns `None` if they are malformed or have another version.
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
-        let class_bits = (get_traffic_class(bytes) as u8) << CLASS_SHIFT;
-        decode_versioned(class_bits | MESSAGE_VERSION, bytes)
+        decode_versioned(get_first_byte(get_traffic_class(bytes)), bytes)
     }
 
     /// Returns the priority of the message. Messages of different classes may overtake each other.
@@ -288,9 +283,9 @@ pub fn get_traffic_class(message: &[u8]) -> TrafficClass {
     TrafficClass::ALL[usize::from(message.first().map_or(0, |byte| byte >> CLASS_SHIFT))]
 }
 
-/// Changes the traffic class of an encoded [`PeerMessage`].
-pub(crate) fn set_traffic_class(message: &mut [u8], class: TrafficClass) {
-    message[0] = (class as u8) << CLASS_SHIFT | MESSAGE_VERSION;
+/// Returns the first byte of an encoded [`PeerMessage`] of `class`.
+pub(crate) fn get_first_byte(class: TrafficClass) -> u8 {
+    (class as u8) << CLASS_SHIFT | MESSAGE_VERSION
 }
 
 impl EvidenceId {

@@ -333,10 +333,8 @@ impl Node {
     /// Compares global records with one fixed cell, a different slot in each `round`. Heartbeats
     /// do the same within a cell, so records spread over a bounded number of connections.
     fn gossip_registry(&mut self, round: u64) {
-        let (store, number) = (
-            &self.station.registry_store,
-            usize::from(self.station.config.station.0),
-        );
+        let store = &self.station.registry_store;
+        let number = usize::from(self.station.config.station.0);
         let cells = store.registry().list_cells();
         if let Some(cell) = cells.get(number % cells.len().max(1))
             && let Some(members) = store.registry().get_members(*cell)

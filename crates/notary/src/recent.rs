@@ -37,10 +37,8 @@ impl<K: Eq + Hash, V, const CAPACITY: usize> RecentMap<K, V, CAPACITY> {
             self.start_generation();
         }
         self.extra_count += extra_count;
-        self.generations[0]
-            .entry(key)
-            .insert_entry(value)
-            .into_mut()
+        let entry = self.generations[0].entry(key);
+        entry.insert_entry(value).into_mut()
     }
 
     /// Moves the entry of `key`, or a default one, to the present generation.

@@ -107,14 +107,12 @@ impl RegistryStore {
     pub fn get_records(&self, ids: &[Hash]) -> Vec<Record> {
         let mut size = 0;
         let records = ids.iter().filter_map(|id| self.registry.get_record(id));
-        records
-            .take_while(|record| {
-                let fits = size < TARGET_RESPONSE_BYTES;
-                size += encode_records([*record]).len();
-                fits
-            })
-            .cloned()
-            .collect()
+        let fits = |record: &&Record| {
+            let fits = size < TARGET_RESPONSE_BYTES;
+            size += encode_records([*record]).len();
+            fits
+        };
+        records.take_while(fits).cloned().collect()
     }
 
     /// Returns a digest of the global records and those of `cell`. It is only a hint for when to pull.

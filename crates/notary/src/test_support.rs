@@ -5,15 +5,15 @@ use std::sync::Arc;
 use pastnet_deployment::Provisioned;
 use pastnet_evidence::Registry;
 use pastnet_protocol::CellId;
-use pastnet_storage::{Log, MemoryFileSystem, SegmentStore};
+use pastnet_storage::MemoryFileSystem;
 
 use crate::clock::LinkDelays;
 use crate::context::{Context, Membership};
 use crate::keys::KeyStore;
-use crate::ledger::{Ledger, Rules};
-use crate::replacement::RecentStatements;
+use crate::registry_store::RegistryStore;
+use crate::station::Station;
 use crate::store::Store;
-use crate::{Now, Tuning};
+use crate::{NodeConfig, Now, Tuning};
 
 pub const CELL: CellId = CellId(0);
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -42,30 +42,28 @@ impl Environment {
         let disk = Arc::new(MemoryFileSystem::new(0));
         provisioned.write_station_keys(station, &*disk).unwrap();
         let keys = KeyStore::open(disk.clone(), get_now(0)).unwrap();
-        let parameters = registry.parameters();
-        let rules = Rules {
-            cell: CELL,
-            slot,
-            quorum: parameters.quorum,
-            clock_tolerance_ms: parameters.clock_tolerance_ms,
-            witness_retention_ms: parameters.witness_retention_ms,
-            tenure_start_ms: 0,
-            packing_age_ms: Tuning::default().packing_age_ms,
+        let config = NodeConfig {
+            station,
+            root: registry.fingerprint(),
+            tuning: Tuning::default(),
+            seed: 0,
         };
         let tenure = registry.get_tenure(CELL, station).unwrap();
         let secret = keys.read_slot_secret(CELL, tenure).unwrap().unwrap();
-        let store = Store::new(
-            Ledger::new(rules, secret, &registry),
-            Log::open(disk.clone(), "log", |_, _| {}).unwrap().0,
-            SegmentStore::open(disk.clone(), "segments"),
-            RecentStatements::open(disk, membership).unwrap(),
-            keys.marks.clone(),
-        );
+        let data = Arc::new(MemoryFileSystem::new(0));
+        let station = Station {
+            now: get_now(0),
+            config,
+            registry_store: RegistryStore::open(&config, &keys, data.clone()).unwrap(),
+            data,
+            keys,
+        };
+        let (store, _) = Store::open(&station, membership, tenure, secret).unwrap();
         let environment = Self {
             registry,
             membership,
-            keys,
-            tuning: Tuning::default(),
+            keys: station.keys,
+            tuning: config.tuning,
         };
         (environment, store)
     }

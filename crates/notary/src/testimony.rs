@@ -296,11 +296,7 @@ impl CompactTestimony {
 
     /// Returns the long form, given its `leaves`.
     pub(crate) fn expand<'a>(&self, leaves: &'a ResolvedLeaves) -> Evidence<'a> {
-        Evidence::Whole {
-            statement: self.statement,
-            signature: self.signature.clone(),
-            leaves: leaves.as_bytes(),
-        }
+        Evidence::Whole(self.statement, self.signature.clone(), leaves.as_bytes())
     }
 }
 

@@ -46,8 +46,7 @@ impl Default for Tuning {
 impl Tuning {
     /// Returns the time from `wall_ms` to the end of the present batch window of `cell`.
     pub(crate) fn compute_window_delay_ms(&self, cell: CellId, wall_ms: u64) -> u64 {
-        let offset_ms = compute_cell_offset_ms(cell, self.batch_window_ms);
-        compute_delay_ms(wall_ms, self.batch_window_ms, offset_ms)
+        compute_delay_ms(cell, wall_ms, self.batch_window_ms)
     }
 
     /// Returns the time from `wall_ms` to the next run of a periodic task of `cell`. The task runs at
@@ -59,11 +58,7 @@ impl Tuning {
         wall_ms: u64,
         interval_ms: u64,
     ) -> u64 {
-        let delay_ms = compute_delay_ms(
-            wall_ms,
-            interval_ms,
-            compute_cell_offset_ms(cell, interval_ms),
-        ) - 1;
+        let delay_ms = compute_delay_ms(cell, wall_ms, interval_ms) - 1;
         delay_ms + self.compute_window_delay_ms(cell, wall_ms.saturating_add(delay_ms))
     }
 }
@@ -74,8 +69,9 @@ pub(crate) fn compute_cell_offset_ms(cell: CellId, interval_ms: u64) -> u64 {
     ((u128::from(fraction) * u128::from(interval_ms)) >> 32) as u64
 }
 
-/// Returns the time, at least 1 ms, until the wall clock is `offset_ms` past a multiple of `interval_ms`.
-fn compute_delay_ms(wall_ms: u64, interval_ms: u64, offset_ms: u64) -> u64 {
+/// Returns the time, at least 1 ms, until the wall clock is the offset of `cell` past a multiple of `interval_ms`.
+fn compute_delay_ms(cell: CellId, wall_ms: u64, interval_ms: u64) -> u64 {
+    let offset_ms = compute_cell_offset_ms(cell, interval_ms);
     let interval_ms = interval_ms.max(1);
     interval_ms - wall_ms.saturating_sub(offset_ms) % interval_ms
 }

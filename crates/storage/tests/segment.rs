@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{LeafRef, LeafWriter, MerkleTree, Signature, UNCERTIFIED, hash_leaf};
 use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SensorId, StationId};
 use pastnet_storage::{
@@ -199,7 +200,7 @@ fn pages_hold_exactly_the_overlapping_leaves() {
             let page = store
                 .begin_scan(budget_bytes)
                 .unwrap()
-                .find_leaves(sensor, from_ms, to_ms)
+                .find_leaves(SensorRange::new(sensor, from_ms, to_ms))
                 .unwrap();
             assert!(page.until_ms > from_ms && page.until_ms <= to_ms);
             assert!(budget_bytes == usize::MAX || page.sealed.len() < 12);
@@ -211,7 +212,7 @@ fn pages_hold_exactly_the_overlapping_leaves() {
                 .collect();
             let mut scan = store.begin_scan(usize::MAX).unwrap();
             let excerpts = scan
-                .find_excerpts(sensor, from_ms, page.until_ms)
+                .find_excerpts(SensorRange::new(sensor, from_ms, page.until_ms))
                 .unwrap()
                 .excerpts;
             let mut actual: Vec<_> = page.sealed.iter().map(|leaf| &leaf.bytes).collect();
@@ -250,9 +251,9 @@ fn unsigned_and_uncertified_leaves_have_no_excerpts() {
         let store = SegmentStore::open(Arc::new(MemoryFileSystem::new(0)), "segments");
         store.insert(&segment).unwrap();
         let mut scan = store.begin_scan(1 << 20).unwrap();
-        let page = scan.find_leaves(sensor, 0, 6).unwrap();
+        let page = scan.find_leaves(SensorRange::new(sensor, 0, 6)).unwrap();
         assert_eq!((page.sealed.len(), page.uncertified.len()), (0, 1));
-        let page = scan.find_excerpts(sensor, 0, 6).unwrap();
+        let page = scan.find_excerpts(SensorRange::new(sensor, 0, 6)).unwrap();
         assert_eq!((page.excerpts.len(), page.uncertified.len()), (0, 1));
     }
 }
@@ -275,9 +276,11 @@ fn scrub_finds_corruption_and_lookups_fail_until_it_is_repaired() {
             panic!("expected one damaged segment")
         };
         let find_leaves = || {
-            store
-                .begin_scan(1 << 20)?
-                .find_leaves(SensorId::new(CELL, 0), 0, u64::MAX)
+            store.begin_scan(1 << 20)?.find_leaves(SensorRange::new(
+                SensorId::new(CELL, 0),
+                0,
+                u64::MAX,
+            ))
         };
         assert_eq!(find_leaves().unwrap_err().kind(), ErrorKind::InvalidData);
         store

@@ -98,9 +98,9 @@ impl Detector {
         let (registry, slot) = (context.registry, context.membership.slot);
         let is_undeclared = |sensor: SensorId| registry.find_cell_declaration(sensor).is_none();
         // Without the segment, a later window that lies wholly after the fork shows it.
-        ledger.restore_pruned_windows(|sensor, timestamps| {
-            let lookup = || segments.find_leaves_cached(sensor, timestamps, LOOKUP_BUDGET_BYTES);
-            Some(is_undeclared(sensor).then(lookup)?.ok()?.0.sealed)
+        ledger.restore_pruned_windows(|range| {
+            let lookup = || segments.find_leaves_cached(range, LOOKUP_BUDGET_BYTES);
+            Some(is_undeclared(range.sensor).then(lookup)?.ok()?.0.sealed)
         });
         let suspects = &mut ledger.alarms_mut().suspects;
         if suspects.is_empty() && context.now.monotonic_ms >= self.retry_ms {

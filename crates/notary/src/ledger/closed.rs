@@ -54,10 +54,8 @@ impl ClosedRanges {
         let (lower, higher) =
             (self.0).split_at(self.0.partition_point(|range| range.last_index < index));
         let lower_ms = lower.last().map_or(0, |range| range.last_ms);
-        (
-            lower_ms,
-            higher.first().map_or(u64::MAX, |range| range.first_ms),
-        )
+        let upper_ms = higher.first().map_or(u64::MAX, |range| range.first_ms);
+        (lower_ms, upper_ms)
     }
 
     /// Closes every hole whose readings would be older than `expiry_ms`, and so can never verify.

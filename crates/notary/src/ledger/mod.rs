@@ -87,6 +87,8 @@ pub(crate) struct Counters {
 pub(crate) struct CellState {
     rules: Rules,
     secret: SlotSecret,
+    /// The time of the rows being inserted. Each method of [`Ledger`] that can insert one sets it.
+    arrival: Arrival,
     counters: Counters,
     quotas: Quotas,
     reputation: Reputation,
@@ -113,6 +115,7 @@ impl Ledger {
         let state = CellState {
             rules,
             secret,
+            arrival: Arrival::default(),
             counters: Counters::default(),
             quotas: Quotas::default(),
             reputation: Reputation::default(),

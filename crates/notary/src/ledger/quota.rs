@@ -107,12 +107,9 @@ impl Quotas {
     /// Makes `source` the source of `row`, and moves its count there.
     pub fn transfer(&mut self, row: &mut Row, source: Source, sensor_usage: &mut SensorUsage) {
         let count = i32::from(row.has(flag::USES_QUOTA));
-        self.add(
-            std::mem::replace(&mut row.source, source),
-            sensor_usage,
-            -count,
-        );
+        self.add(row.source, sensor_usage, -count);
         self.add(source, sensor_usage, count);
+        row.source = source;
     }
 
     /// Returns the number of counted rows that `slot` supplied by any path.

@@ -5,7 +5,6 @@ mod read;
 
 use pastnet_evidence::{Parameters, Record, Registry, Tenure};
 use pastnet_protocol::{CellId, Frame, StationId};
-use pastnet_storage::{Log, SegmentStore, get_segment_directory};
 
 pub use self::read::refuse_request;
 use crate::alarm::{Alarms, Detector};
@@ -15,12 +14,10 @@ use crate::context::{Actions, Context, Membership, SlotIo};
 use crate::diagnosis::Diagnosis;
 use crate::endorsement::Attester;
 use crate::frame_list::Receiver;
-use crate::ledger::{Ledger, Rules};
 use crate::marks::MarkStore;
 use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
 use crate::registry_store::RegistryStore;
-use crate::replacement::RecentStatements;
 use crate::save::{Origin, OriginIo, Route, Saver};
 use crate::seal::Sealer;
 use crate::station::Station;
@@ -39,6 +36,11 @@ struct RegistryView {
     parameters: Parameters,
     /// Each with the capture period of its station.
     tenures: Vec<(Tenure, Option<u32>)>,
+}
+
+/// Returns the numbers of the sensors whose entries in `table` are selected.
+fn list_numbers<T>(table: &[T], is_selected: impl Fn(&T) -> bool) -> Vec<u32> {
+    Vec::from_iter((0..table.len() as u32).filter(|number| is_selected(&table[*number as usize])))
 }
 
 impl RegistryView {
@@ -100,41 +102,13 @@ impl Notary {
             return Ok(None);
         };
         let parameters = registry.parameters();
-        let rules = Rules {
-            cell,
-            slot: tenure.slot,
-            quorum: parameters.quorum,
-            clock_tolerance_ms: parameters.clock_tolerance_ms,
-            witness_retention_ms: parameters.witness_retention_ms,
-            tenure_start_ms: tenure.since_ms,
-            packing_age_ms: station.config.tuning.packing_age_ms,
-        };
-        let mut locations = Vec::new();
-        let (log, recovery) = Log::open(
-            station.data.clone(),
-            &format!("cell-{}/log", cell.0),
-            |location, _| locations.push(location),
-        )?;
-        let mark = station.keys.marks.get_slot_mark(cell);
-        let is_stale = recovery.is_damaged
-            || mark.map_or(tenure.generation > 0, |mark| {
-                mark.is_stale || log.sequence() < mark.sequence
-            });
-        let ledger = Ledger::new(rules, secret, registry);
-        let statements = RecentStatements::open(station.data.clone(), membership)?;
-        let segments = SegmentStore::open(station.data.clone(), &get_segment_directory(cell));
+        let (store, locations) = Store::open(station, membership, tenure, secret)?;
         let mut notary = Self {
             membership,
             incarnation,
             view: RegistryView::new(registry, cell),
             registry_digest: 0,
-            store: Store::new(
-                ledger,
-                log,
-                segments,
-                statements,
-                station.keys.marks.clone(),
-            ),
+            store,
             actions: Actions::new(membership),
             clock: ClockAgreement::new(*parameters, incarnation),
             diagnosis: Diagnosis::default(),
@@ -153,9 +127,6 @@ impl Notary {
             is_heartbeat_held: false,
         };
         notary.adapt_to_registry(&station.registry_store);
-        if is_stale {
-            notary.store.mark_stale()?;
-        }
         let context = &notary.create_context(station, station.now);
         let io = &mut SlotIo::new(context, &mut notary.store, &mut notary.actions);
         replay::restore_state(io, &*station.data, &locations)?;
@@ -459,11 +430,7 @@ impl Notary {
             invalid_messages: self.actions.invalid_counts[usize::from(slot)],
             unsupported_candidates: ledger.count_unsupported(slot),
             false_testimony: self.store.get_false_testimony(slot).cloned(),
-            refuted_sensors: (0..)
-                .zip(&refuted_origins)
-                .filter(|(_, origins)| origins.contains(slot))
-                .map(|(number, _)| number)
-                .collect(),
+            refuted_sensors: list_numbers(&refuted_origins, |origins| origins.contains(slot)),
         });
         SlotStatus {
             cell: self.membership.cell.0,
@@ -471,12 +438,8 @@ impl Notary {
             is_caught_up: self.is_caught_up(),
             is_disk_intact: !self.store.is_stale(),
             is_clock_confirmed: context.is_clock_confirmed,
-            refused_frames: self.origins[0].refused_frames
-                + self.origins[1].refused_frames
-                + self.saver.refused_frames,
             is_clock_refuted: self.diagnosis.is_clock_refuted,
             is_link_saturated: self.diagnosis.is_link_saturated,
-            acked_frames: self.origins[0].acked_frames + self.origins[1].acked_frames,
             commits: self.store.commit_count(),
             stored_blocks: counters.stored_blocks,
             vouched_readings: counters.vouched_readings,
@@ -491,17 +454,14 @@ impl Notary {
             unreviewed_sensors: (context.registry).count_unreviewed_sensors(self.membership.cell),
             log_bytes: self.store.log().size_bytes(),
             sensors_awaiting_rekey: self.saver.rekeys.count_awaiting_sensors(now),
-            off_schedule_sensors: (0..)
-                .zip(series)
-                .filter(|(_, series)| series.is_off_schedule(now.wall_ms))
-                .map(|(number, _)| number)
-                .collect(),
+            off_schedule_sensors: list_numbers(series, |series| {
+                series.is_off_schedule(now.wall_ms)
+            }),
             peers: peers.collect(),
             last_reading_s: (series.iter())
                 .map(|series| (series.find_newest_timestamp_ms() / 1000) as u32)
                 .collect(),
-            fetched_testimonies: self.sync.testimony.set.fetched_count,
-            repaired_blocks: self.actions.repaired_block_count,
+            ..self.actions.status
         }
     }
 

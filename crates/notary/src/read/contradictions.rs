@@ -44,7 +44,7 @@ fn list_certified_timestamps(
     range: SensorRange,
     is_selected: impl Fn(ReadingRef<'_>) -> bool,
 ) -> io::Result<Vec<u64>> {
-    let sealed = (scan.find_leaves(range.sensor, range.from_ms, range.to_ms)?).sealed;
+    let sealed = scan.find_leaves(range)?.sealed;
     let unsealed = store.ledger().list_unsealed(range);
     let entries = (sealed.iter().flat_map(Leaf::list_entries))
         .chain(list_leaf_entries(&unsealed))

@@ -46,7 +46,7 @@ impl SlotIo<'_> {
     pub fn create_summary(&self, nonce: [u8; 16], selection: Selection) -> io::Result<Summary> {
         let mut listings = Vec::new();
         let complete = self.scan_selection(&selection, SUMMARY_BUDGET_BYTES, |scan, range| {
-            let page = scan.find_leaves(range.sensor, range.from_ms, range.to_ms)?;
+            let page = scan.find_leaves(range)?;
             let range = SensorRange::new(range.sensor, range.from_ms, page.until_ms);
             let listing = Listing {
                 unsealed: self.list_unsealed(range, &page.uncertified),
@@ -74,7 +74,7 @@ impl SlotIo<'_> {
     fn add_contradictions(&self, range: SensorRange, mut listing: Listing) -> io::Result<Listing> {
         for point in find_contradictions(self.store, range, &listing.unsealed)? {
             let mut scan = self.store.segments().begin_scan(SUMMARY_BUDGET_BYTES)?;
-            for leaf in (scan.find_leaves(point.sensor, point.from_ms, point.to_ms)?).sealed {
+            for leaf in scan.find_leaves(point)?.sealed {
                 let hash = hash_leaf(&leaf.bytes);
                 if !listing.sealed.contains(&hash) {
                     listing.sealed.push(hash);
@@ -108,16 +108,14 @@ impl SlotIo<'_> {
         loop {
             let (mut seals, mut ranges) = (Vec::new(), Vec::new());
             let complete = self.scan_selection(selection, budget_bytes, |scan, range| {
-                let page = scan.find_excerpts(range.sensor, range.from_ms, range.to_ms)?;
+                let page = scan.find_excerpts(range)?;
                 let range = SensorRange::new(range.sensor, range.from_ms, page.until_ms);
                 let unsealed = self.list_unsealed(range, &page.uncertified);
                 seals.extend(page.excerpts);
                 ranges.push(range);
                 for point in find_contradictions(self.store, range, &unsealed)? {
                     let mut scan = self.store.segments().begin_scan(budget_bytes)?;
-                    seals.extend(
-                        (scan.find_excerpts(point.sensor, point.from_ms, point.to_ms)?).excerpts,
-                    );
+                    seals.extend(scan.find_excerpts(point)?.excerpts);
                     ranges.push(point);
                 }
                 Ok(range.to_ms)

@@ -179,7 +179,8 @@ impl RangeLister<'_> {
         if is_full && stored.until_ms > range.from_ms || is_history && scan.is_exhausted() {
             return Ok(());
         }
-        let page = scan.find_leaves(range.sensor, stored.until_ms, range.to_ms)?;
+        let page =
+            scan.find_leaves(SensorRange::new(range.sensor, stored.until_ms, range.to_ms))?;
         for leaf in page.sealed {
             if leaf.first_ms <= range.from_ms && listed.has_readings(range, &leaf.bytes) {
                 stored.relisted = merge_listed_leaves(range, [&stored.relisted, &leaf.bytes]);
@@ -296,9 +297,8 @@ fn add_testimony(
             let id = TestimonyId::new(id.signer, &id.root_prefix);
             announcements.push(Announcement { number, id });
         } else if let Some(bytes) = store.read_evidence(number)
-            && let Some(LogRecord::Evidence(Evidence::Whole {
-                signature, leaves, ..
-            })) = LogRecord::decode(&bytes)
+            && let Some(LogRecord::Evidence(Evidence::Whole(_, signature, leaves))) =
+                LogRecord::decode(&bytes)
         {
             sent_bytes += bytes.len();
             writer.add_testimony(signature, iterate_items(leaves));

@@ -53,9 +53,7 @@ pub fn store_certificates(io: &mut SlotIo<'_>, excerpts: Vec<Excerpt>) -> Result
         };
         let arrival = io.context.get_arrival();
         if let Ok(leaf) = LeafRef::parse(&certified) {
-            io.store
-                .ledger_mut()
-                .open_certified_readings(&leaf, arrival);
+            (io.store.ledger_mut()).open_certified_readings(&leaf, arrival);
         }
         io.store.append_record(&LogRecord::Certified(&certified));
         for evidence in evidence_list {
@@ -86,21 +84,14 @@ fn find_new_certificates(
             let row = rows
                 .entry(reading)
                 .or_insert_with(|| Row::new(reading, None, Source::Testimony(attester.slot), 0));
-            row.add_testimony(
-                attester.slot,
-                received_s.max(attester.earliest_s),
-                attester.is_trusted,
-            );
+            let received_s = received_s.max(attester.earliest_s);
+            row.add_testimony(attester.slot, received_s, attester.is_trusted);
         }
     }
     let is_stale = store.is_stale();
     let get_time = |row: &Row| {
         let time = row.get_receive_time(context.quorum())?;
-        Some(
-            time.trusted_s
-                .filter(|_| !is_stale)
-                .unwrap_or(time.signed_s),
-        )
+        (time.trusted_s.filter(|_| !is_stale)).or(Some(time.signed_s))
     };
     let is_better = |reading: &ReadingRef<'_>, received_s: u32, held_s: u32| {
         let classify = |time_s| series.classify_time(reading.timestamp_ms, time_s);
@@ -117,8 +108,10 @@ fn find_new_certificates(
     let closed = (times.keys()).filter(|reading| series.is_closed(reading.index));
     let closed_ms = closed.map(|reading| reading.timestamp_ms);
     let lookup = SensorRange::from_timestamps(sensor, closed_ms).and_then(|range| {
-        let (segments, range_ms) = (store.segments(), range.from_ms..range.to_ms);
-        (segments.find_leaves_cached(sensor, range_ms, LOOKUP_BUDGET_BYTES)).ok()
+        (store
+            .segments()
+            .find_leaves_cached(range, LOOKUP_BUDGET_BYTES))
+        .ok()
     });
     let leaves = lookup.unwrap_or_default().0.sealed;
     for (reading, sealed_s) in leaves.iter().flat_map(Leaf::list_entries) {

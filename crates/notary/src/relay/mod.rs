@@ -439,9 +439,7 @@ impl Relay {
         let length = encode_custody_receipt(frame, &mut receipt);
         self.receipts
             .push((sender.address, receipt[..length].to_vec()));
-        self.commit_ms = self
-            .commit_ms
-            .min(io.now.monotonic_ms + SPOOL_COMMIT_DELAY_MS);
+        self.commit_ms = (self.commit_ms).min(io.now.monotonic_ms + SPOOL_COMMIT_DELAY_MS);
         true
     }
 

@@ -119,9 +119,6 @@ pub struct Origin {
     delay_ms: u64,
     /// When to stop waiting for extra shares or to drop a batch.
     review_ms: u64,
-    pub acked_frames: u64,
-    /// Frames dropped because the cell was too far behind.
-    pub refused_frames: u64,
 }
 
 impl Origin {
@@ -196,7 +193,7 @@ impl Origin {
             None if self.is_backlog() => {
                 return io.send(relay, PeerMessage::Deferred { token });
             }
-            None => return self.refused_frames += 1,
+            None => return io.actions.status.refused_frames += 1,
             Some(true) if frame.requests_ack() => {}
             Some(_) => {
                 return io.send(relay, PeerMessage::Rejected { token });
@@ -271,7 +268,7 @@ impl Origin {
                 continue;
             }
             let is_authentic = self.authenticate_frame(io, &frame);
-            self.refused_frames += u64::from(is_authentic.is_none());
+            io.actions.status.refused_frames += u64::from(is_authentic.is_none());
             let is_authentic = is_authentic == Some(true);
             let may_check = is_authentic && io.context.is_caught_up;
             let choose_index = || self.gap_reporter.choose_index(io, &frame, check);
@@ -501,13 +498,11 @@ impl Origin {
             let is_late_challenge = frame.header().attempt >= MIN_CHALLENGE
                 && context.now.monotonic_ms - batch.sent_ms
                     > context.parameters().clock_tolerance_ms
-                && shares
-                    .iter()
-                    .any(|(slot, _)| *slot == context.membership.slot);
+                && (shares.iter()).any(|(slot, _)| *slot == context.membership.slot);
             let mut buffer = [0; MAX_REPLY_BYTES];
             let reply = match gap_index {
                 _ if shares.len() >= quorum_size => {
-                    self.acked_frames += 1;
+                    actions.status.acked_frames += 1;
                     let length = encode_ack(&frame, batch.stated_time_ms, &shares, &mut buffer);
                     &buffer[..length]
                 }
@@ -545,8 +540,7 @@ fn remove_request(ledger: &Ledger, frame: &Frame<'_>, mut use_frame: impl FnMut(
     let mut buffer = [0; MAX_FRAME_BYTES];
     while !blocks.is_empty() {
         let mut writer = FrameWriter::new(&mut buffer, header);
-        let block_count = blocks
-            .iter()
+        let block_count = (blocks.iter())
             .take_while(|block| writer.push(**block))
             .count();
         blocks.drain(..block_count.max(1));

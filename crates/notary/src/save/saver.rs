@@ -1,6 +1,7 @@
 //! Every slot's side of a save: stores a batch, commits, and only then returns its shares.
 
 use pastnet_evidence::is_certified;
+use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::{
     Frame, FrameDigest, MAX_SLOTS, RangeDigest, SensorId, Share, compute_digests, compute_shares,
 };
@@ -51,8 +52,6 @@ struct HeldShares {
 pub struct Saver {
     pub rekeys: Rekeys,
     pub pacing: Pacing,
-    /// Frames that were malformed or beyond a limit.
-    pub refused_frames: u64,
     held_shares: Vec<HeldShares>,
     pub streamed_blocks: StreamedBlocks,
     lookup_bytes: [usize; MAX_SLOTS + 1],
@@ -115,10 +114,8 @@ impl Saver {
             })
         };
         let (mut confirmed, mut refused) = (Vec::with_capacity(parsed.len()), Vec::<u16>::new());
-        let (mut stored_frames, mut window_lengths) = (
-            Vec::with_capacity(frames.len()),
-            Vec::with_capacity(parsed.len()),
-        );
+        let mut stored_frames = Vec::with_capacity(frames.len());
+        let mut window_lengths = Vec::with_capacity(parsed.len());
         let (mut request_count, mut ranges, mut has_refused_spooled) = (0, Vec::new(), false);
         for (frame_index, frame) in parsed.iter().copied().enumerate() {
             store.ledger().prefetch_ahead(frame_index, get_access);
@@ -134,7 +131,7 @@ impl Saver {
                 .filter(|_| admission != Admission::Refused)
                 .and_then(|frame| Some((store.ledger().get_series(frame.sensor())?, frame)));
             let Some((series, frame)) = accepted else {
-                self.refused_frames += 1;
+                actions.status.refused_frames += 1;
                 refused.extend(request_index);
                 has_refused_spooled |= is_spooled;
                 continue;
@@ -234,12 +231,9 @@ impl Saver {
         let link_keys = frames
             .iter()
             .map(|frame| ledger.list_series()[frame.sensor().number() as usize].link_key());
+        let jobs = Vec::from_iter(link_keys.zip(digests));
         let mut shares = vec![Share::default(); frames.len()];
-        compute_shares(
-            &link_keys.zip(digests).collect::<Vec<_>>(),
-            stated_time_ms,
-            &mut shares,
-        );
+        compute_shares(&jobs, stated_time_ms, &mut shares);
         shares
     }
 
@@ -351,11 +345,11 @@ impl Saver {
             self.spool_leaves.retain(|leaf| leaf.sensor == sensor);
             drop_blocks(&mut self.blocks, &self.spool_leaves);
         }
-        let mut pruned = self.blocks.iter().filter(|block| is_pruned(block));
-        let Some(first) = pruned.next() else {
+        let pruned = self.blocks.iter().filter(|block| is_pruned(block));
+        let Some(range) = SensorRange::from_timestamps(sensor, pruned.map(|row| row.timestamp_ms))
+        else {
             return true;
         };
-        let timestamps = first.timestamp_ms..pruned.next_back().unwrap_or(first).timestamp_ms + 1;
         let spent_bytes = slot.map(|slot| &mut self.lookup_bytes[usize::from(slot)]);
         let budget_count = ledger.list_series().len().div_ceil(LOOKUP_SENSOR_COUNT);
         if spent_bytes.as_deref() >= Some(&(budget_count * LOOKUP_BYTES_PER_SECOND)) {
@@ -363,8 +357,7 @@ impl Saver {
         }
         // After a failed or incomplete lookup the reading is stored a second time.
         let (page, cost_bytes) =
-            (segments.find_leaves_cached(sensor, timestamps, LOOKUP_BUDGET_BYTES))
-                .unwrap_or_default();
+            (segments.find_leaves_cached(range, LOOKUP_BUDGET_BYTES)).unwrap_or_default();
         if let Some(spent_bytes) = spent_bytes {
             *spent_bytes += cost_bytes.max(MIN_LOOKUP_BYTES);
         }

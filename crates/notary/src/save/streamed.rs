@@ -47,10 +47,8 @@ impl StreamedBlocks {
         if frame.requests_ack() && request.range.is_none() {
             return;
         }
-        let (entries, origin) = (
-            self.entries.entry(frame.sensor()).or_default(),
-            frame.origin(),
-        );
+        let entries = self.entries.entry(frame.sensor()).or_default();
+        let origin = frame.origin();
         // The ledger has decoded the frame already.
         let _ = frame.decode_blocks(layout, |block| {
             let index = block.reading.index;

@@ -191,14 +191,14 @@ fn origin_acks_at_a_quorum_of_distinct_slots_however_late() {
     for responder in [0, 1, 2, 3, 3] {
         slot.answer_batch(sent_ms, responder, 1);
     }
-    assert_eq!(slot.origin.acked_frames, 0);
+    assert_eq!(slot.actions.status.acked_frames, 0);
     assert_eq!(slot.actions.invalid_counts[..7], [0, 0, 0, 1, 0, 0, 0]);
 
     let context = &slot.environment.create_context(sent_ms + 16_000);
     slot.origin.handle_timeout(context, &mut slot.actions);
     assert!(slot.actions.messages.is_empty(), "the batch was repeated");
     slot.answer_batch(sent_ms + 16_000, 6, 1);
-    assert_eq!(slot.origin.acked_frames, 1);
+    assert_eq!(slot.actions.status.acked_frames, 1);
 }
 
 #[test]
@@ -428,7 +428,7 @@ fn every_relay_of_a_backlog_frame_gets_its_ack_once_from_one_save() {
     let (late_relays, window_indices) = take_acks(&mut slot);
     assert_eq!(late_relays, [3, 4, 5, 6, 7]);
     assert!(!window_indices.contains(&Some(0)));
-    assert_eq!(slot.origin.acked_frames, 1);
+    assert_eq!(slot.actions.status.acked_frames, 1);
 }
 
 #[test]

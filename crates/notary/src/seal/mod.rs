@@ -19,7 +19,6 @@ use pastnet_storage::{MAX_SEGMENT_BYTES, SegmentReader};
 pub use self::message::SealMessage;
 use self::outline::{PartialLeaves, encode_requested_leaves};
 use self::proposal::{Contents, Proposal, ProposerLimits};
-use self::proposer::Proposer;
 use self::schedule::{Schedule, get_turn_ms};
 use self::selection::is_enough_covered;
 pub use self::selection::{compare_leaves, list_unsealable};
@@ -39,9 +38,13 @@ const MAX_ANSWERS_PER_SECOND: usize = 16;
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 
 /// The sealing state of one notary slot. None of it outlives a restart.
+#[derive(Default)]
 pub struct Sealer {
     schedule: Schedule,
-    proposer: Proposer,
+    /// The epoch in which this slot last had its turn for an uncertified seal.
+    uncertified_epoch: Option<u64>,
+    /// The root of this slot's last uncertified proposal, until it is sealed.
+    unsealed_root: Option<Hash>,
     /// Indexed by slot, this notary's included.
     slots: Vec<SlotState>,
     /// The last epoch in which the expired rows were dropped.
@@ -64,9 +67,8 @@ impl Sealer {
         let slots = (0..parameters.quorum.slot_count()).map(|_| SlotState::default());
         Self {
             schedule: Schedule::new(cell, parameters),
-            proposer: Proposer::default(),
             slots: slots.collect(),
-            expiry_epoch: None,
+            ..Self::default()
         }
     }
 
@@ -225,13 +227,13 @@ impl Sealer {
         if !io.context.is_ready() {
             return Ok(());
         }
-        let own_proposal = &mut self.slots[usize::from(io.context.membership.slot)].proposal;
-        if (own_proposal.as_ref()).is_none_or(|proposal| get_age_ms(proposal) >= turn_ms)
-            && let Some(proposal) = self.proposer.propose_if_due(io, &mut self.schedule)?
+        let slot = io.context.membership.slot;
+        let own_proposal = self.slots[usize::from(slot)].proposal.as_ref();
+        if own_proposal.is_none_or(|proposal| get_age_ms(proposal) >= turn_ms)
+            && let Some(proposal) = self.propose_if_due(io)?
         {
-            let (slot, leaf_count) = (io.context.membership.slot, proposal.statement.leaf_count);
-            (self.schedule).record_proposal(now_ms, slot, leaf_count as usize);
-            *own_proposal = Some(proposal);
+            (self.schedule).record_proposal(now_ms, slot, proposal.statement.leaf_count as usize);
+            self.slots[usize::from(slot)].proposal = Some(proposal);
         }
         let epoch = self.schedule.get_epoch(io.context.now.wall_ms);
         if self.expiry_epoch.replace(epoch) != Some(epoch) {
@@ -284,7 +286,7 @@ impl Sealer {
 
     /// Ends the epoch's turns if the seal `id`, which replaced `sealed_count` certificates, covered enough.
     pub fn handle_stored_seal(&mut self, io: &SlotIo<'_>, id: &SegmentId, sealed_count: usize) {
-        self.proposer.unsealed_root.take_if(|root| *root == id.root);
+        self.unsealed_root.take_if(|root| *root == id.root);
         for state in &mut self.slots {
             (state.proposal).take_if(|proposal| proposal.statement.root == id.root);
         }

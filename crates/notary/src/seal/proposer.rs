@@ -2,41 +2,29 @@
 
 use std::io::ErrorKind;
 
-use pastnet_evidence::Hash;
 use pastnet_protocol::CellId;
 use pastnet_storage::Segment;
 
 use super::outline::outline_leaves;
 use super::proposal::{Contents, Proposal};
-use super::schedule::{BACKLOG_READINGS, Schedule, Trigger};
+use super::schedule::{BACKLOG_READINGS, Trigger};
 use super::selection::{self, Leaves, TARGET_SEGMENT_BYTES};
-use super::{SealMessage, uncertified};
+use super::{SealMessage, Sealer, uncertified};
 use crate::Result;
 use crate::context::SlotIo;
 use crate::store::seals;
 
-#[derive(Default)]
-pub struct Proposer {
-    /// The epoch in which this slot last had its turn for an uncertified seal.
-    uncertified_epoch: Option<u64>,
-    /// The root of this slot's last uncertified proposal, until it is sealed.
-    pub unsealed_root: Option<Hash>,
-}
-
-impl Proposer {
+impl Sealer {
     /// Sends and returns a proposal if this slot has a turn and something to seal.
-    pub fn propose_if_due(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        schedule: &mut Schedule,
-    ) -> Result<Option<Proposal>> {
+    pub(super) fn propose_if_due(&mut self, io: &mut SlotIo<'_>) -> Result<Option<Proposal>> {
         let (now, membership, live_slots) =
             (io.context.now, io.context.membership, io.context.live_slots);
         let has_quorum = live_slots.len() >= io.context.quorum().size();
         let Some(signer) = io.context.get_signer().filter(|_| has_quorum) else {
             return Ok(None);
         };
-        let (mut leaves, selected_count) = select_certified(io, schedule)?.unwrap_or_default();
+        let (mut leaves, selected_count) = self.select_certified(io)?.unwrap_or_default();
+        let schedule = &self.schedule;
         let epoch = schedule.get_epoch(now.wall_ms);
         if leaves.is_empty()
             && schedule.has_uncertified_turn(now.wall_ms, membership.slot, live_slots)
@@ -71,30 +59,28 @@ impl Proposer {
         proposal.endorse(io, signer);
         Ok(Some(proposal))
     }
-}
 
-/// Returns the leaves of the certified readings and their count, if a seal of them is due.
-fn select_certified(
-    io: &mut SlotIo<'_>,
-    schedule: &mut Schedule,
-) -> Result<Option<(Leaves, usize)>> {
-    let (context, certified_count) = (io.context, io.store.ledger().certified_count());
-    let (now, slot) = (context.now, context.membership.slot);
-    let poll_trigger = || schedule.poll_trigger(now, slot, context.live_slots, certified_count);
-    let Some(trigger) = (certified_count > 0).then(poll_trigger).flatten() else {
-        return Ok(None);
-    };
-    seals::prune_redundant_certificates(io)?;
-    let delay_ms =
-        selection::get_selection_delay_ms(context.parameters(), trigger == Trigger::Backlog);
-    let epoch_start_ms = schedule.get_epoch_start_ms(now.wall_ms);
-    let (reading_count, earlier_count) = selection::count_readings(io, delay_ms, epoch_start_ms);
-    let is_due = match trigger {
-        Trigger::Interval => earlier_count > 0,
-        Trigger::Backlog => reading_count >= BACKLOG_READINGS / 2,
-    };
-    let select_leaves = || selection::select_leaves(io, delay_ms);
-    Ok(is_due.then(|| (select_leaves(), reading_count)))
+    /// Returns the leaves of the certified readings and their count, if a seal of them is due.
+    fn select_certified(&mut self, io: &mut SlotIo<'_>) -> Result<Option<(Leaves, usize)>> {
+        let (context, certified_count) = (io.context, io.store.ledger().certified_count());
+        let (now, slot, schedule) = (context.now, context.membership.slot, &mut self.schedule);
+        let poll_trigger = || schedule.poll_trigger(now, slot, context.live_slots, certified_count);
+        let Some(trigger) = (certified_count > 0).then(poll_trigger).flatten() else {
+            return Ok(None);
+        };
+        seals::prune_redundant_certificates(io)?;
+        let delay_ms =
+            selection::get_selection_delay_ms(context.parameters(), trigger == Trigger::Backlog);
+        let epoch_start_ms = schedule.get_epoch_start_ms(now.wall_ms);
+        let (reading_count, earlier_count) =
+            selection::count_readings(io, delay_ms, epoch_start_ms);
+        let is_due = match trigger {
+            Trigger::Interval => earlier_count > 0,
+            Trigger::Backlog => reading_count >= BACKLOG_READINGS / 2,
+        };
+        let select_leaves = || selection::select_leaves(io, delay_ms);
+        Ok(is_due.then(|| (select_leaves(), reading_count)))
+    }
 }
 
 /// Cuts `leaves` to what fits a segment and returns that, unless there are none.

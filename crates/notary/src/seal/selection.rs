@@ -76,11 +76,8 @@ fn create_selector(context: &Context<'_>, delay_ms: u64) -> impl Fn(&Series, &Ro
 /// Returns the leaves of the readings that [`create_selector`] selects.
 pub(super) fn select_leaves(io: &SlotIo<'_>, delay_ms: u64) -> Leaves {
     let select = create_selector(io.context, delay_ms);
-    let encode_leaf = |series: &Series| {
-        series
-            .view_all_rows()
-            .encode_leaf(|row| select(series, row))
-    };
+    let encode_leaf =
+        |series: &Series| (series.view_all_rows()).encode_leaf(|row| select(series, row));
     let leaves = (io.store.ledger().list_series().iter()).filter_map(encode_leaf);
     // The copy has no spare capacity. A station's memory peaks when it collects these leaves.
     leaves.map(|leaf| leaf[..].to_vec()).collect()

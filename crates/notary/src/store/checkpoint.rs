@@ -92,7 +92,7 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
             continue;
         };
         let max_count = sensors.len() * MAX_LEAVES_PER_NEEDED_LEAF;
-        if !matches!(evidence, Evidence::Whole { statement, .. } if statement.leaf_count as usize > max_count)
+        if !matches!(evidence, Evidence::Whole(statement, ..) if statement.leaf_count as usize > max_count)
         {
             let location = store.compressor.append(&mut store.log, &bytes);
             store.evidence.relocate(number, location);

@@ -20,11 +20,7 @@ const TIME_BUCKET_S: u32 = 32;
 impl Evidence<'_> {
     pub fn get_parts(&self) -> Option<(&Statement, &Signature)> {
         match self {
-            Self::Whole {
-                statement,
-                signature,
-                ..
-            } => Some((statement, signature)),
+            Self::Whole(statement, signature, _) => Some((statement, signature)),
             Self::Excerpt(excerpt) => match excerpt.signatures.as_slice() {
                 [signature] => Some((&excerpt.statement, signature)),
                 _ => None,
@@ -39,7 +35,7 @@ impl Evidence<'_> {
 
     fn list_leaves(&self) -> impl Iterator<Item = &[u8]> {
         let (packed, single) = match self {
-            Self::Whole { leaves, .. } => (*leaves, None),
+            Self::Whole(.., leaves) => (*leaves, None),
             Self::Excerpt(excerpt) => (&[][..], Some(&excerpt.leaf[..])),
         };
         iterate_items(packed).chain(single)
@@ -56,7 +52,7 @@ impl Evidence<'_> {
     pub fn get_id(&self) -> EvidenceId {
         let signer = (self.get_parts()).map_or(StationId(0), |(_, signature)| signature.station);
         match self {
-            Self::Whole { statement, .. } => EvidenceId::new(signer, statement, None),
+            Self::Whole(statement, ..) => EvidenceId::new(signer, statement, None),
             Self::Excerpt(excerpt) => {
                 EvidenceId::new(signer, &excerpt.statement, Some(excerpt.leaf_index))
             }
@@ -65,7 +61,7 @@ impl Evidence<'_> {
 
     /// Parses the leaves, which must be certifiable and in ascending order of sensor.
     pub fn parse_leaves(&self) -> Option<Vec<LeafRef<'_>>> {
-        if matches!(self, Self::Whole { leaves, .. } if leaves.len() > MAX_TESTIMONY_BYTES) {
+        if matches!(self, Self::Whole(.., leaves) if leaves.len() > MAX_TESTIMONY_BYTES) {
             return None;
         }
         let leaves = self.list_leaves().take(MAX_TESTIMONY_READINGS + 1);
@@ -83,11 +79,7 @@ impl Evidence<'_> {
     /// Returns the excerpts of those of `sensors`, which are ascending, that have a leaf.
     pub fn extract_excerpts(&self, sensors: &[SensorId]) -> Vec<Excerpt> {
         let (statement, signature, leaves) = match self {
-            Self::Whole {
-                statement,
-                signature,
-                leaves,
-            } => (statement, signature, leaves),
+            Self::Whole(statement, signature, leaves) => (statement, signature, leaves),
             Self::Excerpt(excerpt) => return vec![excerpt.clone()],
         };
         let tree = build_tree(leaves);
@@ -139,11 +131,7 @@ impl SlotIo<'_> {
     /// Returns true if the statement of `evidence` covers its leaves and has a valid signature.
     pub fn is_authentic(&mut self, evidence: &Evidence<'_>) -> bool {
         match evidence {
-            Evidence::Whole {
-                statement,
-                signature,
-                leaves,
-            } => {
+            Evidence::Whole(statement, signature, leaves) => {
                 *statement == create_statement(self.store.cell(), leaves)
                     && self.verify_statement(statement, signature)
             }
@@ -240,7 +228,7 @@ impl SlotIo<'_> {
         let (ledger, arrival) = (&mut self.store.ledger, self.context.get_arrival());
         // An excerpt is accepted beyond its signer's quota, but then only supports existing rows.
         let may_create_rows =
-            matches!(evidence, Evidence::Whole { .. }) || ledger.has_testimony_capacity(attester);
+            matches!(evidence, Evidence::Whole(..)) || ledger.has_testimony_capacity(attester);
         let leaves = evidence.parse_leaves().unwrap_or_default();
         let number = self.store.evidence.next_number();
         ledger.apply_leaves(&leaves, attester, number, may_create_rows, arrival)

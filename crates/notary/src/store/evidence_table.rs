@@ -57,10 +57,7 @@ impl EvidenceTable {
 
     /// Returns the number of the durable testimony `id`.
     pub fn find_number(&self, id: &EvidenceId) -> Option<u32> {
-        self.numbers
-            .get(id)
-            .copied()
-            .filter(|number| *number < self.committed_count)
+        (self.numbers.get(id).copied()).filter(|number| *number < self.committed_count)
     }
 
     /// Iterates over the durable testimony from the number `from` on.
@@ -72,11 +69,12 @@ impl EvidenceTable {
 
     /// Returns true if fetching `id` would add nothing.
     pub fn is_known(&self, id: &EvidenceId) -> bool {
+        let whole_id = EvidenceId {
+            leaf_index: None,
+            ..*id
+        };
         self.numbers.contains_key(id)
-            || self.numbers.contains_key(&EvidenceId {
-                leaf_index: None,
-                ..*id
-            })
+            || self.numbers.contains_key(&whole_id)
             || self.redundant_ids.contains_key(id)
     }
 

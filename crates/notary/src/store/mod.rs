@@ -11,9 +11,9 @@ pub mod seals;
 
 use std::cell::Cell;
 
-use pastnet_evidence::{Excerpt, SignatureVerifier};
-use pastnet_protocol::CellId;
-use pastnet_storage::{Location, Log, SegmentStore};
+use pastnet_evidence::{Excerpt, SignatureVerifier, Tenure};
+use pastnet_protocol::{CellId, SlotSecret};
+use pastnet_storage::{Location, Log, SegmentStore, get_segment_directory};
 
 use self::compression::RecordCompressor;
 pub use self::evidence::create_statement;
@@ -21,9 +21,11 @@ pub use self::evidence_table::EvidenceTable;
 pub use self::record::{LogRecord, push_stored_block};
 use self::seals::StoredSeal;
 use crate::Result;
-use crate::ledger::Ledger;
+use crate::context::Membership;
+use crate::ledger::{Ledger, Rules};
 use crate::marks::MarkStore;
 use crate::replacement::RecentStatements;
+use crate::station::Station;
 
 pub struct Store {
     ledger: Ledger,
@@ -55,34 +57,56 @@ pub struct Store {
 }
 
 impl Store {
-    /// Returns a store whose `log` has not been replayed yet.
-    pub fn new(
-        ledger: Ledger,
-        log: Log,
-        segments: SegmentStore,
-        statements: RecentStatements,
-        marks: MarkStore,
-    ) -> Self {
-        Self {
+    /// Opens the files of the slot of `tenure`. Returns the locations of the log records to replay.
+    pub fn open(
+        station: &Station,
+        membership: Membership,
+        tenure: &Tenure,
+        secret: SlotSecret,
+    ) -> Result<(Self, Vec<Location>)> {
+        let (cell, parameters) = (membership.cell, station.registry().parameters());
+        let rules = Rules {
+            cell,
+            slot: tenure.slot,
+            quorum: parameters.quorum,
+            clock_tolerance_ms: parameters.clock_tolerance_ms,
+            witness_retention_ms: parameters.witness_retention_ms,
+            tenure_start_ms: tenure.since_ms,
+            packing_age_ms: station.config.tuning.packing_age_ms,
+        };
+        let (directory, mut locations) = (format!("cell-{}/log", cell.0), Vec::new());
+        let (log, recovery) = Log::open(station.data.clone(), &directory, |location, _| {
+            locations.push(location)
+        })?;
+        let mark = station.keys.marks.get_slot_mark(cell);
+        let is_stale = recovery.is_damaged
+            || mark.map_or(tenure.generation > 0, |mark| {
+                mark.is_stale || log.sequence() < mark.sequence
+            });
+        let mut store = Self {
             committed_sequence: log.sequence(),
-            ledger,
+            ledger: Ledger::new(rules, secret, station.registry()),
             log,
             compressor: RecordCompressor::new(),
-            segments,
+            segments: SegmentStore::open(station.data.clone(), &get_segment_directory(cell)),
             last_seal: None,
             logged_seal_count: 0,
             checkpoint_bytes: 0,
             checkpoint_ms: 0,
             evidence: EvidenceTable::default(),
-            statements,
+            statements: RecentStatements::open(station.data.clone(), membership)?,
             verifier: SignatureVerifier::default(),
             false_testimony: Default::default(),
-            marks,
+            marks: station.keys.marks.clone(),
             is_stale: false,
             needs_reopen: Cell::new(false),
             has_caught_up: false,
             commit_count: 0,
+        };
+        if is_stale {
+            store.mark_stale()?;
         }
+        Ok((store, locations))
     }
 
     fn cell(&self) -> CellId {

@@ -82,14 +82,12 @@ impl<'a> Block<'a> {
 
 /// Appends `row` to the packed list of a [`LogRecord::Blocks`].
 pub fn push_stored_block(list: &mut Vec<u8>, sensor: SensorId, row: &Row) {
-    push_item(
-        list,
-        &encode_value(&StoredBlock {
-            block: Block::from_row(sensor, row),
-            source: row.source,
-            stored_s: row.stored_s,
-        }),
-    );
+    let stored = StoredBlock {
+        block: Block::from_row(sensor, row),
+        source: row.source,
+        stored_s: row.stored_s,
+    };
+    push_item(list, &encode_value(&stored));
 }
 
 impl<'a> LogRecord<'a> {

@@ -201,8 +201,7 @@ pub fn prune_redundant_certificates(io: &mut SlotIo<'_>) -> Result<()> {
         let Some(range) = SensorRange::from_timestamps(series.sensor(), timestamps) else {
             continue;
         };
-        let page = scan.find_leaves(range.sensor, range.from_ms, range.to_ms);
-        for leaf in page.unwrap_or_default().sealed {
+        for leaf in scan.find_leaves(range).unwrap_or_default().sealed {
             let times = BTreeMap::from_iter(leaf.list_entries());
             let get_time = |row: &Row| times.get(&row.reading()).filter(|_| is_kept(&row)).copied();
             copies.extend(series.encode_leaf(get_time));

@@ -107,7 +107,7 @@ fn store_blocks<'a>(
         io.store.append_record(&LogRecord::Blocks(&record));
         (io.actions).schedule_commit(io.context.tuning.batch_window_ms);
     }
-    io.actions.repaired_block_count += stored_count;
+    io.actions.status.repaired_blocks += stored_count;
     stored_count
 }
 
@@ -201,16 +201,10 @@ impl ItemSet for ReadingSet {
                 leaves.extend((!leaf.is_empty()).then(|| leaf.finish()));
             }
         }
-        let (columns, lengths) = (
-            LeafColumns::encode(leaves.iter().map(Vec::as_slice)),
-            compress(&encode_value(&lengths)),
-        );
-        Ok(encode_value(&(
-            end_number,
-            columns,
-            Bytes::new(&lengths),
-            Bytes::new(&witnesses),
-        )))
+        let columns = LeafColumns::encode(leaves.iter().map(Vec::as_slice));
+        let lengths = compress(&encode_value(&lengths));
+        let (lengths, witnesses) = (Bytes::new(&lengths), Bytes::new(&witnesses));
+        Ok(encode_value(&(end_number, columns, lengths, witnesses)))
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
@@ -220,25 +214,23 @@ impl ItemSet for ReadingSet {
             return Ok(Outcome::Postponed);
         };
         let leaves = columns.decode().unwrap_or_default();
-        let leaves = (leaves.iter().take(MAX_BLOCKS)).flat_map(|leaf| LeafRef::parse(leaf));
-        let readings = leaves.flat_map(|leaf| {
-            leaf.iter()
-                .map(move |(reading, _)| (leaf.sensor(), reading))
-        });
         let lengths = decompress(lengths).and_then(|bytes| decode_value::<Vec<u16>>(&bytes));
-        let blocks =
-            readings
-                .zip(lengths.unwrap_or_default())
-                .map(|((sensor, reading), length)| {
-                    let length = usize::from(length).checked_sub(1);
-                    let witnesses = length.and_then(|length| witnesses.split_off(..length));
-                    Some(Block {
-                        sensor,
-                        reading,
-                        witnesses,
-                    })
-                });
-        store_blocks(io, reply.peer, blocks, Purpose::Backfill);
+        let (mut lengths, mut blocks) = (lengths.unwrap_or_default().into_iter(), Vec::new());
+        for leaf in (leaves.iter().take(MAX_BLOCKS)).flat_map(|leaf| LeafRef::parse(leaf)) {
+            for ((reading, _), length) in leaf
+                .iter()
+                .zip(&mut lengths)
+                .take(MAX_BLOCKS - blocks.len())
+            {
+                let length = usize::from(length).checked_sub(1);
+                blocks.push(Some(Block {
+                    sensor: leaf.sensor(),
+                    reading,
+                    witnesses: length.and_then(|length| witnesses.split_off(..length)),
+                }));
+            }
+        }
+        store_blocks(io, reply.peer, blocks.into_iter(), Purpose::Backfill);
         let (group, sensor_count) = (reply.fetch.id, io.store.ledger().list_series().len());
         match self.cursors.get_mut(&group) {
             Some(cursor) if *cursor < end_number => *cursor = end_number,

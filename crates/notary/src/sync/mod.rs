@@ -30,7 +30,7 @@ pub use self::testimony::FetchedEvidence;
 use self::testimony::TestimonySet;
 use crate::Result;
 use crate::context::SlotIo;
-use crate::message::{CellMessage, Inventory, set_traffic_class};
+use crate::message::{CellMessage, Inventory, get_first_byte};
 use crate::testimony::Missing;
 
 /// How long an announced seal may take to complete locally, besides the transit of its signatures.
@@ -55,7 +55,7 @@ impl SyncIo for SlotIo<'_> {
         // Peers fetch the testimony that a missed seal has pruned. The request for that seal must
         // not queue behind those answers.
         if is_long_answer && !self.context.is_caught_up {
-            set_traffic_class(&mut bytes, TrafficClass::Bulk);
+            bytes[0] = get_first_byte(TrafficClass::Bulk);
         }
         self.actions.send_encoded(peer as u8, bytes);
     }

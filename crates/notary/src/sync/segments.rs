@@ -149,10 +149,8 @@ impl ItemSet for SegmentSet {
 
     /// A notary compares its intact copies with all that its peer knows of.
     fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
-        let (segments, from_ms) = (
-            io.store.segments(),
-            decode_value(&query.filter).unwrap_or(0),
-        );
+        let segments = io.store.segments();
+        let from_ms = decode_value(&query.filter).unwrap_or(0);
         let after = query.from_key.checked_sub(1).map(|first_ms| SegmentId {
             first_ms,
             last_ms: u64::MAX,
@@ -178,12 +176,9 @@ impl ItemSet for SegmentSet {
         let segments = io.store.segments();
         let is_intact = || (segments.read_segment(&id, |reader| reader.verify_checksums())).is_ok();
         let offset = decode_value(hint).filter(|offset| *offset > 0 || is_intact());
-        Ok(
-            match offset.map(|offset| segments.read_chunk(&id, offset, CHUNK_BYTES)) {
-                Some(Ok((bytes, size_bytes))) => encode_value(&(size_bytes, Bytes::new(&bytes))),
-                _ => Vec::new(),
-            },
-        )
+        let chunk = offset.and_then(|offset| segments.read_chunk(&id, offset, CHUNK_BYTES).ok());
+        let item = chunk.map(|(bytes, size_bytes)| encode_value(&(size_bytes, Bytes::new(&bytes))));
+        Ok(item.unwrap_or_default())
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {

@@ -55,7 +55,6 @@ pub struct TestimonySet {
     announced_count: u32,
     /// The count of the stored testimony at each of the last broadcasts, oldest first.
     stored_counts: [u32; EXCERPT_DELAY_HEARTBEATS],
-    pub fetched_count: u64,
     /// Those of the fetched testimony, which the owner takes.
     pub signatures: Vec<Signature>,
     followers: [Follower; MAX_SLOTS],
@@ -235,10 +234,8 @@ impl ItemSet for TestimonySet {
             signature: parts.1.clone(),
             compact_leaves: encode_compact_leaves(&leaves),
         });
-        Ok(encode_value(&compact.map_or(
-            FetchedEvidence::Full(evidence),
-            FetchedEvidence::Short,
-        )))
+        let item = compact.map_or(FetchedEvidence::Full(evidence), FetchedEvidence::Short);
+        Ok(encode_value(&item))
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
@@ -270,7 +267,7 @@ impl ItemSet for TestimonySet {
             io.actions.report_invalid(peer as u8);
             return Ok(Outcome::Postponed);
         }
-        self.fetched_count += 1;
+        io.actions.status.fetched_testimonies += 1;
         (self.signatures).extend(evidence.get_parts().map(|(_, signature)| signature.clone()));
         // Only a certificate justifies an excerpt beyond its signer's quota.
         let has_capacity = (io.store.get_attester(context, &evidence))

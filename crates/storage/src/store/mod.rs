@@ -11,7 +11,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pastnet_evidence::read::SegmentId;
-use pastnet_protocol::{CellId, SensorId};
+use pastnet_evidence::read::SensorRange;
+use pastnet_protocol::CellId;
 
 use crate::file_system::{File, FileSystem, create_data_error, get_parent, join_path};
 use crate::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
@@ -232,12 +233,11 @@ impl SegmentStore {
     /// [`Self::release_lookup_cache`].
     pub fn find_leaves_cached(
         &self,
-        sensor: SensorId,
-        timestamps: Range<u64>,
+        range: SensorRange,
         budget_bytes: usize,
     ) -> io::Result<(LeafPage, usize)> {
         let mut scan = SegmentScan::new(self, budget_bytes, self.lookup_cache.take())?;
-        let page = scan.find_leaves(sensor, timestamps.start, timestamps.end)?;
+        let page = scan.find_leaves(range)?;
         self.lookup_cache.replace(Some(scan.cache));
         Ok((page, budget_bytes - scan.budget_bytes))
     }

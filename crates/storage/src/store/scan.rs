@@ -6,7 +6,7 @@ use std::io;
 
 use pastnet_evidence::Excerpt;
 use pastnet_evidence::read::SegmentId;
-use pastnet_protocol::SensorId;
+use pastnet_evidence::read::SensorRange;
 
 use super::{Partition, SegmentStore};
 use crate::{Leaf, SegmentReader};
@@ -95,16 +95,11 @@ impl<'a> SegmentScan<'a> {
         self.budget_bytes = self.budget_bytes.saturating_sub(size_bytes);
     }
 
-    /// Returns the first page of the leaves of `sensor` that overlap `from_ms..to_ms`. A leaf
+    /// Returns the first page of the sensor's leaves that overlap `range`. A leaf
     /// overlaps a range if the interval from its lowest to its highest timestamp does.
-    pub fn find_leaves(
-        &mut self,
-        sensor: SensorId,
-        from_ms: u64,
-        to_ms: u64,
-    ) -> io::Result<LeafPage> {
-        let (items, until_ms) = self.find(from_ms, to_ms, |reader| {
-            Ok(reader.read_leaf(sensor)?.map(|leaf| Match {
+    pub fn find_leaves(&mut self, range: SensorRange) -> io::Result<LeafPage> {
+        let (items, until_ms) = self.find(range.from_ms, range.to_ms, |reader| {
+            Ok(reader.read_leaf(range.sensor)?.map(|leaf| Match {
                 first_ms: leaf.first_ms,
                 last_ms: leaf.last_ms,
                 size_bytes: leaf.bytes.len() * get_cost_factor(reader),
@@ -127,13 +122,9 @@ impl<'a> SegmentScan<'a> {
     }
 
     /// Like `find_leaves`, with proofs for the leaves of signed segments.
-    pub fn find_excerpts(
-        &mut self,
-        sensor: SensorId,
-        from_ms: u64,
-        to_ms: u64,
-    ) -> io::Result<ExcerptPage> {
-        let (items, until_ms) = self.find(from_ms, to_ms, |reader| {
+    pub fn find_excerpts(&mut self, range: SensorRange) -> io::Result<ExcerptPage> {
+        let sensor = range.sensor;
+        let (items, until_ms) = self.find(range.from_ms, range.to_ms, |reader| {
             let (cost_factor, is_signed) = (get_cost_factor(reader), reader.id().is_signed);
             Ok(reader
                 .read_proven_leaf(sensor)?

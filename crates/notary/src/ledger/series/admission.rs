@@ -40,6 +40,7 @@ impl Ledger {
         monotonic_ms: u64,
     ) -> Admission {
         let (series_count, limit) = (self.series.len(), max_per_index.unwrap_or(usize::MAX));
+        self.state.arrival.monotonic_ms = monotonic_ms;
         let admission = self.update_series(sensor, |series, state| {
             let gap = series.find_gap(blocks);
             let mut admission = Admission::Stored;
@@ -62,7 +63,7 @@ impl Ledger {
             if is_over_limit && max_per_index.is_some() {
                 return Admission::Refused;
             }
-            series.store_blocks(state, blocks, gap, monotonic_ms);
+            series.store_blocks(state, blocks, gap);
             admission
         });
         blocks.clear();
@@ -115,13 +116,7 @@ impl Series {
     }
 
     /// `gap` is the result of [`Self::find_gap`].
-    fn store_blocks(
-        &mut self,
-        state: &mut CellState,
-        blocks: &mut Vec<Row>,
-        gap: Option<usize>,
-        monotonic_ms: u64,
-    ) {
+    fn store_blocks(&mut self, state: &mut CellState, blocks: &mut Vec<Row>, gap: Option<usize>) {
         let alive_until_s = self.last_witnessed_ms / 1000 + u64::from(LIVENESS_WINDOW_S);
         for block in blocks.iter_mut() {
             if (1..=alive_until_s).contains(&block.stored_s.into()) {
@@ -130,10 +125,10 @@ impl Series {
         }
         let last = (blocks.last()).map(|last| (last.source.get_slot(), last.index));
         if let Some(row_offset) = gap {
-            self.insert_blocks(state, row_offset, blocks, monotonic_ms);
+            self.insert_blocks(state, row_offset, blocks);
         }
         for block in blocks.drain(..) {
-            self.store_alternative(state, block, monotonic_ms);
+            self.store_alternative(state, block);
         }
         if let Some((slot, index)) = last.filter(|(_, index)| self.is_closed(*index)) {
             (state.alarms.closed_arrivals).insert(slot, (self.sensor, index));
@@ -143,43 +138,37 @@ impl Series {
             for (_, row) in Vec::from_iter(cached) {
                 self.unpack_rows(row.index, row.index);
                 if let Err(row_offset) = self.find_reading(row.reading()) {
-                    self.insert_blocks(state, row_offset, &mut vec![row], monotonic_ms);
+                    self.insert_blocks(state, row_offset, &mut vec![row]);
                 }
             }
         }
     }
 
-    fn insert_blocks(
-        &mut self,
-        state: &mut CellState,
-        row_offset: usize,
-        blocks: &mut Vec<Row>,
-        monotonic_ms: u64,
-    ) {
+    fn insert_blocks(&mut self, state: &mut CellState, row_offset: usize, blocks: &mut Vec<Row>) {
         for block in blocks.iter_mut() {
             state.quotas.acquire(block, &mut self.usage);
         }
         state.counters.stored_blocks += blocks.len() as u64;
-        self.insert_rows(state, row_offset, blocks, monotonic_ms);
+        self.insert_rows(state, row_offset, blocks);
     }
 
     /// Stores a block whose index may have rows already. A row with the same block takes its source.
-    fn store_alternative(&mut self, state: &mut CellState, mut block: Row, monotonic_ms: u64) {
+    fn store_alternative(&mut self, state: &mut CellState, mut block: Row) {
         let mut row_offsets = self.find_range(block.index, block.index);
         let same_block = row_offsets.find(|offset| is_same_block(&self.rows[*offset], &block));
         let row_offset = match (same_block, self.find_reading(block.reading())) {
             (Some(row_offset), _) => row_offset,
             (None, Err(row_offset)) => {
-                return self.insert_blocks(state, row_offset, &mut vec![block], monotonic_ms);
+                return self.insert_blocks(state, row_offset, &mut vec![block]);
             }
             (None, Ok(first)) if self.rows[first].has(flag::HAS_WITNESSES) => {
                 block.flags |= flag::VARIANT;
-                return self.insert_blocks(state, first + 1, &mut vec![block], monotonic_ms);
+                return self.insert_blocks(state, first + 1, &mut vec![block]);
             }
             (None, Ok(first)) => {
                 self.rows[first].adopt_block(&block);
                 state.counters.stored_blocks += 1;
-                self.mark_changed(state, block.index, monotonic_ms);
+                self.mark_changed(state, block.index);
                 first
             }
         };

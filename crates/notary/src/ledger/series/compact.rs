@@ -120,11 +120,11 @@ impl Ledger {
             series.unpack_rows(access.first_index?, runs.last()?.0.end - 1);
             let (rows, mut end) = (series.rows.as_slice(), usize::MAX);
             let get_rank = |row: &Row| {
-                let is_binding = state.rules.is_binding(row);
+                let support = state.reputation.get_support(row);
                 (
                     !row.has(flag::VARIANT),
-                    is_binding,
-                    state.reputation.get_support(row),
+                    state.rules.is_binding(row),
+                    support,
                 )
             };
             entries.clear();
@@ -132,21 +132,16 @@ impl Ledger {
                 end = series.find_row_offset_near(indices.start, end);
                 for index in indices.clone() {
                     let start = end;
-                    end += rows[start..]
-                        .iter()
-                        .take_while(|row| row.index == index)
-                        .count();
+                    end += (rows[start..].iter().take_while(|row| row.index == index)).count();
                     let row_offset = match end - start {
                         1 => start,
                         _ => (start..end).max_by_key(|offset| get_rank(&rows[*offset]))?,
                     };
                     let received_s =
                         ((rows[row_offset].timestamp_ms / 1000) as i64).checked_add(*delay_s)?;
-                    let received_s = u32::try_from(received_s).ok();
-                    entries.push(ResolvedReading::new(
-                        row_offset,
-                        received_s.filter(|time| is_certified(*time))?,
-                    ));
+                    let received_s =
+                        (received_s.try_into().ok()).filter(|time| is_certified(*time))?;
+                    entries.push(ResolvedReading::new(row_offset, received_s));
                 }
             }
             (leaves.push_leaf(series, &entries) == entries.len()).then_some(())?;

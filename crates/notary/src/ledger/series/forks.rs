@@ -4,8 +4,8 @@
 //! match must not declare an honest sensor, so each sensor counts the combinations that were tried.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
+use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::{MAX_SLOTS, SensorId};
 use pastnet_storage::Leaf;
 
@@ -135,12 +135,10 @@ impl Series {
         &mut self,
         state: &mut CellState,
         last_index: u32,
-        find_leaves: impl Fn(SensorId, Range<u64>) -> Option<Vec<Leaf>>,
+        find_leaves: impl Fn(SensorRange) -> Option<Vec<Leaf>>,
     ) -> Option<()> {
         let (closed, quorum) = (*self.closed.find(last_index)?, state.rules.quorum);
-        let first_index = closed
-            .first_index
-            .max(self.get_first_covered_index(last_index));
+        let first_index = (closed.first_index).max(self.get_first_covered_index(last_index));
         let [first_ms, last_ms] = [first_index, last_index].map(|index| {
             let age_ms = u64::from(closed.last_index - index).saturating_mul(self.sample_period_ms);
             closed.last_ms.saturating_sub(age_ms).max(closed.first_ms)
@@ -150,13 +148,14 @@ impl Series {
             let is_settled = |row: &Row| row.is_settled(quorum);
             (first_index..=last_index)
                 .find(|index| !self.get_index_rows(*index).iter().any(is_settled))?;
-            let timestamps = first_ms.saturating_sub(margin_ms)..last_ms.saturating_add(margin_ms);
-            let leaves = find_leaves(self.sensor, timestamps)?;
+            let from_ms = first_ms.saturating_sub(margin_ms);
+            let to_ms = last_ms.saturating_add(margin_ms);
+            let leaves = find_leaves(SensorRange::new(self.sensor, from_ms, to_ms))?;
             for (reading, _) in leaves.iter().flat_map(Leaf::list_entries) {
                 if (first_index..=last_index).contains(&reading.index)
                     && let Err(row_offset) = self.find_reading(reading)
                 {
-                    self.insert_reading(state, row_offset, reading, Arrival::default());
+                    self.insert_reading(state, row_offset, reading);
                     self.rows[row_offset].mark_sealed();
                 }
             }
@@ -189,10 +188,11 @@ impl Ledger {
     /// at a closed index: a fork can start inside a window. `find_leaves` reads the sealed leaves of a range.
     pub fn restore_pruned_windows(
         &mut self,
-        find_leaves: impl Fn(SensorId, Range<u64>) -> Option<Vec<Leaf>>,
+        find_leaves: impl Fn(SensorRange) -> Option<Vec<Leaf>>,
     ) {
         for (sensor, index) in std::mem::take(&mut self.state.alarms.closed_arrivals).into_values()
         {
+            self.state.arrival = Arrival::default();
             self.update_series(sensor, |series, state| {
                 series.restore_window(state, index, &find_leaves)
             });

@@ -30,7 +30,7 @@ use super::cursors::Cursors;
 use super::quota::SensorUsage;
 use super::references::ReferenceList;
 use super::row::{Row, Source, flag};
-use super::{Arrival, CellState, Rules};
+use super::{CellState, Rules};
 
 /// More unpacked rows than a sensor with a sample period of a few seconds has.
 const BUSY_SENSOR_ROWS: usize = 128;
@@ -323,19 +323,13 @@ impl Series {
 
     /// Moves `rows`, which ascend, to `row_offset`, and marks this slot's windows that contain them as changed.
     #[inline]
-    fn insert_rows(
-        &mut self,
-        state: &mut CellState,
-        row_offset: usize,
-        rows: &mut Vec<Row>,
-        monotonic_ms: u64,
-    ) {
+    fn insert_rows(&mut self, state: &mut CellState, row_offset: usize, rows: &mut Vec<Row>) {
         state.row_count += rows.len();
         self.last_index = self.last_index.max(rows.last().map(|row| row.index));
         let mut marked_index = None;
         for row in rows.iter() {
             if marked_index < Some(row.index) {
-                marked_index = self.mark_changed(state, row.index, monotonic_ms);
+                marked_index = self.mark_changed(state, row.index);
             }
         }
         if self.rows.capacity() - self.rows.len() < rows.len() {
@@ -359,11 +353,10 @@ impl Series {
         state: &mut CellState,
         row_offset: usize,
         reading: ReadingRef<'_>,
-        arrival: Arrival,
     ) {
         let source = Source::Testimony(state.rules.slot);
-        let row = Row::new(reading, None, source, arrival.stored_s);
-        self.insert_rows(state, row_offset, &mut vec![row], arrival.monotonic_ms);
+        let row = Row::new(reading, None, source, state.arrival.stored_s);
+        self.insert_rows(state, row_offset, &mut vec![row]);
     }
 
     /// Returns the offset in `open_windows` of the window with `index`, or else the offset to insert it at.
@@ -381,12 +374,7 @@ impl Series {
 
     /// Opens or renews this slot's window that contains `index`, and returns its last index.
     #[inline]
-    fn mark_changed(
-        &mut self,
-        state: &mut CellState,
-        index: u32,
-        monotonic_ms: u64,
-    ) -> Option<u32> {
+    fn mark_changed(&mut self, state: &mut CellState, index: u32) -> Option<u32> {
         let found = self.find_open_window(index);
         let (first_index, last_index) = match found.map(|offset| &self.open_windows[offset]) {
             Ok(window) => (window.first_index, window.last_index),
@@ -395,7 +383,7 @@ impl Series {
         let window = OpenWindow {
             first_index,
             last_index,
-            updated_ms: monotonic_ms,
+            updated_ms: state.arrival.monotonic_ms,
             is_changed: self.last_index >= Some(last_index),
             ..OpenWindow::default()
         };

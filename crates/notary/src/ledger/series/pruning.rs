@@ -28,6 +28,7 @@ impl Ledger {
 
     /// Records a leaf of a seal that is on this station's disk.
     pub fn mark_sealed(&mut self, leaf: &LeafRef<'_>) {
+        self.state.arrival = Arrival::default();
         self.update_series(leaf.sensor(), |series, state| {
             series.mark_sealed(state, leaf)
         });
@@ -94,7 +95,7 @@ impl Series {
                 let row_offset = match self.find_reading_near(reading, next_row_offset) {
                     Ok(row_offset) => row_offset,
                     Err(row_offset) if range.is_near_edge(reading.index, window_length) => {
-                        self.insert_reading(state, row_offset, reading, Arrival::default());
+                        self.insert_reading(state, row_offset, reading);
                         row_offset
                     }
                     Err(_) => continue,
@@ -113,9 +114,7 @@ impl Series {
                         continue;
                     }
                 }
-                state.certified_count = state
-                    .certified_count
-                    .strict_sub(row.is_certified(quorum).into());
+                state.certified_count = state.certified_count.strict_sub(time.is_some().into());
                 state.counters.sealed_readings += 1;
                 release_row(state, row, &mut self.usage);
                 row.mark_sealed();

@@ -193,11 +193,8 @@ impl Series {
         };
         let has_hole =
             |end| (window.first_index..end).any(|index| self.get_index_rows(index).is_empty());
-        match self
-            .get_rows(window.first_index, end_index)
-            .iter()
-            .rfind(is_sent)
-        {
+        let rows = self.get_rows(window.first_index, end_index);
+        match rows.iter().rfind(is_sent) {
             _ if self.last_binding_index > window.last_index => Progress::Overdue,
             None => Progress::Unsupported,
             Some(row) if row.index >= window.last_index || has_hole(row.index) => Progress::Overdue,

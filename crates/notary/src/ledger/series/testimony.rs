@@ -90,6 +90,7 @@ impl Ledger {
         may_create_rows: bool,
         arrival: Arrival,
     ) -> bool {
+        self.state.arrival = arrival;
         let mut resolved = ResolvedLeaves::default();
         for leaf in leaves {
             self.update_series(leaf.sensor(), |series, state| {
@@ -104,16 +105,14 @@ impl Ledger {
                         Ok(row_offset) => row_offset,
                         Err(_) if !may_create_rows || series.is_closed(reading.index) => continue,
                         Err(row_offset) => {
-                            series.insert_reading(state, row_offset, reading, arrival);
+                            series.insert_reading(state, row_offset, reading);
                             let row = &mut series.rows[row_offset];
                             row.source = Source::Testimony(attester.slot);
                             state.quotas.acquire(row, &mut series.usage);
                             row_offset
                         }
                     };
-                    resolved
-                        .entries
-                        .push(ResolvedReading::new(row_offset, received_s));
+                    (resolved.entries).push(ResolvedReading::new(row_offset, received_s));
                     hint = row_offset + 1;
                 }
                 (resolved.ends).push((series.sensor.number() as usize, resolved.entries.len()));
@@ -165,12 +164,13 @@ impl Ledger {
 
     /// Gives each reading of `leaf` an unsealed row, free of any quota, because its certificate follows.
     pub fn open_certified_readings(&mut self, leaf: &LeafRef<'_>, arrival: Arrival) {
+        self.state.arrival = arrival;
         self.update_series(leaf.sensor(), |series, state| {
             for (reading, _) in leaf.iter() {
                 series.unpack_rows(reading.index, reading.index);
                 match series.find_reading(reading) {
                     Ok(row_offset) => series.rows[row_offset].flags &= !flag::SEALED,
-                    Err(row_offset) => series.insert_reading(state, row_offset, reading, arrival),
+                    Err(row_offset) => series.insert_reading(state, row_offset, reading),
                 }
             }
         });
@@ -280,9 +280,7 @@ impl Series {
         };
         vouches.retain(|&(index, received_s)| {
             let start = self.find_row_offset_near(index, hint);
-            let mut rows = self.rows[start..]
-                .iter()
-                .take_while(|row| row.index == index);
+            let mut rows = (self.rows[start..].iter()).take_while(|row| row.index == index);
             let row_offset = rows.position(is_vouched).map(|distance| start + distance);
             entries
                 .extend(row_offset.map(|row_offset| ResolvedReading::new(row_offset, received_s)));

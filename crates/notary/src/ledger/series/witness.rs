@@ -53,11 +53,8 @@ impl Ledger {
         for series in numbers.iter().map(|number| &table[*number as usize]) {
             let (mut hint, has_capacity) =
                 (usize::MAX, state.quotas.has_vouch_capacity(&series.usage));
-            for window in series
-                .open_windows
-                .iter()
-                .filter(|window| window.is_changed && has_capacity)
-            {
+            let windows = series.open_windows.iter();
+            for window in windows.filter(|window| window.is_changed && has_capacity) {
                 let Some(row_offsets) = series.find_unambiguous_rows(window, hint, wall_ms) else {
                     continue;
                 };
@@ -65,11 +62,8 @@ impl Ledger {
                 let is_continuation =
                     row_offsets.start == hint && follows(&series.rows[hint - 1], &rows[0]);
                 if !is_continuation {
-                    cursors.push(series.cursors.find_nearest(
-                        &rows[0].reading(),
-                        &state.secret,
-                        series.sensor,
-                    ));
+                    let (first, sensor) = (rows[0].reading(), series.sensor);
+                    cursors.push(series.cursors.find_nearest(&first, &state.secret, sensor));
                 }
                 readings.extend(rows.iter().map(Row::reading));
                 hint = row_offsets.end;
