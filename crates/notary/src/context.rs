@@ -4,9 +4,7 @@
 //! [`Store`] and adds to [`Actions`], which its caller performs.
 
 use pastnet_evidence::read::{SegmentId, SlotStatus};
-use pastnet_evidence::{
-    Parameters, Registry, RootFingerprint, Signer, SlotSet, get_period_start_ms,
-};
+use pastnet_evidence::{Parameters, Registry, Signer, SlotSet, get_period_start_ms};
 use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, SensorId, StationId};
 
 use crate::clock::LinkDelays;
@@ -95,10 +93,6 @@ pub struct Context<'a> {
 impl<'a> Context<'a> {
     pub fn parameters(&self) -> &'a Parameters {
         self.registry.parameters()
-    }
-
-    pub fn get_fingerprint(&self) -> RootFingerprint {
-        self.registry.fingerprint()
     }
 
     pub fn quorum(&self) -> Quorum {

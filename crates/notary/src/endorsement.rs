@@ -38,7 +38,7 @@ impl Endorsements {
     /// Keeps the `endorsement` that `slot` sent. It may precede what its claim names.
     pub fn handle_endorsement(&mut self, io: &mut SlotIo<'_>, slot: u8, endorsement: Endorsement) {
         let (id, signature) = &endorsement;
-        let digest = compute_endorsement_digest(&io.context.get_fingerprint(), id);
+        let digest = compute_endorsement_digest(&io.context.registry.fingerprint(), id);
         let is_valid = signature.station == io.context.membership.get_station(slot)
             && io.verify_signature(&digest, signature);
         match is_valid {
@@ -90,8 +90,8 @@ pub struct Attester {
     records: Vec<Hash>,
     /// [`pastnet_evidence::Registry::len`] when `records` was derived.
     registry_length: usize,
-    /// The times that this slot has endorsed for `records` and that are still to come.
-    times_ms: Vec<u64>,
+    /// The claims that this slot has endorsed for `records` and whose times are still to come.
+    claims: Vec<Attestation>,
     /// The number of times endorsed for `records`.
     round_count: u64,
 }
@@ -106,24 +106,25 @@ impl Attester {
         if self.records.is_empty() || context.live_slots.len() < quorum_size {
             return None;
         }
-        let create_claim = |at_ms| Attestation {
-            cell,
-            at_ms,
-            records: self.records.clone(),
-        };
-        self.times_ms.retain(|at_ms| *at_ms > context.now.wall_ms);
-        for claim in self.times_ms.iter().copied().map(create_claim) {
-            let signatures = self.endorsements.list_signatures(context, &claim);
+        self.claims
+            .retain(|claim| claim.at_ms > context.now.wall_ms);
+        for claim in &self.claims {
+            let signatures = self.endorsements.list_signatures(context, claim);
             if signatures.len() >= quorum_size {
-                return claim.create_record(signatures).ok();
+                return claim.clone().create_record(signatures).ok();
             }
         }
         let extra_lead_ms = (self.round_count / ROUNDS_PER_LEAD_STEP * ROUND_MS).min(MAX_LEAD_MS);
-        let claim = create_claim(compute_claim_time_ms(context) + extra_lead_ms);
-        if !self.times_ms.contains(&claim.at_ms) {
-            let (id, signature) = self.endorsements.endorse_claim(context, &claim)?;
-            (io.actions).broadcast(CellMessage::Endorsement(id, signature));
-            self.times_ms.push(claim.at_ms);
+        let at_ms = compute_claim_time_ms(context) + extra_lead_ms;
+        if self.claims.iter().all(|claim| claim.at_ms != at_ms) {
+            let claim = Attestation {
+                cell,
+                at_ms,
+                records: self.records.clone(),
+            };
+            let endorsement = self.endorsements.endorse_claim(context, &claim)?;
+            io.actions.broadcast(CellMessage::Endorsement(endorsement));
+            self.claims.push(claim);
             self.round_count += 1;
         }
         None
@@ -135,7 +136,7 @@ impl Attester {
             let records = registry.list_unattested_records(context.membership.cell);
             let ids = Vec::from_iter(records.map(Record::id).take(MAX_ATTESTED_RECORDS));
             if ids != self.records {
-                (self.records, self.times_ms, self.round_count) = (ids, Vec::new(), 0);
+                (self.records, self.claims, self.round_count) = (ids, Vec::new(), 0);
             }
         }
     }

@@ -45,10 +45,8 @@ pub fn compress_frames(frames: &[u8], receiver: Receiver) -> Vec<u8> {
         let encode_step = |new: u32, old: u32| encode_zigzag(i64::from(new) - i64::from(old));
         let has_tick_step = header.tick != previous.tick;
         item.clear();
-        item.extend(
-            (header.sensor_number as u16 | (u16::from(has_tick_step) * TICK_STEP_FLAG))
-                .to_be_bytes(),
-        );
+        let flag = u16::from(has_tick_step) * TICK_STEP_FLAG;
+        item.extend((header.sensor_number as u16 | flag).to_be_bytes());
         if has_tick_step {
             push_varint(&mut item, encode_step(header.tick, previous.tick));
         }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::alarm::{AlarmMessage, Suspicion};
 pub use crate::backlog::{compress_backlog, expand_backlog};
+pub use crate::endorsement::Endorsement;
 use crate::frame_list::{Receiver, expand_frames};
 pub use crate::ledger::{IndexRange, encode_compact_leaves};
 pub use crate::seal::SealMessage;
@@ -124,9 +125,9 @@ pub enum CellMessage<'a> {
     Seal(SealMessage),
     Sync(SyncMessage),
     Alarm(AlarmMessage),
-    /// The sender's endorsement of the attestation with this id.
-    Endorsement(pastnet_evidence::Hash, Signature),
-    Suspicion(pastnet_protocol::SensorId, Suspicion),
+    /// The sender's endorsement of an attestation.
+    Endorsement(Endorsement),
+    Suspicion(SensorId, Suspicion),
 }
 
 /// The frames that an origin collected in one window.

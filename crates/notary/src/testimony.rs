@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::context::{Actions, Context, SlotIo};
-use crate::ledger::{IndexRange, MAX_TESTIMONY_READINGS, ResolvedLeaves};
+use crate::ledger::{IndexRange, MAX_TESTIMONY_READINGS, ResolvedLeaves, encode_compact_leaves};
 use crate::message::{CellMessage, Evidence, EvidenceId};
-use crate::packed::{compress, decompress};
+use crate::packed::{compress, decompress, iterate_items};
 use crate::store::create_statement;
 
 /// A vouch is urgent if its reading is this old and has no certificate. With the default windows
@@ -260,11 +260,8 @@ impl Testifier {
             return Ok(());
         }
         let statement = create_statement(io.context.membership.cell, self.leaves.as_bytes());
-        let testimony = CompactTestimony {
-            statement,
-            signature: signer.sign(&statement.digest(&io.context.registry.fingerprint())),
-            compact_leaves: io.store.ledger().encode_resolved(&self.leaves),
-        };
+        let signature = signer.sign(&statement.digest(&io.context.registry.fingerprint()));
+        let testimony = CompactTestimony::new(statement, signature, self.leaves.as_bytes());
         io.store_evidence(testimony.expand(&self.leaves), Some(&self.leaves))?;
         self.held.push(testimony);
         Ok(())
@@ -290,6 +287,14 @@ impl Testifier {
 }
 
 impl CompactTestimony {
+    /// Shortens the verified testimony with the packed `leaves`.
+    pub(crate) fn new(statement: Statement, signature: Signature, leaves: &[u8]) -> Self {
+        Self {
+            statement,
+            signature,
+            compact_leaves: encode_compact_leaves(iterate_items(leaves)),
+        }
+    }
     fn get_id(&self) -> EvidenceId {
         EvidenceId::new(self.signature.station, &self.statement, None)
     }

@@ -15,7 +15,7 @@ pub type Key = [u8; 16];
 pub struct SlotSecret(pub [u8; 32]);
 
 /// The static key that authenticates frames and ack shares between one sensor and one slot.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct LinkKey(pub Key);
 
 /// The keys that a sensor holds for one slot.

@@ -32,7 +32,7 @@ pub const fn get_long_window_length(sample_period_ms: u64) -> u8 {
 /// `window_length`, so a slot's first window can be shorter than the others. To save buffer space a
 /// sensor may *defer* the witnesses of a block: it sends zeros, and each of those slots' next witness
 /// covers a *double window*. The methods other than [`Self::validate`] require a valid layout.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct WindowLayout {
     pub slot_count: u8,
     pub window_length: u8,

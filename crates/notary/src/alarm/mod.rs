@@ -36,8 +36,7 @@ type Observation = (Subject, (u32, u64));
 /// What one slot knows of one case.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AlarmMessage {
-    pub sensor: SensorId,
-    pub cause: CompromiseCause,
+    pub subject: Subject,
     pub findings: Vec<Finding>,
     /// The sender's.
     pub endorsement: Option<Endorsement>,
@@ -66,7 +65,7 @@ impl Alarms {
     /// Keeps the valid statements of a message from `slot`.
     pub fn handle_message(&mut self, io: &mut SlotIo<'_>, slot: u8, message: AlarmMessage) {
         let context = io.context;
-        let (registry, subject @ (sensor, _)) = (context.registry, (message.sensor, message.cause));
+        let (registry, subject @ (sensor, _)) = (context.registry, message.subject);
         if !context.has_sensor(sensor) || registry.find_cell_declaration(sensor).is_some() {
             return;
         }
@@ -160,11 +159,8 @@ impl Case {
     }
 
     /// Returns the message that is due: this slot's finding, or `k + 1` of them with an endorsement.
-    fn poll_message(
-        &mut self,
-        context: &Context<'_>,
-        (sensor, cause): Subject,
-    ) -> Option<AlarmMessage> {
+    fn poll_message(&mut self, context: &Context<'_>, subject: Subject) -> Option<AlarmMessage> {
+        let (sensor, cause) = subject;
         let (now, k) = (context.now, usize::from(context.quorum().k));
         if now.monotonic_ms < self.send_ms {
             return None;
@@ -191,8 +187,7 @@ impl Case {
         self.send_ms = now.monotonic_ms + delay_ms - now.wall_ms % delay_ms;
         self.send_count += 1;
         Some(AlarmMessage {
-            sensor,
-            cause,
+            subject,
             findings,
             endorsement,
         })

@@ -269,8 +269,8 @@ impl Notary {
             CellMessage::Suspicion(sensor, suspicion) => {
                 self.detector.handle_suspicion(slot, sensor, suspicion)
             }
-            CellMessage::Endorsement(id, signature) => {
-                (self.attester.endorsements).handle_endorsement(io, slot, (id, signature))
+            CellMessage::Endorsement(endorsement) => {
+                (self.attester.endorsements).handle_endorsement(io, slot, endorsement)
             }
             CellMessage::Heartbeat(heartbeat) => {
                 if heartbeat.needs_reply {

@@ -66,7 +66,7 @@ impl Notary {
 }
 
 /// Returns the response to a write, which is invalid for `reason` unless it `is_stored`.
-pub fn acknowledge_request(is_stored: bool, reason: impl ToString) -> Response {
+fn acknowledge_request(is_stored: bool, reason: impl ToString) -> Response {
     match is_stored {
         true => Response::Stored,
         false => refuse_request(reason),

@@ -85,7 +85,6 @@ struct RangeLister<'a> {
     io: &'a SlotIo<'a>,
     /// Started on first use, because that lists a directory.
     scan: Option<SegmentScan<'a>>,
-    as_of_ms: u64,
     /// As in [`Session`].
     added_from_ms: u64,
     growth_bytes: usize,
@@ -101,7 +100,7 @@ impl RangeLister<'_> {
         listed: ListingRef<'_>,
     ) -> (u64, Listing) {
         let (previous, mut limit) = (range.get_covered_range(), range.get_requested_range());
-        let is_history = limit.is_history(self.as_of_ms);
+        let is_history = limit.is_history(self.io.context.get_as_of_ms());
         if is_history && self.growth_bytes > MAX_GROWTH_BYTES {
             limit.to_ms = previous.to_ms;
         }
@@ -175,7 +174,7 @@ impl RangeLister<'_> {
             Some(scan) => scan,
             empty => empty.insert(segments.begin_scan(SUMMARY_BUDGET_BYTES)?),
         };
-        let is_history = range.is_history(self.as_of_ms);
+        let is_history = range.is_history(self.io.context.get_as_of_ms());
         if is_full && stored.until_ms > range.from_ms || is_history && scan.is_exhausted() {
             return Ok(());
         }
@@ -225,7 +224,6 @@ impl Sessions {
         let mut lister = RangeLister {
             io,
             scan: None,
-            as_of_ms: context.get_as_of_ms(),
             added_from_ms: std::mem::replace(&mut session.added_from_ms, u64::MAX),
             growth_bytes: 0,
             session_bytes: [0; 2],

@@ -47,9 +47,7 @@ impl Rekeys {
 
     /// Returns the message that the sender of `frame` needs next.
     pub fn get_message(&self, frame: &Frame<'_>) -> Option<&[u8]> {
-        self.messages
-            .get(&(frame.sensor(), frame.key_epoch()))
-            .map(Vec::as_slice)
+        Some(self.messages.get(&(frame.sensor(), frame.key_epoch()))?)
     }
 
     /// Records the key epoch of `frame`, unless it is lower than an earlier one and thus a replay.

@@ -3,7 +3,8 @@
 use pastnet_evidence::is_certified;
 use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::{
-    Frame, FrameDigest, MAX_SLOTS, RangeDigest, SensorId, Share, compute_digests, compute_shares,
+    Frame, FrameDigest, MAX_SLOTS, RangeDigest, SensorId, Share, WindowLayout, compute_digests,
+    compute_shares,
 };
 use pastnet_storage::Leaf;
 
@@ -99,11 +100,8 @@ impl Saver {
             };
             may_share && wall_ms.saturating_sub(stated_time_ms) <= max_lateness_ms
         };
-        let parse_frame = |bytes| {
-            Frame::parse(bytes)
-                .ok()
-                .filter(|frame| frame.origin() == origin)
-        };
+        let parse_frame =
+            |bytes| (Frame::parse(bytes).ok()).filter(|frame| frame.origin() == origin);
         let parsed: Vec<Option<Frame<'_>>> = iterate_items(frames).map(parse_frame).collect();
         let get_access = |frame_index: usize| {
             let frame = parsed.get(frame_index)?.as_ref()?;
@@ -237,7 +235,7 @@ impl Saver {
         shares
     }
 
-    /// Replays a logged frame. Returns false if its sensor is unknown.
+    /// Replays a logged frame, which has its own `window_length`. Returns false if its sensor is unknown.
     pub fn restore_frame(
         &mut self,
         store: &mut Store,
@@ -245,9 +243,12 @@ impl Saver {
         window_length: u8,
         arrival: Arrival,
     ) -> bool {
-        let is_valid =
-            self.decode_frame(store.ledger(), frame, Some(window_length), arrival.stored_s);
         let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
+        let is_valid = store.ledger().get_series(sensor).is_some_and(|series| {
+            let mut layout = series.layout();
+            layout.window_length = window_length;
+            self.decode_frame(frame, layout, arrival.stored_s)
+        });
         if is_valid {
             self.drop_sealed_blocks(store, sensor, None);
             (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, None, now_ms);
@@ -265,7 +266,8 @@ impl Saver {
     ) -> Option<BlockState> {
         let (ledger, sensor) = (store.ledger(), frame.sensor());
         let series = ledger.get_series(sensor);
-        let Some(series) = series.filter(|_| self.decode_frame(ledger, frame, None, 0)) else {
+        let Some(series) = series.filter(|series| self.decode_frame(frame, series.layout(), 0))
+        else {
             return Some(BlockState::Missing);
         };
         self.drop_sealed_blocks(store, sensor, Some(SPOOL_BUDGET_INDEX))
@@ -289,9 +291,11 @@ impl Saver {
 
     fn admit_frame(&mut self, store: &mut Store, frame: &Frame<'_>, arrival: Arrival) -> Admission {
         let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
-        let is_valid = (store.ledger().get_series(sensor))
-            .is_some_and(|series| series.is_defined())
-            && self.decode_frame(store.ledger(), frame, None, arrival.stored_s)
+        let is_valid = (store
+            .ledger()
+            .get_series(sensor)
+            .filter(|series| series.is_defined()))
+        .is_some_and(|series| self.decode_frame(frame, series.layout(), arrival.stored_s))
             && self.drop_sealed_blocks(store, sensor, Some(frame.origin()));
         let limit = Some(MAX_PER_ORIGIN_AND_INDEX);
         match is_valid {
@@ -300,23 +304,12 @@ impl Saver {
         }
     }
 
-    /// Fills `self.blocks`. Returns false if `frame` is malformed or its sensor unknown. A logged frame
-    /// has its own `window_length`.
-    fn decode_frame(
-        &mut self,
-        ledger: &Ledger,
-        frame: &Frame<'_>,
-        window_length: Option<u8>,
-        stored_s: u32,
-    ) -> bool {
+    /// Fills `self.blocks`. Returns false if `frame` is malformed.
+    fn decode_frame(&mut self, frame: &Frame<'_>, layout: WindowLayout, stored_s: u32) -> bool {
         let source = Source::Origin(frame.origin());
         self.blocks.clear();
-        ledger.get_series(frame.sensor()).is_some_and(|series| {
-            let mut layout = series.layout();
-            layout.window_length = window_length.unwrap_or(layout.window_length);
-            let push_block = |block| self.blocks.push(Row::from_block(block, source, stored_s));
-            frame.decode_blocks(&layout, push_block).is_ok()
-        })
+        let push_block = |block| self.blocks.push(Row::from_block(block, source, stored_s));
+        frame.decode_blocks(&layout, push_block).is_ok()
     }
 
     /// Removes the decoded blocks whose readings were pruned into a segment. Returns false if that

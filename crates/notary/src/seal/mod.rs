@@ -21,7 +21,7 @@ use self::outline::{PartialLeaves, encode_requested_leaves};
 use self::proposal::{Contents, Proposal, ProposerLimits};
 use self::schedule::{Schedule, get_turn_ms};
 use self::selection::is_enough_covered;
-pub use self::selection::{compare_leaves, list_unsealable};
+pub use self::selection::{Leaves, compare_leaves, list_unsealable};
 use crate::Result;
 use crate::context::SlotIo;
 use crate::endorsement::Endorsement;

@@ -23,7 +23,7 @@ const MAX_UNSEALABLE_RANGES: usize = 65_536;
 const WITNESS_DELAY_MS: u64 = 60_000;
 
 /// Canonical leaves in ascending order of sensor.
-pub(super) type Leaves = Vec<Vec<u8>>;
+pub type Leaves = Vec<Vec<u8>>;
 
 /// Returns the `received_at` with which a seal can replace the certificate of `row`, if its signatures
 /// count for the timestamps from `earliest_ms` on.
@@ -134,9 +134,7 @@ pub fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<(usize, Vec
             }
             // After a delivery limit was raised, the later time can be the timely one.
             let is_worse = |time_s| time_s > proposed_s || classify(time_s) > classify(proposed_s);
-            received_s
-                .is_none_or(is_worse)
-                .then_some(reading.timestamp_ms)
+            (received_s.is_none_or(is_worse)).then_some(reading.timestamp_ms)
         };
         let timestamps = Vec::from_iter(leaf.iter().map(find_unsupported));
         let runs = (timestamps.split(Option::is_none)).filter_map(|run| {

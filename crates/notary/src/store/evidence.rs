@@ -152,7 +152,7 @@ impl SlotIo<'_> {
     }
 
     pub fn verify_statement(&mut self, statement: &Statement, signature: &Signature) -> bool {
-        let digest = statement.digest(&self.context.get_fingerprint());
+        let digest = statement.digest(&self.context.registry.fingerprint());
         self.verify_signature(&digest, signature)
     }
 

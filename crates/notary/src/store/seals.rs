@@ -19,6 +19,7 @@ use crate::context::SlotIo;
 use crate::ledger::Row;
 use crate::message::encode_value;
 use crate::read::attach_testimony;
+use crate::seal::Leaves;
 
 /// Seal records at which the log is compacted, which bounds the time of a restart.
 const MAX_LOGGED_SEALS: usize = 16;
@@ -85,11 +86,7 @@ pub fn filter_signatures(
 }
 
 /// Returns the segment in `bytes` with its leaves, if it is the seal `id` and has enough signatures.
-fn verify_seal(
-    io: &mut SlotIo<'_>,
-    id: SegmentId,
-    bytes: &[u8],
-) -> Option<(Segment, Vec<Vec<u8>>)> {
+fn verify_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Option<(Segment, Leaves)> {
     let reader = SegmentReader::from_bytes(bytes).ok()?;
     let statement = reader.statement();
     if reader.id() != id || statement.cell != io.context.membership.cell {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::reconciler::*;
 use crate::Result;
 use crate::context::SlotIo;
-use crate::ledger::{ResolvedLeaves, encode_compact_leaves};
+use crate::ledger::ResolvedLeaves;
 use crate::message::{
     CompactTestimony, Evidence, EvidenceId, Inventory, decode_value, encode_value,
 };
@@ -227,15 +227,12 @@ impl ItemSet for TestimonySet {
         else {
             return Ok(Vec::new());
         };
-        let is_short = hint.is_empty() && id.leaf_index.is_none();
-        let leaves = is_short.then(|| evidence.parse_leaves()).flatten();
-        let compact = (evidence.get_parts().zip(leaves)).map(|(parts, leaves)| CompactTestimony {
-            statement: *parts.0,
-            signature: parts.1.clone(),
-            compact_leaves: encode_compact_leaves(&leaves),
-        });
-        let item = compact.map_or(FetchedEvidence::Full(evidence), FetchedEvidence::Short);
-        Ok(encode_value(&item))
+        Ok(encode_value(&match evidence {
+            Evidence::Whole(statement, signature, leaves) if hint.is_empty() => {
+                FetchedEvidence::Short(CompactTestimony::new(statement, signature, leaves))
+            }
+            _ => FetchedEvidence::Full(evidence),
+        }))
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {

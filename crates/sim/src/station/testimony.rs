@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{
-    Excerpt, LeafRef, LeafWriter, MerkleTree, Registry, Statement, StatementKind, hash_leaf,
+    Excerpt, LeafRef, LeafWriter, MerkleTree, Registry, Statement, StatementKind, get_leaf_sensor,
+    hash_leaf,
 };
 use pastnet_notary::message::{CellMessage, CompactTestimony, encode_compact_leaves};
 use pastnet_protocol::{CellId, SensorId};
@@ -107,11 +108,8 @@ impl Adversary {
         else {
             return;
         };
-        let parsed: Vec<_> = leaves
-            .iter()
-            .filter_map(|leaf| LeafRef::parse(leaf).ok())
-            .collect();
-        let compact_leaves = pastnet_notary::packed::compress(&encode_compact_leaves(&parsed));
+        let compact_leaves = encode_compact_leaves(leaves.iter().map(Vec::as_slice));
+        let compact_leaves = pastnet_notary::packed::compress(&compact_leaves);
         for peer in self.list_peers(registry, cell) {
             if !self.has_behaviour(Behaviour::SelectiveTestimony)
                 && (!self.has_behaviour(Behaviour::Equivocate) || self.random.random())
@@ -124,8 +122,9 @@ impl Adversary {
                 self.send_cell_message(peer, cell, message);
             }
         }
-        for (leaf_index, (leaf, parsed)) in leaves.iter().zip(&parsed).enumerate() {
-            let excerpts = self.testimony.excerpts.entry(parsed.sensor()).or_default();
+        for (leaf_index, leaf) in leaves.iter().enumerate() {
+            let sensor = get_leaf_sensor(leaf).expect("the adversary wrote the leaf");
+            let excerpts = self.testimony.excerpts.entry(sensor).or_default();
             if excerpts.len() == MAX_EXCERPTS_PER_SENSOR {
                 excerpts.pop_front();
             }

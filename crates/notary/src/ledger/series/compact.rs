@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
-use pastnet_evidence::{LeafRef, is_certified, push_varint};
-use pastnet_protocol::ReadingRef;
+use pastnet_evidence::{get_leaf_sensor, is_certified, list_leaf_entries, push_varint};
+use pastnet_protocol::SensorId;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 
 use super::prefetch::RowAccess;
@@ -15,21 +15,15 @@ use super::resolved::{MAX_TESTIMONY_READINGS, ResolvedLeaves, ResolvedReading};
 use crate::ledger::row::{Row, flag};
 use crate::ledger::{IndexRange, Ledger};
 
-/// Encodes `leaves`, which are ordered by sensor and do not repeat an index.
-pub fn encode_compact_leaves(leaves: &[LeafRef<'_>]) -> Vec<u8> {
-    encode_entries((leaves.iter()).map(|leaf| (leaf.sensor().number(), leaf.iter())))
-}
-
-/// Encodes each sensor number with its readings and their receive times.
-fn encode_entries<'a>(
-    leaves: impl Iterator<Item = (u32, impl Iterator<Item = (ReadingRef<'a>, u32)>)>,
-) -> Vec<u8> {
+/// Encodes the canonical `leaves`, which are ordered by sensor and do not repeat an index.
+pub fn encode_compact_leaves<'a>(leaves: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
     let (mut bytes, mut delays, mut previous_number) = (Vec::new(), Vec::new(), 0);
-    for (number, entries) in leaves {
+    for leaf in leaves {
+        let number = get_leaf_sensor(leaf).map_or(previous_number, SensorId::number);
         push_varint(&mut bytes, u64::from(number - previous_number));
         previous_number = number;
         delays.clear();
-        delays.extend(entries.map(|(reading, received_s)| {
+        delays.extend(list_leaf_entries(leaf).map(|(reading, received_s)| {
             let delay_s = i64::from(received_s) - (reading.timestamp_ms / 1000) as i64;
             (u64::from(reading.index), delay_s)
         }));
@@ -79,17 +73,6 @@ fn decode_compact_leaves(compact: &[u8]) -> Option<CompactLeaves> {
 }
 
 impl Ledger {
-    /// Returns the short form of `leaves`, which were built from the present rows.
-    pub fn encode_resolved(&self, leaves: &ResolvedLeaves) -> Vec<u8> {
-        encode_entries(leaves.list_leaves().map(|(number, entries)| {
-            let rows = &self.series[number].rows;
-            let get_reading = |entry: &ResolvedReading| {
-                (rows[entry.row_offset as usize].reading(), entry.received_s)
-            };
-            (number as u32, entries.iter().map(get_reading))
-        }))
-    }
-
     /// Iterates over the single indices that `compact` names and that an open window lacks.
     pub fn list_holes(&self, compact: &[u8]) -> impl Iterator<Item = IndexRange> {
         let (accesses, runs) = decode_compact_leaves(compact).unwrap_or_default();

@@ -38,7 +38,7 @@ const BUSY_SENSOR_ROWS: usize = 128;
 /// The unsealed candidates of one sensor, and what remains of its pruned ones.
 ///
 /// The fields that every frame uses come first, so that they share few cache lines.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 #[repr(C, align(64))]
 pub struct Series {
     sensor: SensorId,
@@ -112,28 +112,8 @@ impl Series {
         Self {
             sensor,
             layout,
-            sample_period_ms: 0,
-            is_defined: false,
             link_key,
-            cursors: Cursors::default(),
-            rows: Vec::new(),
-            last_index: None,
-            closed: ClosedRanges::default(),
-            open_windows: SmallVec::new(),
-            evidence: ReferenceList::default(),
-            unsigned_vouches: Vec::new(),
-            usage: SensorUsage::default(),
-            last_binding_index: 0,
-            packed_end: 0,
-            packing_due_ms: 0,
-            chunks: Vec::new(),
-            last_witnessed_ms: 0,
-            last_reading_ms: 0,
-            is_queued: false,
-            deadlines: Deadlines::default(),
-            has_forked: false,
-            guesses: Default::default(),
-            schedule: Default::default(),
+            ..Self::default()
         }
     }
 

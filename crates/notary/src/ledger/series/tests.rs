@@ -353,10 +353,7 @@ fn short_form_testimony_rebuilds_the_same_leaves() {
         START_MS + 300_000,
     );
     let leaves = take_leaves(&mut ledger);
-    let parsed: Vec<_> = iterate_items(&leaves)
-        .map(|leaf| LeafRef::parse(leaf).unwrap())
-        .collect();
-    let compact = encode_compact_leaves(&parsed);
+    let compact = encode_compact_leaves(iterate_items(&leaves));
     let mut rebuilt = ResolvedLeaves::default();
     assert_eq!(ledger.rebuild_leaves(&compact, &mut rebuilt), Some(()));
     assert_eq!(rebuilt.as_bytes(), leaves);
@@ -524,7 +521,7 @@ fn junk_of_a_refuted_origin_causes_no_early_repair_and_loses_the_rebuild() {
     assert_eq!(list_repairs(&mut ledger, 104_000), [(4, true), (7, false)]);
 
     let leaf = encode_leaf(&genuine, (START_MS / 1000) as u32 + 40);
-    let compact = encode_compact_leaves(&[LeafRef::parse(&leaf).unwrap()]);
+    let compact = encode_compact_leaves([&leaf[..]]);
     let mut leaves = ResolvedLeaves::default();
     ledger.rebuild_leaves(&compact, &mut leaves).unwrap();
     assert_eq!(iterate_items(leaves.as_bytes()).next(), Some(&leaf[..]));

@@ -85,10 +85,10 @@ impl SeriesView<'_> {
     pub fn has_recorded_time(&self, leaf: &LeafRef<'_>, attester: &Attester) -> bool {
         leaf.iter().any(|(reading, received_s)| {
             let time_s = received_s.max(attester.earliest_s);
-            (self
-                .find_row(reading)
-                .and_then(|row| row.get_slot_times(attester.slot)))
-            .is_some_and(|times| times.earliest_s == time_s || times.undeclared_s == Some(time_s))
+            let row = self.find_row(reading);
+            (row.and_then(|row| row.get_slot_times(attester.slot))).is_some_and(|times| {
+                times.earliest_s == time_s || times.undeclared_s == Some(time_s)
+            })
         })
     }
 
@@ -209,9 +209,7 @@ impl Ledger {
 impl Series {
     /// Returns true if the window of `index` has all its blocks, and yet no vouch.
     pub(super) fn has_mismatch(&self, index: u32) -> bool {
-        let window = self
-            .find_open_window(index)
-            .map(|offset| self.open_windows[offset]);
+        let window = (self.find_open_window(index)).map(|offset| self.open_windows[offset]);
         (window.ok().filter(|window| !window.is_changed))
             .and_then(|window| self.find_complete_range(window.first_index, window.last_index))
             .is_some_and(|range| self.rows[range.end - 1].has(flag::HAS_WITNESSES))
