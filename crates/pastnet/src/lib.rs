@@ -2,6 +2,7 @@
 
 mod archive_location;
 pub mod arguments;
+mod bench;
 mod commands;
 pub mod confirmation;
 pub mod connection;

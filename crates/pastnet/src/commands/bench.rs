@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anstream::{print, println};
 use anyhow::{Result, ensure};
-use pastnet_bench::{BenchOptions, Load, run_benchmark};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::arguments::{parse_duration, parse_duration_ms};
+use crate::bench::{BenchOptions, Load, run_benchmark};
 
 /// Measure a temporary deployment of real station processes, and check every reading
 ///

@@ -6,13 +6,13 @@ use pastnet_fleet::RunReport;
 use pastnet_station::report::StationReport;
 use serde::Serialize;
 
-use crate::audit::Audit;
-use crate::cluster::{Cluster, Snapshot};
-use crate::latency::Percentiles;
-use crate::observer::Verification;
-use crate::{BenchOptions, Load, LoadOutcome};
+use super::audit::Audit;
+use super::cluster::{Cluster, Snapshot};
+use super::latency::Percentiles;
+use super::observer::Verification;
+use super::{BenchOptions, Load, LoadOutcome};
 
-/// The result of [`crate::run_benchmark`]. Field names are the stable JSON keys.
+/// The result of [`super::run_benchmark`]. Field names are the stable JSON keys.
 #[derive(Clone, Debug, Serialize)]
 pub struct BenchReport {
     /// Every reading was acked or evicted with a custody receipt, and is verified exactly as taken.

@@ -19,11 +19,11 @@ use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_fleet::{Fleet, RunOptions, RunReport};
 use pastnet_station::report::ProcessUsage;
 
-use crate::cluster::{Cluster, Snapshot};
-use crate::observer::Observer;
-pub use crate::options::{BenchOptions, Load};
-pub use crate::report::BenchReport;
-use crate::traffic::{Recorder, Traffic};
+use self::cluster::{Cluster, Snapshot};
+use self::observer::Observer;
+pub use self::options::{BenchOptions, Load};
+pub use self::report::BenchReport;
+use self::traffic::{Recorder, Traffic};
 
 /// Rates are measured after a quarter of the duration, or this long if that is shorter.
 const MAX_WARM_UP: Duration = Duration::from_secs(60);

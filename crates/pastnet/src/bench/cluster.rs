@@ -17,7 +17,7 @@ use pastnet_supervisor::{Service, Signal, start_services, stop_services};
 use rayon::prelude::*;
 use tempfile::TempDir;
 
-use crate::BenchOptions;
+use super::BenchOptions;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(30);

@@ -13,9 +13,9 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use crate::BenchOptions;
-use crate::latency::LatencyHistogram;
-use crate::traffic::Recorder;
+use super::BenchOptions;
+use super::latency::LatencyHistogram;
+use super::traffic::Recorder;
 
 /// The verification deadline of the main job.
 const DEADLINE_MS: u64 = 60_000;

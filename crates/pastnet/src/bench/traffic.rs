@@ -8,8 +8,8 @@ use pastnet_fleet::{AckedReading, Pace, SensorConfig, SensorInfo, TakenReading, 
 use pastnet_protocol::{Decimal, SensorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::latency::LatencyHistogram;
-use crate::{BenchOptions, Load};
+use super::latency::LatencyHistogram;
+use super::{BenchOptions, Load};
 
 /// Shares of the sensors and their sample periods relative to the mean. The first class takes 10% of
 /// the readings, and the weighted rates add up to 1.

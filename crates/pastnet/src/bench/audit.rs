@@ -10,7 +10,7 @@ use pastnet_fleet::generate_value;
 use pastnet_protocol::{CellId, Payload, SensorId};
 use serde::Serialize;
 
-use crate::traffic::{Recorder, SensorRecord};
+use super::traffic::{Recorder, SensorRecord};
 
 /// Sensors with readings that are not verified are read again, up to this many times in all.
 const MAX_READ_COUNT: usize = 4;
@@ -167,8 +167,8 @@ async fn audit_cell(client: Client, mut records: BTreeMap<SensorId, SensorRecord
 mod tests {
     use pastnet_protocol::ClockError;
 
+    use super::traffic::TakenRecord;
     use super::*;
-    use crate::traffic::TakenRecord;
 
     #[test]
     fn audit_detects_each_kind_of_deviation() {
