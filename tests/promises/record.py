@@ -60,10 +60,10 @@ def parse_arguments() -> argparse.Namespace:
 
 def get_sensor_class(number: int) -> tuple[int, str]:
     """Returns the sample period in milliseconds and the variables. 3% take 30% of the readings."""
-    position = number % 200
-    if position < 6:
+    class_index = number % 200
+    if class_index < 6:
         return FAST_PERIOD_MS, "stage;discharge;temperature"
-    return (10_000, "moisture") if position < 135 else (60_000, "level;temperature")
+    return (10_000, "moisture") if class_index < 135 else (60_000, "level;temperature")
 
 
 def provision_deployment(arguments: argparse.Namespace) -> None:

@@ -21,7 +21,7 @@ const VERSION: u8 = 1;
 /// Exceeds the encoded length, so that encoding never reallocates and leaves a copy of a seed.
 const ENCODED_CAPACITY: usize = 2 * TREE_WIDTH as usize * 32 + 1024;
 
-/// A position in a one-way chain of seeds.
+/// One step of a one-way chain of seeds.
 #[derive(Clone)]
 struct ChainSeed(Zeroizing<[u8; 32]>);
 

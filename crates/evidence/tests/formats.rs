@@ -295,7 +295,7 @@ fn signer_evolves_across_epochs_and_never_backwards() {
             (period, Ok(()))
         );
         assert!(signer.evolve_to(period - 1).is_err());
-        // Periods that are 2^18 apart have the same position in both trees.
+        // Periods that are 2^18 apart have the same leaf index in both trees.
         for claimed in [period - 1, period - 512, period - (1 << 18)] {
             assert!(
                 verifier

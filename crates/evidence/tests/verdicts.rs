@@ -832,12 +832,12 @@ proptest! {
 
     /// Even if the whole cell seals forks, exactly the readings without a contradiction verify.
     #[test]
-    fn verified_readings_are_strictly_ordered(positions in btree_set((0..6_u32, 0..6_u64), 0..6)) {
-        let readings: Vec<_> = positions.iter().map(|(index, offset_ms)| TestReading::at_time(*index, START_MS + offset_ms)).collect();
+    fn verified_readings_are_strictly_ordered(keys in btree_set((0..6_u32, 0..6_u64), 0..6)) {
+        let readings: Vec<_> = keys.iter().map(|(index, offset_ms)| TestReading::at_time(*index, START_MS + offset_ms)).collect();
         let seals: Vec<_> = readings.chunks(1).map(|reading| TEST_CELL.sign_seal(0..5, reading)).collect();
-        let expected = positions.iter().map(|own| {
+        let expected = keys.iter().map(|own| {
             let contradicts = |other: &(u32, u64)| other != own && (other.0 == own.0 || own.min(other).1 > own.max(other).1);
-            if positions.iter().any(contradicts) { Conflict } else { Verified }
+            if keys.iter().any(contradicts) { Conflict } else { Verified }
         });
         prop_assert_eq!(compute_verdicts(&TEST_CELL, &[], &seals), expected.collect::<Vec<_>>());
     }

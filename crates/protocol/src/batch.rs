@@ -4,7 +4,7 @@ use crate::chain::Walk;
 use crate::frame::{SHORT_FRAME_KEY, pad_short_frame};
 use crate::hash::{Block, WIDE_LANE_COUNT, copy_prefix, hash_blocks, hash_blocks_with_key};
 use crate::reply::build_share_block;
-use crate::witness::{INLINE_PAYLOAD_BYTES, get_reachable_position, write_tag_block};
+use crate::witness::{INLINE_PAYLOAD_BYTES, get_reachable_indices, write_tag_block};
 use crate::{
     Error, Frame, FrameDigest, LinkKey, ReadingRef, Result, SensorId, Share, WitnessCursor,
 };
@@ -113,11 +113,9 @@ impl Lane {
 /// If a job has fewer `tags` than `readings`.
 pub fn compute_tags(slot: u8, jobs: &mut [TagJob<'_>]) -> Result<()> {
     for job in jobs.iter() {
-        let position = (job.cursor.index, job.cursor.time_period);
-        (job.readings
-            .iter()
-            .try_fold(position, get_reachable_position))
-        .ok_or(Error::UnreachableReading)?;
+        let indices = (job.cursor.index, job.cursor.time_period);
+        (job.readings.iter().try_fold(indices, get_reachable_indices))
+            .ok_or(Error::UnreachableReading)?;
     }
     let mut queue = TagQueue {
         blocks: [[0; 64]; WIDE_LANE_COUNT],

@@ -113,7 +113,7 @@ impl<'a> ByteWriter<'a> {
 
     /// The number of bytes written so far.
     #[inline]
-    pub fn position(&self) -> usize {
+    pub fn offset(&self) -> usize {
         self.length
     }
 

@@ -40,7 +40,7 @@ impl<'a> FrameWriter<'a> {
         writer.write_bytes(&header.sensor.0.to_le_bytes());
         write_optional_fields(&mut writer, &header);
         Self {
-            length: writer.position(),
+            length: writer.offset(),
             output,
             header,
             max_length: MAX_FRAME_BYTES,
@@ -92,7 +92,7 @@ impl<'a> FrameWriter<'a> {
         if has_interval {
             writer.write_varint(interval_ms);
         }
-        self.payload_offset = self.length + writer.position();
+        self.payload_offset = self.length + writer.offset();
         writer.write_bytes(reading.payload);
         writer.write_bytes(block.witnesses);
         self.length += block_length;
@@ -153,7 +153,7 @@ impl<'a> FrameWriter<'a> {
                 write_optional_fields(&mut writer, &header);
             }
         }
-        let header_length = writer.position();
+        let header_length = writer.offset();
         self.output
             .copy_within(self.payload_offset..self.length, header_length);
         self.length -= self.payload_offset - header_length;

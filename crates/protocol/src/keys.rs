@@ -24,9 +24,9 @@ pub struct SlotKeys {
     pub link_key: Key,
     pub index_chain: ChainState,
     pub time_chain: ChainState,
-    /// The position of `index_chain`.
+    /// The chain index of `index_chain`.
     pub index: u32,
-    /// The position of `time_chain`.
+    /// The chain index of `time_chain`.
     pub time_period: u32,
 }
 

@@ -141,7 +141,7 @@ impl<'a> Payload<'a> {
                 writer.write_varint(encode_zigzag(value.mantissa));
             }
         }
-        buffer.length = writer.position();
+        buffer.length = writer.offset();
         Ok(())
     }
 

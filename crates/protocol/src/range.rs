@@ -25,7 +25,7 @@ impl BlockDigest {
         writer.write_u8(block.reading.payload.len() as u8);
         writer.write_bytes(block.reading.payload);
         writer.write_bytes(block.witnesses);
-        let length = (32 + writer.position()).max(64);
+        let length = (32 + writer.offset()).max(64);
         Self(copy_prefix(&hash_message(&message[..length])))
     }
 }

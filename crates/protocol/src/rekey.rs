@@ -27,7 +27,7 @@ pub const REKEY_MESSAGE_BYTES: usize = HEADER_BYTES + PLAINTEXT_BYTES + 16;
 #[derive(Clone, Zeroize, ZeroizeOnDrop)]
 pub struct RekeySecret(pub [u8; 32]);
 
-/// One sensor's position in its rekey chain.
+/// One sensor's index in its rekey chain.
 #[derive(Clone, Zeroize, ZeroizeOnDrop)]
 pub struct RekeyChain {
     pub key: Key,

@@ -99,7 +99,7 @@ pub fn encode_ack(
                 .to_le_bytes(),
         );
     }
-    writer.position()
+    writer.offset()
 }
 
 /// Writes the unauthenticated hint that a station has spooled `frame`, and returns its length.
@@ -110,7 +110,7 @@ pub fn encode_custody_receipt(frame: &Frame<'_>, output: &mut [u8]) -> usize {
     let mut writer = ByteWriter::new(output);
     write_reply_header(&mut writer, TYPE_CUSTODY_RECEIPT, frame.sensor());
     writer.write_bytes(&frame.link_tag());
-    writer.position()
+    writer.offset()
 }
 
 /// Writes the unauthenticated hint that a relay cannot reach the origin of `frame`, and returns its
@@ -124,7 +124,7 @@ pub fn encode_negative_ack(frame: &Frame<'_>, output: &mut [u8]) -> usize {
     writer.write_bytes(&frame.link_tag());
     writer.write_bytes(&[0; STATED_TIME_BYTES]);
     writer.write_bytes(&0u16.to_le_bytes());
-    writer.position()
+    writer.offset()
 }
 
 /// Returns the unauthenticated hint that the cell lacks the streamed block of `sensor` at `index`.

@@ -13,8 +13,8 @@ const PAYLOAD_OFFSET: usize = DATA_OFFSET + 18;
 /// The longest payload whose tag takes a single block.
 pub(crate) const INLINE_PAYLOAD_BYTES: usize = size_of::<Block>() - PAYLOAD_OFFSET;
 
-/// A position in both chains of one sensor and slot. It only moves forward; to reach an earlier
-/// position, keep a clone or derive a new cursor.
+/// An index in both chains of one sensor and slot. It only moves forward; to reach an earlier
+/// index, keep a clone or derive a new cursor.
 #[derive(Clone, Zeroize, ZeroizeOnDrop)]
 pub struct WitnessCursor {
     pub(crate) index_chain: [ChainState; 1],
@@ -24,7 +24,7 @@ pub struct WitnessCursor {
 }
 
 impl WitnessCursor {
-    /// A cursor at the positions of `keys`.
+    /// A cursor at the chain indices of `keys`.
     pub fn new(keys: SlotKeys) -> Self {
         Self {
             index_chain: [keys.index_chain],
@@ -34,32 +34,32 @@ impl WitnessCursor {
         }
     }
 
-    /// The position in the index chain.
+    /// The chain index of the index chain.
     pub fn index(&self) -> u32 {
         self.index
     }
 
-    /// The position in the time chain.
+    /// The chain index of the time chain.
     pub fn time_period(&self) -> u32 {
         self.time_period
     }
 
-    /// Whether [`Self::compute_tag`] succeeds: neither position of `reading` is behind the cursor,
+    /// Whether [`Self::compute_tag`] succeeds: neither chain index of `reading` is behind the cursor,
     /// and its timestamp and payload are within their limits.
     #[inline]
     pub fn can_reach(&self, reading: &ReadingRef<'_>) -> bool {
-        get_reachable_position((self.index, self.time_period), reading).is_some()
+        get_reachable_indices((self.index, self.time_period), reading).is_some()
     }
 
-    /// Moves to the positions of `reading` and returns its full tag. Returns `None` without moving
-    /// unless [`Self::can_reach`]. The same position can be used repeatedly.
+    /// Moves to the chain indices of `reading` and returns its full tag. Returns `None` without moving
+    /// unless [`Self::can_reach`]. The same chain index can be used repeatedly.
     pub fn compute_tag(
         &mut self,
         slot: u8,
         sensor: SensorId,
         reading: &ReadingRef<'_>,
     ) -> Option<u128> {
-        let (_, time_period) = get_reachable_position((self.index, self.time_period), reading)?;
+        let (_, time_period) = get_reachable_indices((self.index, self.time_period), reading)?;
         advance_lanes::<1>(&mut self.index_chain, self.index, reading.index);
         advance_lanes::<1>(&mut self.time_chain, self.time_period, time_period);
         (self.index, self.time_period) = (reading.index, time_period);
@@ -68,15 +68,15 @@ impl WitnessCursor {
     }
 }
 
-/// The index and time period of `reading`, if it is valid and neither is behind `position`.
+/// The index and time period of `reading`, if it is valid and neither is behind `indices`.
 #[inline]
-pub(crate) fn get_reachable_position(
-    position: (u32, u32),
+pub(crate) fn get_reachable_indices(
+    indices: (u32, u32),
     reading: &ReadingRef<'_>,
 ) -> Option<(u32, u32)> {
     let time_period = get_time_period(reading.timestamp_ms)?;
-    (reading.index >= position.0
-        && time_period >= position.1
+    (reading.index >= indices.0
+        && time_period >= indices.1
         && reading.payload.len() <= MAX_PAYLOAD_BYTES)
         .then_some((reading.index, time_period))
 }
@@ -111,7 +111,7 @@ pub(crate) fn write_tag_block(
     }
 }
 
-/// Calls `use_tag(slot, tag)` for every slot. The chains must be at the positions of `reading`,
+/// Calls `use_tag(slot, tag)` for every slot. The chains must be at the chain indices of `reading`,
 /// whose payload has at most [`MAX_PAYLOAD_BYTES`].
 pub fn compute_slot_tags(
     index_chains: &[ChainState],

@@ -41,8 +41,8 @@ fn create_layout_strategy() -> impl Strategy<Value = WindowLayout> {
     })
 }
 
-/// Positions, mostly next to the boundaries between chain levels.
-fn create_position_strategy() -> impl Strategy<Value = u32> {
+/// Chain indices, mostly next to the boundaries between chain levels.
+fn create_index_strategy() -> impl Strategy<Value = u32> {
     let digit = prop_oneof![Just(0), Just(1), Just(255), any::<u8>()];
     prop::array::uniform4(digit).prop_map(u32::from_le_bytes)
 }
@@ -156,7 +156,7 @@ proptest! {
             let mut output = [0; 10];
             let mut writer = ByteWriter::new(&mut output);
             writer.write_varint(value);
-            prop_assert_eq!(writer.position(), get_varint_length(value));
+            prop_assert_eq!(writer.offset(), get_varint_length(value));
             prop_assert_eq!([writer.written(), reader.remaining()].concat(), bytes);
         }
     }
@@ -178,7 +178,7 @@ proptest! {
     }
 
     #[test]
-    fn a_witness_is_due_exactly_at_the_end_of_its_window(layout in create_layout_strategy(), index in create_position_strategy()) {
+    fn a_witness_is_due_exactly_at_the_end_of_its_window(layout in create_layout_strategy(), index in create_index_strategy()) {
         let witnesses = vec![0; layout.get_witness_bytes(index)];
         for slot in 0..layout.slot_count {
             let Some((first, last)) = layout.get_window(slot, index) else {
@@ -193,11 +193,11 @@ proptest! {
     }
 
     #[test]
-    fn a_chain_state_does_not_depend_on_the_path(mut positions in vec(create_position_strategy(), 2..5)) {
-        positions.sort();
-        let get_state = |position| SECRET.derive_slot_keys(SensorId(1), position).time_chain;
-        let mut states = [get_state(positions[0])];
-        for pair in positions.windows(2) {
+    fn a_chain_state_does_not_depend_on_the_path(mut chain_indices in vec(create_index_strategy(), 2..5)) {
+        chain_indices.sort();
+        let get_state = |chain_index| SECRET.derive_slot_keys(SensorId(1), chain_index).time_chain;
+        let mut states = [get_state(chain_indices[0])];
+        for pair in chain_indices.windows(2) {
             advance_chains(&mut states, pair[0], pair[1]);
             prop_assert_eq!(states[0], get_state(pair[1]));
         }
@@ -248,7 +248,7 @@ proptest! {
     }
 
     #[test]
-    fn a_cursor_refuses_earlier_positions(index in 1u32.., time_period in 1u64..1 << 32) {
+    fn a_cursor_refuses_earlier_chain_indices(index in 1u32.., time_period in 1u64..1 << 32) {
         let timestamp_ms = time_period * KEY_PERIOD_MS;
         let reading = ReadingRef { index, timestamp_ms, payload: &[0x52, 1] };
         let mut cursor = SECRET.derive_cursor(SensorId(1));
@@ -266,7 +266,7 @@ proptest! {
     fn frames_round_trip_and_detect_corruption(
         layout in create_layout_strategy(),
         header in create_header_strategy(),
-        first_index in prop_oneof![0u32..1 << 26, create_position_strategy()],
+        first_index in prop_oneof![0u32..1 << 26, create_index_strategy()],
         tick in 300_000_000u64..700_000_000,
         readings in prop_oneof![Just(1), 0usize..30].prop_flat_map(|count| {
             vec((prop_oneof![Just(0), Just(10_000), 0u64..1 << 33], create_payload_strategy()), count)

@@ -211,10 +211,10 @@ fn hash_fields(secret: &[u8], purpose: u8, data: &[&[u8]]) -> [u8; 32] {
     blake3::keyed_hash(b"pastnet radio protocol version 1", &message).into()
 }
 
-fn derive_chain_key(seed: &[u8], position: u32) -> Vec<u8> {
+fn derive_chain_key(seed: &[u8], chain_index: u32) -> Vec<u8> {
     let mut key = seed.to_vec();
     for level in (0..4u8).rev() {
-        let ancestor = position >> (8 * level);
+        let ancestor = chain_index >> (8 * level);
         let step = |key: &[u8], node: u32| hash_fields(key, 1, &[&[level], &node.to_le_bytes()]);
         for node in ancestor & !0xff..ancestor {
             key = step(&key, node)[..16].to_vec();

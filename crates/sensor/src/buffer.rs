@@ -109,7 +109,7 @@ impl<'a> BufferEntry<'a> {
     }
 }
 
-/// A position between two entries.
+/// An offset between two entries.
 #[derive(Clone, Copy)]
 struct Cursor {
     context: Context,
@@ -267,7 +267,7 @@ impl Buffer {
         }
         writer.write_bytes(payload_tail);
         writer.write_bytes(block.witnesses);
-        self.used_bytes += writer.position() as u16;
+        self.used_bytes += writer.offset() as u16;
         self.back = context;
     }
 

@@ -46,7 +46,7 @@ impl Sensor {
     pub fn save_state(&mut self, output: &mut [u8; MAX_STATE_BYTES]) -> usize {
         let mut writer = ByteWriter::new(output);
         self.stream_state(|bytes| writer.write_bytes(bytes));
-        writer.position()
+        writer.offset()
     }
 
     /// Like [`Self::save_state`] without a buffer: passes the state to `write_bytes` in pieces.

@@ -1,4 +1,4 @@
-//! Parsers for the cells of station and sensor tables. Errors describe the cell, not its position.
+//! Parsers for the cells of station and sensor tables. Errors describe the cell, not its row and column.
 
 use std::ops::RangeInclusive;
 

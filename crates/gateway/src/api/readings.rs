@@ -274,7 +274,7 @@ async fn read_limited_rows(
         options.create_writer(selection, Vec::new())?,
         selection.attestation.clone(),
     );
-    let (mut has_more, mut remaining_count, mut last_position) = (false, limit, None);
+    let (mut has_more, mut remaining_count, mut last_key) = (false, limit, None);
     let ranges = Vec::from_iter(
         (selection.sensors.iter()).flat_map(|sensor| selection.list_ranges(*sensor)),
     );
@@ -306,18 +306,18 @@ async fn read_limited_rows(
         has_more = readings.len() > remaining_count;
         readings.truncate(remaining_count);
         remaining_count -= readings.len();
-        last_position = (readings
+        last_key = (readings
             .last()
             .map(|reading| (sensor, ReadingKey::new(reading))))
-        .or(last_position);
+        .or(last_key);
         writer.write_readings(&gateway.client.get_registry(), sensor, &readings)?;
         if has_more || !attestation.has_quorum() {
             break;
         }
     }
     let (mut fields, body) = finish_rows(gateway, writer, &attestation)?;
-    if let Some(position) = last_position.filter(|_| has_more && attestation.has_quorum()) {
-        let query = parameters.encode_with("cursor", &encode_cursor(&position));
+    if let Some(key) = last_key.filter(|_| has_more && attestation.has_quorum()) {
+        let query = parameters.encode_with("cursor", &encode_cursor(&key));
         let link = format!("</api/v1/readings?{query}>; rel=\"next\"");
         fields.insert(
             header::LINK,

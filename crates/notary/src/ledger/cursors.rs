@@ -1,4 +1,4 @@
-//! The key chain positions from which a notary checks one sensor's next and late windows.
+//! The key chain states from which a notary checks one sensor's next and late windows.
 //!
 //! A seek from the seed takes about 500 dependent hashes, and a step from a neighbour takes one.
 

@@ -44,7 +44,7 @@ impl Branch {
         }
     }
 
-    /// Appends `count` blocks. Where the stolen keys are past a reading's position, it uses them as if
+    /// Appends `count` blocks. Where the stolen keys are past a reading's index, it uses them as if
     /// they were not, which succeeds exactly if the sensor failed to erase a key.
     fn forge_next_blocks(&mut self, count: u32, timestamp_ms: u64) -> Vec<OwnedBlock> {
         let layout = self.stolen.config().layout();

@@ -21,7 +21,7 @@ const PAGE_BYTES: usize = 4096;
 const MAX_PREALLOCATED_COMMIT_BYTES: usize = 16 << 10;
 const MIN_BUFFER_CAPACITY: usize = 64 << 10;
 
-/// The position of a record. Locations are ordered as their records were appended.
+/// The file and offset of a record. Locations are ordered as their records were appended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Location {
     file_number: u32,
