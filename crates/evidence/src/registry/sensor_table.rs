@@ -11,7 +11,7 @@ use crate::{Record, RecordBody, Sensor, SensorBatch};
 /// Which batch defines a sensor. The latest root-signed one applies. Without one, all effective
 /// operator batches must agree, so that a stolen operator key cannot relabel readings.
 #[derive(Clone, Copy, Debug)]
-enum Definition {
+enum SensorDefinition {
     Missing,
     ByRoot(u32),
     ByOperator(u32),
@@ -24,7 +24,7 @@ pub(super) struct SensorTable {
     /// All sensor records of the cell, effective or not.
     records: Vec<Record>,
     /// By sensor number; the values index `records`.
-    definitions: Vec<Definition>,
+    definitions: Vec<SensorDefinition>,
 }
 
 fn get_batch(record: &Record) -> &SensorBatch {
@@ -42,10 +42,10 @@ impl SensorTable {
 
     pub fn get_sensor(&self, number: usize) -> Option<&Sensor> {
         match *self.definitions.get(number)? {
-            Definition::ByRoot(index) | Definition::ByOperator(index) => {
+            SensorDefinition::ByRoot(index) | SensorDefinition::ByOperator(index) => {
                 self.get_entry(index, number)
             }
-            Definition::Missing | Definition::Ambiguous => None,
+            SensorDefinition::Missing | SensorDefinition::Ambiguous => None,
         }
     }
 
@@ -79,7 +79,7 @@ impl SensorTable {
     }
 
     pub fn is_defined_by_operator(&self, number: usize) -> bool {
-        matches!(self.definitions[number], Definition::ByOperator(_))
+        matches!(self.definitions[number], SensorDefinition::ByOperator(_))
     }
 
     pub fn add_record(&mut self, record: &Record, is_root: bool, is_effective: bool) {
@@ -89,24 +89,26 @@ impl SensorTable {
             return;
         }
         let numbers = get_batch(record).get_numbers();
-        self.definitions
-            .resize(self.definitions.len().max(numbers.end), Definition::Missing);
+        self.definitions.resize(
+            self.definitions.len().max(numbers.end),
+            SensorDefinition::Missing,
+        );
         for number in numbers {
             self.definitions[number] = match self.definitions[number] {
-                Definition::ByRoot(current)
+                SensorDefinition::ByRoot(current)
                     if !is_root
                         || !super::supersedes(record, self.records.get(current as usize)) =>
                 {
                     continue;
                 }
-                _ if is_root => Definition::ByRoot(index),
-                Definition::Missing => Definition::ByOperator(index),
-                Definition::ByOperator(current)
+                _ if is_root => SensorDefinition::ByRoot(index),
+                SensorDefinition::Missing => SensorDefinition::ByOperator(index),
+                SensorDefinition::ByOperator(current)
                     if self.get_entry(current, number) == self.get_entry(index, number) =>
                 {
                     continue;
                 }
-                _ => Definition::Ambiguous,
+                _ => SensorDefinition::Ambiguous,
             };
         }
     }

@@ -10,7 +10,7 @@ use crate::{Record, RecordBody, Station};
 
 /// The latest definition of a station.
 #[derive(Clone, Debug)]
-struct Definition {
+struct StationDefinition {
     record: Record,
     /// The station's index in `record`.
     index: usize,
@@ -18,7 +18,7 @@ struct Definition {
     moved: Option<Arc<Station>>,
 }
 
-impl Definition {
+impl StationDefinition {
     fn get_original(&self) -> &Station {
         match self.record.get_body() {
             RecordBody::Stations(stations) => &stations[self.index],
@@ -33,7 +33,7 @@ impl Definition {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct StationTable {
-    definitions: BTreeMap<StationId, Definition>,
+    definitions: BTreeMap<StationId, StationDefinition>,
     /// Every station that any definition gave the key.
     transport_keys: HashMap<[u8; 32], BTreeSet<StationId>>,
 }
@@ -45,7 +45,7 @@ impl StationTable {
             let holders = self.transport_keys.entry(station.transport_key);
             holders.or_default().insert(station.id);
             if supersedes(record, self.get_record(station.id)) {
-                let definition = Definition {
+                let definition = StationDefinition {
                     record: record.clone(),
                     index,
                     moved: None,
@@ -75,11 +75,15 @@ impl StationTable {
     }
 
     pub fn get_station(&self, station: StationId) -> Option<&Station> {
-        self.definitions.get(&station).map(Definition::get_station)
+        self.definitions
+            .get(&station)
+            .map(StationDefinition::get_station)
     }
 
     pub fn list_stations(&self) -> impl Iterator<Item = &Station> {
-        self.definitions.values().map(Definition::get_station)
+        self.definitions
+            .values()
+            .map(StationDefinition::get_station)
     }
 
     /// Returns the stations that have or had the transport key `key`.

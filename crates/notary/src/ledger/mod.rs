@@ -31,7 +31,7 @@ pub(crate) use self::series::repair::RepairBudget;
 pub(crate) use self::series::resolved::{
     MAX_TESTIMONY_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,
 };
-pub(crate) use self::series::testimony::Attester;
+pub(crate) use self::series::testimony::SignerScope;
 pub(crate) use self::series::uncertified::{FORK_MARKER, encode_uncertified_leaves};
 use self::series::vouch::UnsignedVouches;
 

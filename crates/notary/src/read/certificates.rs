@@ -79,11 +79,11 @@ pub fn visit_certificates(
     for (number, sensors) in needed {
         if let Some(bytes) = store.read_evidence(number)
             && let Some(LogRecord::Evidence(evidence)) = LogRecord::decode(&bytes)
-            && let Some(attester) = store.get_attester(context, &evidence)
+            && let Some(scope) = store.get_signer_scope(context, &evidence)
         {
             let has_recorded_time = |leaf: LeafRef<'_>| {
                 (views.get(&leaf.sensor()))
-                    .is_some_and(|series| series.has_recorded_time(&leaf, &attester))
+                    .is_some_and(|series| series.has_recorded_time(&leaf, &scope))
             };
             let mut excerpts = evidence.extract_excerpts(&sensors);
             excerpts.retain(|excerpt| LeafRef::parse(&excerpt.leaf).is_ok_and(has_recorded_time));

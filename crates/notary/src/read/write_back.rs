@@ -76,16 +76,16 @@ fn find_new_certificates(
     let series = store.ledger().get_series(sensor)?.view_all_rows();
     let mut rows = BTreeMap::<ReadingRef<'_>, Row>::new();
     for evidence in evidence_list {
-        let attester = store.get_attester(context, evidence)?;
+        let scope = store.get_signer_scope(context, evidence)?;
         let entries = (evidence.parse_leaves()?.into_iter()).flat_map(|leaf| leaf.iter());
         for (reading, received_s) in
-            entries.filter(|(reading, _)| attester.timestamps.contains(&reading.timestamp_ms))
+            entries.filter(|(reading, _)| scope.timestamps.contains(&reading.timestamp_ms))
         {
             let row = rows
                 .entry(reading)
-                .or_insert_with(|| Row::new(reading, None, Source::Testimony(attester.slot), 0));
-            let received_s = received_s.max(attester.earliest_s);
-            row.add_testimony(attester.slot, received_s, attester.is_trusted);
+                .or_insert_with(|| Row::new(reading, None, Source::Testimony(scope.slot), 0));
+            let received_s = received_s.max(scope.earliest_s);
+            row.add_testimony(scope.slot, received_s, scope.is_trusted);
         }
     }
     let is_stale = store.is_stale();

@@ -11,7 +11,7 @@ use super::compression::read_record;
 use super::{LogRecord, Store};
 use crate::Result;
 use crate::context::{Context, SlotIo};
-use crate::ledger::{Attester, MAX_TESTIMONY_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves};
+use crate::ledger::{MAX_TESTIMONY_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves, SignerScope};
 use crate::message::{Evidence, EvidenceId};
 use crate::packed::iterate_items;
 
@@ -124,7 +124,10 @@ impl SlotIo<'_> {
                 && leaf.iter().all(|(reading, _)| is_valid_reading(reading))
         };
         is_authentic
-            && self.store.get_attester(self.context, evidence).is_some()
+            && self
+                .store
+                .get_signer_scope(self.context, evidence)
+                .is_some()
             && (evidence.parse_leaves()).is_some_and(|leaves| leaves.iter().all(is_usable))
     }
 
@@ -170,7 +173,7 @@ impl SlotIo<'_> {
         resolved: Option<&ResolvedLeaves>,
     ) -> Result<bool> {
         let (context, store, id) = (self.context, &mut *self.store, evidence.get_id());
-        let Some(attester) = store.get_attester(context, &evidence) else {
+        let Some(scope) = store.get_signer_scope(context, &evidence) else {
             return Ok(true);
         };
         if let Some(slot) = context.membership.find_slot(id.signer)
@@ -180,15 +183,15 @@ impl SlotIo<'_> {
         {
             *known = evidence.find_false_testimony(context.registry);
         }
-        let has_capacity = store.ledger.has_testimony_capacity(&attester);
+        let has_capacity = store.ledger.has_testimony_capacity(&scope);
         if (id.leaf_index.is_none() && !has_capacity) || evidence.has_retiring_signer(context) {
             return Ok(false);
         }
         let open_own_entries = store.ledger.counters().open_own_entries;
         let number = store.evidence.next_number();
         let has_changed = match resolved {
-            Some(leaves) => store.ledger.apply_resolved(leaves, &attester, number),
-            None => self.apply_evidence(&evidence, &attester),
+            Some(leaves) => store.ledger.apply_resolved(leaves, &scope, number),
+            None => self.apply_evidence(&evidence, &scope),
         };
         let store = &mut *self.store;
         if let Some((statement, signature)) = evidence.get_parts() {
@@ -213,25 +216,25 @@ impl SlotIo<'_> {
             self.store.statements.insert(statement, signature, true);
         }
         let (context, id) = (self.context, evidence.get_id());
-        let Some(attester) = self.store.get_attester(context, evidence) else {
+        let Some(scope) = self.store.get_signer_scope(context, evidence) else {
             let tenure = context.registry.get_tenure(self.store.cell(), id.signer);
             let station = context.membership.get_own_station();
             return tenure.is_none_or(|tenure| !tenure.may_void_data_of(station));
         };
-        if self.apply_evidence(evidence, &attester) {
+        if self.apply_evidence(evidence, &scope) {
             (self.store.evidence).insert(id, location, evidence.get_time_bucket());
         }
         true
     }
 
-    fn apply_evidence(&mut self, evidence: &Evidence<'_>, attester: &Attester) -> bool {
+    fn apply_evidence(&mut self, evidence: &Evidence<'_>, scope: &SignerScope) -> bool {
         let (ledger, arrival) = (&mut self.store.ledger, self.context.get_arrival());
         // An excerpt is accepted beyond its signer's quota, but then only supports existing rows.
         let may_create_rows =
-            matches!(evidence, Evidence::Whole(..)) || ledger.has_testimony_capacity(attester);
+            matches!(evidence, Evidence::Whole(..)) || ledger.has_testimony_capacity(scope);
         let leaves = evidence.parse_leaves().unwrap_or_default();
         let number = self.store.evidence.next_number();
-        ledger.apply_leaves(&leaves, attester, number, may_create_rows, arrival)
+        ledger.apply_leaves(&leaves, scope, number, may_create_rows, arrival)
     }
 }
 
@@ -255,13 +258,17 @@ impl Store {
     }
 
     /// Returns what the registry says about the signer, unless `evidence` is not testimony of this cell.
-    pub fn get_attester(&self, context: &Context<'_>, evidence: &Evidence<'_>) -> Option<Attester> {
+    pub fn get_signer_scope(
+        &self,
+        context: &Context<'_>,
+        evidence: &Evidence<'_>,
+    ) -> Option<SignerScope> {
         let (statement, signature) = evidence
             .get_parts()
             .filter(|parts| self.is_cell_testimony(parts.0))?;
         let scope =
             (context.registry).get_testimony_scope(self.cell(), signature, &statement.root)?;
-        Some(Attester {
+        Some(SignerScope {
             slot: scope.slot,
             timestamps: scope.timestamps,
             earliest_s: scope.earliest_s,

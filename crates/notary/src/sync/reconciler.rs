@@ -127,7 +127,7 @@ pub enum Outcome {
 }
 
 /// A request that awaits its answer.
-struct Request<S: ItemSet> {
+struct OpenRequest<S: ItemSet> {
     token: u32,
     sent_ms: u64,
     fetches: Vec<Fetch<S>>,
@@ -138,13 +138,13 @@ struct PeerState<S: ItemSet> {
     /// The next page of the running comparison.
     pass: Option<Query>,
     queue: VecDeque<Fetch<S>>,
-    requests: Vec<Request<S>>,
+    requests: Vec<OpenRequest<S>>,
 }
 
 /// A peer excludes the others only the first time that it is asked for an item, so one that
 /// withholds it delays it once.
 #[derive(Default)]
-struct Claim {
+struct FetchClaim {
     holder: Option<Peer>,
     /// When another peer may be asked too, and the latest time to which parts can move that.
     deadline_ms: u64,
@@ -158,7 +158,7 @@ pub struct Reconciler<S: ItemSet> {
     /// Starts as [`ItemSet::ITEM_BYTES`].
     pub item_bytes: usize,
     peers: BTreeMap<Peer, PeerState<S>>,
-    claims: BTreeMap<S::Id, Claim>,
+    claims: BTreeMap<S::Id, FetchClaim>,
     request_count: u32,
 }
 
@@ -237,7 +237,7 @@ impl<S: ItemSet> Reconciler<S> {
     /// Forgets old claims, and returns the peers that have stalled. Runs once a second.
     pub fn find_stalled_peers(&mut self, now_ms: u64) -> Vec<Peer> {
         (self.claims).retain(|_, claim| now_ms < claim.deadline_ms + MAX_CLAIM_MS);
-        let is_stalled = |request: &Request<S>| now_ms > request.sent_ms + STALL_TIMEOUT_MS;
+        let is_stalled = |request: &OpenRequest<S>| now_ms > request.sent_ms + STALL_TIMEOUT_MS;
         (self.peers.iter())
             .filter_map(|(peer, state)| state.requests.iter().any(is_stalled).then_some(*peer))
             .collect()
@@ -254,12 +254,14 @@ impl<S: ItemSet> Reconciler<S> {
             if let Some(query) = &state.pass
                 && peers.contains(&peer)
                 && state.queue.len() < MAX_QUEUED_ITEMS / 2
-                && !state.requests.iter().any(Request::is_for_ids)
+                && !state.requests.iter().any(OpenRequest::is_for_ids)
             {
                 let buckets = Page::read(&mut self.set, io, query)?.hash_buckets();
                 let token = create_token(io, &mut self.request_count);
                 let body = SyncBody::List(query.clone(), buckets);
-                state.requests.push(Request::send(io, peer, token, body));
+                state
+                    .requests
+                    .push(OpenRequest::send(io, peer, token, body));
             }
         }
         Ok(())
@@ -289,7 +291,7 @@ impl<S: ItemSet> Reconciler<S> {
         while fetches.len() < S::REQUEST_IDS
             && let Some(fetch) = state.queue.get(index)
         {
-            let is_available = |claim: &Claim| match claim.holder {
+            let is_available = |claim: &FetchClaim| match claim.holder {
                 Some(holder) if holder == peer => !fetch.progress.is_empty(),
                 Some(_) => is_idle && now_ms >= claim.deadline_ms,
                 None => true,
@@ -328,8 +330,8 @@ impl<S: ItemSet> Reconciler<S> {
             push_item(&mut list, &encode_value(&fetch.id));
             push_item(&mut list, &self.set.create_hint(io, fetch, token));
         }
-        let request = Request::send(io, peer, token, SyncBody::Get(list));
-        state.requests.push(Request { fetches, ..request });
+        let request = OpenRequest::send(io, peer, token, SyncBody::Get(list));
+        state.requests.push(OpenRequest { fetches, ..request });
         Ok(true)
     }
 
@@ -378,7 +380,7 @@ impl<S: ItemSet> Reconciler<S> {
     ) -> Result<()> {
         let has_ids = matches!(answer.body, SyncBody::Ids { .. });
         let is_answered =
-            |open: &mut Request<S>| open.token == answer.token && open.is_for_ids() == has_ids;
+            |open: &mut OpenRequest<S>| open.token == answer.token && open.is_for_ids() == has_ids;
         let Some(state) = self.peers.get_mut(&peer) else {
             return Ok(());
         };
@@ -446,7 +448,7 @@ impl<S: ItemSet> Fetch<S> {
     }
 }
 
-impl<S: ItemSet> Request<S> {
+impl<S: ItemSet> OpenRequest<S> {
     fn send(io: &mut S::Io<'_>, peer: Peer, token: u32, body: SyncBody) -> Self {
         let set = S::KIND;
         io.send(peer, SyncMessage { set, token, body });

@@ -267,8 +267,8 @@ impl ItemSet for TestimonySet {
         io.actions.status.fetched_testimonies += 1;
         (self.signatures).extend(evidence.get_parts().map(|(_, signature)| signature.clone()));
         // Only a certificate justifies an excerpt beyond its signer's quota.
-        let has_capacity = (io.store.get_attester(context, &evidence))
-            .is_some_and(|attester| io.store.ledger().has_testimony_capacity(&attester));
+        let has_capacity = (io.store.get_signer_scope(context, &evidence))
+            .is_some_and(|scope| io.store.ledger().has_testimony_capacity(&scope));
         if !(has_capacity && io.store_evidence(evidence, resolved)?) {
             return Ok(Outcome::Postponed);
         }

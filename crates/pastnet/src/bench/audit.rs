@@ -167,7 +167,7 @@ async fn audit_cell(client: Client, mut records: BTreeMap<SensorId, SensorRecord
 mod tests {
     use pastnet_protocol::ClockError;
 
-    use super::traffic::TakenRecord;
+    use crate::bench::traffic::TakenRecord;
     use super::*;
 
     #[test]

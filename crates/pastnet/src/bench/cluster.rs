@@ -37,7 +37,7 @@ impl Snapshot {
 }
 
 /// Dropping it kills the stations and removes the deployment.
-pub(crate) struct Cluster {
+pub(crate) struct BenchCluster {
     pub deployment: Deployment,
     pub registry: Registry,
     pub provisioning_time: Duration,
@@ -49,7 +49,7 @@ pub(crate) struct Cluster {
     _directory: TempDir,
 }
 
-impl Cluster {
+impl BenchCluster {
     pub fn start(executable: &Path, options: &BenchOptions, spec: &DeploymentSpec) -> Result<Self> {
         let started_at = Instant::now();
         let directory = TempDir::with_prefix_in("pastnet-bench-", &options.directory)
@@ -198,7 +198,7 @@ impl Cluster {
     }
 }
 
-impl Drop for Cluster {
+impl Drop for BenchCluster {
     fn drop(&mut self) {
         if let Err(error) = stop_services(&self.list_services()) {
             tracing::warn!("cannot stop the stations: {error:#}");

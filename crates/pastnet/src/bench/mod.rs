@@ -19,7 +19,7 @@ use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_fleet::{Fleet, RunOptions, RunReport};
 use pastnet_station::report::ProcessUsage;
 
-use self::cluster::{Cluster, Snapshot};
+use self::cluster::{BenchCluster, Snapshot};
 use self::observer::Observer;
 pub use self::options::{BenchOptions, Load};
 pub use self::report::BenchReport;
@@ -46,7 +46,7 @@ struct LoadOutcome {
 pub fn run_benchmark(executable: &Path, options: &BenchOptions) -> Result<BenchReport> {
     options.validate()?;
     pastnet_supervisor::raise_descriptor_limit();
-    let mut cluster = Cluster::start(executable, options, &traffic::build_spec(options))?;
+    let mut cluster = BenchCluster::start(executable, options, &traffic::build_spec(options))?;
     let client = Client::open(&cluster.deployment)?;
     let traffic = Traffic::new(options, &cluster.registry);
     let runtime = tokio::runtime::Runtime::new()?;
@@ -81,7 +81,7 @@ pub fn run_benchmark(executable: &Path, options: &BenchOptions) -> Result<BenchR
 
 /// Runs the fleet, and meanwhile takes the snapshots and kills stations on schedule.
 fn run_load(
-    cluster: &mut Cluster,
+    cluster: &mut BenchCluster,
     fleet: &mut Fleet,
     traffic: &Traffic,
     options: &BenchOptions,

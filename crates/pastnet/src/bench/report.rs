@@ -7,7 +7,7 @@ use pastnet_station::report::StationReport;
 use serde::Serialize;
 
 use super::audit::Audit;
-use super::cluster::{Cluster, Snapshot};
+use super::cluster::{BenchCluster, Snapshot};
 use super::latency::Percentiles;
 use super::observer::Verification;
 use super::{BenchOptions, Load, LoadOutcome};
@@ -98,9 +98,9 @@ impl SteadyRates {
 }
 
 impl BenchReport {
-    pub(crate) fn new(
+    pub(super) fn new(
         options: &BenchOptions,
-        cluster: &Cluster,
+        cluster: &BenchCluster,
         load: &LoadOutcome,
         settled: &Snapshot,
         verification: &Verification,

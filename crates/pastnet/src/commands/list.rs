@@ -35,7 +35,7 @@ pub struct Arguments {
     kind: Kind,
     /// In CSV, lists are separated by ; and each attribute has a column
     #[arg(long, default_value = "csv")]
-    format: Format,
+    format: ListFormat,
     /// Contact no station
     #[arg(long)]
     offline: bool,
@@ -49,7 +49,7 @@ enum Kind {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Format {
+enum ListFormat {
     Csv,
     Jsonl,
 }
@@ -77,8 +77,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let mut output = BufWriter::new(io::stdout().lock());
     let result = match arguments.format {
-        Format::Csv => write_csv(&listing, &mut output),
-        Format::Jsonl => write_json_lines(listing, &mut output),
+        ListFormat::Csv => write_csv(&listing, &mut output),
+        ListFormat::Jsonl => write_json_lines(listing, &mut output),
     };
     match result.and_then(|()| output.flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}

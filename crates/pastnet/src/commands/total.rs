@@ -29,7 +29,7 @@ a gap, which adds nothing and lowers `coverage`. A replacement counts instead of
 replaced. Other devices of one site add up if each has the attribute `parallel meter` with the value `yes`.";
 
 #[derive(Clone, Copy, ValueEnum)]
-enum Format {
+enum TotalFormat {
     Csv,
     Jsonl,
 }
@@ -57,7 +57,7 @@ pub struct Arguments {
     #[arg(long, value_name = "ZONE")]
     time_zone: Option<String>,
     #[arg(long, value_name = "FORMAT", default_value = "csv")]
-    format: Format,
+    format: TotalFormat,
     #[command(flatten)]
     source: ArchiveArguments,
 }
@@ -160,8 +160,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     print_notes(&totals, &offsets);
     let text = match arguments.format {
-        Format::Csv => format_csv(&totals, &offsets),
-        Format::Jsonl => format_json_lines(&totals, &offsets),
+        TotalFormat::Csv => format_csv(&totals, &offsets),
+        TotalFormat::Jsonl => format_json_lines(&totals, &offsets),
     };
     match io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),

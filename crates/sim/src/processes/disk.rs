@@ -28,7 +28,7 @@ struct UnsyncedWrite {
 }
 
 #[derive(Default)]
-struct State {
+struct DiskState {
     unsynced_writes: Vec<UnsyncedWrite>,
     /// The writes and syncs since a power loss with `after_disk_calls` began.
     call_count: u64,
@@ -37,7 +37,7 @@ struct State {
 pub(super) struct FaultyDisk {
     timeline: Arc<Timeline>,
     station: StationId,
-    state: Mutex<State>,
+    state: Mutex<DiskState>,
 }
 
 impl FaultyDisk {
@@ -78,7 +78,7 @@ impl FaultyDisk {
         })
     }
 
-    fn lock(&self) -> MutexGuard<'_, State> {
+    fn lock(&self) -> MutexGuard<'_, DiskState> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -87,7 +87,7 @@ impl FaultyDisk {
         &self,
         is_failing: impl Fn(&FaultKind) -> bool,
         error: ErrorKind,
-    ) -> io::Result<MutexGuard<'_, State>> {
+    ) -> io::Result<MutexGuard<'_, DiskState>> {
         let mut state = self.lock();
         for kind in self
             .timeline
@@ -109,7 +109,7 @@ impl FaultyDisk {
         Ok(state)
     }
 
-    fn lose_power(&self, state: &State, is_torn: bool) -> ! {
+    fn lose_power(&self, state: &DiskState, is_torn: bool) -> ! {
         let mut random = self
             .timeline
             .create_random("power loss", self.station.0.into());

@@ -26,7 +26,7 @@ const RETRY_DELAY_MS: u64 = 1_000;
 /// Point queries are skipped while this many tasks are in progress.
 const MAX_TASKS: usize = 64;
 
-enum Action {
+enum ReaderAction {
     StartSweeps,
     /// Starts the final query, if it is due.
     Finish,
@@ -63,7 +63,7 @@ pub struct CellReaders {
     registry: Arc<Registry>,
     random: ChaCha8Rng,
     may_finish: Arc<AtomicBool>,
-    actions: Schedule<Action>,
+    actions: Schedule<ReaderAction>,
     tasks: BTreeMap<u64, Task>,
     next_task_id: u64,
     /// The task, the task's request id and the station of each request in progress.
@@ -129,11 +129,13 @@ impl CellReaders {
             .random_range(0..readers.context.scenario.queries.sweep_interval.ms);
         readers
             .actions
-            .push(start_ms + phase_ms, Action::StartSweeps);
-        (readers.actions).push(readers.context.timeline.end_ms, Action::Finish);
+            .push(start_ms + phase_ms, ReaderAction::StartSweeps);
+        (readers.actions).push(readers.context.timeline.end_ms, ReaderAction::Finish);
         readers.schedule_point_query(start_ms);
         for (due_ms, submission) in create_submissions(&readers.context, cell, operator_key)? {
-            readers.actions.push(due_ms, Action::Submit(submission));
+            readers
+                .actions
+                .push(due_ms, ReaderAction::Submit(submission));
             readers.open_submission_count += 1;
         }
         Ok(readers)
@@ -152,7 +154,7 @@ impl CellReaders {
         let due_ms =
             now_ms.saturating_add((self.random.random_range(0.0..2000.0) / rate).ceil() as u64);
         if rate > 0.0 && due_ms < self.context.timeline.end_ms {
-            self.actions.push(due_ms, Action::PointQuery);
+            self.actions.push(due_ms, ReaderAction::PointQuery);
         }
     }
 
@@ -208,7 +210,8 @@ impl CellReaders {
                 Query::new(self.unfinished.iter().copied().collect(), 0, u64::MAX),
             );
         }
-        self.actions.push(now_ms + interval_ms, Action::Finish);
+        self.actions
+            .push(now_ms + interval_ms, ReaderAction::Finish);
     }
 
     /// Every read starts from a registry without declarations, so the stations must supply each declaration.
@@ -301,7 +304,8 @@ impl CellReaders {
 
     fn schedule_failure(&mut self, now_ms: u64, request_id: u64) {
         let due_ms = now_ms + ReaderOptions::default().request_timeout_ms;
-        self.actions.push(due_ms, Action::FailRequest(request_id));
+        self.actions
+            .push(due_ms, ReaderAction::FailRequest(request_id));
     }
 
     fn complete_request(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
@@ -341,7 +345,7 @@ impl CellReaders {
         record_stored_times(&self.context, registry, submission.sensors[0], now_ms);
         submission.awaits_attestation = submission.records.len() == 1;
         submission.is_retry = true;
-        self.actions.push(now_ms, Action::Submit(submission));
+        self.actions.push(now_ms, ReaderAction::Submit(submission));
     }
 
     fn finish_submission(&mut self, now_ms: u64, submission: &Submission, is_stored: bool) {
@@ -352,8 +356,8 @@ impl CellReaders {
                 ..submission.clone()
             };
             let action = match is_stored {
-                true => Action::FetchAttestation(retry),
-                false => Action::Submit(retry),
+                true => ReaderAction::FetchAttestation(retry),
+                false => ReaderAction::Submit(retry),
             };
             return self.actions.push(now_ms + RETRY_DELAY_MS, action);
         }
@@ -411,20 +415,22 @@ impl Operation for CellReaders {
         }
         while let Some(action) = self.actions.pop_due(now_ms) {
             match action {
-                Action::StartSweeps => {
+                ReaderAction::StartSweeps => {
                     let (registry, seed) = (self.registry.clone(), self.random.random());
                     let sweeps = Sweeps::new(&self.context, registry, self.cell, seed);
                     self.start_task(now_ms, Task::Follow(Box::new(sweeps)));
                 }
-                Action::Finish => self.start_final_query(now_ms),
-                Action::PointQuery => self.start_point_query(now_ms),
-                Action::FailRequest(request_id) => self.complete_request(now_ms, request_id, None),
-                Action::FetchAttestation(submission) => {
+                ReaderAction::Finish => self.start_final_query(now_ms),
+                ReaderAction::PointQuery => self.start_point_query(now_ms),
+                ReaderAction::FailRequest(request_id) => {
+                    self.complete_request(now_ms, request_id, None)
+                }
+                ReaderAction::FetchAttestation(submission) => {
                     let sync =
                         RegistrySync::new(self.registry.clone(), vec![Scope::Cell(self.cell)]);
                     self.start_task(now_ms, Task::FetchAttestation(Box::new(sync), submission));
                 }
-                Action::Submit(submission) => self.start_submission(now_ms, submission),
+                ReaderAction::Submit(submission) => self.start_submission(now_ms, submission),
             }
         }
     }

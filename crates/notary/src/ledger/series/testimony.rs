@@ -25,7 +25,7 @@ const MAX_UNSIGNED_VOUCHES: usize = 131_072;
 
 /// What the registry says about the signer of one testimony.
 #[derive(Clone, Debug)]
-pub struct Attester {
+pub struct SignerScope {
     pub slot: u8,
     /// The reading timestamps for which the signature counts.
     pub timestamps: Range<u64>,
@@ -85,7 +85,7 @@ impl Ledger {
     pub fn apply_leaves(
         &mut self,
         leaves: &[LeafRef<'_>],
-        attester: &Attester,
+        scope: &SignerScope,
         number: u32,
         may_create_rows: bool,
         arrival: Arrival,
@@ -97,7 +97,7 @@ impl Ledger {
                 let mut hint = usize::MAX;
                 // Readings ascend, so an insertion never moves a row that is already resolved.
                 for (reading, received_s) in leaf.iter() {
-                    if !attester.timestamps.contains(&reading.timestamp_ms) {
+                    if !scope.timestamps.contains(&reading.timestamp_ms) {
                         continue;
                     }
                     series.unpack_rows(reading.index, reading.index);
@@ -107,7 +107,7 @@ impl Ledger {
                         Err(row_offset) => {
                             series.insert_reading(state, row_offset, reading);
                             let row = &mut series.rows[row_offset];
-                            row.source = Source::Testimony(attester.slot);
+                            row.source = Source::Testimony(scope.slot);
                             state.quotas.acquire(row, &mut series.usage);
                             row_offset
                         }
@@ -120,7 +120,7 @@ impl Ledger {
         }
         resolved.skipped_count =
             leaves.iter().map(LeafRef::len).sum::<usize>() - resolved.entries.len();
-        self.apply_resolved(&resolved, attester, number)
+        self.apply_resolved(&resolved, scope, number)
     }
 
     /// Like [`Self::apply_leaves`], for leaves that name the present rows. Charges the signer for the
@@ -128,7 +128,7 @@ impl Ledger {
     pub fn apply_resolved(
         &mut self,
         resolved: &ResolvedLeaves,
-        attester: &Attester,
+        scope: &SignerScope,
         number: u32,
     ) -> bool {
         let (leaves, mut has_changed) = (Vec::from_iter(resolved.list_leaves()), false);
@@ -137,9 +137,9 @@ impl Ledger {
             self.prefetch_resolved(&leaves[leaf_index..]);
             let (series, state) = (&mut self.series[series_number], &mut self.state);
             // This runs `n` times per reading, and only one of them needs the code for the own slot.
-            let changes = match attester.is_own || attester.slot == state.rules.slot {
-                true => series.add_testimony::<true>(state, entries, attester),
-                false => series.add_testimony::<false>(state, entries, attester),
+            let changes = match scope.is_own || scope.slot == state.rules.slot {
+                true => series.add_testimony::<true>(state, entries, scope),
+                false => series.add_testimony::<false>(state, entries, scope),
             };
             if let Some((first_index, last_index, new_count)) = changes {
                 series.evidence.push(EvidenceReference {
@@ -151,15 +151,15 @@ impl Ledger {
                 (has_changed, repeated_count) = (true, repeated_count - new_count);
             }
         }
-        let charge = &mut self.state.quotas.repeated[usize::from(attester.slot)];
+        let charge = &mut self.state.quotas.repeated[usize::from(scope.slot)];
         *charge = charge.saturating_add(repeated_count as u32 * u32::from(has_changed));
         has_changed
     }
 
     /// Returns true if the slot may add another testimony.
-    pub fn has_testimony_capacity(&self, attester: &Attester) -> bool {
-        let source = Source::Testimony(attester.slot);
-        attester.is_own || (self.state.quotas).has_capacity(source, &SensorUsage::default())
+    pub fn has_testimony_capacity(&self, scope: &SignerScope) -> bool {
+        let source = Source::Testimony(scope.slot);
+        scope.is_own || (self.state.quotas).has_capacity(source, &SensorUsage::default())
     }
 
     /// Gives each reading of `leaf` an unsealed row, free of any quota, because its certificate follows.
@@ -206,11 +206,11 @@ impl Series {
         &mut self,
         state: &mut CellState,
         entries: &[ResolvedReading],
-        attester: &Attester,
+        scope: &SignerScope,
     ) -> Option<(u32, u32, usize)> {
         let quorum = state.rules.quorum;
-        let (slot, is_trusted, quorum_size) = (attester.slot, attester.is_trusted, quorum.size());
-        let (is_own, timestamps) = (IS_OWN_SLOT && attester.is_own, attester.timestamps.clone());
+        let (slot, is_trusted, quorum_size) = (scope.slot, scope.is_trusted, quorum.size());
+        let (is_own, timestamps) = (IS_OWN_SLOT && scope.is_own, scope.timestamps.clone());
         let vouch_flag = match (is_own, IS_OWN_SLOT && is_trusted) {
             (true, _) => flag::VOUCHED,
             (false, true) => flag::INHERITED,
@@ -221,7 +221,7 @@ impl Series {
         let rows = self.rows.as_mut_slice();
         for entry in entries {
             let row = &mut rows[entry.row_offset as usize];
-            let received_s = entry.received_s.max(attester.earliest_s);
+            let received_s = entry.received_s.max(scope.earliest_s);
             let is_new = !row.attested.contains(slot);
             let is_informative = is_new
                 || row.is_improved_by(slot, received_s, is_trusted)

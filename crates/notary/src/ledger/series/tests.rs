@@ -264,7 +264,7 @@ fn forged_blocks_exhaust_only_their_origins_quota() {
 #[test]
 fn equivocating_testimony_does_not_exhaust_the_window_search() {
     let mut ledger = create_started_ledger();
-    let attester = Attester {
+    let scope = SignerScope {
         slot: 6,
         timestamps: 0..u64::MAX,
         earliest_s: 0,
@@ -280,7 +280,7 @@ fn equivocating_testimony_does_not_exhaust_the_window_search() {
         let testimony = encode_leaf(&create_window(&forged, 6), 100);
         ledger.apply_leaves(
             &[LeafRef::parse(&testimony).unwrap()],
-            &attester,
+            &scope,
             number,
             true,
             arrival,
@@ -316,7 +316,7 @@ fn certificate_with_an_earlier_time_outlives_a_seal() {
     let blocks = create_window(&[get_sample(0)], 1);
     let testimony = encode_leaf(&blocks, 100);
     for slot in 1..=5 {
-        let attester = Attester {
+        let scope = SignerScope {
             slot,
             timestamps: 0..u64::MAX,
             earliest_s: 0,
@@ -329,7 +329,7 @@ fn certificate_with_an_earlier_time_outlives_a_seal() {
         };
         ledger.apply_leaves(
             &[LeafRef::parse(&testimony).unwrap()],
-            &attester,
+            &scope,
             slot.into(),
             true,
             arrival,
@@ -371,7 +371,7 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
         stored_s: 0,
     };
     let testify = |ledger: &mut Ledger, slot: u8, blocks: &[Row], received_s| {
-        let attester = Attester {
+        let scope = SignerScope {
             slot,
             timestamps: 0..u64::MAX,
             earliest_s: 0,
@@ -381,7 +381,7 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
         let leaf = encode_leaf(blocks, received_s);
         ledger.apply_leaves(
             &[LeafRef::parse(&leaf).unwrap()],
-            &attester,
+            &scope,
             slot.into(),
             true,
             arrival,
@@ -563,7 +563,7 @@ fn vouch_counts_against_a_fork_unless_it_was_restored_from_testimony() {
         let mut ledger = create_started_ledger();
         let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
         if is_restored {
-            let attester = Attester {
+            let scope = SignerScope {
                 slot: 0,
                 timestamps: 0..u64::MAX,
                 earliest_s: 0,
@@ -572,7 +572,7 @@ fn vouch_counts_against_a_fork_unless_it_was_restored_from_testimony() {
             };
             let leaf = encode_leaf(&blocks, 100);
             let leaves = [LeafRef::parse(&leaf).unwrap()];
-            ledger.apply_leaves(&leaves, &attester, 0, true, Arrival::default());
+            ledger.apply_leaves(&leaves, &scope, 0, true, Arrival::default());
         }
         deliver(&mut ledger, &blocks, START_MS + 900_000);
         let fork = create_window(&[1, 2, 3].map(|index| (index, get_sample(index).1, 2)), 2);

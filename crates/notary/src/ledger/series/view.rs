@@ -9,7 +9,7 @@ use pastnet_protocol::{BlockRef, Quorum, ReadingRef, SensorId};
 
 use super::Series;
 use crate::ledger::row::{Row, flag};
-use crate::ledger::{Attester, Ledger};
+use crate::ledger::{Ledger, SignerScope};
 
 /// The size of an excerpt without its readings, roughly.
 const EXCERPT_OVERHEAD_BYTES: usize = 400;
@@ -81,12 +81,12 @@ impl SeriesView<'_> {
         references.map(|reference| reference.number).collect()
     }
 
-    /// Returns true if `leaf` has one of the times that some row holds for the slot of `attester`.
-    pub fn has_recorded_time(&self, leaf: &LeafRef<'_>, attester: &Attester) -> bool {
+    /// Returns true if `leaf` has one of the times that some row holds for the slot of `scope`.
+    pub fn has_recorded_time(&self, leaf: &LeafRef<'_>, scope: &SignerScope) -> bool {
         leaf.iter().any(|(reading, received_s)| {
-            let time_s = received_s.max(attester.earliest_s);
+            let time_s = received_s.max(scope.earliest_s);
             let row = self.find_row(reading);
-            (row.and_then(|row| row.get_slot_times(attester.slot))).is_some_and(|times| {
+            (row.and_then(|row| row.get_slot_times(scope.slot))).is_some_and(|times| {
                 times.earliest_s == time_s || times.undeclared_s == Some(time_s)
             })
         })

@@ -26,7 +26,7 @@ pub struct UnsignedVouches {
 }
 
 #[derive(PartialEq)]
-enum Outcome {
+enum VouchOutcome {
     /// The window needs no further work.
     Closed,
     /// Only another block can change the result.
@@ -88,21 +88,21 @@ impl Series {
         let (first_index, last_index) = (window.first_index, window.last_index);
         let is_unambiguous = check.is_some();
         let mut outcome = self.vouch_window(state, (first_index, last_index), check, wall_ms);
-        if is_unambiguous && outcome == Outcome::Closed {
+        if is_unambiguous && outcome == VouchOutcome::Closed {
             return false;
         }
-        if outcome == Outcome::AwaitingBlocks
+        if outcome == VouchOutcome::AwaitingBlocks
             && let Some(double) = self.layout.get_double_window(last_index)
             && !(self.get_rows(double.0, double.1).iter()).any(|row| row.has(flag::VOUCHED))
         {
             outcome = self.vouch_window(state, double, None, wall_ms);
-            closed_ranges.extend((outcome == Outcome::Closed).then_some(double));
+            closed_ranges.extend((outcome == VouchOutcome::Closed).then_some(double));
         }
-        window.is_changed = outcome == Outcome::Deferred;
+        window.is_changed = outcome == VouchOutcome::Deferred;
         if !window.is_changed {
             self.detect_forks(state, window);
         }
-        outcome != Outcome::Closed
+        outcome != VouchOutcome::Closed
     }
 
     /// Checks the window with the given indices, and vouches for it if that is allowed.
@@ -112,17 +112,17 @@ impl Series {
         (first_index, last_index): (u32, u32),
         check: Option<Check>,
         wall_ms: u64,
-    ) -> Outcome {
+    ) -> VouchOutcome {
         let range = match &check {
             Some(check) => check.row_offsets.clone(),
             None => self.find_range(first_index, last_index),
         };
         let rows = &self.rows[range.clone()];
         if rows.iter().all(|row| row.has(flag::VOUCHED | flag::SEALED)) {
-            return Outcome::Closed;
+            return VouchOutcome::Closed;
         }
         if check.is_none() && self.find_complete_range(first_index, last_index).is_none() {
-            return Outcome::AwaitingBlocks;
+            return VouchOutcome::AwaitingBlocks;
         }
         // A deferred window is evaluated every second, so these tests precede the hashing. An
         // index with several candidates is searched at once, or forged blocks with ever later
@@ -131,21 +131,21 @@ impl Series {
         let is_imminent = rows.len() - 1 == (last_index - first_index) as usize
             && imminent_ms.contains(&rows[rows.len() - 1].timestamp_ms);
         if is_imminent || !state.quotas.has_vouch_capacity(&self.usage) {
-            return Outcome::Deferred;
+            return VouchOutcome::Deferred;
         }
         if let Some(check) = check {
             self.guesses.record_search(1, check.is_valid);
             let (witness, readings) = (range.end - 1, range.collect());
             return match check.is_valid {
                 true => self.vouch_readings(state, &ValidWindow { readings, witness }, wall_ms),
-                false => Outcome::AwaitingBlocks,
+                false => VouchOutcome::AwaitingBlocks,
             };
         }
         let outcome = match self.search_window(state, range.clone(), Branch::Binding) {
             Some(valid) => self.vouch_readings(state, &valid, wall_ms),
-            None => Outcome::AwaitingBlocks,
+            None => VouchOutcome::AwaitingBlocks,
         };
-        if outcome == Outcome::Closed {
+        if outcome == VouchOutcome::Closed {
             self.record_refutations(state, range);
         }
         outcome
@@ -165,7 +165,7 @@ impl Series {
         state: &mut CellState,
         valid: &ValidWindow,
         wall_ms: u64,
-    ) -> Outcome {
+    ) -> VouchOutcome {
         let rules = &state.rules;
         let get_stored_s = |row: &Row| match row.stored_s {
             0 => (wall_ms / 1000) as u32,
@@ -175,15 +175,15 @@ impl Series {
         let witness_s = get_stored_s(&self.rows[valid.witness]);
         let complete_s = rows.clone().map(get_stored_s).fold(witness_s, u32::max);
         if !rows.clone().all(|row| rules.is_dated_by(row, complete_s)) {
-            return Outcome::AwaitingBlocks;
+            return VouchOutcome::AwaitingBlocks;
         }
         if !self.is_consistent(&valid.readings, rules) {
             self.add_suspect_window(state, valid);
-            return Outcome::AwaitingBlocks;
+            return VouchOutcome::AwaitingBlocks;
         }
         let last_ms = self.rows[valid.readings[valid.readings.len() - 1]].timestamp_ms;
         if last_ms > wall_ms {
-            return Outcome::Deferred;
+            return VouchOutcome::Deferred;
         }
         self.last_witnessed_ms = self.last_witnessed_ms.max(last_ms);
         let expiry_ms = wall_ms.saturating_sub(rules.witness_retention_ms);
@@ -219,7 +219,7 @@ impl Series {
             (self.schedule).record_reading(timestamp_ms, self.sample_period_ms);
             self.raise_binding_bounds(index, timestamp_ms);
         }
-        Outcome::Closed
+        VouchOutcome::Closed
     }
 
     /// Returns true if the readings at `row_offsets` keep one reading per index and ordered timestamps,
