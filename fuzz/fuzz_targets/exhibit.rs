@@ -31,7 +31,7 @@ static ROOTS: LazyLock<TrustedRoots> = LazyLock::new(|| {
 fn evaluate_page(page: EvidencePage) {
     let listings: Vec<_> = (page.summaries.iter().zip(0..16))
         .map(|(summary, slot)| SlotListing {
-            slot,
+            slot: pastnet_evidence::SlotId(slot),
             station: summary.signature.station,
             as_of_ms: summary.as_of_ms,
             listing: &summary.listing,

@@ -1,7 +1,7 @@
 //! Derives slot secrets and sensor keys from the authority key.
 
 use anyhow::{Context, Result};
-use pastnet_evidence::Registry;
+use pastnet_evidence::{Registry, SlotId};
 use pastnet_protocol::{CellId, RekeySecret, SensorId, SlotSecret};
 use pastnet_sensor::{CellSecrets, Sensor, SensorConfig};
 
@@ -62,7 +62,7 @@ impl SensorIssuer {
         &self,
         registry: &Registry,
         cell: CellId,
-        slot: u8,
+        slot: SlotId,
     ) -> Result<SlotSecret> {
         let member = registry
             .get_members(cell)
@@ -74,7 +74,7 @@ impl SensorIssuer {
             "pastnet slot secret v1",
             &[
                 &cell.0.to_le_bytes(),
-                &[slot],
+                &[slot.0],
                 &member.generation.to_le_bytes(),
                 &station.signing_root,
             ],
@@ -88,7 +88,7 @@ impl SensorIssuer {
         cell: CellId,
     ) -> Result<(Vec<SlotSecret>, u16)> {
         let slots = 0..registry.parameters().quorum.slot_count() as u8;
-        let secrets = slots.map(|slot| self.derive_slot_secret(registry, cell, slot));
+        let secrets = slots.map(|slot| self.derive_slot_secret(registry, cell, SlotId(slot)));
         Ok((
             secrets.collect::<Result<_>>()?,
             get_key_epoch(registry, cell),

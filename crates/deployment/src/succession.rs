@@ -280,7 +280,7 @@ impl ChangeBuilder {
             let secret = issuer.derive_slot_secret(registry, cell, slot)?;
             let create_message = |&sensor| RekeyMessage {
                 sensor,
-                message: seal_rekey(&rekey_secret, sensor, key_epoch, slot, &secret, since_ms)
+                message: seal_rekey(&rekey_secret, sensor, key_epoch, slot.0, &secret, since_ms)
                     .to_vec(),
             };
             bodies.par_extend(sensors.par_chunks(MAX_RECORD_REKEYS).map(|chunk| {

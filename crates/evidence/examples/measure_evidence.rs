@@ -72,7 +72,7 @@ fn measure_sensor_year(mut cell: TestCell) {
 
     let listing = create_listing(&[], &[]);
     let listings = [0, 1, 2, 3, 4].map(|slot| SlotListing {
-        slot,
+        slot: SlotId(slot),
         station: pastnet_protocol::StationId(slot.into()),
         as_of_ms: START_MS,
         listing: &listing,

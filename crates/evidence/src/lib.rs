@@ -51,7 +51,7 @@ pub use signature::{
 };
 pub use signer::Signer;
 pub use signing_history::{SigningHistory, get_exposure_limit, list_station_cells};
-pub use slots::SlotSet;
+pub use slots::{SlotId, SlotSet};
 pub use verdict::{ReadingFacts, Verdict, VerdictContext};
 pub use verified_excerpt::{
     ExcerptRef, TestimonyLeaf, VerifiedExcerpt, VerifiedTestimony, verify_excerpts,

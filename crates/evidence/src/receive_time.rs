@@ -5,7 +5,7 @@ use pastnet_protocol::{MAX_SLOTS, Quorum, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{DeliveryLimit, Registry};
+use crate::{DeliveryLimit, Registry, SlotId};
 
 /// Returns the `rank`-th smallest of `values`, counted from 1, if there are that many.
 pub(crate) fn get_nth_smallest<T: Ord + Copy>(
@@ -29,7 +29,7 @@ pub(crate) fn get_earlier<T: Ord>(first: Option<T>, second: Option<T>) -> Option
 /// One signature of a receive time for one reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SignedTime {
-    pub slot: u8,
+    pub slot: SlotId,
     pub station: StationId,
     pub period: u32,
     pub received_s: u32,

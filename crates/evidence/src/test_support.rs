@@ -381,7 +381,7 @@ impl TestCell {
             .get_members(CELL)
             .expect("the cell has members")[usize::from(slot)];
         SlotChange {
-            slot,
+            slot: SlotId(slot),
             generation: member.generation + 1,
             station: StationId(station),
             since_ms,

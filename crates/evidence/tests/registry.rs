@@ -66,7 +66,7 @@ fn operator_cannot_change_whose_signatures_count() {
         }),
         RecordBody::Rekeys(Rekeys {
             cell: CELL,
-            slot: 0,
+            slot: SlotId(0),
             generation: 1,
             messages: Vec::new(),
         }),

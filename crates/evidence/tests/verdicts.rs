@@ -37,7 +37,7 @@ fn evaluate_slots(
     let listings: Vec<SlotListing<'_>> = listings
         .iter()
         .map(|(slot, as_of_ms, listing)| SlotListing {
-            slot: *slot,
+            slot: SlotId(*slot),
             station: pastnet_protocol::StationId((*slot).into()),
             as_of_ms: *as_of_ms,
             listing,
@@ -122,7 +122,7 @@ fn certificate_needs_q_distinct_member_slots() {
         );
         assert_eq!(
             (list_verdicts(&evaluation), evaluation.undelivered_slots),
-            (vec![NoQuorum], vec![0, 1, 2, 3, 4])
+            (vec![NoQuorum], [0, 1, 2, 3, 4].map(SlotId).into())
         );
     }
 }
@@ -195,7 +195,7 @@ fn testimony_that_notaries_refuse_completes_no_certificate() {
         listed[4] = padded[..1].to_vec();
         let evaluation = evaluate_listed(&TEST_CELL, &listed, &testimony);
         assert!(evaluation.has_quorum && evaluation.unstable_readings.is_empty());
-        assert_eq!(evaluation.undelivered_slots, [4]);
+        assert_eq!(evaluation.undelivered_slots, [SlotId(4)]);
     }
 }
 
@@ -207,7 +207,7 @@ fn listing_that_is_not_delivered_adds_no_reading() {
     let evaluation = evaluate_listed(&TEST_CELL, &listed, &sign_delays(&TEST_CELL, &[5; 5]));
     assert_eq!(
         (list_verdicts(&evaluation), evaluation.undelivered_slots),
-        (vec![Verified], vec![0, 1])
+        (vec![Verified], vec![SlotId(0), SlotId(1)])
     );
 }
 
@@ -338,7 +338,7 @@ fn facts_lack_an_untimely_certificate_until_q_slots_list_it() {
         (5, [ReceivedAfterCompromise, Conflict]),
     ] {
         let listings = Vec::from_iter((0..6).map(|slot| SlotListing {
-            slot,
+            slot: SlotId(slot),
             station: pastnet_protocol::StationId(slot.into()),
             as_of_ms: START_MS,
             listing: if slot < lister_count {
@@ -440,7 +440,7 @@ fn listing_of_a_later_time_than_any_certificate_has_does_not_count() {
         listed[0] = receive_after(delay_s);
         assert_eq!(
             evaluate_listed(&TEST_CELL, &listed, &testimony).undelivered_slots,
-            expected
+            Vec::from_iter(expected.into_iter().map(SlotId))
         );
     }
 }

@@ -3,7 +3,7 @@
 //! A heartbeat that echoes one of this station's probes left the peer between the probe's departure
 //! and the heartbeat's arrival. That bounds the peer's clock from both sides, whatever the delays.
 
-use pastnet_evidence::{Parameters, SlotSet};
+use pastnet_evidence::{Parameters, SlotId, SlotSet};
 use pastnet_protocol::MAX_SLOTS;
 
 use crate::Now;
@@ -97,7 +97,7 @@ impl ClockAgreement {
     }
 
     /// Returns the clock fields of a heartbeat for `slot`.
-    pub fn create_sample(&self, slot: u8, now: Now, is_plausible: bool) -> ClockSample {
+    pub fn create_sample(&self, slot: SlotId, now: Now, is_plausible: bool) -> ClockSample {
         let create_echo = |(probe, arrival_ms)| ClockEcho {
             probe,
             hold_ms: now.monotonic_ms - arrival_ms,
@@ -107,12 +107,12 @@ impl ClockAgreement {
             is_plausible,
             round_trip_ms: self.quorum_delays.round_trip_ms,
             probe: self.probe_offset + now.monotonic_ms,
-            echo: self.peers[usize::from(slot)].probe.map(create_echo),
+            echo: self.peers[slot].probe.map(create_echo),
         }
     }
 
-    pub fn record_sample(&mut self, slot: u8, sample: &ClockSample, now: Now) {
-        let peer = &mut self.peers[usize::from(slot)];
+    pub fn record_sample(&mut self, slot: SlotId, sample: &ClockSample, now: Now) {
+        let peer = &mut self.peers[slot];
         peer.probe = Some((sample.probe, now.monotonic_ms));
         peer.is_plausible = sample.is_plausible;
         let Some(round_trip_ms) = sample.echo.and_then(|echo| {
@@ -152,10 +152,8 @@ impl ClockAgreement {
     fn compute_quorum_delays(&self, now: Now) -> LinkDelays {
         let live_peers = self.get_live_peers(now);
         let select_delay = |rank: usize, get_delay_ms: fn(LinkDelays) -> u64| {
-            let peers = (self.peers.iter().zip(0..)).filter(|(_, slot)| live_peers.contains(*slot));
-            let mut delays_ms: Vec<u64> = peers
-                .filter_map(|(peer, _)| peer.delays.map(get_delay_ms))
-                .collect();
+            let delays = live_peers.iter().filter_map(|slot| self.peers[slot].delays);
+            let mut delays_ms = Vec::from_iter(delays.map(get_delay_ms));
             delays_ms.sort_unstable();
             (delays_ms.get(rank).or(delays_ms.last()))
                 .map_or(0, |delay_ms| MAX_CLOCK_OFFSET_MS.min(*delay_ms))
@@ -172,34 +170,36 @@ impl ClockAgreement {
     }
 
     /// Returns the time since the last heartbeat of `slot`.
-    pub fn get_silence_ms(&self, slot: u8, now: Now) -> Option<u64> {
-        let (_, arrival_ms) = self.peers[usize::from(slot)].probe?;
+    pub fn get_silence_ms(&self, slot: SlotId, now: Now) -> Option<u64> {
+        let (_, arrival_ms) = self.peers[slot].probe?;
         Some(now.monotonic_ms.saturating_sub(arrival_ms))
     }
 
     /// Returns the peers whose last two heartbeats were not both missed.
     pub fn get_live_peers(&self, now: Now) -> SlotSet {
         let timeout_ms = 2 * self.parameters.testimony_interval_ms + 1000;
-        let is_live = |slot: &u8| {
+        let is_live = |slot: &SlotId| {
             (self.get_silence_ms(*slot, now)).is_some_and(|silence_ms| silence_ms <= timeout_ms)
         };
-        (0..MAX_SLOTS as u8).filter(is_live).collect()
+        (SlotSet::from_count(MAX_SLOTS).iter())
+            .filter(is_live)
+            .collect()
     }
 
     /// Returns the shorter of the last two round trips to `slot`, which one lost packet does not raise.
-    pub fn get_round_trip_ms(&self, slot: u8) -> Option<u64> {
-        let peer = &self.peers[usize::from(slot)];
+    pub fn get_round_trip_ms(&self, slot: SlotId) -> Option<u64> {
+        let peer = &self.peers[slot];
         Some(peer.delays?.round_trip_ms.min(peer.previous_round_trip_ms?))
     }
 
     /// Returns how far the round trip to `slot` exceeds the shortest one so far.
-    pub fn get_queueing_ms(&self, slot: u8) -> Option<u64> {
-        let min_round_trip_ms = self.peers[usize::from(slot)].delays?.min_round_trip_ms;
+    pub fn get_queueing_ms(&self, slot: SlotId) -> Option<u64> {
+        let min_round_trip_ms = self.peers[slot].delays?.min_round_trip_ms;
         Some(self.get_round_trip_ms(slot)? - min_round_trip_ms)
     }
 
     /// Returns how far the clock of `slot` is proved to be ahead of this station's, or behind if negative.
-    pub fn get_offset_ms(&self, slot: u8, now: Now) -> Option<i64> {
+    pub fn get_offset_ms(&self, slot: SlotId, now: Now) -> Option<i64> {
         let (lower_ms, upper_ms) = self.get_offset_bounds(slot, now)?;
         let offset_ms = 0.clamp(lower_ms, upper_ms);
         Some(offset_ms.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
@@ -213,28 +213,28 @@ impl ClockAgreement {
     /// Returns true if `k + 1` agreeing peers, and so an honest one, find the time plausible.
     pub fn is_plausible_to_peers(&self, now: Now) -> bool {
         let peers = self.list_agreeing_peers(now);
-        peers.filter(|peer| peer.is_plausible).count() > self.parameters.quorum.k.into()
+        peers.filter(|slot| self.peers[*slot].is_plausible).count()
+            > self.parameters.quorum.k.into()
     }
 
     /// A peer agrees if its offset may be within `clock_tolerance_ms`, and is proved to be within
     /// [`MAX_CLOCK_OFFSET_MS`].
-    fn list_agreeing_peers(&self, now: Now) -> impl Iterator<Item = &PeerClock> {
+    fn list_agreeing_peers(&self, now: Now) -> impl Iterator<Item = SlotId> {
         let tolerance_ms = i128::from(self.parameters.clock_tolerance_ms);
         let max_offset_ms = tolerance_ms.max(MAX_CLOCK_OFFSET_MS.into());
         let is_agreeing = move |(lower_ms, upper_ms): (i128, i128)| {
             (-max_offset_ms..=tolerance_ms).contains(&lower_ms)
                 && (-tolerance_ms..=max_offset_ms).contains(&upper_ms)
         };
-        (self.peers.iter().zip(0..))
-            .filter(move |(_, slot)| self.get_offset_bounds(*slot, now).is_some_and(is_agreeing))
-            .map(|(peer, _)| peer)
+        (SlotSet::from_count(MAX_SLOTS).iter())
+            .filter(move |slot| self.get_offset_bounds(*slot, now).is_some_and(is_agreeing))
     }
 
     /// Returns the least and the greatest value of the clock of `slot` minus this station's.
-    fn get_offset_bounds(&self, slot: u8, now: Now) -> Option<(i128, i128)> {
+    fn get_offset_bounds(&self, slot: SlotId, now: Now) -> Option<(i128, i128)> {
         let lifetime_ms = MIN_SAMPLE_LIFETIME_MS
             .max(SAMPLE_LIFETIME_INTERVALS * self.parameters.testimony_interval_ms);
-        let bounds = self.peers[usize::from(slot)]
+        let bounds = self.peers[slot]
             .bounds
             .filter(|bounds| now.monotonic_ms - bounds.updated_ms <= lifetime_ms)?;
         let own_ms = i128::from(now.wall_ms) - i128::from(now.monotonic_ms);
@@ -259,16 +259,20 @@ mod tests {
     /// the probe for 700 ms. Returns the time of the reply's arrival.
     fn exchange_samples(
         clock: &mut ClockAgreement,
-        slot: u8,
+        slot: SlotId,
         sent_ms: u64,
         offset_ms: i64,
         [forward_ms, return_ms]: [u64; 2],
     ) -> Now {
         let mut peer = ClockAgreement::new(Parameters::default(), 9);
         let probe = clock.create_sample(slot, read_clock(sent_ms, 0), true);
-        peer.record_sample(0, &probe, read_clock(sent_ms + forward_ms, offset_ms));
+        peer.record_sample(
+            SlotId(0),
+            &probe,
+            read_clock(sent_ms + forward_ms, offset_ms),
+        );
         let reply_ms = sent_ms + forward_ms + 700;
-        let reply = peer.create_sample(0, read_clock(reply_ms, offset_ms), true);
+        let reply = peer.create_sample(SlotId(0), read_clock(reply_ms, offset_ms), true);
         let now = read_clock(reply_ms + return_ms, 0);
         clock.record_sample(slot, &reply, now);
         now
@@ -278,7 +282,7 @@ mod tests {
     fn create_clock() -> ClockAgreement {
         let mut clock = ClockAgreement::new(Parameters::default(), 1);
         for (slot, offset_ms) in [(1, 500), (2, -1900), (3, 1900), (4, 3_600_000)] {
-            exchange_samples(&mut clock, slot, 0, offset_ms, [10, 10]);
+            exchange_samples(&mut clock, SlotId(slot), 0, offset_ms, [10, 10]);
         }
         clock
     }
@@ -287,7 +291,7 @@ mod tests {
     fn quorum_ends_at_a_local_jump_or_after_silence() {
         let mut clock = create_clock();
         assert!(!clock.has_quorum(read_clock(1000, 0)));
-        exchange_samples(&mut clock, 5, 0, 0, [10, 10]);
+        exchange_samples(&mut clock, SlotId(5), 0, 0, [10, 10]);
         assert!(clock.has_quorum(read_clock(1000, 0)));
         assert!(!clock.has_quorum(read_clock(1000, 3_600_000)));
         assert!(!clock.has_quorum(read_clock(31_000, 0)));
@@ -304,7 +308,7 @@ mod tests {
             (-11_000, [11_000, 0], false),
         ] {
             let mut clock = create_clock();
-            let now = exchange_samples(&mut clock, 5, 0, offset_ms, delays_ms);
+            let now = exchange_samples(&mut clock, SlotId(5), 0, offset_ms, delays_ms);
             assert_eq!(clock.has_quorum(now), is_agreeing, "{delays_ms:?}");
         }
     }
@@ -313,12 +317,12 @@ mod tests {
     fn slow_round_trip_keeps_what_a_fast_one_proved() {
         for (offset_ms, is_agreeing) in [(0, true), (5000, false)] {
             let mut clock = create_clock();
-            exchange_samples(&mut clock, 5, 0, offset_ms, [10, 10]);
-            let now = exchange_samples(&mut clock, 5, 1000, offset_ms, [0, 12_000]);
+            exchange_samples(&mut clock, SlotId(5), 0, offset_ms, [10, 10]);
+            let now = exchange_samples(&mut clock, SlotId(5), 1000, offset_ms, [0, 12_000]);
             assert_eq!(clock.has_quorum(now), is_agreeing);
-            assert_eq!(clock.get_queueing_ms(5), Some(0));
-            exchange_samples(&mut clock, 5, 14_000, offset_ms, [0, 3000]);
-            assert_eq!(clock.get_queueing_ms(5), Some(2980));
+            assert_eq!(clock.get_queueing_ms(SlotId(5)), Some(0));
+            exchange_samples(&mut clock, SlotId(5), 14_000, offset_ms, [0, 3000]);
+            assert_eq!(clock.get_queueing_ms(SlotId(5)), Some(2980));
         }
     }
 
@@ -327,9 +331,9 @@ mod tests {
         let mut peer = ClockAgreement::new(Parameters::default(), 9);
         let earlier = ClockAgreement::new(Parameters::default(), 2);
         let now = read_clock(1000, 0);
-        peer.record_sample(0, &earlier.create_sample(5, now, true), now);
+        peer.record_sample(SlotId(0), &earlier.create_sample(SlotId(5), now, true), now);
         let mut clock = create_clock();
-        clock.record_sample(5, &peer.create_sample(0, now, true), now);
+        clock.record_sample(SlotId(5), &peer.create_sample(SlotId(0), now, true), now);
         assert!(!clock.has_quorum(now));
     }
 }

@@ -4,7 +4,7 @@
 //! [`Store`] and adds to [`Actions`], which its caller performs.
 
 use pastnet_evidence::read::{SegmentId, SlotStatus};
-use pastnet_evidence::{Parameters, Registry, Signer, SlotSet, get_period_start_ms};
+use pastnet_evidence::{Parameters, Registry, Signer, SlotId, SlotSet, get_period_start_ms};
 use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, SensorId, StationId};
 
 use crate::clock::LinkDelays;
@@ -20,7 +20,7 @@ const BATCH_ARRIVAL_MARGIN_MS: u64 = 50;
 pub struct Membership {
     pub cell: CellId,
     /// This station's slot.
-    pub slot: u8,
+    pub slot: SlotId,
     slot_count: u8,
     stations: [StationId; MAX_SLOTS],
 }
@@ -48,22 +48,27 @@ impl Membership {
         self.slot_count.into()
     }
 
-    pub fn get_station(&self, slot: u8) -> StationId {
-        self.stations()[usize::from(slot)]
+    pub fn get_station(&self, slot: SlotId) -> StationId {
+        self.stations()[slot]
     }
 
     pub fn get_own_station(&self) -> StationId {
         self.get_station(self.slot)
     }
 
-    pub fn find_slot(&self, station: StationId) -> Option<u8> {
-        (0..self.slot_count).find(|slot| self.get_station(*slot) == station)
+    pub fn find_slot(&self, station: StationId) -> Option<SlotId> {
+        self.get_slots()
+            .iter()
+            .find(|slot| self.get_station(*slot) == station)
+    }
+
+    pub fn get_slots(&self) -> SlotSet {
+        SlotSet::from_count(self.slot_count())
     }
 
     /// Iterates over the other slots.
-    pub fn list_peer_slots(&self) -> impl Iterator<Item = u8> + use<> {
-        let own_slot = self.slot;
-        (0..self.slot_count).filter(move |slot| *slot != own_slot)
+    pub fn list_peer_slots(&self) -> impl Iterator<Item = SlotId> + use<> {
+        (self.get_slots() - SlotSet::EMPTY.with(self.slot)).iter()
     }
 }
 
@@ -207,7 +212,7 @@ impl Actions {
         }
     }
 
-    pub fn send(&mut self, slot: u8, message: CellMessage<'_>) {
+    pub fn send(&mut self, slot: SlotId, message: CellMessage<'_>) {
         self.send_encoded(slot, self.encode_message(message));
     }
 
@@ -219,7 +224,7 @@ impl Actions {
         }
     }
 
-    pub fn send_seal(&mut self, slot: u8, message: SealMessage) {
+    pub fn send_seal(&mut self, slot: SlotId, message: SealMessage) {
         self.send(slot, CellMessage::Seal(message));
     }
 
@@ -238,13 +243,13 @@ impl Actions {
         PeerMessage::Cell { cell, message }.encode()
     }
 
-    pub fn send_encoded(&mut self, slot: u8, bytes: Vec<u8>) {
+    pub fn send_encoded(&mut self, slot: SlotId, bytes: Vec<u8>) {
         self.messages
             .push((self.membership.get_station(slot), bytes));
     }
 
-    pub fn report_invalid(&mut self, slot: u8) {
-        self.invalid_counts[usize::from(slot)] += 1;
+    pub fn report_invalid(&mut self, slot: SlotId) {
+        self.invalid_counts[slot] += 1;
     }
 
     /// Has the log committed within about `delay_ms`.

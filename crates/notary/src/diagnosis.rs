@@ -1,5 +1,6 @@
 //! Names the faults that a notary can infer from heartbeats, for its status and its log.
 
+use pastnet_evidence::SlotId;
 use pastnet_evidence::read::SLOW_ROUND_TRIP_MS;
 
 use crate::clock::ClockAgreement;
@@ -25,7 +26,7 @@ impl Diagnosis {
         let (now, membership) = (context.now, context.membership);
         let live_peers = clock.get_live_peers(now);
         let is_queueing = |slot| clock.get_queueing_ms(slot) > Some(SATURATION_DELAY_MS);
-        let is_refuting = |slot: &u8| {
+        let is_refuting = |slot: &SlotId| {
             let offset_ms = clock.get_offset_ms(*slot, now).map(i64::unsigned_abs);
             offset_ms > Some(context.parameters().clock_tolerance_ms)
         };

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use pastnet_evidence::{
-    Attestation, Claim, Hash, MAX_ATTESTED_RECORDS, Record, Signature, compute_endorsement_digest,
+    Attestation, Claim, Hash, MAX_ATTESTED_RECORDS, Record, Signature, SlotId,
+    compute_endorsement_digest,
 };
 
 use crate::context::{Context, SlotIo};
@@ -32,11 +33,16 @@ pub type Endorsement = (Hash, Signature);
 
 /// Each slot's latest valid endorsements, oldest first.
 #[derive(Default)]
-pub struct Endorsements(BTreeMap<u8, VecDeque<Endorsement>>);
+pub struct Endorsements(BTreeMap<SlotId, VecDeque<Endorsement>>);
 
 impl Endorsements {
     /// Keeps the `endorsement` that `slot` sent. It may precede what its claim names.
-    pub fn handle_endorsement(&mut self, io: &mut SlotIo<'_>, slot: u8, endorsement: Endorsement) {
+    pub fn handle_endorsement(
+        &mut self,
+        io: &mut SlotIo<'_>,
+        slot: SlotId,
+        endorsement: Endorsement,
+    ) {
         let (id, signature) = &endorsement;
         let digest = compute_endorsement_digest(&io.context.registry.fingerprint(), id);
         let is_valid = signature.station == io.context.membership.get_station(slot)
@@ -62,7 +68,7 @@ impl Endorsements {
         })
     }
 
-    fn insert_endorsement(&mut self, slot: u8, endorsement: Endorsement) {
+    fn insert_endorsement(&mut self, slot: SlotId, endorsement: Endorsement) {
         let kept = self.0.entry(slot).or_default();
         if kept.iter().all(|(id, _)| *id != endorsement.0) {
             kept.drain(..kept.len().saturating_sub(MAX_KEPT_ENDORSEMENTS - 1));

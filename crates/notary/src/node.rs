@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use pastnet_evidence::read::{Refusal, Request, Response, Selection, StatementQuery, SummaryPoll};
 use pastnet_evidence::{
-    Record, RecordBody, Registry, RootFingerprint, Scope, TimeConfirmation, list_station_cells,
+    Record, RecordBody, Registry, RootFingerprint, Scope, SlotId, TimeConfirmation,
+    list_station_cells,
 };
 use pastnet_protocol::{CellId, Frame, StationId};
 use pastnet_storage::FileSystem;
@@ -146,7 +147,7 @@ impl Node {
         };
         self.record_sync.advance(io, message)?;
         for (&cell, notary) in &mut self.notaries {
-            let is_copied = |slot: &u8| {
+            let is_copied = |slot: &SlotId| {
                 (self.record_sync).has_copied(notary.membership.get_station(*slot), cell)
             };
             let slots = notary.membership.list_peer_slots().filter(is_copied);

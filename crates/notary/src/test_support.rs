@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pastnet_deployment::Provisioned;
-use pastnet_evidence::Registry;
+use pastnet_evidence::{Registry, SlotId, SlotSet};
 use pastnet_protocol::CellId;
 use pastnet_storage::MemoryFileSystem;
 
@@ -35,9 +35,9 @@ pub fn get_now(elapsed_ms: u64) -> Now {
 
 impl Environment {
     /// Returns the environment and the empty store of the first holder of `slot`.
-    pub fn open(provisioned: &Provisioned, slot: u8) -> (Self, Store) {
+    pub fn open(provisioned: &Provisioned, slot: SlotId) -> (Self, Store) {
         let registry = provisioned.registry.clone();
-        let station = registry.get_members(CELL).unwrap()[usize::from(slot)].station;
+        let station = registry.get_members(CELL).unwrap()[slot].station;
         let membership = Membership::new(&registry, CELL, station).unwrap();
         let disk = Arc::new(MemoryFileSystem::new(0));
         provisioned.write_station_keys(station, &*disk).unwrap();
@@ -80,7 +80,7 @@ impl Environment {
             is_clock_plausible: true,
             is_clock_confirmed: true,
             is_caught_up: true,
-            live_slots: (0..7).collect(),
+            live_slots: SlotSet::from_count(7),
             delays: LinkDelays::default(),
         }
     }

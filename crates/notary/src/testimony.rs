@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use pastnet_evidence::{KEY_PROOF_BYTES, Signature, Signer, Statement};
+use pastnet_evidence::{KEY_PROOF_BYTES, Signature, Signer, SlotId, Statement};
 use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,7 @@ pub enum Missing {
 
 /// Testimony that could not be rebuilt on arrival.
 struct DeferredTestimony {
-    slot: u8,
+    slot: SlotId,
     testimony: CompactTestimony,
     retry_ms: u64,
     deadline_ms: u64,
@@ -122,12 +122,12 @@ impl Testifier {
         }
     }
 
-    fn set_key_proof(&mut self, slot: u8, key_proof: &[u8]) {
-        key_proof.clone_into(&mut self.key_proofs[usize::from(slot)]);
+    fn set_key_proof(&mut self, slot: SlotId, key_proof: &[u8]) {
+        key_proof.clone_into(&mut self.key_proofs[slot]);
     }
 
     /// Retries the deferred testimony that is due. Returns what must be fetched, and from which slot.
-    pub fn retry_deferred(&mut self, io: &mut SlotIo<'_>) -> Result<Vec<(u8, Missing)>> {
+    pub fn retry_deferred(&mut self, io: &mut SlotIo<'_>) -> Result<Vec<(SlotId, Missing)>> {
         let mut missing = Vec::new();
         let now_ms = io.context.now.monotonic_ms;
         while let Some(mut deferred) =
@@ -200,8 +200,8 @@ impl Testifier {
     }
 
     /// Sends the own testimony that waited for a commit. The log must be committed.
-    pub fn release_testimony(&mut self, own_slot: u8, actions: &mut Actions) {
-        let key_proof = &mut self.key_proofs[usize::from(own_slot)];
+    pub fn release_testimony(&mut self, own_slot: SlotId, actions: &mut Actions) {
+        let key_proof = &mut self.key_proofs[own_slot];
         for mut testimony in self.held.drain(..) {
             if testimony.signature.key_proof == *key_proof {
                 testimony.signature.key_proof.clear();
@@ -216,7 +216,7 @@ impl Testifier {
     pub fn handle_testimony(
         &mut self,
         io: &mut SlotIo<'_>,
-        slot: u8,
+        slot: SlotId,
         mut testimony: CompactTestimony,
     ) -> Result<()> {
         let signature = &mut testimony.signature;
@@ -230,7 +230,7 @@ impl Testifier {
         };
         testimony.compact_leaves = compact_leaves;
         if signature.key_proof.is_empty() {
-            (signature.key_proof).clone_from(&self.key_proofs[usize::from(slot)]);
+            (signature.key_proof).clone_from(&self.key_proofs[slot]);
         } else {
             self.set_key_proof(slot, &signature.key_proof);
         }
@@ -348,11 +348,11 @@ mod tests {
             assert!(Saver::default().restore_frame(store, &frame, 1, context.get_arrival()));
         };
 
-        let (receiver, mut receiver_store) = Environment::open(&provisioned, 6);
+        let (receiver, mut receiver_store) = Environment::open(&provisioned, SlotId(6));
         let (mut testifier, mut actions) =
             (Testifier::default(), Actions::new(receiver.membership));
         for slot in 0..5 {
-            let (environment, mut store) = Environment::open(&provisioned, slot);
+            let (environment, mut store) = Environment::open(&provisioned, SlotId(slot));
             let (context, mut signer) = (&environment.create_context(1000), Testifier::default());
             store_frame(context, &mut store);
             signer
@@ -361,7 +361,9 @@ mod tests {
             let (context, mut testimony) = (&receiver.create_context(1000), signer.held.remove(0));
             testimony.compact_leaves = compress(&testimony.compact_leaves);
             let io = &mut SlotIo::new(context, &mut receiver_store, &mut actions);
-            testifier.handle_testimony(io, slot, testimony).unwrap();
+            testifier
+                .handle_testimony(io, SlotId(slot), testimony)
+                .unwrap();
         }
         assert_eq!(
             (

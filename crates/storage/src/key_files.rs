@@ -1,5 +1,6 @@
 //! The names in a station's keys directory, which provisioning writes and the station reads.
 
+use pastnet_evidence::SlotId;
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_protocol::CellId;
 
@@ -14,7 +15,7 @@ pub const SIGNER_FILE: &str = "signer";
 pub const REGISTRY_FILE: &str = "registry";
 
 /// Returns the name of the file with the secret of one slot and generation.
-pub fn get_slot_file_name(cell: CellId, slot: u8, generation: u16) -> String {
+pub fn get_slot_file_name(cell: CellId, slot: SlotId, generation: u16) -> String {
     format!("slot-{}-{slot}-{generation}", cell.0)
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use pastnet_evidence::read::{Listing, SensorRange};
 use pastnet_evidence::{
-    Evaluation, ExcerptRef, Reading, ReadingFacts, Registry, UnstableReading, Verdict,
+    Evaluation, ExcerptRef, Reading, ReadingFacts, Registry, SlotSet, UnstableReading, Verdict,
     VerdictContext, evaluate_sensor_with_facts,
 };
 use pastnet_protocol::{MAX_SLOTS, SensorId};
@@ -285,10 +285,11 @@ impl Evaluator<'_> {
             ..open.range
         };
         let evaluation = evaluate_sensor_with_facts(self.registry, prefix, &listings, excerpts);
-        let undelivered_slots = to_bitmap(evaluation.undelivered_slots.iter().copied());
+        let undelivered_slots =
+            SlotSet::from_iter(evaluation.undelivered_slots.iter().copied()).bits();
         open.undelivered_slots |= undelivered_slots;
-        let counted_slots =
-            to_bitmap(listings.iter().map(|listed| listed.slot)) & !undelivered_slots;
+        let counted_slots = SlotSet::from_iter(listings.iter().map(|listed| listed.slot)).bits()
+            & !undelivered_slots;
         // Summaries older than the view's proof may lack readings that it vouches for.
         let proof = combine_proofs(self.registry, self.slots, counted_slots)
             .filter(|proof| proof.requested_at_ms >= open.get_latest_request_ms())?;
@@ -402,7 +403,7 @@ impl Evaluator<'_> {
                 .0
                 .iter()
                 .filter(|signed| signed.received_s >= received_s);
-            to_bitmap(later.map(|signed| signed.slot)).count_ones() as usize
+            SlotSet::from_iter(later.map(|signed| signed.slot)).len()
                 >= quorum.slot_count() - usize::from(quorum.k)
         };
         reading.is_final()
@@ -425,8 +426,4 @@ fn get_fork_delay_ms(registry: &Registry, sensor: SensorId) -> u64 {
         Some(_) if registry.find_cell_declaration(sensor).is_none() => DECLARED_DELAY_MS,
         Some(_) => CLONED_DELAY_MS,
     }
-}
-
-fn to_bitmap(slots: impl Iterator<Item = u8>) -> u16 {
-    slots.fold(0, |bitmap, slot| bitmap | 1 << slot)
 }

@@ -6,7 +6,7 @@ use std::mem::take;
 use pastnet_evidence::read::{
     Announcement, DecodedUpdate, Listing, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate,
 };
-use pastnet_evidence::{Registry, SignatureVerifier, SlotListing};
+use pastnet_evidence::{Registry, SignatureVerifier, SlotId, SlotListing};
 use pastnet_protocol::StationId;
 
 use super::Proof;
@@ -117,7 +117,7 @@ impl Slot {
     /// Returns `listing`, from [`Self::copy_listing`], as an input of the verdict function.
     pub fn attribute_listing<'a>(&self, listing: &'a Listing) -> SlotListing<'a> {
         SlotListing {
-            slot: self.index,
+            slot: SlotId(self.index),
             station: self.station,
             as_of_ms: self.session.proof.map_or(0, |proof| proof.as_of_ms),
             listing,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pastnet_evidence::read::{Selection, SensorRange, Summary};
 use pastnet_evidence::{
-    Evaluation, Excerpt, Record, Registry, SlotListing, UnstableReading, evaluate_sensor,
+    Evaluation, Excerpt, Record, Registry, SlotId, SlotListing, UnstableReading, evaluate_sensor,
 };
 use pastnet_protocol::SensorId;
 
@@ -45,7 +45,7 @@ impl PageEvaluation {
             for (&slot, &from_ms) in
                 (evaluation.undelivered_slots.iter()).zip(&evaluation.undelivered_from_ms)
             {
-                (undelivered_ranges.entry(slot).or_default())
+                (undelivered_ranges.entry(slot.0).or_default())
                     .push(SensorRange { from_ms, ..*range });
             }
         }
@@ -148,7 +148,7 @@ fn evaluate_sensors(
             let listings: Vec<SlotListing<'_>> = summaries
                 .iter()
                 .map(|&(slot, summary)| SlotListing {
-                    slot,
+                    slot: SlotId(slot),
                     station: summary.get_station(),
                     as_of_ms: summary.body.as_of_ms,
                     listing: &summary.body.listings[index],

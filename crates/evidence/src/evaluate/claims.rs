@@ -11,8 +11,8 @@ use super::SlotListing;
 use crate::read::{FORKED, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
-    ExcerptRef, Hash, LeafRef, Proof, ReceiveTime, Registry, Signature, SignedTime, SlotSet,
-    StatementKind, UNCERTIFIED, get_leaf_sensor, list_leaf_entries,
+    ExcerptRef, Hash, LeafRef, Proof, ReceiveTime, Registry, Signature, SignedTime, SlotId,
+    SlotSet, StatementKind, UNCERTIFIED, get_leaf_sensor, list_leaf_entries,
 };
 
 /// A signature that counts for its statement.
@@ -25,7 +25,7 @@ pub(super) struct CountedSigner {
 }
 
 impl CountedSigner {
-    fn new(signature: &Signature, slot: u8, timestamps: Range<u64>, received_s: u32) -> Self {
+    fn new(signature: &Signature, slot: SlotId, timestamps: Range<u64>, received_s: u32) -> Self {
         let (station, period) = (signature.station, signature.period);
         Self {
             signed: SignedTime {
@@ -246,7 +246,7 @@ impl<'a> Claims<'a> {
 
     /// Iterates over the slots that list the reading of `group`, each with its `received_s`.
     #[inline]
-    pub fn list_listed(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
+    pub fn list_listed(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (SlotId, u32)> {
         group.iter().flat_map(|claim| {
             let slots = match self.get_source(claim) {
                 ClaimSource::Listing { listing_slots } => *listing_slots,

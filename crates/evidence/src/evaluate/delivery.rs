@@ -6,16 +6,19 @@ use std::collections::BTreeMap;
 use pastnet_protocol::{MAX_SLOTS, ReadingRef};
 
 use super::claims::Claims;
-use crate::is_certified;
 use crate::read::SensorRange;
+use crate::{SlotId, is_certified};
 
 /// How far a listed time may follow those of the evidence. It keeps a captured slot from raising
 /// `received_at`, and spares the reader a fetch from each honest slot that holds other testimony.
 const MAX_LISTING_EXCESS_S: u32 = 10;
 
 /// Returns the slots whose listing lacks evidence, each with the timestamp from which it does.
-pub(super) fn find_undelivered_slots(claims: &Claims<'_>, range: SensorRange) -> BTreeMap<u8, u64> {
-    let mut slots: BTreeMap<u8, u64> = (claims.listings.iter())
+pub(super) fn find_undelivered_slots(
+    claims: &Claims<'_>,
+    range: SensorRange,
+) -> BTreeMap<SlotId, u64> {
+    let mut slots: BTreeMap<SlotId, u64> = (claims.listings.iter())
         .filter(|listed| claims.missing_seal_slots.contains(listed.slot))
         .map(|listed| (listed.slot, range.from_ms))
         .collect();
@@ -34,7 +37,7 @@ pub(super) fn find_undelivered_slots(claims: &Claims<'_>, range: SensorRange) ->
         }
         by_slot
     });
-    let is_needed = |slot: u8, reading: ReadingRef<'_>| {
+    let is_needed = |slot: SlotId, reading: ReadingRef<'_>| {
         range.contains(reading.timestamp_ms)
             || uncertified_indices[usize::from(slot)].is_some_and(|(first_index, last_index)| {
                 match reading.timestamp_ms < range.from_ms {
@@ -53,7 +56,8 @@ pub(super) fn find_undelivered_slots(claims: &Claims<'_>, range: SensorRange) ->
             })
         };
         for (slot, listed_s) in claims.list_listed(group) {
-            if is_certified(listed_s) && !is_proven(listed_s) && is_needed(slot, reading) {
+            if is_certified(listed_s) && !is_proven(listed_s) && is_needed(SlotId(slot.0), reading)
+            {
                 let from_ms = match range.contains(reading.timestamp_ms) {
                     true => reading.timestamp_ms,
                     false => range.from_ms,

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use crate::read::{Listing, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
-    ExcerptRef, ReadingFacts, Registry, SlotSet, Timeliness, Verdict, VerdictContext,
+    ExcerptRef, ReadingFacts, Registry, SlotId, SlotSet, Timeliness, Verdict, VerdictContext,
     VerifiedExcerpt, WITNESS_MISMATCH, is_certified,
 };
 use claims::{Claim, ClaimSource, Claims};
@@ -86,7 +86,7 @@ impl Reading {
 /// summary and holds every record that the summary lists.
 #[derive(Clone, Copy, Debug)]
 pub struct SlotListing<'a> {
-    pub slot: u8,
+    pub slot: SlotId,
     /// The signer of the summary.
     pub station: StationId,
     pub as_of_ms: u64,
@@ -118,7 +118,7 @@ pub struct Evaluation {
     pub readings: Vec<Reading>,
     /// The slots whose listing does not count, because the excerpts lack a seal or a certificate
     /// that it names. Ascending.
-    pub undelivered_slots: Vec<u8>,
+    pub undelivered_slots: Vec<SlotId>,
     /// For each of those, the timestamp from which evidence is missing.
     pub undelivered_from_ms: Vec<u64>,
     /// In the order of `readings`.
@@ -174,7 +174,7 @@ struct Evaluator<'a> {
     /// The `q`-th latest `as_of_ms` of the listings that count, if there are that many.
     as_of_ms: Option<u64>,
     /// The slots whose listings lack evidence, each with the timestamp from which they do.
-    undelivered: BTreeMap<u8, u64>,
+    undelivered: BTreeMap<SlotId, u64>,
     /// The slots whose listings do not count.
     ignored_slots: SlotSet,
     keeps_facts: bool,
@@ -336,13 +336,14 @@ impl<'a> Evaluator<'a> {
 
     /// Iterates over the counted slots that list the reading of `group`, each with its time or marker.
     #[inline]
-    fn list_counted(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
-        (self.claims.list_listed(group)).filter(|(slot, _)| !self.ignored_slots.contains(*slot))
+    fn list_counted(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (SlotId, u32)> {
+        (self.claims.list_listed(group))
+            .filter(|(slot, _)| !self.ignored_slots.contains(SlotId(slot.0)))
     }
 
     /// Like [`Self::list_counted`], without the markers.
     #[inline]
-    fn list_times(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
+    fn list_times(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (SlotId, u32)> {
         (self.list_counted(group)).filter(|(_, listed_s)| is_certified(*listed_s))
     }
 

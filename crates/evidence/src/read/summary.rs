@@ -257,7 +257,7 @@ impl Summary {
             &body.digest(&registry.fingerprint()),
             &self.signature,
         )?;
-        Ok(slot)
+        Ok(slot.0)
     }
 
     /// Returns the station that signed.

@@ -11,7 +11,7 @@ use super::stations::{self, validate_backhaul_addresses};
 use super::{
     AddressChange, Amendment, Attestation, Scope, SensorBatch, SiteList, Station, hex_list,
 };
-use crate::{Hash, get_key_period};
+use crate::{Hash, SlotId, get_key_period};
 
 /// What a record states. An operator key may sign only the kinds before `Parameters`: none of them
 /// changes whose signatures count. Of two root-signed definitions of one thing, the one issued
@@ -255,7 +255,7 @@ pub struct Withdrawal {
 /// has reached `generation - 1`, and none if `station` has held any slot of the cell before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotChange {
-    pub slot: u8,
+    pub slot: SlotId,
     pub generation: u16,
     pub station: StationId,
     /// The new holder's testimony counts from this timestamp on, the previous holder's before it.
@@ -317,7 +317,7 @@ pub struct RekeyMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rekeys {
     pub cell: CellId,
-    pub slot: u8,
+    pub slot: SlotId,
     pub generation: u16,
     pub messages: Vec<RekeyMessage>,
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use pastnet_protocol::{CellId, StationId};
 
-use crate::{Hash, Record, RecordBody, SlotChange, get_key_period};
+use crate::{Hash, Record, RecordBody, SlotChange, SlotId, get_key_period};
 
 /// The current holder of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +19,7 @@ pub struct Member {
 /// One station's past or present holding of a slot. A station has at most one in a cell.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tenure {
-    pub slot: u8,
+    pub slot: SlotId,
     pub generation: u16,
     pub station: StationId,
     pub since_ms: u64,
@@ -48,7 +48,7 @@ impl Tenure {
 /// The slot and the reading timestamps for which one testimony counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TestimonyScope {
-    pub slot: u8,
+    pub slot: SlotId,
     pub timestamps: Range<u64>,
     /// An earlier signed time counts as this Unix second.
     pub earliest_s: u32,
@@ -85,7 +85,7 @@ impl Membership {
                 since_ms: 0,
             };
             membership.members.push(member);
-            membership.start_tenure(slot as u8, member);
+            membership.start_tenure(SlotId(slot as u8), member);
         }
         // Of two changes to one slot and generation the later record applies, so that the root
         // key can reissue a replacement with more listed roots.
@@ -106,7 +106,7 @@ impl Membership {
 
     fn start_tenure(
         &mut self,
-        slot: u8,
+        slot: SlotId,
         Member {
             station,
             generation,

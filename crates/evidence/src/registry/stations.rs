@@ -8,8 +8,8 @@ use super::index::Topic;
 use super::membership::Membership;
 use super::{Member, Registry, Tenure, TestimonyScope};
 use crate::{
-    Declaration, Device, Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery, Signature, SlotSet,
-    Statement, Station, get_period_start_ms,
+    Declaration, Device, Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery, Signature, SlotId,
+    SlotSet, Statement, Station, get_period_start_ms,
 };
 
 /// Who holds a transport key.
@@ -136,7 +136,7 @@ impl Registry {
     }
 
     /// Returns the slot of `cell` that `station` holds at present.
-    pub fn get_slot(&self, cell: CellId, station: StationId) -> Option<u8> {
+    pub fn get_slot(&self, cell: CellId, station: StationId) -> Option<SlotId> {
         self.get_tenure(cell, station)
             .filter(|tenure| tenure.until_ms.is_none())
             .map(|tenure| tenure.slot)

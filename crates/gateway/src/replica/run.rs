@@ -185,6 +185,8 @@ impl Run {
 
 #[cfg(test)]
 mod tests {
+    use pastnet_evidence::SlotId;
+
     use pastnet_evidence::{Proof, SignedTime};
     use pastnet_protocol::StationId;
     use proptest::collection::vec;
@@ -201,7 +203,7 @@ mod tests {
             let mut expected = Vec::new();
             for (index, timestamp_ms, payload, signers, proven_s) in readings {
                 let signed_times = (signers.into_iter())
-                    .map(|(slot, period, received_s)| SignedTime { slot, station: StationId(slot.into()), period, received_s });
+                    .map(|(slot, period, received_s)| SignedTime { slot: SlotId(slot), station: StationId(slot.into()), period, received_s });
                 let proofs = [Proof(signed_times.collect())].into();
                 let facts = ReadingFacts { index, timestamp_ms, payload: payload.into(), proofs, proven_s, ..ReadingFacts::default() };
                 expected.extend([ReadingFacts { index: index.wrapping_add(1), ..facts.clone() }, facts]);

@@ -446,7 +446,7 @@ pub mod tests {
         let create_proof = |received_s| {
             Proof(
                 [SignedTime {
-                    slot: 0,
+                    slot: pastnet_evidence::SlotId(0),
                     station: StationId(0),
                     period: 0,
                     received_s,

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::CompromiseCause::{Fork, Tamper};
+use pastnet_evidence::SlotId;
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
@@ -35,11 +36,11 @@ pub struct Suspicion {
 
 /// The suspicions of one sensor, by slot.
 #[derive(Default)]
-struct Suspicions(BTreeMap<u8, Suspicion>);
+struct Suspicions(BTreeMap<SlotId, Suspicion>);
 
 impl Suspicions {
     /// Extends or replaces the suspicion of `slot`, and returns the result unless it is unchanged.
-    fn add_window(&mut self, slot: u8, window: Suspicion) -> Option<Suspicion> {
+    fn add_window(&mut self, slot: SlotId, window: Suspicion) -> Option<Suspicion> {
         let run = match self.0.get(&slot) {
             Some(run)
                 if (run.first_index..=run.last_index).contains(&window.last_index)
@@ -60,7 +61,7 @@ impl Suspicions {
 
     /// Returns the conflict that `slot` found, if it reaches [`PROOF_BITS`] with the overlapping
     /// suspicions of its peers, without the `k` strongest, which may be invented.
-    fn find_proven_conflict(&self, slot: u8, k: u8) -> Option<(u32, u64)> {
+    fn find_proven_conflict(&self, slot: SlotId, k: u8) -> Option<(u32, u64)> {
         let own = self.0.get(&slot)?;
         let overlapping = self.0.iter().filter(|(other_slot, other)| {
             **other_slot != slot
@@ -87,7 +88,7 @@ pub struct Detector {
 
 impl Detector {
     /// Records the `suspicion` that `slot` has of `sensor`, which must be one of the cell's.
-    pub fn handle_suspicion(&mut self, slot: u8, sensor: SensorId, suspicion: Suspicion) {
+    pub fn handle_suspicion(&mut self, slot: SlotId, sensor: SensorId, suspicion: Suspicion) {
         let suspicions = self.sensors.entry(sensor).or_default();
         suspicions.0.insert(slot, suspicion);
     }
@@ -192,9 +193,9 @@ mod tests {
                 conflict: (first_index, 1),
                 bits: 40,
             };
-            suspicions.add_window(slot, window);
+            suspicions.add_window(SlotId(slot), window);
         }
-        suspicions.find_proven_conflict(0, 2).is_some()
+        suspicions.find_proven_conflict(SlotId(0), 2).is_some()
     }
 
     #[test]

@@ -10,7 +10,7 @@ mod detector;
 use std::collections::BTreeMap;
 
 use pastnet_evidence::{
-    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Record, Registry,
+    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Record, Registry, SlotId,
 };
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,7 @@ pub struct AlarmMessage {
 #[derive(Default)]
 struct Case {
     /// By slot. The signatures are valid.
-    findings: BTreeMap<u8, Finding>,
+    findings: BTreeMap<SlotId, Finding>,
     endorsements: Endorsements,
     /// The latest claims of this slot, oldest first.
     claims: Vec<CompromiseClaim>,
@@ -63,7 +63,7 @@ pub struct Alarms {
 
 impl Alarms {
     /// Keeps the valid statements of a message from `slot`.
-    pub fn handle_message(&mut self, io: &mut SlotIo<'_>, slot: u8, message: AlarmMessage) {
+    pub fn handle_message(&mut self, io: &mut SlotIo<'_>, slot: SlotId, message: AlarmMessage) {
         let context = io.context;
         let (registry, subject @ (sensor, _)) = (context.registry, message.subject);
         if !context.has_sensor(sensor) || registry.find_cell_declaration(sensor).is_some() {
@@ -139,7 +139,7 @@ fn is_current(registry: &Registry, sensor: SensorId, finding: &Finding) -> bool 
 }
 
 impl Case {
-    fn add_finding(&mut self, slot: u8, finding: Finding) {
+    fn add_finding(&mut self, slot: SlotId, finding: Finding) {
         self.findings.insert(slot, finding);
         (self.send_count, self.send_ms) = (0, 0);
     }
@@ -235,7 +235,7 @@ mod tests {
                 let peer = usize::from(context.membership.find_slot(station).unwrap());
                 let context = environments[peer].create_context(elapsed_ms);
                 let io = &mut SlotIo::new(&context, store, &mut actions);
-                slots[peer].handle_message(io, slot as u8, message);
+                slots[peer].handle_message(io, SlotId(slot as u8), message);
             }
         }
         None
@@ -246,9 +246,9 @@ mod tests {
         let provisioned =
             provision(&DeploymentSpec::generate(7, 1), &mut rand::rng(), START_MS).unwrap();
         let mut environments =
-            Vec::from_iter((0..7).map(|slot| Environment::open(&provisioned, slot).0));
+            Vec::from_iter((0..7).map(|slot| Environment::open(&provisioned, SlotId(slot)).0));
         // Alarms use only the store's signature verifier.
-        let store = &mut Environment::open(&provisioned, 0).1;
+        let store = &mut Environment::open(&provisioned, SlotId(0)).1;
         assert_eq!(run_alarms(&environments, store, 2), None);
         let record = run_alarms(&environments, store, 3).unwrap();
         assert!(record.get_issued_at_ms() > START_MS);

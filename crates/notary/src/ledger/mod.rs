@@ -12,7 +12,7 @@ mod row;
 mod search;
 mod series;
 
-use pastnet_evidence::{Registry, SlotSet};
+use pastnet_evidence::{Registry, SlotId, SlotSet};
 use pastnet_protocol::{CellId, Quorum, SensorId, SlotSecret, WindowLayout, get_clock_error_ms};
 
 pub use self::closed::ClosedRange;
@@ -47,7 +47,7 @@ pub(crate) struct Arrival {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rules {
     pub cell: CellId,
-    pub slot: u8,
+    pub slot: SlotId,
     pub quorum: Quorum,
     pub clock_tolerance_ms: u64,
     pub witness_retention_ms: u64,
@@ -174,7 +174,7 @@ impl Ledger {
     }
 
     /// Returns the number of candidates from `slot` that nothing supports.
-    pub fn count_unsupported(&self, slot: u8) -> u64 {
+    pub fn count_unsupported(&self, slot: SlotId) -> u64 {
         self.state.quotas.count_usage(slot)
     }
 

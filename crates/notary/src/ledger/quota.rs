@@ -1,5 +1,6 @@
 //! Bounds the unsupported candidates of each source, so that one peer's forgeries displace no other's block.
 
+use pastnet_evidence::SlotId;
 use pastnet_protocol::{MAX_SLOTS, Quorum};
 
 use super::row::{Row, Source, flag};
@@ -57,22 +58,27 @@ pub struct Quotas {
 impl Quotas {
     /// Returns true if `source` may add one more frame, block or testimony.
     pub fn has_capacity(&self, source: Source, sensor_usage: &SensorUsage) -> bool {
-        let slot = usize::from(source.get_slot());
+        let slot = source.get_slot();
         match source {
             Source::Origin(_) => {
                 let count = sensor_usage.origin[slot];
                 count < RESERVED_PER_SENSOR
                     || (count < MAX_PER_SENSOR && self.origin[slot] < MAX_PER_ORIGIN)
             }
-            Source::Repair(slot) => self.has_repair_capacity(slot, sensor_usage, 1),
+            Source::Repair(_) => self.has_repair_capacity(slot, sensor_usage, 1),
             _ => self.testimony[slot].saturating_add(self.repeated[slot]) < MAX_PER_SIGNER,
         }
     }
 
     /// Returns true if `slot` has used less than `1 / divisor` of each of its repair quotas.
-    pub fn has_repair_capacity(&self, slot: u8, sensor_usage: &SensorUsage, divisor: u32) -> bool {
-        self.repair[usize::from(slot)] < MAX_PER_REPAIR_PEER / divisor
-            && sensor_usage.repair[usize::from(slot)] < MAX_PER_REPAIR_PEER_AND_SENSOR / divisor
+    pub fn has_repair_capacity(
+        &self,
+        slot: SlotId,
+        sensor_usage: &SensorUsage,
+        divisor: u32,
+    ) -> bool {
+        self.repair[slot] < MAX_PER_REPAIR_PEER / divisor
+            && sensor_usage.repair[slot] < MAX_PER_REPAIR_PEER_AND_SENSOR / divisor
     }
 
     /// Returns true if this notary may vouch for one more window of the sensor.
@@ -113,15 +119,15 @@ impl Quotas {
     }
 
     /// Returns the number of counted rows that `slot` supplied by any path.
-    pub fn count_usage(&self, slot: u8) -> u64 {
+    pub fn count_usage(&self, slot: SlotId) -> u64 {
         let paths = [&self.origin, &self.repair, &self.testimony];
-        (paths.iter().map(|counts| u64::from(counts[slot as usize]))).sum()
+        (paths.iter().map(|counts| u64::from(counts[slot]))).sum()
     }
 
     /// Adds `delta` to the number of the sensor's blocks that count against `source`.
     #[inline]
     fn add(&mut self, source: Source, sensor_usage: &mut SensorUsage, delta: i32) {
-        let slot = usize::from(source.get_slot());
+        let slot = source.get_slot();
         let add =
             |counts: &mut [u32; MAX_SLOTS]| counts[slot] = counts[slot].strict_add_signed(delta);
         match source {

@@ -1,7 +1,7 @@
 //! Counts each slot's recent candidates that a valid witness refuted. The counts decide which
 //! candidate is tried first and when a window is repaired, never what is stored or vouched for.
 
-use pastnet_evidence::SlotSet;
+use pastnet_evidence::{SlotId, SlotSet};
 use pastnet_protocol::MAX_SLOTS;
 
 use super::row::{Row, Source};
@@ -25,7 +25,7 @@ impl Reputation {
             Source::Origin(slot) => row.attested.with(slot),
             _ => row.attested,
         };
-        for slot in slots.iter().map(usize::from) {
+        for slot in slots.iter() {
             self.refuted_counts[slot] = self.refuted_counts[slot].saturating_add(1);
         }
     }
@@ -39,7 +39,7 @@ impl Reputation {
         let mut ranking = Vec::from_iter(self.refuted_counts.into_iter().zip(0..));
         ranking.sort_unstable_by(|left, right| right.cmp(left));
         self.suspected_slots = (ranking.into_iter().take(max_count.into()))
-            .filter_map(|(count, slot)| (count > 0).then_some(slot))
+            .filter_map(|(count, slot)| (count > 0).then_some(SlotId(slot)))
             .collect();
     }
 

@@ -4,7 +4,7 @@
 
 use std::cmp::Ordering;
 
-use pastnet_evidence::{ReceiveTime, SlotSet, SlotTimes};
+use pastnet_evidence::{ReceiveTime, SlotId, SlotSet, SlotTimes};
 use pastnet_protocol::{BlockRef, MAX_SLOTS, Quorum, ReadingRef};
 use serde::{Deserialize, Serialize};
 
@@ -14,16 +14,16 @@ use super::ClosedRange;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
     /// The slot forwarded the sensor's frame as its origin.
-    Origin(u8),
+    Origin(SlotId),
     /// The slot offered the block during repair or catch-up.
-    Repair(u8),
+    Repair(SlotId),
     /// The slot's testimony or seal named the reading.
-    Testimony(u8),
+    Testimony(SlotId),
 }
 
 impl Source {
     /// Returns the peer's slot.
-    pub fn get_slot(self) -> u8 {
+    pub fn get_slot(self) -> SlotId {
         let (Self::Origin(slot) | Self::Repair(slot) | Self::Testimony(slot)) = self;
         slot
     }
@@ -145,7 +145,7 @@ impl Row {
 
     /// Returns the times that `slot` signed for the reading.
     #[inline]
-    pub fn get_slot_times(&self, slot: u8) -> Option<SlotTimes> {
+    pub fn get_slot_times(&self, slot: SlotId) -> Option<SlotTimes> {
         let [earliest_s, undeclared_s] =
             self.attested.contains(slot).then(|| self.times.get(slot))?;
         Some(SlotTimes {
@@ -168,7 +168,7 @@ impl Row {
 
     /// Returns true if testimony of `slot` with `received_s` would change the row.
     #[inline]
-    pub fn is_improved_by(&self, slot: u8, received_s: u32, is_trusted: bool) -> bool {
+    pub fn is_improved_by(&self, slot: SlotId, received_s: u32, is_trusted: bool) -> bool {
         self.get_slot_times(slot).is_none_or(|times| {
             received_s < times.earliest_s
                 || is_trusted && times.undeclared_s.is_none_or(|time_s| received_s < time_s)
@@ -177,7 +177,7 @@ impl Row {
 
     /// Records testimony of `slot`, extending its [`SlotTimes`] if it testified before.
     #[inline(always)]
-    pub fn add_testimony(&mut self, slot: u8, received_s: u32, is_trusted: bool) {
+    pub fn add_testimony(&mut self, slot: SlotId, received_s: u32, is_trusted: bool) {
         match self.attested.contains(slot) {
             false => self.times.set(slot, [received_s; 2], self.attested),
             true => self.add_repeated_testimony(slot, received_s, is_trusted),
@@ -189,7 +189,7 @@ impl Row {
     }
 
     #[cold]
-    fn add_repeated_testimony(&mut self, slot: u8, received_s: u32, is_trusted: bool) {
+    fn add_repeated_testimony(&mut self, slot: SlotId, received_s: u32, is_trusted: bool) {
         let times = SlotTimes::extend(self.get_slot_times(slot), received_s, !is_trusted);
         let undeclared_s = times.undeclared_s.unwrap_or(times.earliest_s);
         (self.times).set(slot, [times.earliest_s, undeclared_s], self.attested);
@@ -323,18 +323,16 @@ impl ReceiveTimes {
     const EMPTY: Self = Self::Narrow(0, [0; NARROW_SLOTS]);
 
     #[inline]
-    fn get(&self, slot: u8) -> [u32; 2] {
+    fn get(&self, slot: SlotId) -> [u32; 2] {
         match self {
-            Self::Narrow(base_s, offsets) => {
-                [base_s.wrapping_add_signed(offsets[usize::from(slot)].into()); 2]
-            }
-            Self::Wide(times) => times[usize::from(slot)],
+            Self::Narrow(base_s, offsets) => [base_s.wrapping_add_signed(offsets[slot].into()); 2],
+            Self::Wide(times) => times[slot],
         }
     }
 
     /// Sets the times of `slot`. `present` holds the slots that already have some.
     #[inline(always)]
-    fn set(&mut self, slot: u8, times_s: [u32; 2], present: SlotSet) {
+    fn set(&mut self, slot: SlotId, times_s: [u32; 2], present: SlotSet) {
         if let Self::Narrow(base_s, offsets) = self {
             if present.is_empty() {
                 *base_s = times_s[0];
@@ -346,14 +344,14 @@ impl ReceiveTimes {
             }
         }
         if let Self::Wide(times) = self {
-            times[usize::from(slot)] = times_s;
+            times[slot] = times_s;
         }
     }
 
     #[cold]
     fn widen(&mut self, present: SlotSet) {
         let mut times = Box::new([[0; 2]; MAX_SLOTS]);
-        (present.iter()).for_each(|slot| times[usize::from(slot)] = self.get(slot));
+        (present.iter()).for_each(|slot| times[slot] = self.get(slot));
         *self = Self::Wide(times);
     }
 }
@@ -372,7 +370,7 @@ mod tests {
                 payload: &[1, 2],
             },
             None,
-            Source::Testimony(0),
+            Source::Testimony(SlotId(0)),
             0,
         )
     }
@@ -381,10 +379,10 @@ mod tests {
     fn two_early_times_cannot_move_the_certified_time() {
         let mut row = create_row();
         for (slot, received_s) in [(0, 5000), (1, 1), (2, 2), (3, 5002)] {
-            row.add_testimony(slot, received_s, true);
+            row.add_testimony(SlotId(slot), received_s, true);
         }
         assert_eq!(row.get_certified_time(QUORUM), None);
-        row.add_testimony(4, 5001, true);
+        row.add_testimony(SlotId(4), 5001, true);
         assert_eq!(row.get_certified_time(QUORUM), Some(5000));
     }
 
@@ -392,18 +390,18 @@ mod tests {
     fn repeated_testimony_of_one_slot_counts_once_with_its_earliest_time() {
         let mut row = create_row();
         for received_s in [30, 10, 20, 40, 50] {
-            row.add_testimony(6, received_s, true);
+            row.add_testimony(SlotId(6), received_s, true);
         }
         assert!(!row.is_certified(QUORUM));
-        assert!(!row.is_improved_by(6, 10, true));
-        assert!(row.is_improved_by(6, 9, true));
+        assert!(!row.is_improved_by(SlotId(6), 10, true));
+        assert!(row.is_improved_by(SlotId(6), 9, true));
     }
 
     #[test]
     fn certificate_with_only_k_undeclared_signers_is_not_sealable() {
         let mut row = create_row();
         for slot in 0..5 {
-            row.add_testimony(slot, 100 + u32::from(slot), slot >= 3);
+            row.add_testimony(SlotId(slot), 100 + u32::from(slot), slot >= 3);
         }
         assert_eq!(row.get_certified_time(QUORUM), Some(102));
         assert_eq!(row.get_sealable_time(QUORUM), None);
@@ -412,10 +410,10 @@ mod tests {
     #[test]
     fn declared_testimony_does_not_lower_the_undeclared_time_of_its_slot() {
         let mut row = create_row();
-        (0..7).for_each(|slot| row.add_testimony(slot, 90, true));
-        (0..3).for_each(|slot| row.add_testimony(slot, 70, false));
+        (0..7).for_each(|slot| row.add_testimony(SlotId(slot), 90, true));
+        (0..3).for_each(|slot| row.add_testimony(SlotId(slot), 70, false));
         assert_eq!(row.get_sealable_time(QUORUM), Some(90));
-        assert!(row.is_raised(QUORUM) && row.is_improved_by(0, 80, true));
+        assert!(row.is_raised(QUORUM) && row.is_improved_by(SlotId(0), 80, true));
     }
 
     #[test]
@@ -425,7 +423,7 @@ mod tests {
             timestamp_ms: 0,
             payload: &[7; 40],
         };
-        let row = Row::new(reading, Some(&[9; 56]), Source::Origin(1), 0);
+        let row = Row::new(reading, Some(&[9; 56]), Source::Origin(SlotId(1)), 0);
         assert_eq!(row.reading(), reading);
         assert_eq!(row.witnesses(), Some(&[9; 56][..]));
     }

@@ -3,7 +3,7 @@
 
 mod read;
 
-use pastnet_evidence::{Parameters, Record, Registry, Tenure};
+use pastnet_evidence::{Parameters, Record, Registry, SlotId, Tenure};
 use pastnet_protocol::{CellId, Frame, StationId};
 
 pub use self::read::refuse_request;
@@ -95,7 +95,7 @@ impl Notary {
         let Some(secret) = station.keys.read_slot_secret(cell, tenure)? else {
             tracing::error!(
                 cell = cell.0,
-                slot = tenure.slot,
+                slot = tenure.slot.0,
                 generation = tenure.generation,
                 "the slot's secret is not in the keys directory; install the station's bundle and restart it"
             );
@@ -241,14 +241,14 @@ impl Notary {
     fn handle_cell_message(
         &mut self,
         context: &Context<'_>,
-        slot: u8,
+        slot: SlotId,
         message: CellMessage<'_>,
     ) -> Result<()> {
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         match message {
             CellMessage::Save(batch) => {
                 if batch.is_backlog() {
-                    self.testifier.backlog_ms[usize::from(slot)] = Some(context.now.monotonic_ms);
+                    self.testifier.backlog_ms[slot] = Some(context.now.monotonic_ms);
                 }
                 self.saver.handle_save(io, slot, batch)?;
                 // While a slot is missing, the last witness of a reading is urgent.
@@ -294,7 +294,7 @@ impl Notary {
             CellMessage::Seal(message) => {
                 if let SealMessage::GetCertificates { .. } = message {
                     // The signer may have pruned the readings for a seal that this notary lacks.
-                    self.sync.segments.set.peers[usize::from(slot)].next_pass_ms = 0;
+                    self.sync.segments.set.peers[slot].next_pass_ms = 0;
                 }
                 self.sealer.handle_message(io, slot, message)?
             }
@@ -427,14 +427,14 @@ impl Notary {
             silence_ms: self.clock.get_silence_ms(slot, now),
             round_trip_ms: self.clock.get_round_trip_ms(slot),
             clock_offset_ms: self.clock.get_offset_ms(slot, now),
-            invalid_messages: self.actions.invalid_counts[usize::from(slot)],
+            invalid_messages: self.actions.invalid_counts[slot],
             unsupported_candidates: ledger.count_unsupported(slot),
             false_testimony: self.store.get_false_testimony(slot).cloned(),
             refuted_sensors: list_numbers(&refuted_origins, |origins| origins.contains(slot)),
         });
         SlotStatus {
             cell: self.membership.cell.0,
-            slot: self.membership.slot,
+            slot: self.membership.slot.0,
             is_caught_up: self.is_caught_up(),
             is_disk_intact: !self.store.is_stale(),
             is_clock_confirmed: context.is_clock_confirmed,
@@ -465,7 +465,7 @@ impl Notary {
         }
     }
 
-    fn send_heartbeat(&mut self, context: &Context<'_>, slot: u8, needs_reply: bool) {
+    fn send_heartbeat(&mut self, context: &Context<'_>, slot: SlotId, needs_reply: bool) {
         let heartbeat = Heartbeat {
             clock: (self.clock).create_sample(slot, context.now, context.is_clock_plausible),
             is_intact: !self.store.is_stale(),

@@ -290,7 +290,7 @@ fn add_testimony(
             continue;
         }
         let tenure = (context.registry).get_tenure(context.membership.cell, id.signer);
-        let is_pushed = tenure.is_some_and(|tenure| poll.pushed_slots >> tenure.slot & 1 == 1);
+        let is_pushed = tenure.is_some_and(|tenure| poll.pushed_slots >> tenure.slot.0 & 1 == 1);
         if sent_bytes > MAX_TESTIMONY_BYTES || !is_pushed && number >= first_new_number {
             let id = TestimonyId::new(id.signer, &id.root_prefix);
             announcements.push(Announcement { number, id });

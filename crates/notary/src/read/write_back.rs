@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Excerpt, LeafRef, encode_leaf_entries};
+use pastnet_evidence::{Excerpt, LeafRef, SlotId, encode_leaf_entries};
 use pastnet_protocol::{ReadingRef, SensorId};
 use pastnet_storage::Leaf;
 
@@ -20,7 +20,7 @@ const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
 /// Stores a page of certificates from the peer in `slot`. Returns true if one was new.
 pub fn store_certificate_page(
     io: &mut SlotIo<'_>,
-    slot: u8,
+    slot: SlotId,
     excerpts: Vec<Excerpt>,
 ) -> Result<bool> {
     let sequence = io.store.log().sequence();

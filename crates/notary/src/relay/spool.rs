@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
+use pastnet_evidence::SlotId;
 use pastnet_protocol::{CellId, Frame, StationId, WindowLayout};
 use pastnet_storage::{FileSystem, Location, Log};
 
@@ -24,7 +25,7 @@ const MAX_GENERATION_BLOCKS: usize = 1 << 17;
 const MAX_EXAMINED_FRAMES: usize = 1024;
 
 /// A cell and the slot that a frame addresses.
-pub type Destination = (CellId, u8);
+pub type Destination = (CellId, SlotId);
 
 /// Frames as their entries, and as a packed list.
 type FrameList = (Vec<SpooledFrame>, Vec<u8>);
@@ -225,7 +226,7 @@ fn compute_hash(value: impl Hash) -> u64 {
 }
 
 pub fn get_destination(frame: &Frame<'_>) -> Destination {
-    (frame.sensor().cell(), frame.origin())
+    (frame.sensor().cell(), SlotId(frame.origin()))
 }
 
 #[cfg(test)]
@@ -267,7 +268,7 @@ mod tests {
     ) -> [Vec<u32>; 2] {
         let quotas = (0..).zip(quotas).map(|(slot, (count, is_awaited))| {
             (
-                (CellId(0), slot),
+                (CellId(0), SlotId(slot)),
                 Quota {
                     byte_count: count * FRAME_BYTES,
                     is_awaited,
@@ -276,7 +277,7 @@ mod tests {
         });
         let (mut lists, _) = spool.take_frames(quotas.collect(), now_s, |_| Some(state));
         [0, 1].map(|slot| {
-            let (_, frames) = lists.remove(&(CellId(0), slot)).unwrap_or_default();
+            let (_, frames) = lists.remove(&(CellId(0), SlotId(slot))).unwrap_or_default();
             Vec::from_iter(
                 iterate_items(&frames).map(|bytes| Frame::parse(bytes).unwrap().sensor().0),
             )

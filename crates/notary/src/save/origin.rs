@@ -1,5 +1,6 @@
 //! The origin's side of a save: batches the frames addressed to this slot, and turns shares into acks.
 
+use pastnet_evidence::SlotId;
 use pastnet_protocol::{
     Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES,
     MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, StationId, encode_ack,
@@ -89,7 +90,7 @@ struct Batch {
     /// One per frame that asks for an ack. `None` once it is answered.
     requests: Vec<Option<Request>>,
     /// Each responding slot's share per request.
-    responses: Vec<(u8, Vec<Option<Share>>)>,
+    responses: Vec<(SlotId, Vec<Option<Share>>)>,
     /// This slot stores a backlog's batch only as the last of a quorum. Otherwise its testimony
     /// would overtake the blocks, and the peers would have to fetch it in full.
     own_message: Option<Vec<u8>>,
@@ -297,7 +298,7 @@ impl Origin {
             return (context.is_caught_up && context.is_clock_confirmed).then_some(false);
         };
         (io.saver.rekeys.has_own_keys(frame)).then(|| {
-            frame.origin() == context.membership.slot && frame.verify_link_tag(series.link_key())
+            frame.origin() == context.membership.slot.0 && frame.verify_link_tag(series.link_key())
         })
     }
 
@@ -359,7 +360,7 @@ impl Origin {
         &mut self,
         context: &Context<'_>,
         actions: &mut Actions,
-        slot: u8,
+        slot: SlotId,
         number: u16,
         refused: &[u16],
         shares: &[u8],
@@ -479,7 +480,7 @@ impl Origin {
             let mut shares: SmallVec<[(u8, Share); MAX_SLOTS]> = batch
                 .responses
                 .iter()
-                .filter_map(|(slot, shares)| Some((*slot, shares[request_index]?)))
+                .filter_map(|(slot, shares)| Some((slot.0, shares[request_index]?)))
                 .collect();
             let is_included = |(slot, _): &(u8, Share)| frame.excluded_slots() & (1 << slot) == 0;
             if frame.requests_individual_shares() {
@@ -489,7 +490,7 @@ impl Origin {
             } else if shares.iter().filter(|share| is_included(share)).count() >= quorum_size {
                 shares.retain(|share| is_included(share));
                 if shares.len() > quorum_size && get_excess_delay_ms(context) > SHARE_WAIT_MS.1 {
-                    shares.retain(|(slot, _)| *slot != context.membership.slot);
+                    shares.retain(|(slot, _)| *slot != context.membership.slot.0);
                 }
             } else if !(has_all_responses || is_wait_over && gap_index.is_some()) {
                 continue;
@@ -498,7 +499,7 @@ impl Origin {
             let is_late_challenge = frame.header().attempt >= MIN_CHALLENGE
                 && context.now.monotonic_ms - batch.sent_ms
                     > context.parameters().clock_tolerance_ms
-                && (shares.iter()).any(|(slot, _)| *slot == context.membership.slot);
+                && (shares.iter()).any(|(slot, _)| *slot == context.membership.slot.0);
             let mut buffer = [0; MAX_REPLY_BYTES];
             let reply = match gap_index {
                 _ if shares.len() >= quorum_size => {

@@ -1,6 +1,8 @@
 //! Avoids timers and small passes at a low load, where each costs a wake-up or cold caches.
 //! See `journal/real-load-cost.md`.
 
+use pastnet_evidence::SlotId;
+
 /// Consecutive batches of one origin after which no other origin's batch is expected.
 const SOLE_ORIGIN_BATCH_COUNT: u32 = 3;
 /// Frame bytes after which windows are evaluated without waiting for the next maintenance.
@@ -11,7 +13,7 @@ const BUSY_BYTES_PER_SECOND: usize = 512 << 10;
 /// A summary of the recent batches. It affects only timing.
 #[derive(Default)]
 pub struct Pacing {
-    last_origin: u8,
+    last_origin: SlotId,
     /// The number of consecutive batches from `last_origin`.
     batch_count: u32,
     /// Frame bytes since windows were last evaluated.
@@ -21,7 +23,7 @@ pub struct Pacing {
 }
 
 impl Pacing {
-    pub fn record_batch(&mut self, origin: u8, frame_bytes: usize) {
+    pub fn record_batch(&mut self, origin: SlotId, frame_bytes: usize) {
         if std::mem::replace(&mut self.last_origin, origin) != origin {
             self.batch_count = 0;
         }
@@ -63,7 +65,7 @@ mod tests {
         let mut pacing = Pacing::default();
         let states = [100_000, 600_000, 0, 0].map(|frame_bytes| {
             pacing.start_second();
-            pacing.record_batch(0, frame_bytes);
+            pacing.record_batch(SlotId(0), frame_bytes);
             pacing.is_busy()
         });
         assert_eq!(states, [false, true, true, false]);
@@ -73,7 +75,7 @@ mod tests {
     fn commits_wait_only_while_origins_alternate() {
         let mut pacing = Pacing::default();
         let waits = [2, 2, 2, 2, 5, 2, 5, 5, 5].map(|origin| {
-            pacing.record_batch(origin, 400);
+            pacing.record_batch(SlotId(origin), 400);
             u8::from(pacing.expects_other_origins())
         });
         assert_eq!(waits, [1, 1, 0, 0, 1, 1, 1, 1, 0]);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pastnet_evidence::{Hash, RecordBody, Registry, Scope};
+use pastnet_evidence::{Hash, RecordBody, Registry, Scope, SlotId};
 use pastnet_protocol::{CellId, Frame, SensorId, get_rekey_epoch};
 
 use crate::Now;
@@ -23,7 +23,7 @@ pub struct Rekeys {
 }
 
 impl Rekeys {
-    pub fn load(&mut self, registry: &Registry, cell: CellId, slot: u8) {
+    pub fn load(&mut self, registry: &Registry, cell: CellId, slot: SlotId) {
         let records = registry.list_scope_records(Scope::Cell(cell));
         for record in records.filter(|record| self.record_ids.insert(record.id())) {
             let RecordBody::Rekeys(rekeys) = record.get_body() else {

@@ -1,7 +1,7 @@
 //! Every slot's side of a save: stores a batch, commits, and only then returns its shares.
 
-use pastnet_evidence::is_certified;
 use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{SlotId, is_certified};
 use pastnet_protocol::{
     Frame, FrameDigest, MAX_SLOTS, RangeDigest, SensorId, Share, WindowLayout, compute_digests,
     compute_shares,
@@ -29,7 +29,7 @@ pub const MAX_PER_ORIGIN_AND_INDEX: usize = 1;
 const LOOKUP_BYTES_PER_SECOND: usize = 2 << 20;
 const LOOKUP_SENSOR_COUNT: usize = 4096;
 /// Spooled frames have their own budget after those of the origins, so that they delay no ack.
-const SPOOL_BUDGET_INDEX: u8 = MAX_SLOTS as u8;
+const SPOOL_BUDGET_INDEX: SlotId = SlotId(MAX_SLOTS as u8);
 /// The decoding budget of one lookup.
 const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
 /// The least cost of one lookup, also if it fails or finds no segment.
@@ -43,7 +43,7 @@ const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
 
 /// An encoded [`CellMessage::Shares`] that waits for the commit, and then for its stated time.
 struct HeldShares {
-    origin: u8,
+    origin: SlotId,
     release_ms: u64,
     is_committed: bool,
     message: Vec<u8>,
@@ -74,7 +74,7 @@ impl Saver {
     pub fn handle_save(
         &mut self,
         io: &mut SlotIo<'_>,
-        origin: u8,
+        origin: SlotId,
         batch: SaveBatch<'_>,
     ) -> Result<()> {
         let (context, store, actions) = (io.context, &mut *io.store, &mut *io.actions);
@@ -101,7 +101,7 @@ impl Saver {
             may_share && wall_ms.saturating_sub(stated_time_ms) <= max_lateness_ms
         };
         let parse_frame =
-            |bytes| (Frame::parse(bytes).ok()).filter(|frame| frame.origin() == origin);
+            |bytes| (Frame::parse(bytes).ok()).filter(|frame| frame.origin() == origin.0);
         let parsed: Vec<Option<Frame<'_>>> = iterate_items(frames).map(parse_frame).collect();
         let get_access = |frame_index: usize| {
             let frame = parsed.get(frame_index)?.as_ref()?;
@@ -296,7 +296,7 @@ impl Saver {
             .get_series(sensor)
             .filter(|series| series.is_defined()))
         .is_some_and(|series| self.decode_frame(frame, series.layout(), arrival.stored_s))
-            && self.drop_sealed_blocks(store, sensor, Some(frame.origin()));
+            && self.drop_sealed_blocks(store, sensor, Some(SlotId(frame.origin())));
         let limit = Some(MAX_PER_ORIGIN_AND_INDEX);
         match is_valid {
             true => (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, limit, now_ms),
@@ -306,7 +306,7 @@ impl Saver {
 
     /// Fills `self.blocks`. Returns false if `frame` is malformed.
     fn decode_frame(&mut self, frame: &Frame<'_>, layout: WindowLayout, stored_s: u32) -> bool {
-        let source = Source::Origin(frame.origin());
+        let source = Source::Origin(SlotId(frame.origin()));
         self.blocks.clear();
         let push_block = |block| self.blocks.push(Row::from_block(block, source, stored_s));
         frame.decode_blocks(&layout, push_block).is_ok()
@@ -315,7 +315,12 @@ impl Saver {
     /// Removes the decoded blocks whose readings were pruned into a segment. Returns false if that
     /// needs a lookup and `slot` has no budget for it. Replay has no slot, and trusts only certified seals,
     /// because an uncertified seal from just before a kill may not be durable.
-    fn drop_sealed_blocks(&mut self, store: &Store, sensor: SensorId, slot: Option<u8>) -> bool {
+    fn drop_sealed_blocks(
+        &mut self,
+        store: &Store,
+        sensor: SensorId,
+        slot: Option<SlotId>,
+    ) -> bool {
         let (ledger, segments) = (store.ledger(), store.segments());
         let Some(series) = ledger.get_series(sensor) else {
             return false;
@@ -343,7 +348,7 @@ impl Saver {
         else {
             return true;
         };
-        let spent_bytes = slot.map(|slot| &mut self.lookup_bytes[usize::from(slot)]);
+        let spent_bytes = slot.map(|slot| &mut self.lookup_bytes[slot]);
         let budget_count = ledger.list_series().len().div_ceil(LOOKUP_SENSOR_COUNT);
         if spent_bytes.as_deref() >= Some(&(budget_count * LOOKUP_BYTES_PER_SECOND)) {
             return false;

@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 
+use pastnet_evidence::{SlotId, SlotSet};
 use pastnet_protocol::{
     BlockDigest, BlockRange, Frame, MAX_RANGE_BLOCKS, MAX_SLOTS, RangeDigest, SensorId,
     WindowLayout,
@@ -17,11 +18,11 @@ const MAX_SUSPECTED_SOURCES: usize = 4;
 const REPEATED_BLOCKS: u32 = 66;
 
 /// The digests that slots supplied for one index.
-pub type Candidates = SmallVec<[(u8, BlockDigest); 2]>;
+pub type Candidates = SmallVec<[(SlotId, BlockDigest); 2]>;
 
 struct SuppliedDigest {
     index: u32,
-    origin: u8,
+    origin: SlotId,
     digest: BlockDigest,
 }
 
@@ -54,11 +55,11 @@ impl StreamedBlocks {
             let index = block.reading.index;
             let needed_indices = index.saturating_sub(MAX_RANGE_BLOCKS.into())..;
             entries.retain(|entry| {
-                entry.origin != origin
+                entry.origin != SlotId(origin)
                     || (entry.index != index && needed_indices.contains(&entry.index))
             });
             let mut own_entries =
-                (entries.iter().enumerate()).filter(|(_, entry)| entry.origin == origin);
+                (entries.iter().enumerate()).filter(|(_, entry)| entry.origin == SlotId(origin));
             if let Some((oldest, _)) = own_entries.next()
                 && own_entries.count() + 1 >= MAX_RANGE_BLOCKS.into()
             {
@@ -71,7 +72,7 @@ impl StreamedBlocks {
             let digest = BlockDigest::compute(block);
             entries.push(SuppliedDigest {
                 index,
-                origin,
+                origin: SlotId(origin),
                 digest,
             });
         });
@@ -107,21 +108,19 @@ pub fn list_selections(
     let mut conflict_counts = [0usize; MAX_SLOTS];
     let has_conflict = |pairs: &&Candidates| pairs.iter().any(|pair| pair.1 != pairs[0].1);
     for (slot, _) in candidates.iter().filter(has_conflict).flatten() {
-        conflict_counts[usize::from(*slot)] += 1;
+        conflict_counts[*slot] += 1;
     }
-    let mut suspects: SmallVec<[u8; MAX_SLOTS]> = (0..MAX_SLOTS as u8)
-        .filter(|slot| conflict_counts[usize::from(*slot)] > 0)
+    let mut suspects: SmallVec<[SlotId; MAX_SLOTS]> = (SlotSet::from_count(MAX_SLOTS).iter())
+        .filter(|slot| conflict_counts[*slot] > 0)
         .collect();
-    suspects.sort_by_key(|slot| std::cmp::Reverse(conflict_counts[usize::from(*slot)]));
+    suspects.sort_by_key(|slot| std::cmp::Reverse(conflict_counts[*slot]));
     suspects.truncate(MAX_SUSPECTED_SOURCES);
     let is_complete = candidates.iter().all(|candidates| !candidates.is_empty());
     (0..u32::from(is_complete) << suspects.len()).map(move |subset| {
-        let avoided_slots = (suspects.iter().enumerate())
-            .fold(0, |slots, (bit, slot)| slots | (subset >> bit & 1) << slot);
+        let avoided = (suspects.iter().enumerate()).filter(|(bit, _)| subset >> bit & 1 == 1);
+        let avoided_slots = SlotSet::from_iter(avoided.map(|(_, slot)| *slot));
         candidates.iter().map(move |candidates| {
-            let preferred = candidates
-                .iter()
-                .find(|(slot, _)| avoided_slots >> slot & 1 == 0);
+            let preferred = (candidates.iter()).find(|(slot, _)| !avoided_slots.contains(*slot));
             preferred.unwrap_or(&candidates[0]).1
         })
     })
@@ -152,12 +151,12 @@ mod tests {
         BlockRef { reading, witnesses }
     }
 
-    fn encode_frame(origin: u8, block: BlockRef<'_>) -> Vec<u8> {
+    fn encode_frame(origin: SlotId, block: BlockRef<'_>) -> Vec<u8> {
         let mut output = [0; MAX_FRAME_BYTES];
         let mut writer = FrameWriter::new(
             &mut output,
             FrameHeader {
-                origin,
+                origin: origin.0,
                 mode: FrameMode::Streamed(GapCheck(0)),
                 ..FrameHeader::default()
             },
@@ -167,7 +166,7 @@ mod tests {
         output[..length].to_vec()
     }
 
-    fn record_block(cache: &mut StreamedBlocks, origin: u8, index: u32, witnesses: &[u8; 8]) {
+    fn record_block(cache: &mut StreamedBlocks, origin: SlotId, index: u32, witnesses: &[u8; 8]) {
         let frame = encode_frame(origin, create_block(index, witnesses));
         cache.record_frame(&Frame::parse(&frame).unwrap(), &LAYOUT);
     }
@@ -176,7 +175,7 @@ mod tests {
         let expected: RangeDigest = (100..126)
             .map(|index| BlockDigest::compute(create_block(index, GENUINE)))
             .collect();
-        let request = encode_frame(0, create_block(126, GENUINE));
+        let request = encode_frame(SlotId(0), create_block(126, GENUINE));
         cache.find_range(&Frame::parse(&request).unwrap(), expected.to_range()) == Some(expected)
     }
 
@@ -184,14 +183,14 @@ mod tests {
     fn a_range_is_found_among_the_junk_of_two_origins_whose_flood_is_bounded() {
         let mut cache = StreamedBlocks::default();
         for index in 100..126 {
-            record_block(&mut cache, 5, index, &[5; 8]);
-            record_block(&mut cache, 6, index, &[6; 8]);
-            record_block(&mut cache, (index % 5) as u8, index, GENUINE);
+            record_block(&mut cache, SlotId(5), index, &[5; 8]);
+            record_block(&mut cache, SlotId(6), index, &[6; 8]);
+            record_block(&mut cache, SlotId((index % 5) as u8), index, GENUINE);
         }
         assert!(has_genuine_range(&cache));
         (200..1_000)
             .rev()
-            .for_each(|index| record_block(&mut cache, 6, index, &[6; 8]));
+            .for_each(|index| record_block(&mut cache, SlotId(6), index, &[6; 8]));
         assert!(has_genuine_range(&cache));
         assert_eq!(cache.entries[&SensorId(0)].len(), 26 + 26 + 32);
     }
@@ -200,12 +199,12 @@ mod tests {
     fn a_range_with_a_hole_or_with_one_other_witness_is_not_found() {
         let mut cache = StreamedBlocks::default();
         for index in (100..126).filter(|index| *index != 110) {
-            record_block(&mut cache, (index % 5) as u8, index, GENUINE);
+            record_block(&mut cache, SlotId((index % 5) as u8), index, GENUINE);
         }
         assert!(!has_genuine_range(&cache));
-        record_block(&mut cache, 5, 110, &[5; 8]);
+        record_block(&mut cache, SlotId(5), 110, &[5; 8]);
         assert!(!has_genuine_range(&cache));
-        record_block(&mut cache, 0, 110, GENUINE);
+        record_block(&mut cache, SlotId(0), 110, GENUINE);
         assert!(has_genuine_range(&cache));
     }
 }

@@ -1,6 +1,7 @@
 //! The origin and the saver of one slot, without a node, a network or the other components.
 
 use pastnet_deployment::{DeploymentSpec, SensorClass, provision};
+use pastnet_evidence::SlotId;
 use pastnet_protocol::{Decimal, Frame, MAX_FRAME_BYTES, SHARE_BYTES, SensorId, StationId};
 use pastnet_sensor::Sensor;
 use rand::SeedableRng;
@@ -57,7 +58,7 @@ impl TestSlot {
         assert_eq!(frame.header().attempt >= MIN_CHALLENGE, is_challenge);
 
         let slot = frame.origin();
-        let (environment, store) = Environment::open(&provisioned, slot);
+        let (environment, store) = Environment::open(&provisioned, SlotId(slot));
         Self {
             actions: Actions::new(environment.membership),
             environment,
@@ -140,9 +141,9 @@ impl TestSlot {
     }
 
     /// Gives the origin the answer of `slot` to the first batch, which has `frame_count` frames.
-    fn answer_batch(&mut self, elapsed_ms: u64, slot: u8, frame_count: usize) {
+    fn answer_batch(&mut self, elapsed_ms: u64, slot: SlotId, frame_count: usize) {
         let context = &self.environment.create_context(elapsed_ms);
-        let shares = vec![slot; frame_count * SHARE_BYTES];
+        let shares = vec![slot.0; frame_count * SHARE_BYTES];
         (self.origin).handle_shares(context, &mut self.actions, slot, 0, &[], &shares);
     }
 }
@@ -189,7 +190,7 @@ fn origin_acks_at_a_quorum_of_distinct_slots_however_late() {
     slot.forward_frames(0, 1);
     let sent_ms = slot.flush_batch();
     for responder in [0, 1, 2, 3, 3] {
-        slot.answer_batch(sent_ms, responder, 1);
+        slot.answer_batch(sent_ms, SlotId(responder), 1);
     }
     assert_eq!(slot.actions.status.acked_frames, 0);
     assert_eq!(slot.actions.invalid_counts[..7], [0, 0, 0, 1, 0, 0, 0]);
@@ -197,7 +198,7 @@ fn origin_acks_at_a_quorum_of_distinct_slots_however_late() {
     let context = &slot.environment.create_context(sent_ms + 16_000);
     slot.origin.handle_timeout(context, &mut slot.actions);
     assert!(slot.actions.messages.is_empty(), "the batch was repeated");
-    slot.answer_batch(sent_ms + 16_000, 6, 1);
+    slot.answer_batch(sent_ms + 16_000, SlotId(6), 1);
     assert_eq!(slot.actions.status.acked_frames, 1);
 }
 
@@ -207,7 +208,7 @@ fn ack_names_every_timely_slot_except_a_slow_origin() {
     let get_ack_slots = |delays_ms: &[u64], round_trip_ms| {
         let mut slot = TestSlot::new(false);
         slot.forward_frames(0, 1);
-        let (sent_ms, own_slot) = (slot.flush_batch(), slot.environment.membership.slot);
+        let (sent_ms, own_slot) = (slot.flush_batch(), slot.environment.membership.slot.0);
         for elapsed_ms in 0..1000 {
             let mut context = slot.environment.create_context(sent_ms + elapsed_ms);
             context.delays.round_trip_ms = round_trip_ms;
@@ -216,7 +217,14 @@ fn ack_names_every_timely_slot_except_a_slow_origin() {
             }
             for (_, offset) in (delays_ms.iter().zip(0..)).filter(|(ms, _)| **ms == elapsed_ms) {
                 let (responder, share) = ((own_slot + offset) % 7, [1; SHARE_BYTES]);
-                (slot.origin).handle_shares(&context, &mut slot.actions, responder, 0, &[], &share);
+                (slot.origin).handle_shares(
+                    &context,
+                    &mut slot.actions,
+                    SlotId(responder),
+                    0,
+                    &[],
+                    &share,
+                );
             }
             if let Some((_, bytes)) = slot.actions.messages.pop() {
                 let Some(PeerMessage::Saved { ack, .. }) = PeerMessage::decode(&bytes) else {
@@ -269,7 +277,14 @@ fn spooled_frames_are_deferred_while_a_batch_queues_and_settled_once_a_quorum_ha
     let expected_counts = [[0; 3], [0; 3], [0; 3], [0, 0, 1], [0; 3], [0, 2, 0]];
     for (expected, responder) in expected_counts.into_iter().zip(0..) {
         let refused = Vec::from_iter((responder == 2).then_some(SPOOL_REFUSAL));
-        (slot.origin).handle_shares(context, &mut slot.actions, responder, 1, &refused, &[]);
+        (slot.origin).handle_shares(
+            context,
+            &mut slot.actions,
+            SlotId(responder),
+            1,
+            &refused,
+            &[],
+        );
         assert_eq!(take_counts(&mut slot.actions), expected);
     }
 }
@@ -308,7 +323,7 @@ fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_lo
         };
         let header = FrameHeader {
             sensor,
-            origin,
+            origin: origin.0,
             attempt,
             mode,
             ..FrameHeader::default()
@@ -380,7 +395,14 @@ fn challenge_that_slots_refuse_late_gets_a_negative_ack_and_keeps_its_range() {
                     true => (&[], &[0; SHARE_BYTES]),
                     false => (&[0], &[]),
                 };
-            (slot.origin).handle_shares(context, &mut slot.actions, responder, 0, refused, shares);
+            (slot.origin).handle_shares(
+                context,
+                &mut slot.actions,
+                SlotId(responder),
+                0,
+                refused,
+                shares,
+            );
         }
         let Some(PeerMessage::Saved { ack, .. }) = PeerMessage::decode(&slot.actions.messages[0].1)
         else {
@@ -415,7 +437,14 @@ fn every_relay_of_a_backlog_frame_gets_its_ack_once_from_one_save() {
     slot.origin.handle_timeout(context, &mut slot.actions);
     for responder in 0..5 {
         let shares = &[responder; SHARE_BYTES];
-        (slot.origin).handle_shares(context, &mut slot.actions, responder, 1, &[], shares);
+        (slot.origin).handle_shares(
+            context,
+            &mut slot.actions,
+            SlotId(responder),
+            1,
+            &[],
+            shares,
+        );
     }
     let (relays, mut window_indices) = take_acks(&mut slot);
     window_indices.sort();
@@ -454,7 +483,7 @@ fn spooled_frame_of_the_largest_size_loses_no_block() {
             &mut buffer,
             FrameHeader {
                 sensor,
-                origin,
+                origin: origin.0,
                 ..FrameHeader::default()
             },
         );
@@ -505,7 +534,14 @@ fn fastest_relay_cannot_choose_which_one_takes_the_first_receive_window() {
         slot.origin.handle_timeout(context, &mut slot.actions);
         for responder in 0..5 {
             let shares = &[responder; SHARE_BYTES];
-            (slot.origin).handle_shares(context, &mut slot.actions, responder, 1, &[], shares);
+            (slot.origin).handle_shares(
+                context,
+                &mut slot.actions,
+                SlotId(responder),
+                1,
+                &[],
+                shares,
+            );
         }
         (slot.actions.messages.iter()).find_map(|(relay, bytes)| {
             match PeerMessage::decode(bytes)? {

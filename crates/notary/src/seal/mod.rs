@@ -12,8 +12,8 @@ mod uncertified;
 use std::collections::VecDeque;
 
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Hash, KEY_PROOF_BYTES, Parameters};
-use pastnet_protocol::CellId;
+use pastnet_evidence::{Hash, KEY_PROOF_BYTES, Parameters, SlotId};
+use pastnet_protocol::{CellId, MAX_SLOTS};
 use pastnet_storage::{MAX_SEGMENT_BYTES, SegmentReader};
 
 pub use self::message::SealMessage;
@@ -46,7 +46,7 @@ pub struct Sealer {
     /// The root of this slot's last uncertified proposal, until it is sealed.
     unsealed_root: Option<Hash>,
     /// Indexed by slot, this notary's included.
-    slots: Vec<SlotState>,
+    slots: [SlotState; MAX_SLOTS],
     /// The last epoch in which the expired rows were dropped.
     expiry_epoch: Option<u64>,
 }
@@ -64,10 +64,8 @@ struct SlotState {
 
 impl Sealer {
     pub fn new(cell: CellId, parameters: &Parameters) -> Self {
-        let slots = (0..parameters.quorum.slot_count()).map(|_| SlotState::default());
         Self {
             schedule: Schedule::new(cell, parameters),
-            slots: slots.collect(),
             ..Self::default()
         }
     }
@@ -82,8 +80,8 @@ impl Sealer {
     }
 
     /// Fails the open request to `slot`.
-    pub fn handle_unreachable(&mut self, slot: u8) {
-        if let Some(proposal) = &mut self.slots[usize::from(slot)].proposal {
+    pub fn handle_unreachable(&mut self, slot: SlotId) {
+        if let Some(proposal) = &mut self.slots[slot].proposal {
             proposal.is_awaiting_answer = false;
         }
     }
@@ -93,12 +91,12 @@ impl Sealer {
     pub fn handle_message(
         &mut self,
         io: &mut SlotIo<'_>,
-        slot: u8,
+        slot: SlotId,
         message: SealMessage,
     ) -> Result<()> {
-        let (own_slot, now_ms) = (usize::from(io.context.membership.slot), io.get_now_ms());
+        let (own_slot, now_ms) = (io.context.membership.slot, io.get_now_ms());
         let is_proposing = self.slots[own_slot].proposal.is_some();
-        let state = &mut self.slots[usize::from(slot)];
+        let state = &mut self.slots[slot];
         let mut is_answered = || {
             state.request_count += 1;
             state.request_count <= MAX_ANSWERS_PER_SECOND
@@ -158,7 +156,7 @@ impl Sealer {
     }
 
     /// Replaces the proposal of `slot`. `None` stands for a malformed one.
-    fn add_proposal(&mut self, io: &mut SlotIo<'_>, slot: u8, proposal: Option<Proposal>) {
+    fn add_proposal(&mut self, io: &mut SlotIo<'_>, slot: SlotId, proposal: Option<Proposal>) {
         let cell = io.context.membership.cell;
         let Some(mut proposal) = proposal.filter(|proposal| proposal.statement.cell == cell) else {
             return io.actions.report_invalid(slot);
@@ -169,13 +167,13 @@ impl Sealer {
         for endorsement in self.slots.iter().flat_map(|state| &state.early_signatures) {
             proposal.add_signature(io, endorsement);
         }
-        self.slots[usize::from(slot)].proposal = Some(proposal);
+        self.slots[slot].proposal = Some(proposal);
     }
 
     /// Returns a segment file of the leaves at `leaf_indices` of this slot's proposal `root`.
     fn encode_leaves(&self, store: &Store, root: &Hash, leaf_indices: &[u32]) -> Option<Vec<u8>> {
         let rules = store.ledger().rules();
-        let proposal = self.slots[usize::from(rules.slot)].proposal.as_ref();
+        let proposal = self.slots[rules.slot].proposal.as_ref();
         if let Some(proposal) = proposal.filter(|proposal| proposal.statement.root == *root) {
             return encode_requested_leaves(rules.cell, proposal.get_segment()?.1, leaf_indices);
         }
@@ -185,7 +183,12 @@ impl Sealer {
         encode_requested_leaves(rules.cell, &leaves.ok()?, leaf_indices)
     }
 
-    fn add_endorsement(&mut self, io: &mut SlotIo<'_>, slot: u8, new: Endorsement) -> Result<()> {
+    fn add_endorsement(
+        &mut self,
+        io: &mut SlotIo<'_>,
+        slot: SlotId,
+        new: Endorsement,
+    ) -> Result<()> {
         let (membership, (_, signature)) = (io.context.membership, &new);
         if signature.station != membership.get_station(slot)
             || signature.key_proof.len() != KEY_PROOF_BYTES
@@ -193,9 +196,9 @@ impl Sealer {
             io.actions.report_invalid(slot);
             return Ok(());
         }
-        for proposer in 0..self.slots.len() as u8 {
+        for proposer in io.context.membership.get_slots().iter() {
             // Another proposer may have put the root in a false statement, so only this case is proof.
-            if let Some(proposal) = &mut self.slots[usize::from(proposer)].proposal
+            if let Some(proposal) = &mut self.slots[proposer].proposal
                 && !proposal.add_signature(io, &new)
                 && proposer == membership.slot
             {
@@ -203,7 +206,7 @@ impl Sealer {
             }
             self.complete_proposal(io, proposer, true)?;
         }
-        let early_signatures = &mut self.slots[usize::from(slot)].early_signatures;
+        let early_signatures = &mut self.slots[slot].early_signatures;
         if early_signatures.len() == MAX_EARLY_SIGNATURES_PER_SLOT {
             early_signatures.pop_front();
         }
@@ -216,9 +219,9 @@ impl Sealer {
         let (now_ms, turn_ms) = (io.get_now_ms(), get_turn_ms(io.context.parameters()));
         let get_age_ms = |proposal: &Proposal| now_ms - proposal.received_ms;
         io.store.segments().release_lookup_cache();
-        for slot in 0..self.slots.len() as u8 {
+        for slot in io.context.membership.get_slots().iter() {
             self.complete_proposal(io, slot, false)?;
-            let state = &mut self.slots[usize::from(slot)];
+            let state = &mut self.slots[slot];
             state.request_count = 0;
             (state.proposal)
                 .take_if(|proposal| get_age_ms(proposal) > PROPOSAL_LIFETIME_TURNS * turn_ms);
@@ -228,12 +231,12 @@ impl Sealer {
             return Ok(());
         }
         let slot = io.context.membership.slot;
-        let own_proposal = self.slots[usize::from(slot)].proposal.as_ref();
+        let own_proposal = self.slots[slot].proposal.as_ref();
         if own_proposal.is_none_or(|proposal| get_age_ms(proposal) >= turn_ms)
             && let Some(proposal) = self.propose_if_due(io)?
         {
             (self.schedule).record_proposal(now_ms, slot, proposal.statement.leaf_count as usize);
-            self.slots[usize::from(slot)].proposal = Some(proposal);
+            self.slots[slot].proposal = Some(proposal);
         }
         let epoch = self.schedule.get_epoch(io.context.now.wall_ms);
         if self.expiry_epoch.replace(epoch) != Some(epoch) {
@@ -243,8 +246,8 @@ impl Sealer {
     }
 
     /// Signs the proposal of `slot` if its check is due and it passes.
-    fn check_proposal(&mut self, io: &mut SlotIo<'_>, slot: u8) -> Result<()> {
-        let state = &mut self.slots[usize::from(slot)];
+    fn check_proposal(&mut self, io: &mut SlotIo<'_>, slot: SlotId) -> Result<()> {
+        let state = &mut self.slots[slot];
         if let Some(proposal) = &mut state.proposal {
             proposal.check(io, &mut state.limits, &self.schedule)?;
         }
@@ -256,10 +259,10 @@ impl Sealer {
     fn complete_proposal(
         &mut self,
         io: &mut SlotIo<'_>,
-        slot: u8,
+        slot: SlotId,
         awaits_spare: bool,
     ) -> Result<()> {
-        let state = &mut self.slots[usize::from(slot)];
+        let state = &mut self.slots[slot];
         let quorum_size = io.context.quorum().size();
         let required_count =
             quorum_size + usize::from(awaits_spare && io.context.live_slots.len() > quorum_size);

@@ -1,6 +1,6 @@
 //! One slot's proposal: decoding it, deciding whether to sign it, and collecting its signatures.
 
-use pastnet_evidence::{Signature, Signer, Statement};
+use pastnet_evidence::{Signature, Signer, SlotId, Statement};
 use pastnet_storage::Segment;
 
 use super::outline::PartialLeaves;
@@ -28,7 +28,7 @@ pub struct ProposerLimits {
 }
 
 pub struct Proposal {
-    proposer: u8,
+    proposer: SlotId,
     pub statement: Statement,
     pub contents: Contents,
     /// Verified signatures of distinct current members.
@@ -60,7 +60,7 @@ enum Decision {
 }
 
 impl Proposal {
-    pub fn new(proposer: u8, statement: Statement, contents: Contents, now_ms: u64) -> Self {
+    pub fn new(proposer: SlotId, statement: Statement, contents: Contents, now_ms: u64) -> Self {
         Self {
             proposer,
             statement,
@@ -260,7 +260,7 @@ impl Proposal {
                 || is_near_limit(leaves)
                 || segment.to_bytes().len() >= LARGE_FILE_BYTES);
         if !is_useful {
-            let (cell, slot) = (context.membership.cell.0, self.proposer);
+            let (cell, slot) = (context.membership.cell.0, self.proposer.0);
             tracing::debug!(cell, slot, exact_count, "refusing too small a proposal");
             return Ok(Decision::Refuse);
         }

@@ -2,7 +2,7 @@
 //!
 //! No rule here affects safety. Notaries that disagree cause a refused or an overlapping proposal.
 
-use pastnet_evidence::{Hash, Parameters, SlotSet};
+use pastnet_evidence::{Hash, Parameters, SlotId, SlotSet};
 use pastnet_protocol::CellId;
 
 use crate::Now;
@@ -83,7 +83,7 @@ impl Schedule {
     /// Suspends the triggers while the cell checks a proposal of `slot` with `leaf_count` leaves. If that
     /// takes longer than a turn, overlapping proposals would slow each other down until none completes.
     /// A captured slot gains one such delay per seal.
-    pub fn record_proposal(&mut self, now_ms: u64, slot: u8, leaf_count: usize) {
+    pub fn record_proposal(&mut self, now_ms: u64, slot: SlotId, leaf_count: usize) {
         if !self.proposers.contains(slot) {
             self.proposers.insert(slot);
             self.busy_until_ms =
@@ -95,7 +95,7 @@ impl Schedule {
     pub fn poll_trigger(
         &mut self,
         now: Now,
-        slot: u8,
+        slot: SlotId,
         live_slots: SlotSet,
         certified_count: usize,
     ) -> Option<Trigger> {
@@ -120,7 +120,7 @@ impl Schedule {
     }
 
     /// Returns true if the epoch has no seal yet and the first turn of `slot` has come.
-    pub fn has_turn_come(&self, wall_ms: u64, slot: u8, live_slots: SlotSet) -> bool {
+    pub fn has_turn_come(&self, wall_ms: u64, slot: SlotId, live_slots: SlotSet) -> bool {
         let rank = get_rank(slot, self.get_epoch(wall_ms) % self.slot_count, live_slots);
         !self.is_epoch_sealed(wall_ms) && rank <= self.get_turn(wall_ms, self.tolerance_ms)
     }
@@ -128,7 +128,7 @@ impl Schedule {
     /// Returns true if the turn of `slot` for an uncertified seal runs. These turns start half
     /// a rotation away from the others, so that no slot has both at once. A missed one recurs after a
     /// rotation, or all slots would propose the same readings at the end of an outage.
-    pub fn has_uncertified_turn(&self, wall_ms: u64, slot: u8, live_slots: SlotSet) -> bool {
+    pub fn has_uncertified_turn(&self, wall_ms: u64, slot: SlotId, live_slots: SlotSet) -> bool {
         let first_slot = (self.get_epoch(wall_ms) + self.slot_count / 2) % self.slot_count;
         get_rank(slot, first_slot, live_slots)
             == self.get_turn(wall_ms, 0) % live_slots.len() as u64
@@ -146,8 +146,8 @@ pub(super) fn get_turn_ms(parameters: &Parameters) -> u64 {
 }
 
 /// Counts the `live_slots` before `slot` in the rotation that starts at `first_slot`.
-fn get_rank(slot: u8, first_slot: u64, live_slots: SlotSet) -> u64 {
-    let get_order = |slot: u8| u64::from(slot).wrapping_sub(first_slot);
+fn get_rank(slot: SlotId, first_slot: u64, live_slots: SlotSet) -> u64 {
+    let get_order = |slot: SlotId| u64::from(slot.0).wrapping_sub(first_slot);
     let earlier = (live_slots.iter()).filter(|other| get_order(*other) < get_order(slot));
     earlier.count() as u64
 }
@@ -164,12 +164,12 @@ mod tests {
             monotonic_ms: 0,
             wall_ms,
         };
-        let is_triggered = |slot: &u8| {
+        let is_triggered = |slot: &SlotId| {
             Schedule::new(CellId(0), &Parameters::default())
                 .poll_trigger(now, *slot, live_slots, 0)
                 .is_some()
         };
-        live_slots.iter().filter(is_triggered).collect()
+        Vec::from_iter(live_slots.iter().filter(is_triggered).map(|slot| slot.0))
     }
 
     #[test]
@@ -183,24 +183,26 @@ mod tests {
     #[test]
     fn slot_cannot_propose_before_its_turn_or_after_a_sufficient_seal() {
         let mut schedule = Schedule::new(CellId(0), &Parameters::default());
-        assert!(!schedule.has_turn_come(7 * HOUR_MS, 1, (0..7).collect()));
+        assert!(!schedule.has_turn_come(7 * HOUR_MS, SlotId(1), SlotSet::from_count(7)));
         schedule.record_seal(7 * HOUR_MS, &[0; 32], false);
-        assert!(schedule.has_turn_come(7 * HOUR_MS + 60_000, 1, (0..7).collect()));
+        assert!(schedule.has_turn_come(7 * HOUR_MS + 60_000, SlotId(1), SlotSet::from_count(7)));
         schedule.record_seal(7 * HOUR_MS, &[0; 32], true);
-        assert!(!schedule.has_turn_come(7 * HOUR_MS + 60_000, 1, (0..7).collect()));
-        assert!(schedule.has_turn_come(8 * HOUR_MS, 1, (0..7).collect()));
+        assert!(!schedule.has_turn_come(7 * HOUR_MS + 60_000, SlotId(1), SlotSet::from_count(7)));
+        assert!(schedule.has_turn_come(8 * HOUR_MS, SlotId(1), SlotSet::from_count(7)));
     }
 
     #[test]
     fn large_proposal_suspends_the_turns_once_per_slot() {
         let mut schedule = Schedule::new(CellId(0), &Parameters::default());
         let is_triggered = [0, 9999, 10_000].map(|monotonic_ms| {
-            schedule.record_proposal(monotonic_ms, 5, 40_000);
+            schedule.record_proposal(monotonic_ms, SlotId(5), 40_000);
             let now = Now {
                 monotonic_ms,
                 wall_ms: 8 * HOUR_MS,
             };
-            schedule.poll_trigger(now, 1, (0..7).collect(), 1).is_some()
+            schedule
+                .poll_trigger(now, SlotId(1), SlotSet::from_count(7), 1)
+                .is_some()
         });
         assert_eq!(is_triggered, [false, false, true]);
     }
@@ -215,8 +217,8 @@ mod tests {
                     monotonic_ms,
                     wall_ms: 0,
                 },
-                3,
-                (0..7).collect(),
+                SlotId(3),
+                SlotSet::from_count(7),
                 count,
             )
         };

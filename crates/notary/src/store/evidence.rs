@@ -179,7 +179,7 @@ impl SlotIo<'_> {
         if let Some(slot) = context.membership.find_slot(id.signer)
             && resolved
                 .is_none_or(|leaves| leaves.max_lead_ms > context.parameters().clock_tolerance_ms)
-            && let known @ None = &mut store.false_testimony[usize::from(slot)]
+            && let known @ None = &mut store.false_testimony[slot]
         {
             *known = evidence.find_false_testimony(context.registry);
         }

@@ -11,7 +11,7 @@ pub mod seals;
 
 use std::cell::Cell;
 
-use pastnet_evidence::{Excerpt, SignatureVerifier, Tenure};
+use pastnet_evidence::{Excerpt, SignatureVerifier, SlotId, Tenure};
 use pastnet_protocol::{CellId, SlotSecret};
 use pastnet_storage::{Location, Log, SegmentStore, get_segment_directory};
 
@@ -161,8 +161,8 @@ impl Store {
         Ok(())
     }
 
-    pub fn get_false_testimony(&self, slot: u8) -> Option<&Excerpt> {
-        self.false_testimony[usize::from(slot)].as_ref()
+    pub fn get_false_testimony(&self, slot: SlotId) -> Option<&Excerpt> {
+        self.false_testimony[slot].as_ref()
     }
 
     pub fn last_seal(&self) -> Option<StoredSeal> {

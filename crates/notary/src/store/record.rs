@@ -102,6 +102,8 @@ impl<'a> LogRecord<'a> {
 
 #[cfg(test)]
 mod tests {
+    use pastnet_evidence::SlotId;
+
     use super::*;
 
     /// The stored station directories of the tests have no such record.
@@ -115,6 +117,6 @@ mod tests {
         };
         assert_eq!(members, [StationId(4), StationId(5)]);
         assert_eq!(since_ms, 1000);
-        assert_eq!(counts, [((SensorId(3), Source::Repair(1)), 20)]);
+        assert_eq!(counts, [((SensorId(3), Source::Repair(SlotId(1))), 20)]);
     }
 }

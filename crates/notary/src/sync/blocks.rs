@@ -62,7 +62,8 @@ fn store_blocks<'a>(
     blocks: impl Iterator<Item = Option<Block<'a>>>,
     purpose: Purpose,
 ) -> u64 {
-    let (slot, arrival, is_stale) = (peer as u8, io.context.get_arrival(), io.store.is_stale());
+    let (slot, arrival) = (get_slot(peer), io.context.get_arrival());
+    let is_stale = io.store.is_stale();
     let max_per_index = match purpose {
         Purpose::CatchUp => io.context.membership.slot_count(),
         _ => usize::from(io.context.quorum().k) + 1,
@@ -403,7 +404,8 @@ impl Reconciler<WindowSet> {
     /// the others. Peers that have not answered yet are left out. Runs once a second.
     pub fn queue_repairs(&mut self, io: &mut SlotIo<'_>, mut peers: Vec<Peer>, has_backlog: bool) {
         peers.retain(|peer| {
-            io.context.live_slots.contains(*peer as u8) && self.list_fetches(*peer).next().is_none()
+            io.context.live_slots.contains(get_slot(*peer))
+                && self.list_fetches(*peer).next().is_none()
         });
         let budget = &mut self.set.budget;
         budget.credit =

@@ -1,7 +1,7 @@
 //! Start-up: decides when a notary has copied enough of what its peers hold to vouch, sign and
 //! answer readers.
 
-use pastnet_evidence::{Recovery, SlotSet};
+use pastnet_evidence::{Recovery, SlotId, SlotSet};
 use pastnet_protocol::MAX_SLOTS;
 
 use crate::Result;
@@ -56,8 +56,8 @@ impl CatchUp {
 
     /// Records what a heartbeat says about the disk of `slot`. What was copied while the peer was
     /// stale may be incomplete, so its recovery restarts the copy.
-    pub fn set_intact(&mut self, slot: u8, is_intact: bool, now_ms: u64) {
-        let copy = &mut self.copies[usize::from(slot)];
+    pub fn set_intact(&mut self, slot: SlotId, is_intact: bool, now_ms: u64) {
+        let copy = &mut self.copies[slot];
         if !std::mem::replace(&mut copy.is_intact, is_intact) && is_intact {
             (copy.stage, copy.started_ms) = (Stage::Testimony, now_ms);
             self.complete_slots.remove(slot);
@@ -90,7 +90,7 @@ impl CatchUp {
         self.is_complete = true;
         tracing::info!(
             cell = membership.cell.0,
-            slot = membership.slot,
+            slot = membership.slot.0,
             duration_ms = now_ms - self.started_ms,
             received_bytes = self.received_bytes,
             "caught up"
@@ -110,7 +110,7 @@ impl CatchUp {
         {
             return false;
         }
-        let is_intact = |slot: &u8| self.copies[usize::from(*slot)].is_intact;
+        let is_intact = |slot: &SlotId| self.copies[*slot].is_intact;
         let is_joining = |recovery: &&Recovery| {
             !io.store.has_served()
                 && (recovery.changes.iter())

@@ -13,8 +13,8 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 
-use pastnet_evidence::SlotSet;
 use pastnet_evidence::read::SegmentId;
+use pastnet_evidence::{SlotId, SlotSet};
 use pastnet_protocol::TrafficClass;
 
 pub use self::blocks::encode_blocks;
@@ -22,7 +22,7 @@ use self::blocks::{BlockSet, ReadingSet, WindowSet};
 use self::catch_up::{CatchUp, Stage};
 pub use self::message::{SetKind, SyncBody, SyncMessage};
 pub(crate) use self::reconciler::SyncIo;
-use self::reconciler::{Peer, Reconciler};
+use self::reconciler::{Peer, Reconciler, get_slot};
 pub(crate) use self::records::{RecordIo, RecordSync};
 use self::segments::SegmentSet;
 use self::stale::{CertificateSet, StatementSet};
@@ -57,7 +57,7 @@ impl SyncIo for SlotIo<'_> {
         if is_long_answer && !self.context.is_caught_up {
             bytes[0] = get_first_byte(TrafficClass::Bulk);
         }
-        self.actions.send_encoded(peer as u8, bytes);
+        self.actions.send_encoded(get_slot(peer), bytes);
     }
 }
 
@@ -90,7 +90,7 @@ impl Synchronizer {
     pub fn handle_heartbeat(
         &mut self,
         io: &mut SlotIo<'_>,
-        slot: u8,
+        slot: SlotId,
         is_intact: bool,
         inventory: &Inventory,
         wait_ms: u64,
@@ -106,7 +106,7 @@ impl Synchronizer {
     }
 
     /// Fails the requests to `slot`. It gets no further one before its next heartbeat.
-    pub fn handle_unreachable(&mut self, slot: u8) {
+    pub fn handle_unreachable(&mut self, slot: SlotId) {
         self.reachable_slots.remove(slot);
         self.readings.fail_requests(slot.into());
         self.testimony.fail_requests(slot.into());
@@ -118,7 +118,11 @@ impl Synchronizer {
     }
 
     /// Continues a rebuild, and fetches each of `missing` from its slot without an announcement.
-    pub fn handle_timeout(&mut self, io: &mut SlotIo<'_>, missing: &[(u8, Missing)]) -> Result<()> {
+    pub fn handle_timeout(
+        &mut self,
+        io: &mut SlotIo<'_>,
+        missing: &[(SlotId, Missing)],
+    ) -> Result<()> {
         for &(slot, item) in missing {
             match item {
                 Missing::Testimony(id) => self.testimony.queue_item(slot.into(), id, 0, false),
@@ -132,7 +136,13 @@ impl Synchronizer {
     }
 
     /// `delay_ms` is the further time that the proposal of the seal `id` may need here.
-    pub fn add_announced_seal(&mut self, io: &SlotIo<'_>, slot: u8, id: SegmentId, delay_ms: u64) {
+    pub fn add_announced_seal(
+        &mut self,
+        io: &SlotIo<'_>,
+        slot: SlotId,
+        id: SegmentId,
+        delay_ms: u64,
+    ) {
         let delay_ms = delay_ms + ANNOUNCEMENT_DELAY_MS + io.get_round_trip_ms();
         (self.segments).queue_item(slot.into(), id, io.get_now_ms() + delay_ms, false);
     }
@@ -140,7 +150,7 @@ impl Synchronizer {
     pub fn handle_message(
         &mut self,
         io: &mut SlotIo<'_>,
-        slot: u8,
+        slot: SlotId,
         message: &SyncMessage,
     ) -> Result<()> {
         self.catch_up.received_bytes +=
@@ -169,8 +179,8 @@ impl Synchronizer {
             self.statements.find_stalled_peers(io.get_now_ms()),
             self.windows.find_stalled_peers(io.get_now_ms()),
         ];
-        for slot in SlotSet::from_iter(stalled_peers.concat().iter().map(|peer| *peer as u8)).iter()
-        {
+        let stalled_slots = stalled_peers.into_iter().flatten().map(get_slot);
+        for slot in SlotSet::from_iter(stalled_slots).iter() {
             self.handle_unreachable(slot);
             (io.actions.stalled_stations).push(io.context.membership.get_station(slot));
         }
@@ -192,7 +202,7 @@ impl Synchronizer {
             self.catch_up.rebuild.advance(io)?;
         }
         // Captured peers alone must not be able to interrupt the testimony and the repairs.
-        let needs_backfill = |slot: &u8| {
+        let needs_backfill = |slot: &SlotId| {
             self.testimony
                 .needs_backfill((*slot).into(), io.get_now_ms())
         };
@@ -204,7 +214,7 @@ impl Synchronizer {
         if !self.catch_up.is_complete && !self.readings.is_running() {
             (peers.iter()).try_for_each(|peer| self.advance_copy(io, *peer))?;
             self.send_requests(io, &peers)?;
-            let is_lossy = |slot: &u8| self.segments.has_lost_segments((*slot).into());
+            let is_lossy = |slot: &SlotId| self.segments.has_lost_segments((*slot).into());
             let lossy_slots = membership.list_peer_slots().filter(is_lossy).collect();
             self.catch_up.finish_if_sufficient(io, lossy_slots)?;
         }
@@ -259,7 +269,7 @@ impl Synchronizer {
                 Stage::Segments if self.segments.is_synchronized(peer) => Stage::Statements(0),
                 Stage::Statements(count) if self.statements.is_synchronized(peer) => {
                     if !is_stale || count == stations.len() {
-                        self.catch_up.complete_slots.insert(peer as u8);
+                        self.catch_up.complete_slots.insert(get_slot(peer));
                         return Ok(());
                     }
                     // Each peer starts with another signer, so that most lists later have equal digests.

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use pastnet_evidence::SlotId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -36,6 +37,11 @@ const STALL_TIMEOUT_MS: u64 = 120_000;
 
 /// A slot, or a station's number.
 pub type Peer = u16;
+/// Reverses `Peer::from(slot)`.
+pub fn get_slot(peer: Peer) -> SlotId {
+    SlotId(peer as u8)
+}
+
 /// Ids, each after the key that orders it.
 pub type Listing<S> = Vec<(u64, <S as ItemSet>::Id)>;
 

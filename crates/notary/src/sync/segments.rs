@@ -98,7 +98,7 @@ impl Reconciler<SegmentSet> {
             repair_ids.truncate(MAX_REPAIRS_PER_INTERVAL);
         }
         for slot in context.membership.list_peer_slots() {
-            let (peer, state) = (slot.into(), &mut self.set.peers[usize::from(slot)]);
+            let (peer, state) = (slot.into(), &mut self.set.peers[slot]);
             if !context.live_slots.contains(slot) {
                 // Announcements may have been lost meanwhile.
                 state.next_pass_ms = 0;
@@ -199,7 +199,7 @@ impl ItemSet for SegmentSet {
             }
         }
         if !seals::restore_seal(io, fetch.id, file)? {
-            io.actions.report_invalid(peer as u8);
+            io.actions.report_invalid(get_slot(peer));
             self.peers[usize::from(peer)].resume_ms =
                 io.context.now.monotonic_ms + INVALID_SEGMENT_PAUSE_MS;
         }

@@ -52,7 +52,7 @@ impl ItemSet for CertificateSet {
         else {
             return Ok(Outcome::Finished);
         };
-        store_certificate_page(io, peer as u8, excerpts)?;
+        store_certificate_page(io, get_slot(peer), excerpts)?;
         fetch.progress = encode_value(&end);
         Ok(match Self::list_ranges(io, &fetch.progress).is_empty() {
             true => Outcome::Finished,
@@ -96,7 +96,7 @@ impl ItemSet for StatementSet {
         if let Some((statement, signature)) = decode_value::<(Statement, Signature)>(reply.item)
             && !io.import_statement(&statement, &signature)
         {
-            io.actions.report_invalid(reply.peer as u8);
+            io.actions.report_invalid(get_slot(reply.peer));
         }
         Ok(Outcome::Finished)
     }

@@ -261,7 +261,7 @@ impl ItemSet for TestimonySet {
                 return Ok(Outcome::Partial);
             }
             // It may be valid under records that have not arrived.
-            io.actions.report_invalid(peer as u8);
+            io.actions.report_invalid(get_slot(peer));
             return Ok(Outcome::Postponed);
         }
         io.actions.status.fetched_testimonies += 1;

@@ -1,5 +1,7 @@
 //! The reconciler with a set of numbers, and the classes of answers, without a node or a network.
 
+use pastnet_evidence::SlotId;
+
 use std::collections::BTreeSet;
 
 use super::SyncBody;
@@ -200,7 +202,7 @@ fn long_testimony_answer_leaves_the_class_of_requests_during_a_catch_up() {
     let spec = DeploymentSpec::generate_with_classes(7, &[Default::default()]);
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let provisioned = provision(&spec, &mut random, START_MS).unwrap();
-    let (environment, mut store) = Environment::open(&provisioned, 0);
+    let (environment, mut store) = Environment::open(&provisioned, SlotId(0));
     let mut context = environment.create_context(0);
     for (is_caught_up, body, expected) in [
         (false, SyncBody::Items(vec![0; CHUNK_BYTES]), Bulk),

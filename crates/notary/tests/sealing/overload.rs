@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
+use pastnet_evidence::SlotId;
 use pastnet_notary::frame_list::Receiver;
 use pastnet_notary::message::{CellMessage, PeerMessage, compress_backlog};
 use pastnet_notary::packed::push_item;
@@ -27,7 +28,9 @@ fn create_frame(cell: &TestCell, sensor_number: u32) -> Vec<u8> {
         ..FrameHeader::default()
     };
     let (issuer, registry) = (&cell.provisioned.issuer, &cell.provisioned.registry);
-    let secret = issuer.derive_slot_secret(registry, CELL, 0).unwrap();
+    let secret = issuer
+        .derive_slot_secret(registry, CELL, SlotId(0))
+        .unwrap();
     let mut output = [0; MAX_FRAME_BYTES];
     let frame =
         FrameWriter::new(&mut output, header).finish(&secret.derive_link_key(header.sensor));

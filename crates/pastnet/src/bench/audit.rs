@@ -167,8 +167,8 @@ async fn audit_cell(client: Client, mut records: BTreeMap<SensorId, SensorRecord
 mod tests {
     use pastnet_protocol::ClockError;
 
-    use crate::bench::traffic::TakenRecord;
     use super::*;
+    use crate::bench::traffic::TakenRecord;
 
     #[test]
     fn audit_detects_each_kind_of_deviation() {

@@ -76,7 +76,7 @@ impl CertificateProbe {
             return None;
         }
         let registry = context.topology.get_latest_registry();
-        let slot_bit = 1 << registry.get_tenure(cell, sender)?.slot;
+        let slot_bit = 1 << registry.get_tenure(cell, sender)?.slot.0;
         let quorum = registry.parameters().quorum;
         let sensors = context.topology.list_cell_sensors(cell);
         let compact_leaves = decompress(&compact_leaves)?;

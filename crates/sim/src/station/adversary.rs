@@ -218,6 +218,6 @@ impl Adversary {
         let tenure = registry.get_tenure(sensor.cell(), self.station)?;
         let name = get_slot_file_name(sensor.cell(), tenure.slot, tenure.generation);
         let secret = decode_slot_secret(&self.keys.read_file(&name).ok()??)?;
-        Some((tenure.slot, secret.derive_link_key(sensor)))
+        Some((tenure.slot.0, secret.derive_link_key(sensor)))
     }
 }

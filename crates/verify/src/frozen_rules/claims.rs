@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use pastnet_evidence::read::{FORKED, SensorRange};
 use pastnet_evidence::{
-    Hash, LeafIterator, LeafRef, Registry, SlotListing, StatementKind, TestimonyScope, UNCERTIFIED,
-    VerifiedExcerpt,
+    Hash, LeafIterator, LeafRef, Registry, SlotId, SlotListing, StatementKind, TestimonyScope,
+    UNCERTIFIED, VerifiedExcerpt,
 };
 use pastnet_protocol::{MAX_SLOTS, Quorum, ReadingRef};
 
@@ -16,7 +16,7 @@ use super::receive_time::get_nth_smallest;
 #[derive(Debug)]
 pub(super) enum ClaimSource {
     Listing {
-        slot: u8,
+        slot: SlotId,
     },
     Testimony {
         scope: TestimonyScope,
@@ -117,7 +117,7 @@ impl<'a> Claims<'a> {
                 slot_listings.push(*listed);
                 leaves.push((ClaimSource::Listing { slot: listed.slot }, leaf.iter()));
                 for hash in &listed.listing.sealed {
-                    *listing_slots.entry(*hash).or_default() |= 1 << listed.slot;
+                    *listing_slots.entry(*hash).or_default() |= 1 << listed.slot.0;
                 }
             }
         }
@@ -143,7 +143,7 @@ impl<'a> Claims<'a> {
                 if let (Rules::Version2, FORKED, ClaimSource::Listing { slot }) =
                     (rules, received_s, &source)
                 {
-                    forked_slots |= 1 << slot;
+                    forked_slots |= 1 << slot.0;
                     received_s = UNCERTIFIED;
                 }
                 claims.push(Claim {
@@ -185,7 +185,7 @@ impl<'a> Claims<'a> {
 
     /// Iterates over the slots that list the reading of `group`, each with its `received_s`.
     #[inline]
-    pub fn list_listed(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (u8, u32)> {
+    pub fn list_listed(&self, group: &[Claim<'_>]) -> impl Iterator<Item = (SlotId, u32)> {
         group
             .iter()
             .filter_map(|claim| match self.get_source(claim) {

@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashSet};
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{VerifiedExcerpt, is_certified};
+use pastnet_evidence::{SlotId, VerifiedExcerpt, is_certified};
 use pastnet_protocol::{MAX_SLOTS, ReadingRef};
 
 use super::claims::Claims;
@@ -15,11 +15,11 @@ pub(super) fn find_undelivered_slots(
     claims: &Claims<'_>,
     range: SensorRange,
     excerpts: &[&VerifiedExcerpt],
-) -> BTreeMap<u8, u64> {
+) -> BTreeMap<SlotId, u64> {
     let seal_hashes: HashSet<_> = (claims.list_seal_indices())
         .map(|excerpt_index| excerpts[excerpt_index].get_leaf_hash())
         .collect();
-    let mut slots: BTreeMap<u8, u64> = (claims.listings.iter())
+    let mut slots: BTreeMap<SlotId, u64> = (claims.listings.iter())
         .filter(|listed| !(listed.listing.sealed.iter()).all(|hash| seal_hashes.contains(hash)))
         .map(|listed| (listed.slot, range.from_ms))
         .collect();
@@ -38,7 +38,7 @@ pub(super) fn find_undelivered_slots(
         }
         by_slot
     });
-    let is_needed = |slot: u8, reading: ReadingRef<'_>| {
+    let is_needed = |slot: SlotId, reading: ReadingRef<'_>| {
         range.contains(reading.timestamp_ms)
             || uncertified_indices[usize::from(slot)].is_some_and(|(first_index, last_index)| {
                 match reading.timestamp_ms < range.from_ms {
@@ -56,7 +56,7 @@ pub(super) fn find_undelivered_slots(
             let earliest_s = Proof::assess(claims, group).earliest_s;
             let unproven = certified.filter(|&(slot, listed_s)| {
                 earliest_s.is_none_or(|proven_s| proven_s > listed_s)
-                    && is_needed(slot, group[0].reading)
+                    && is_needed(SlotId(slot.0), group[0].reading)
             });
             let from_ms = Some(group[0].reading.timestamp_ms)
                 .filter(|time_ms| range.contains(*time_ms))

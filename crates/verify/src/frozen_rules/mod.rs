@@ -12,7 +12,7 @@ mod verdict;
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{
-    Evaluation, Reading, Registry, SlotListing, Verdict, VerifiedExcerpt, WITNESS_MISMATCH,
+    Evaluation, Reading, Registry, SlotId, SlotListing, Verdict, VerifiedExcerpt, WITNESS_MISMATCH,
 };
 use pastnet_protocol::get_clock_error_ms;
 
@@ -73,7 +73,7 @@ struct Evaluator<'a> {
     claims: &'a Claims<'a>,
     context: Context,
     as_of_ms: u64,
-    undelivered_slots: Vec<u8>,
+    undelivered_slots: Vec<SlotId>,
     /// The bitmap of the slots whose listings count.
     counted_slots: u16,
     /// Whether a timeliness other than [`Timeliness::Timely`] needs the listings of `q` slots.
@@ -92,7 +92,7 @@ impl<'a> Evaluator<'a> {
         registry: &'a Registry,
         range: SensorRange,
         claims: &'a Claims<'a>,
-        undelivered_slots: Vec<u8>,
+        undelivered_slots: Vec<SlotId>,
         needs_agreement: bool,
     ) -> Self {
         let mut as_of_times: Vec<u64> = (claims.listings.iter())
@@ -114,7 +114,7 @@ impl<'a> Evaluator<'a> {
                 expiry_ms: as_of_ms.unwrap_or(0).saturating_sub(claims.retention_ms),
             },
             as_of_ms: as_of_ms.unwrap_or(0),
-            counted_slots: ignored_slots.fold(u16::MAX, |slots, slot| slots & !(1 << slot)),
+            counted_slots: ignored_slots.fold(u16::MAX, |slots, slot| slots & !(1 << slot.0)),
             undelivered_slots,
             needs_agreement,
         }
@@ -207,7 +207,8 @@ impl<'a> Evaluator<'a> {
         };
         if proven_s.is_none() {
             let listed = || {
-                (claims.list_listed(group)).filter(|(slot, _)| self.counted_slots >> slot & 1 == 1)
+                (claims.list_listed(group))
+                    .filter(|(slot, _)| self.counted_slots >> slot.0 & 1 == 1)
             };
             let is_sealed =
                 |claim: &Claim<'_>| matches!(claims.get_source(claim), ClaimSource::Seal { .. });

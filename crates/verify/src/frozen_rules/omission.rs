@@ -1,6 +1,6 @@
 //! Finds the rows that default output leaves out, because one captured station can invent them.
 
-use pastnet_evidence::{Reading, Registry, Verdict};
+use pastnet_evidence::{Reading, Registry, SlotId, Verdict};
 use pastnet_protocol::SensorId;
 
 use super::claims::{Claim, ClaimSource, Claims};
@@ -16,7 +16,7 @@ pub(super) fn mark_omitted_readings<'a>(
     if readings.iter().all(Reading::is_certified) {
         return;
     }
-    let is_undeclared = |slot: u8| {
+    let is_undeclared = |slot: SlotId| {
         (claims.listings.iter()).any(|listed| {
             listed.slot == slot && registry.get_capture_period(listed.station).is_none()
         })
@@ -30,7 +30,7 @@ pub(super) fn mark_omitted_readings<'a>(
             group.iter().any(|claim| match *claims.get_source(claim) {
                 ClaimSource::Listing { slot } => is_undeclared(slot),
                 ClaimSource::Seal { listing_slots, .. } => (0..u16::BITS as u8)
-                    .any(|slot| listing_slots >> slot & 1 == 1 && is_undeclared(slot)),
+                    .any(|slot| listing_slots >> slot & 1 == 1 && is_undeclared(SlotId(slot))),
                 ClaimSource::Testimony { .. } => false,
             })
         };

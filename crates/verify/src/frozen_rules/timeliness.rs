@@ -54,7 +54,7 @@ pub(super) fn assess_agreement(
     let mut by_slot = [None::<u32>; MAX_SLOTS];
     for claim in group.iter().filter(|claim| is_certified(claim.received_s)) {
         let slots = match claims.get_source(claim) {
-            ClaimSource::Listing { slot } => 1 << slot,
+            ClaimSource::Listing { slot } => 1 << slot.0,
             ClaimSource::Seal { listing_slots, .. } => *listing_slots,
             ClaimSource::Testimony { .. } => 0,
         };

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use pastnet_evidence::{
     Attributes, CompromiseCause, Coordinates, Device, FieldValue, Record, RecordBody, Registry,
-    Variable,
+    SlotId, Variable,
 };
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_rows::{ChannelSpan, intersect_ranges, list_descriptions};
@@ -82,7 +82,7 @@ struct SensorFacts<'a> {
 #[derive(Serialize)]
 struct StationFacts<'a> {
     cell: CellId,
-    slot: u8,
+    slot: SlotId,
     id: u16,
     since_ms: u64,
     until_ms: Option<u64>,

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use pastnet_evidence::SlotId;
 use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::{MAX_SLOTS, SensorId};
 use pastnet_storage::Leaf;
@@ -35,7 +36,7 @@ pub struct AlarmQueues {
     /// The index and timestamp of each newly certified tamper reading.
     pub tamper_readings: BTreeMap<SensorId, (u32, u64)>,
     /// The sensor and index of each slot's latest block at a closed index.
-    pub(super) closed_arrivals: BTreeMap<u8, (SensorId, u32)>,
+    pub(super) closed_arrivals: BTreeMap<SlotId, (SensorId, u32)>,
     /// The latest conflicts that were pruned, by the slot of their source.
     pub(super) cached_conflicts: [Vec<(SensorId, Row)>; MAX_SLOTS],
 }

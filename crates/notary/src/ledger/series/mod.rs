@@ -358,7 +358,7 @@ impl Series {
         let found = self.find_open_window(index);
         let (first_index, last_index) = match found.map(|offset| &self.open_windows[offset]) {
             Ok(window) => (window.first_index, window.last_index),
-            Err(_) => self.layout.get_window(state.rules.slot, index)?,
+            Err(_) => self.layout.get_window(state.rules.slot.0, index)?,
         };
         let window = OpenWindow {
             first_index,

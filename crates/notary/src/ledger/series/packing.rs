@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 
-use pastnet_evidence::{LeafRef, LeafWriter, SlotSet, push_varint};
+use pastnet_evidence::{LeafRef, LeafWriter, SlotId, SlotSet, push_varint};
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 use pastnet_protocol::{Quorum, SensorId};
 
@@ -67,7 +67,7 @@ impl Chunk {
             details = if item.is_empty() { details } else { item };
             let mut reader = ByteReader::new(details);
             // The source is forgotten. It must not be testimony, because the block may have been acked.
-            let mut row = Row::new(reading, None, Source::Repair(0), 0);
+            let mut row = Row::new(reading, None, Source::Repair(SlotId(0)), 0);
             row.flags = reader.read_u8().ok()?;
             let attested = SlotSet::from_bits(reader.read_varint().ok()?);
             let trusted = SlotSet::from_bits(reader.read_varint().ok()?);

@@ -1,5 +1,6 @@
 //! Chooses which blocks a notary asks its peers for, and which it offers to them.
 
+use pastnet_evidence::SlotId;
 use pastnet_protocol::{MAX_WINDOW_LENGTH, SensorId};
 use serde::{Deserialize, Serialize};
 
@@ -153,7 +154,7 @@ impl Ledger {
     }
 
     /// Returns true if `slot` has more than half of its repair quotas for `sensor` left.
-    pub fn has_spare_repair_capacity(&self, slot: u8, sensor: SensorId) -> bool {
+    pub fn has_spare_repair_capacity(&self, slot: SlotId, sensor: SensorId) -> bool {
         let quotas = &self.state.quotas;
         (self.get_series(sensor))
             .is_some_and(|series| quotas.has_repair_capacity(slot, &series.usage, 2))

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pastnet_evidence::LeafRef;
+use pastnet_evidence::{LeafRef, SlotId};
 use pastnet_protocol::{Payload, SensorId};
 
 use super::Series;
@@ -26,7 +26,7 @@ const MAX_UNSIGNED_VOUCHES: usize = 131_072;
 /// What the registry says about the signer of one testimony.
 #[derive(Clone, Debug)]
 pub struct SignerScope {
-    pub slot: u8,
+    pub slot: SlotId,
     /// The reading timestamps for which the signature counts.
     pub timestamps: Range<u64>,
     /// Earlier signed times count as this Unix second.
@@ -151,7 +151,7 @@ impl Ledger {
                 (has_changed, repeated_count) = (true, repeated_count - new_count);
             }
         }
-        let charge = &mut self.state.quotas.repeated[usize::from(scope.slot)];
+        let charge = &mut self.state.quotas.repeated[scope.slot];
         *charge = charge.saturating_add(repeated_count as u32 * u32::from(has_changed));
         has_changed
     }

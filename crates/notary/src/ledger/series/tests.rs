@@ -28,7 +28,7 @@ fn get_sample(index: u32) -> Sample {
 fn create_ledger() -> Ledger {
     let rules = Rules {
         cell: CellId(0),
-        slot: 0,
+        slot: SlotId(0),
         quorum: Quorum { f: 3, k: 2 },
         clock_tolerance_ms: 2000,
         witness_retention_ms: 86_400_000,
@@ -49,7 +49,7 @@ fn create_ledger() -> Ledger {
 }
 
 /// Returns the blocks of one window of slot 0, with its valid witness in the last.
-fn create_window(samples: &[Sample], origin: u8) -> Vec<Row> {
+fn create_window(samples: &[Sample], origin: SlotId) -> Vec<Row> {
     let mut sum = 0;
     let create_block = |&(index, timestamp_ms, mantissa): &Sample| {
         let payload = Payload::encode(
@@ -88,7 +88,7 @@ fn deliver(ledger: &mut Ledger, blocks: &[Row], wall_ms: u64) -> Admission {
 
 /// Delivers each block of the window at its own timestamp.
 fn deliver_promptly(ledger: &mut Ledger, indices: std::ops::RangeInclusive<u32>) {
-    for block in create_window(&indices.map(get_sample).collect::<Vec<_>>(), 1) {
+    for block in create_window(&indices.map(get_sample).collect::<Vec<_>>(), SlotId(1)) {
         assert_eq!(
             deliver(ledger, std::slice::from_ref(&block), block.timestamp_ms),
             Admission::Stored
@@ -135,9 +135,14 @@ fn live_sensor_gets_the_storage_time_of_each_reading() {
 
 #[test]
 fn double_window_is_vouched_for_whichever_half_arrives_last_and_only_if_intact() {
-    let mut blocks = create_window(&[4, 5, 6, 7, 8, 9].map(get_sample), 1);
-    blocks[2] = Row::new(blocks[2].reading(), Some(&[0; 24]), Source::Origin(1), 0);
-    let forged = create_window(&[(5, START_MS + 50_000, 2)], 2);
+    let mut blocks = create_window(&[4, 5, 6, 7, 8, 9].map(get_sample), SlotId(1));
+    blocks[2] = Row::new(
+        blocks[2].reading(),
+        Some(&[0; 24]),
+        Source::Origin(SlotId(1)),
+        0,
+    );
+    let forged = create_window(&[(5, START_MS + 50_000, 2)], SlotId(2));
     for halves in [[&blocks[..3], &blocks[3..]], [&blocks[3..], &blocks[..3]]] {
         let mut ledger = create_ledger();
         deliver(&mut ledger, &forged, START_MS + 100_000);
@@ -155,7 +160,7 @@ fn double_window_is_vouched_for_whichever_half_arrives_last_and_only_if_intact()
 #[test]
 fn planted_reading_gets_the_time_of_its_late_witness() {
     let mut ledger = create_started_ledger();
-    let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
+    let blocks = create_window(&[1, 2, 3].map(get_sample), SlotId(1));
     deliver(&mut ledger, &blocks[..2], START_MS + 20_000);
     deliver(&mut ledger, &blocks[2..], START_MS + 500_000);
     assert_eq!(take_vouches(&mut ledger), [(1, 500), (2, 500), (3, 500)]);
@@ -164,7 +169,7 @@ fn planted_reading_gets_the_time_of_its_late_witness() {
 #[test]
 fn reading_planted_for_a_silent_sensor_gets_the_time_of_its_witness() {
     let mut ledger = create_started_ledger();
-    let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
+    let blocks = create_window(&[1, 2, 3].map(get_sample), SlotId(1));
     deliver(&mut ledger, &blocks[..2], START_MS + 480_000);
     deliver(&mut ledger, &blocks[2..], START_MS + 500_000);
     assert_eq!(take_vouches(&mut ledger), [(1, 500), (2, 500), (3, 500)]);
@@ -173,8 +178,8 @@ fn reading_planted_for_a_silent_sensor_gets_the_time_of_its_witness() {
 #[test]
 fn altered_reading_is_never_vouched_for_and_does_not_block_the_true_one() {
     let mut ledger = create_started_ledger();
-    let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
-    let altered = create_window(&[(2, get_sample(2).1, 99)], 2);
+    let blocks = create_window(&[1, 2, 3].map(get_sample), SlotId(1));
+    let altered = create_window(&[(2, get_sample(2).1, 99)], SlotId(2));
     deliver(
         &mut ledger,
         &[blocks[0].clone(), blocks[2].clone()],
@@ -197,7 +202,10 @@ fn second_valid_fork_of_a_window_is_not_vouched_for() {
     let mut ledger = create_started_ledger();
     deliver_promptly(&mut ledger, 1..=3);
     take_vouches(&mut ledger);
-    let fork = create_window(&[1, 2, 3].map(|index| (index, get_sample(index).1, 2)), 2);
+    let fork = create_window(
+        &[1, 2, 3].map(|index| (index, get_sample(index).1, 2)),
+        SlotId(2),
+    );
     assert_eq!(
         deliver(&mut ledger, &fork, START_MS + 40_000),
         Admission::Stored
@@ -210,10 +218,14 @@ fn valid_window_is_refused_if_its_timestamps_break_the_order() {
     let mut ledger = create_started_ledger();
     deliver_promptly(&mut ledger, 4..=6);
     take_vouches(&mut ledger);
-    let later_than_successor =
-        create_window(&[1, 2, 3].map(|index| (index, get_sample(5).1, 1)), 1);
-    let earlier_than_predecessor =
-        create_window(&[7, 8, 9].map(|index| (index, get_sample(5).1, 1)), 1);
+    let later_than_successor = create_window(
+        &[1, 2, 3].map(|index| (index, get_sample(5).1, 1)),
+        SlotId(1),
+    );
+    let earlier_than_predecessor = create_window(
+        &[7, 8, 9].map(|index| (index, get_sample(5).1, 1)),
+        SlotId(1),
+    );
     deliver(&mut ledger, &later_than_successor, START_MS + 100_000);
     deliver(&mut ledger, &earlier_than_predecessor, START_MS + 100_000);
     assert_eq!(take_vouches(&mut ledger), []);
@@ -225,7 +237,7 @@ fn window_waits_for_the_clock_but_not_for_a_far_future_timestamp() {
         let mut ledger = create_started_ledger();
         deliver(
             &mut ledger,
-            &create_window(&[1, 2, 3].map(get_sample), 1),
+            &create_window(&[1, 2, 3].map(get_sample), SlotId(1)),
             get_sample(3).1 - ahead_ms,
         );
         assert_eq!(take_vouches(&mut ledger), []);
@@ -246,7 +258,7 @@ fn forged_blocks_exhaust_only_their_origins_quota() {
         };
         deliver(
             &mut ledger,
-            &[Row::new(reading, Some(&[]), Source::Origin(2), 0)],
+            &[Row::new(reading, Some(&[]), Source::Origin(SlotId(2)), 0)],
             START_MS,
         )
     };
@@ -265,7 +277,7 @@ fn forged_blocks_exhaust_only_their_origins_quota() {
 fn equivocating_testimony_does_not_exhaust_the_window_search() {
     let mut ledger = create_started_ledger();
     let scope = SignerScope {
-        slot: 6,
+        slot: SlotId(6),
         timestamps: 0..u64::MAX,
         earliest_s: 0,
         is_own: false,
@@ -277,7 +289,7 @@ fn equivocating_testimony_does_not_exhaust_the_window_search() {
     };
     for number in 0..300 {
         let forged = [1, 2, 3].map(|index| (index, get_sample(index).1, 2 + i64::from(number)));
-        let testimony = encode_leaf(&create_window(&forged, 6), 100);
+        let testimony = encode_leaf(&create_window(&forged, SlotId(6)), 100);
         ledger.apply_leaves(
             &[LeafRef::parse(&testimony).unwrap()],
             &scope,
@@ -293,18 +305,24 @@ fn equivocating_testimony_does_not_exhaust_the_window_search() {
 #[test]
 fn pruned_readings_still_exclude_forks_and_backdating() {
     let mut ledger = create_started_ledger();
-    let sealed = create_window(&(0..=9).map(get_sample).collect::<Vec<_>>(), 1);
+    let sealed = create_window(&(0..=9).map(get_sample).collect::<Vec<_>>(), SlotId(1));
     ledger.mark_sealed(&LeafRef::parse(&encode_leaf(&sealed, 5)).unwrap());
     ledger.prune_sealed();
     assert_eq!(ledger.row_count(), 5);
-    let fork = create_window(&[4, 5, 6].map(|index| (index, get_sample(index).1, 2)), 2);
-    let backdated = create_window(&[13, 14, 15].map(|index| (index, get_sample(8).1, 1)), 2);
+    let fork = create_window(
+        &[4, 5, 6].map(|index| (index, get_sample(index).1, 2)),
+        SlotId(2),
+    );
+    let backdated = create_window(
+        &[13, 14, 15].map(|index| (index, get_sample(8).1, 1)),
+        SlotId(2),
+    );
     deliver(&mut ledger, &fork, START_MS + 200_000);
     deliver(&mut ledger, &backdated, START_MS + 200_000);
     assert_eq!(take_vouches(&mut ledger), []);
     deliver(
         &mut ledger,
-        &create_window(&[10, 11, 12].map(get_sample), 1),
+        &create_window(&[10, 11, 12].map(get_sample), SlotId(1)),
         START_MS + 200_000,
     );
     assert_eq!(take_vouches(&mut ledger).len(), 3);
@@ -313,11 +331,11 @@ fn pruned_readings_still_exclude_forks_and_backdating() {
 #[test]
 fn certificate_with_an_earlier_time_outlives_a_seal() {
     let mut ledger = create_ledger();
-    let blocks = create_window(&[get_sample(0)], 1);
+    let blocks = create_window(&[get_sample(0)], SlotId(1));
     let testimony = encode_leaf(&blocks, 100);
     for slot in 1..=5 {
         let scope = SignerScope {
-            slot,
+            slot: SlotId(slot),
             timestamps: 0..u64::MAX,
             earliest_s: 0,
             is_own: false,
@@ -349,7 +367,7 @@ fn short_form_testimony_rebuilds_the_same_leaves() {
     deliver_promptly(&mut ledger, 1..=3);
     deliver(
         &mut ledger,
-        &create_window(&[7, 8, 9].map(get_sample), 1),
+        &create_window(&[7, 8, 9].map(get_sample), SlotId(1)),
         START_MS + 300_000,
     );
     let leaves = take_leaves(&mut ledger);
@@ -365,12 +383,12 @@ fn short_form_testimony_rebuilds_the_same_leaves() {
 #[test]
 fn packed_rows_keep_their_certificates_and_exclude_forks() {
     let mut ledger = create_ledger();
-    let blocks = create_window(&(0..60).map(get_sample).collect::<Vec<_>>(), 1);
+    let blocks = create_window(&(0..60).map(get_sample).collect::<Vec<_>>(), SlotId(1));
     let arrival = Arrival {
         monotonic_ms: 0,
         stored_s: 0,
     };
-    let testify = |ledger: &mut Ledger, slot: u8, blocks: &[Row], received_s| {
+    let testify = |ledger: &mut Ledger, slot: SlotId, blocks: &[Row], received_s| {
         let scope = SignerScope {
             slot,
             timestamps: 0..u64::MAX,
@@ -382,13 +400,13 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
         ledger.apply_leaves(
             &[LeafRef::parse(&leaf).unwrap()],
             &scope,
-            slot.into(),
+            slot.0.into(),
             true,
             arrival,
         )
     };
     for slot in 1..=5 {
-        testify(&mut ledger, slot, &blocks, 1000 * u32::from(slot));
+        testify(&mut ledger, SlotId(slot), &blocks, 1000 * u32::from(slot));
     }
     let everything = pastnet_evidence::read::SensorRange {
         sensor: SENSOR,
@@ -397,8 +415,8 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
     };
     assert!(ledger.series[0].has_packed_rows(30, 30));
     assert_eq!(ledger.list_unsealed(everything), encode_leaf(&blocks, 3000));
-    assert!(!testify(&mut ledger, 3, &blocks, 3000));
-    assert!(testify(&mut ledger, 6, &blocks, 1500));
+    assert!(!testify(&mut ledger, SlotId(3), &blocks, 3000));
+    assert!(testify(&mut ledger, SlotId(6), &blocks, 1500));
     assert_eq!(ledger.list_unsealed(everything), encode_leaf(&blocks, 2000));
 
     ledger.series[0].packing_due_ms = 0;
@@ -406,7 +424,7 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
     assert!(ledger.series[0].has_packed_rows(30, 30));
     let fork = create_window(
         &[28, 29, 30].map(|index| (index, get_sample(index).1, 2)),
-        2,
+        SlotId(2),
     );
     deliver(&mut ledger, &fork, START_MS + 700_000);
     assert_eq!(take_vouches(&mut ledger), []);
@@ -452,7 +470,7 @@ fn seals_applied_during_catch_up_leave_constant_state() {
 fn vouches_that_never_certify_stop_below_the_signer_quota_and_spare_other_sensors() {
     let mut ledger = create_started_ledger();
     let mut cursor = SlotSecret(SECRET).derive_cursor(SENSOR);
-    let template = create_window(&[get_sample(0)], 1).remove(0);
+    let template = create_window(&[get_sample(0)], SlotId(1)).remove(0);
     let mut sum = 0;
     for index in 1..300_000 {
         let reading = ReadingRef {
@@ -464,7 +482,12 @@ fn vouches_that_never_certify_stop_below_the_signer_quota_and_spare_other_sensor
         if LAYOUT.get_due_slots(index).contains(&0) {
             witnesses[..8].copy_from_slice(&std::mem::take(&mut sum).to_le_bytes()[..8]);
         }
-        let mut blocks = vec![Row::new(reading, Some(&witnesses), Source::Origin(2), 1)];
+        let mut blocks = vec![Row::new(
+            reading,
+            Some(&witnesses),
+            Source::Origin(SlotId(2)),
+            1,
+        )];
         blocks[0].stored_s = (START_MS / 1000) as u32;
         if ledger.admit_blocks(SENSOR, &mut blocks, Some(1), 0) == Admission::Refused {
             break;
@@ -481,8 +504,8 @@ fn vouches_that_never_certify_stop_below_the_signer_quota_and_spare_other_sensor
 #[test]
 fn window_that_overlaps_a_shorter_one_is_checked_with_its_own_tags() {
     let mut ledger = create_started_ledger();
-    let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
-    let bare_row = Row::new(blocks[0].reading(), None, Source::Repair(1), 0);
+    let blocks = create_window(&[1, 2, 3].map(get_sample), SlotId(1));
+    let bare_row = Row::new(blocks[0].reading(), None, Source::Repair(SlotId(1)), 0);
     ledger.series[0].layout.window_length = 1;
     deliver(&mut ledger, &[bare_row], blocks[0].timestamp_ms);
     ledger.series[0].layout = LAYOUT;
@@ -494,7 +517,7 @@ fn window_that_overlaps_a_shorter_one_is_checked_with_its_own_tags() {
 fn junk_of_a_refuted_origin_causes_no_early_repair_and_loses_the_rebuild() {
     let forge = |indices: std::ops::RangeInclusive<u32>| {
         let samples = indices.map(|index| (index, START_MS, 9));
-        let mut blocks = create_window(&samples.collect::<Vec<_>>(), 6);
+        let mut blocks = create_window(&samples.collect::<Vec<_>>(), SlotId(6));
         for block in &mut blocks {
             let witnesses = vec![1; LAYOUT.get_witness_bytes(block.index)];
             *block = Row::new(block.reading(), Some(&witnesses), block.source, 0);
@@ -514,7 +537,7 @@ fn junk_of_a_refuted_origin_causes_no_early_repair_and_loses_the_rebuild() {
     assert_eq!(list_repairs(&mut ledger, 0), []);
     deliver(&mut ledger, &forge(1..=9), START_MS);
     deliver_promptly(&mut ledger, 1..=3);
-    let genuine = create_window(&[get_sample(4)], 1);
+    let genuine = create_window(&[get_sample(4)], SlotId(1));
     deliver(&mut ledger, &genuine, START_MS + 40_000);
     assert_eq!(list_repairs(&mut ledger, 12_000), []);
     assert_eq!(list_repairs(&mut ledger, 13_000), [(4, false)]);
@@ -534,7 +557,7 @@ fn origin_of_a_vouched_window_can_deliver_the_other_branch_once() {
     for (value, expected) in [(2, Admission::Stored), (3, Admission::Refused)] {
         let fork = create_window(
             &[1, 2, 3].map(|index| (index, get_sample(index).1, value)),
-            1,
+            SlotId(1),
         );
         assert_eq!(deliver(&mut ledger, &fork, START_MS + 40_000), expected);
     }
@@ -544,10 +567,13 @@ fn origin_of_a_vouched_window_can_deliver_the_other_branch_once() {
 #[test]
 fn conflicts_in_an_uncertified_seal_still_complete_their_window() {
     let mut ledger = create_started_ledger();
-    let sealed = create_window(&(0..=29).map(get_sample).collect::<Vec<_>>(), 1);
+    let sealed = create_window(&(0..=29).map(get_sample).collect::<Vec<_>>(), SlotId(1));
     ledger.mark_sealed(&LeafRef::parse(&encode_leaf(&sealed, 5)).unwrap());
     ledger.prune_sealed();
-    let fork = create_window(&[4, 5, 6].map(|index| (index, get_sample(index).1, 2)), 2);
+    let fork = create_window(
+        &[4, 5, 6].map(|index| (index, get_sample(index).1, 2)),
+        SlotId(2),
+    );
     deliver(&mut ledger, &fork[1..], START_MS + 300_000);
     ledger
         .mark_in_uncertified_seal(&LeafRef::parse(&encode_leaf(&fork[1..], UNCERTIFIED)).unwrap());
@@ -561,10 +587,10 @@ fn conflicts_in_an_uncertified_seal_still_complete_their_window() {
 fn vouch_counts_against_a_fork_unless_it_was_restored_from_testimony() {
     for is_restored in [false, true] {
         let mut ledger = create_started_ledger();
-        let blocks = create_window(&[1, 2, 3].map(get_sample), 1);
+        let blocks = create_window(&[1, 2, 3].map(get_sample), SlotId(1));
         if is_restored {
             let scope = SignerScope {
-                slot: 0,
+                slot: SlotId(0),
                 timestamps: 0..u64::MAX,
                 earliest_s: 0,
                 is_own: true,
@@ -575,7 +601,10 @@ fn vouch_counts_against_a_fork_unless_it_was_restored_from_testimony() {
             ledger.apply_leaves(&leaves, &scope, 0, true, Arrival::default());
         }
         deliver(&mut ledger, &blocks, START_MS + 900_000);
-        let fork = create_window(&[1, 2, 3].map(|index| (index, get_sample(index).1, 2)), 2);
+        let fork = create_window(
+            &[1, 2, 3].map(|index| (index, get_sample(index).1, 2)),
+            SlotId(2),
+        );
         deliver(&mut ledger, &fork, START_MS + 900_000);
         let rows = &ledger.state.alarms.suspects[&SENSOR][0].rows;
         assert!(

@@ -89,7 +89,7 @@ impl Ledger {
                 Source::Repair(_) => 1,
                 Source::Testimony(_) => 2,
             };
-            let source_index = path_index * slot_count + u64::from(row.source.get_slot());
+            let source_index = path_index * slot_count + u64::from(row.source.get_slot().0);
             let rank = (source_index + rotation) % (3 * slot_count);
             (rank, get_stored_ms(row))
         });

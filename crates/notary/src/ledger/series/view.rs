@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::{Deref, Range, RangeInclusive};
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{LeafRef, LeafWriter, WITNESS_MISMATCH};
+use pastnet_evidence::{LeafRef, LeafWriter, SlotId, WITNESS_MISMATCH};
 use pastnet_protocol::{BlockRef, Quorum, ReadingRef, SensorId};
 
 use super::Series;
@@ -193,7 +193,7 @@ impl Ledger {
         &self,
         sensor: SensorId,
         index: u32,
-    ) -> Option<impl Iterator<Item = (u8, BlockRef<'_>)>> {
+    ) -> Option<impl Iterator<Item = (SlotId, BlockRef<'_>)>> {
         let (series, k) = (self.get_series(sensor)?, self.rules().quorum.k);
         let rows = series.get_index_rows(index);
         let is_decided = series.is_closed(index)

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use pastnet_evidence::SlotId;
 use pastnet_protocol::{MAX_SLOTS, MAX_WINDOW_LENGTH, TagJob, compute_tags};
 use smallvec::SmallVec;
 
@@ -90,7 +91,7 @@ impl Ledger {
                     cursor,
                 })
             });
-        if compute_tags(state.rules.slot, &mut Vec::from_iter(jobs)).is_err() {
+        if compute_tags(state.rules.slot.0, &mut Vec::from_iter(jobs)).is_err() {
             return Vec::new();
         }
         let mut tags = tags.into_iter();
@@ -143,7 +144,7 @@ impl Series {
             if !cursor.can_reach(&reading) {
                 cursor = self.cursors.find_nearest(&reading, &state.secret, sensor);
             }
-            let tag = cursor.compute_tag(rules.slot, sensor, &reading)?;
+            let tag = cursor.compute_tag(rules.slot.0, sensor, &reading)?;
             Some((row_offset, self.layout.truncate_tag(tag)))
         };
         let is_refuted = |row: &Row| branch == Branch::Refuted && self.is_refuted_block(row, rules);
@@ -186,9 +187,11 @@ impl Series {
     }
 
     /// Returns the witness of `slot` in the block at `row_offset`. A deferred one is 0.
-    pub(super) fn get_witness(&self, row_offset: usize, slot: u8) -> Option<u128> {
+    pub(super) fn get_witness(&self, row_offset: usize, slot: SlotId) -> Option<u128> {
         let row = &self.rows[row_offset];
-        let witness = self.layout.get_witness(slot, row.index, row.witnesses()?)?;
+        let witness = self
+            .layout
+            .get_witness(slot.0, row.index, row.witnesses()?)?;
         Some(self.layout.read_witness(witness))
     }
 }
