@@ -44,7 +44,9 @@ pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
 pub use reader_store::ReaderStore;
 pub use receive_time::{Deadlines, Proof, ReceiveTime, SignedTime, SlotTimes, Timeliness};
 pub use record::*;
-pub use registry::{Member, Registry, SensorChange, Tenure, TestimonyScope, TransportPeer};
+pub use registry::{
+    Member, Registry, SensorChange, StoredSeriesRecord, Tenure, TestimonyScope, TransportPeer,
+};
 pub use signature::{
     KEY_PERIOD_MS, KEY_PROOF_BYTES, Signature, SignatureVerifier, get_key_period,
     get_period_start_ms,

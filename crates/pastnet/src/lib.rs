@@ -12,6 +12,7 @@ mod exhibit_list;
 pub mod inventory;
 mod record_id;
 pub mod replay_workload;
+mod series_record;
 mod services;
 mod site_arguments;
 

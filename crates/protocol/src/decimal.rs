@@ -1,5 +1,6 @@
 //! Exact decimal numbers.
 
+use core::cmp::Ordering;
 use core::{fmt, str::FromStr};
 
 use crate::{Error, Result};
@@ -18,6 +19,16 @@ pub struct Decimal {
 impl Decimal {
     pub const fn new(mantissa: i64, scale: u8) -> Self {
         Self { mantissa, scale }
+    }
+
+    /// Compares the values, whatever their scales.
+    pub fn compare(self, other: Self) -> Ordering {
+        // A product that saturates exceeds every mantissa, so the order is exact.
+        let rescale = |value: Self, scale: u8| {
+            let factor = 10_i128.saturating_pow(scale.saturating_sub(value.scale).into());
+            i128::from(value.mantissa).saturating_mul(factor)
+        };
+        rescale(self, other.scale).cmp(&rescale(other, self.scale))
     }
 
     /// An approximation for plots and statistics.
@@ -57,6 +68,32 @@ impl FromStr for Decimal {
             (scale <= MAX_SCALE).then_some(Self::new(mantissa.checked_mul(multiplier)?, scale))
         };
         build().ok_or(Error::DecimalOutOfRange)
+    }
+}
+
+/// The serialized form is the string `[-]digits[.digits]`.
+#[cfg(feature = "serde")]
+impl serde::Serialize for Decimal {
+    fn serialize<S: serde::Serializer>(
+        &self,
+        serializer: S,
+    ) -> core::result::Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+#[cfg(feature = "serde")]
+impl<'de> serde::Deserialize<'de> for Decimal {
+    fn deserialize<D: serde::Deserializer<'de>>(
+        deserializer: D,
+    ) -> core::result::Result<Self, D::Error> {
+        use serde::de::Error as _;
+        let text = <&str>::deserialize(deserializer)?;
+        let mut parts = text.strip_prefix('-').unwrap_or(text).split('.');
+        match parts.all(|part| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit())) {
+            true => text.parse().map_err(D::Error::custom),
+            false => Err(D::Error::custom(Error::InvalidDecimal)),
+        }
     }
 }
 

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::stations::{self, validate_backhaul_addresses};
 use super::{
-    AddressChange, Amendment, Attestation, Scope, SensorBatch, SiteList, Station, hex_list,
+    AddressChange, Amendment, Attestation, Scope, SensorBatch, SeriesRecord, SiteList, Station,
+    hex_list,
 };
 use crate::{Hash, SlotId, get_key_period};
 
@@ -28,6 +29,7 @@ pub enum RecordBody {
     EndOfService(EndOfService),
     Activation(Activation),
     Amendment(Amendment),
+    Series(SeriesRecord),
     Sites(SiteList),
     AddressChange(AddressChange),
     /// The IANA name of the zone in which people type local times.
@@ -333,6 +335,7 @@ impl RecordBody {
             Self::EndOfService(_) => "end_of_service",
             Self::Activation(_) => "activation",
             Self::Amendment(_) => "amendment",
+            Self::Series(_) => "series",
             Self::Sites(_) => "sites",
             Self::AddressChange(_) => "address_change",
             Self::TimeZone(_) => "time_zone",
@@ -354,6 +357,7 @@ impl RecordBody {
     /// Returns the least format version that can express this body.
     pub(super) fn get_version(&self) -> u8 {
         match self {
+            Self::Series(_) => 5,
             Self::DeliveryLimit(limit) if limit.keeps_overdue => 4,
             Self::Migration(_) | Self::Attestation(_) => 3,
             _ if self.list_listed_records().next().is_some() => 3,
@@ -382,6 +386,7 @@ impl RecordBody {
             | Self::Withdrawal(_)
             | Self::EndOfService(_)
             | Self::Activation(_)
+            | Self::Series(_)
             | Self::Sites(_)
             | Self::AddressChange(_)
             | Self::TimeZone(_) => false,
@@ -399,7 +404,7 @@ impl RecordBody {
     /// notaries attest every such record, and summaries list its attestations.
     pub fn needs_stored_time(&self) -> bool {
         match self {
-            Self::DeliveryLimit(_) | Self::Amendment(_) => true,
+            Self::DeliveryLimit(_) | Self::Amendment(_) | Self::Series(_) => true,
             Self::EndOfService(end) => matches!(end.device, Device::Sensor(_)),
             _ => false,
         }
@@ -424,6 +429,7 @@ impl RecordBody {
             | Self::Revocation(Revocation { reason, .. })
             | Self::Replacement(Replacement { reason, .. })
             | Self::Recovery(Recovery { reason, .. }) => Some(reason),
+            Self::Series(series) => Some(&series.entry.as_ref()?.reason),
             _ => None,
         }
     }
@@ -434,7 +440,8 @@ impl RecordBody {
             Self::Declaration(Declaration {
                 subject: Subject::Sensors(sensors),
                 ..
-            }) => sensors
+            })
+            | Self::Series(SeriesRecord { sensors, .. }) => sensors
                 .first()
                 .map_or(Scope::Global, |sensor| Scope::Cell(sensor.cell())),
             Self::Withdrawal(withdrawal) => withdrawal.scope,
@@ -487,6 +494,10 @@ impl RecordBody {
                 "amended sensors",
                 amendment.sensors.iter().map(|amended| amended.sensor),
             ),
+            Self::Series(series) => {
+                require_one_cell("sensors of a series record", series.sensors.iter().copied())?;
+                series.entry.iter().try_for_each(|entry| entry.validate())
+            }
             Self::Sites(list) => list.sites.iter().try_for_each(|site| {
                 match site.devices.iter().any(|device| device.cell() == list.cell) {
                     true => require_distinct("devices of a site", site.devices.iter()),

@@ -73,6 +73,7 @@ impl RecordBody {
             Self::Withdrawal(withdrawal) => encode_values([&withdrawal.reason]),
             Self::EndOfService(end) => encode_values([&end.reason]),
             Self::AddressChange(change) => encode_values([change.addresses.as_ref()]),
+            Self::Series(series) => encode_values(&series.entry),
             Self::Sites(list) => encode_values(list.sites.iter().map(|site| &site.name)),
             Self::Amendment(amendment) => {
                 let mut values = encode_values([&amendment.reason])?;
@@ -110,6 +111,11 @@ impl RecordBody {
             Self::Withdrawal(withdrawal) => decode_fields(entries, [&mut withdrawal.reason]),
             Self::EndOfService(end) => decode_fields(entries, [&mut end.reason]),
             Self::AddressChange(change) => decode_fields(entries, [&mut change.addresses]),
+            Self::Series(series) => {
+                require_entry_count(entries, 1)?;
+                series.entry = decode_value(&entries[0])?;
+                Ok(())
+            }
             Self::Sites(list) => {
                 decode_fields(entries, list.sites.iter_mut().map(|site| &mut site.name))
             }
@@ -139,6 +145,7 @@ impl RecordBody {
                 Device::Sensor(sensor) => EntrySubject::Sensors(vec![sensor]),
                 Device::Station(station) => EntrySubject::Station(station),
             },
+            Self::Series(series) => EntrySubject::Sensors(series.sensors.clone()),
             Self::Sites(list) => EntrySubject::Sensors(list.sites[index].devices.clone()),
             Self::Amendment(amendment) => {
                 let amended = match index {

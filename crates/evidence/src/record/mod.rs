@@ -11,6 +11,7 @@ mod file;
 mod hex_list;
 mod hex_option;
 mod sensors;
+mod series;
 mod stations;
 mod time_confirmation;
 mod version_1;
@@ -32,6 +33,7 @@ pub use endorsed::{Claim, compute_endorsement_digest};
 pub(crate) use entries::EntrySubject;
 pub use file::{decode_records, encode_records};
 pub use sensors::{MAX_BATCH_SENSORS, Sensor, SensorBatch, Variable};
+pub use series::{Curve, MAX_RATING_POINTS, Rating, SeriesEffect, SeriesEntry, SeriesRecord};
 pub use stations::{AddressChange, MAX_BACKHAUL_ADDRESSES, Station, StationAddresses};
 pub use time_confirmation::TimeConfirmation;
 

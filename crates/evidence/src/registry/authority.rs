@@ -62,7 +62,10 @@ impl Registry {
             {
                 reject("only the root key may withdraw a record of the root key")
             }
-            (RecordBody::Activation(_), Some(parent)) if !parent.get_body().needs_stored_time() => {
+            (RecordBody::Activation(_), Some(parent))
+                if !parent.get_body().needs_stored_time()
+                    || matches!(parent.get_body(), RecordBody::Series(_)) =>
+            {
                 reject("it names a record that needs no activation")
             }
             (RecordBody::Revocation(revocation), _) if self.is_root_key(&revocation.key) => {

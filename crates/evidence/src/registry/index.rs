@@ -20,6 +20,7 @@ pub(super) enum Topic {
     Declaration(Device),
     EndOfService(Device),
     Amendment(SensorId),
+    Series(SensorId),
     /// The device lists that the sensor's own cell holds.
     SiteList(SensorId),
     Withdrawal(Hash),
@@ -63,6 +64,9 @@ fn list_topics(record: &Record) -> Vec<Topic> {
                 .iter()
                 .map(|amended| Topic::Amendment(amended.sensor)),
         ),
+        RecordBody::Series(series) => {
+            Vec::from_iter(series.sensors.iter().copied().map(Topic::Series))
+        }
         RecordBody::Sites(list) => {
             let devices = list.sites.iter().flat_map(|site| &site.devices);
             Vec::from_iter(

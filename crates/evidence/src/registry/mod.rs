@@ -12,6 +12,7 @@ mod membership;
 mod sensor_history;
 mod sensor_table;
 mod sensors;
+mod series;
 mod station_table;
 mod stations;
 
@@ -23,6 +24,7 @@ use pastnet_protocol::{CellId, SensorId};
 
 pub use membership::{Member, Tenure, TestimonyScope};
 pub use sensor_history::SensorChange;
+pub use series::StoredSeriesRecord;
 pub use stations::TransportPeer;
 
 use crate::{
@@ -178,6 +180,7 @@ impl Registry {
                 | RecordBody::Withdrawal(_)
                 | RecordBody::EndOfService(_)
                 | RecordBody::Rekeys(_)
+                | RecordBody::Series(_)
         ) {
             self.sensor_views = Arc::default();
         }
@@ -279,6 +282,7 @@ impl Registry {
             (self.list_sensor_declarations(*sensor).iter())
                 .chain(self.list_service_end_records(Device::Sensor(*sensor)))
                 .chain(self.list_amendments(*sensor))
+                .chain(self.list_all_series_records(*sensor))
         });
         let parents = sensor_records
             .chain(stations.flat_map(|station| self.list_station_declarations(station)))

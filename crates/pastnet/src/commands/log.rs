@@ -15,6 +15,7 @@ use crate::arguments::DeploymentArgument;
 use crate::connection::Connection;
 use crate::declaration::{describe_declaration, describe_names, list_subject_names};
 use crate::record_id::format_short_id;
+use crate::series_record::describe_entry;
 
 const MAX_LISTED_CHANGES: usize = 5;
 
@@ -307,6 +308,9 @@ pub(super) fn describe_record(registry: &Registry, record: &Record) -> String {
                     .corrected_from_ms
                     .map(|from_ms| format!(", corrected from {}", format_timestamp(from_ms)))
                     .unwrap_or_default()
+        }
+        RecordBody::Series(series) => {
+            (series.entry.as_ref()).map_or_else(String::new, describe_entry)
         }
         RecordBody::Sites(list) => {
             let names = Vec::from_iter(list.sites.iter().map(|site| site.name.clone()));

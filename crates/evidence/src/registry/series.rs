@@ -1,0 +1,57 @@
+//! Which series records apply to a sensor.
+
+use std::collections::HashMap;
+
+use pastnet_protocol::SensorId;
+
+use super::Registry;
+use crate::{Record, RecordBody, SeriesEffect, SeriesEntry};
+
+/// An effective series record that its cell has attested.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct StoredSeriesRecord<'a> {
+    pub record: &'a Record,
+    pub entry: &'a SeriesEntry,
+    pub stored_ms: u64,
+    /// The first attested withdrawal, with its stored time.
+    pub withdrawal: Option<(&'a Record, u64)>,
+}
+
+/// Returns the attested ones of `records`, which name `sensor`, with the withdrawals applied.
+pub(super) fn resolve_records<'a>(
+    registry: &'a Registry,
+    sensor: SensorId,
+    records: &'a [Record],
+) -> Vec<StoredSeriesRecord<'a>> {
+    let resolve_record = |record: &'a Record| {
+        let RecordBody::Series(series) = record.get_body() else {
+            return None;
+        };
+        Some(StoredSeriesRecord {
+            record,
+            entry: series.entry.as_ref()?,
+            stored_ms: registry.get_stored_time_ms(record, sensor.cell())?,
+            withdrawal: None,
+        })
+    };
+    let effective = (records.iter()).filter(|record| registry.is_record_effective(record));
+    let mut stored = Vec::from_iter(effective.filter_map(resolve_record));
+    // The sort is stable, and `records` are in order of precedence.
+    stored.sort_by_key(|record| record.stored_ms);
+    let is_root = |record: &Record| registry.is_root_key(record.get_signer());
+    let mut withdrawals = HashMap::<_, Vec<_>>::new();
+    stored.retain(|stored| match stored.entry.effect {
+        SeriesEffect::Withdrawal(id) => {
+            (withdrawals.entry(id).or_default()).push((stored.record, stored.stored_ms));
+            false
+        }
+        _ => true,
+    });
+    for stored in &mut stored {
+        let mut candidates = withdrawals.get(&stored.record.id()).into_iter().flatten();
+        stored.withdrawal = candidates
+            .find(|(withdrawal, _)| is_root(withdrawal) || !is_root(stored.record))
+            .copied();
+    }
+    stored
+}
