@@ -122,7 +122,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             self.radio
                 .update_polling(self.poll.registry(), now)
                 .context("cannot configure the event queue")?;
-            self.huge_pages.check_memory(now);
+            (self.huge_pages).check_load(now, self.radio.counters.received_bytes);
             let mut timeout = self.get_poll_timeout(now);
             if is_stopping.load(Ordering::Relaxed) {
                 let deadline = *stop_deadline.get_or_insert(now + DRAIN_TIME);

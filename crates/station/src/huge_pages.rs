@@ -1,4 +1,4 @@
-//! Uses transparent huge pages only once a station's heap is large.
+//! Uses transparent huge pages only once a station's heap is large, or is about to be.
 //!
 //! The allocator requests them from its first allocation, so the binary disables them at start-up.
 //! They add 12 MB to a station at the normal load, and save a tenth of the CPU time at saturation.
@@ -9,15 +9,20 @@ use std::time::{Duration, Instant};
 use crate::report::{read_cpu_seconds, read_memory_bytes};
 
 const MIN_RESIDENT_BYTES: u64 = 64_000_000;
+/// Radio input per [`CHECK_INTERVAL`] at which the heap reaches that size within seconds: 150 times the
+/// normal load. The pages that were touched before the switch stay small.
+const MIN_RADIO_BYTES: u64 = 256 << 10;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The CPU time between two reads of the resident size, which would be 1% of an idle station's work.
 const CHECK_CPU_SECONDS: f64 = 0.2;
 
-/// Allows huge pages when the process has grown to [`MIN_RESIDENT_BYTES`].
+/// Allows huge pages at [`MIN_RESIDENT_BYTES`] or [`MIN_RADIO_BYTES`].
 pub(crate) struct HugePageSwitch {
     /// `None` once they are allowed.
     next_check_at: Option<Instant>,
     next_check_cpu_seconds: f64,
+    /// The radio's byte counter at the last check.
+    checked_radio_bytes: u64,
 }
 
 impl Default for HugePageSwitch {
@@ -25,24 +30,31 @@ impl Default for HugePageSwitch {
         Self {
             next_check_at: Some(Instant::now()),
             next_check_cpu_seconds: 0.0,
+            checked_radio_bytes: 0,
         }
     }
 }
 
 impl HugePageSwitch {
-    pub fn check_memory(&mut self, now: Instant) {
-        if self.next_check_at.is_some_and(|time| time <= now) {
-            self.next_check_at = Some(now + CHECK_INTERVAL);
-            let cpu_seconds = read_cpu_seconds();
-            if cpu_seconds < self.next_check_cpu_seconds {
-                return;
-            }
-            self.next_check_cpu_seconds = cpu_seconds + CHECK_CPU_SECONDS;
-            if read_memory_bytes("VmRSS:") >= MIN_RESIDENT_BYTES {
-                self.next_check_at = None;
-                allow_huge_pages(true);
-            }
+    /// `radio_bytes` counts all bytes that the radio has received.
+    pub fn check_load(&mut self, now: Instant, radio_bytes: u64) {
+        if self.next_check_at.is_some() && self.poll_high_load(now, radio_bytes) {
+            self.next_check_at = None;
+            allow_huge_pages(true);
         }
+    }
+
+    fn poll_high_load(&mut self, now: Instant, radio_bytes: u64) -> bool {
+        if self.next_check_at > Some(now) {
+            return radio_bytes - self.checked_radio_bytes >= MIN_RADIO_BYTES;
+        }
+        (self.next_check_at, self.checked_radio_bytes) = (Some(now + CHECK_INTERVAL), radio_bytes);
+        let cpu_seconds = read_cpu_seconds();
+        if cpu_seconds < self.next_check_cpu_seconds {
+            return false;
+        }
+        self.next_check_cpu_seconds = cpu_seconds + CHECK_CPU_SECONDS;
+        read_memory_bytes("VmRSS:") >= MIN_RESIDENT_BYTES
     }
 }
 
@@ -51,5 +63,26 @@ pub fn allow_huge_pages(is_allowed: bool) {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
         tracing::debug!(%error, is_allowed, "cannot configure transparent huge pages");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn radio_input_counts_only_within_one_interval() {
+        let mut switch = HugePageSwitch {
+            next_check_cpu_seconds: f64::INFINITY,
+            ..HugePageSwitch::default()
+        };
+        let (mut now, mut radio_bytes) = (Instant::now(), 0);
+        for _ in 0..3 {
+            now += CHECK_INTERVAL;
+            assert!(!switch.poll_high_load(now, radio_bytes));
+            radio_bytes += MIN_RADIO_BYTES - 1;
+            assert!(!switch.poll_high_load(now, radio_bytes));
+        }
+        assert!(switch.poll_high_load(now, radio_bytes + 1));
     }
 }
