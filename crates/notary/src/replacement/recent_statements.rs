@@ -98,8 +98,10 @@ impl RecentStatements {
                 (root.first_chunk()).is_some_and(|prefix| logged.contains(&(*signer, *prefix)))
             });
         }
-        let mut bytes = encode_versioned(FILE_VERSION, &self.groups);
-        bytes.extend(hash_leaf(&bytes));
+        // Appending the checksum would copy the buffer, at the peak of a station's memory.
+        let mut bytes = encode_versioned(FILE_VERSION, &(&self.groups, Hash::default()));
+        let (encoded, checksum) = bytes.split_last_chunk_mut().expect("a hash ends the bytes");
+        *checksum = hash_leaf(encoded);
         Ok((self.data).replace_file(&get_file_name(self.membership.cell), &bytes)?)
     }
 

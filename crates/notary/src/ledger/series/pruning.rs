@@ -177,7 +177,10 @@ impl Series {
             }
         }
         self.closed.close_expired_holes(expiry_ms);
-        self.remove_rows(state, is_removed);
+        // Otherwise all references would be copied just before a seal, when memory peaks.
+        if self.rows.iter().any(|row| is_removed(self, row)) {
+            self.remove_rows(state, is_removed);
+        }
     }
 
     /// Removes the rows for which `is_removed` holds, with their variants.
