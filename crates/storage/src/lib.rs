@@ -16,7 +16,7 @@ pub use file_system::{
 };
 pub use log::{Location, Log, Recovery};
 pub use segment::{
-    Leaf, MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_BYTES, MAX_SEGMENT_LEAF_BYTES,
+    Leaf, Leaves, MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_BYTES, MAX_SEGMENT_LEAF_BYTES,
     MAX_SEGMENT_LEAVES, Segment, SegmentReader,
 };
 pub use station_directory::{

@@ -93,9 +93,15 @@ proptest! {
         let bytes = create_signed_segment(&leaves).to_bytes();
         let (segment, decoded) = Segment::parse(&bytes).unwrap();
         prop_assert_eq!(&decoded, &leaves);
+        prop_assert_eq!(&Vec::from_iter(segment.list_leaves()), &leaves);
         let tree = MerkleTree::from_leaf_hashes(leaves.iter().map(|leaf| hash_leaf(leaf)).collect());
         prop_assert_eq!(segment.statement().root, tree.root());
         let mut reader = SegmentReader::from_bytes(&bytes).unwrap();
+        let indices = Vec::from_iter((0..20).step_by(3));
+        let extract = |max_bytes| Segment::parse(&reader.extract_leaves(&indices, max_bytes).unwrap()).unwrap().1;
+        prop_assert_eq!(extract(usize::MAX), Vec::from_iter(leaves.iter().step_by(3).cloned()));
+        prop_assert_eq!(extract(leaves[0].len()), &leaves[..1]);
+        prop_assert_eq!(reader.extract_leaves(&[0, 0], usize::MAX), None);
         for (index, leaf) in leaves.iter().enumerate() {
             let sensor = LeafRef::parse(leaf).unwrap().sensor();
             let excerpt = reader.read_excerpt(sensor).unwrap().unwrap();

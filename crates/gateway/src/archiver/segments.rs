@@ -351,7 +351,7 @@ fn verify_segment(
     );
     segment.set_signatures(signatures);
     let mut missing_count = 0;
-    if segment.is_overdue(&leaves, registry.parameters()) {
+    if segment.is_overdue(registry.parameters()) {
         // The root does not cover the testimony, so a station can omit or replace it.
         let reader = SegmentReader::from_bytes(file)?;
         for leaves in leaves.chunks(SensorReader::MAX_SENSOR_COUNT) {

@@ -14,12 +14,13 @@ use crate::seal::compare_leaves;
 /// Bounds what a peer can attach to a seal: several times the size of sparse testimony.
 const MAX_BYTES_PER_READING: usize = 4096;
 
-/// Returns the seal `segment`, whose canonical leaves are `leaves`, with the testimony that it should
-/// have, unless it has that already. Call this before the seal prunes the ledger.
-pub fn attach_testimony(io: &SlotIo<'_>, segment: &Segment, leaves: &[Vec<u8>]) -> Option<Segment> {
+/// Returns the seal `segment` with the testimony that it should have, unless it has that already.
+/// Call this before the seal prunes the ledger.
+pub fn attach_testimony(io: &SlotIo<'_>, segment: &Segment) -> Option<Segment> {
     let mut testimony = Vec::new();
-    if segment.is_overdue(leaves, io.context.parameters()) {
-        let ranges = Vec::from_iter(leaves.iter().flat_map(|leaf| SensorRange::from_leaf(leaf)));
+    if segment.is_overdue(io.context.parameters()) {
+        let ranges =
+            Vec::from_iter((segment.list_leaves()).flat_map(|leaf| SensorRange::from_leaf(&leaf)));
         let mut bundle = EvidenceBundle::default();
         visit_certificates(io, &ranges, |excerpts| bundle.add_excerpts(excerpts));
         if !bundle.is_empty() {
@@ -28,7 +29,7 @@ pub fn attach_testimony(io: &SlotIo<'_>, segment: &Segment, leaves: &[Vec<u8>]) 
         // The root does not cover a copy's testimony, which therefore only replaces missing certificates.
         let max_bytes = MAX_BYTES_PER_READING * segment.reading_count() as usize;
         if (2 * testimony.len()..=max_bytes).contains(&segment.testimony().len())
-            && !compare_leaves(io.store.ledger(), leaves)?.1.is_empty()
+            && !compare_leaves(io.store.ledger(), segment)?.1.is_empty()
         {
             return None;
         }

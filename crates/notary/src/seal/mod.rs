@@ -17,11 +17,11 @@ use pastnet_protocol::{CellId, MAX_SLOTS};
 use pastnet_storage::{MAX_SEGMENT_BYTES, SegmentReader};
 
 pub use self::message::SealMessage;
-use self::outline::{PartialLeaves, encode_requested_leaves};
+use self::outline::{MAX_REQUESTED_LEAVES, PartialLeaves};
 use self::proposal::{Contents, Proposal, ProposerLimits};
 use self::schedule::{Schedule, get_turn_ms};
 use self::selection::is_enough_covered;
-pub use self::selection::{Leaves, compare_leaves, list_unsealable};
+pub use self::selection::{compare_leaves, list_unsealable};
 use crate::Result;
 use crate::context::SlotIo;
 use crate::endorsement::Endorsement;
@@ -34,6 +34,8 @@ const PROPOSAL_LIFETIME_TURNS: u64 = 4;
 const MAX_EARLY_SIGNATURES_PER_SLOT: usize = 8;
 /// The requests for certificates or leaves of one peer that get their content in a second.
 const MAX_ANSWERS_PER_SECOND: usize = 16;
+/// The canonical size at which an answer of leaves ends. It compresses to about a sixth.
+const ANSWER_LEAF_BYTES: usize = 192 << 10;
 /// The memory to which the certificates of one answer may expand.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 
@@ -172,15 +174,15 @@ impl Sealer {
 
     /// Returns a segment file of the leaves at `leaf_indices` of this slot's proposal `root`.
     fn encode_leaves(&self, store: &Store, root: &Hash, leaf_indices: &[u32]) -> Option<Vec<u8>> {
-        let rules = store.ledger().rules();
-        let proposal = self.slots[rules.slot].proposal.as_ref();
-        if let Some(proposal) = proposal.filter(|proposal| proposal.statement.root == *root) {
-            return encode_requested_leaves(rules.cell, proposal.get_segment()?.1, leaf_indices);
+        let indices = leaf_indices.chunks(MAX_REQUESTED_LEAVES).next()?;
+        let encode = |reader: SegmentReader<'_>| reader.extract_leaves(indices, ANSWER_LEAF_BYTES);
+        let proposal = &self.slots[store.ledger().rules().slot].proposal;
+        if let Some(proposal) = proposal.as_ref().filter(|own| own.statement.root == *root) {
+            return encode(SegmentReader::from_bytes(&proposal.get_segment()?.to_bytes()).ok()?);
         }
         // The seal can be complete before the slowest signer asks.
         let id = store.last_seal().filter(|seal| seal.id.root == *root)?.id;
-        let leaves = (store.segments()).read_segment(&id, |reader| reader.read_all_leaves());
-        encode_requested_leaves(rules.cell, &leaves.ok()?, leaf_indices)
+        (store.segments().read_segment(&id, |file| Ok(encode(file)))).ok()?
     }
 
     fn add_endorsement(
@@ -272,11 +274,11 @@ impl Sealer {
                 && proposal.attach_signatures(io, required_count)
         });
         if let Some(proposal) = complete
-            && let Some((segment, leaves)) = proposal.get_segment()
+            && let Some(segment) = proposal.get_segment()
             && seals::is_needed(io.store, &segment.id())?
         {
             state.limits.decode_after_ms = 0;
-            let (id, sealed_count) = (segment.id(), seals::store_seal(io, segment, leaves)?);
+            let (id, sealed_count) = (segment.id(), seals::store_seal(io, segment)?);
             io.actions.broadcast_seal(SealMessage::Announce { id });
             if proposal.is_sufficient && sealed_count > 0 {
                 (self.schedule).record_seal(io.context.now.wall_ms, &id.root, true);

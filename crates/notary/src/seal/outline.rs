@@ -6,12 +6,9 @@ use pastnet_protocol::CellId;
 use pastnet_storage::{MAX_SEGMENT_LEAF_BYTES, MAX_SEGMENT_LEAVES, Segment, SegmentReader};
 use serde::{Deserialize, Serialize};
 
-use super::selection::Leaves;
 use crate::ledger::{Ledger, Row};
 
-/// The canonical size at which an answer ends. It compresses to about a sixth.
-const ANSWER_LEAF_BYTES: usize = 192 << 10;
-const MAX_REQUESTED_LEAVES: usize = 512;
+pub const MAX_REQUESTED_LEAVES: usize = 512;
 
 /// Describes one leaf of a proposal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,29 +26,33 @@ fn compute_checksum(root: &Hash, leaf: &[u8]) -> [u8; 4] {
     std::array::from_fn(|index| hash[index])
 }
 
-/// Describes the certified `leaves` under `root`.
-pub fn outline_leaves(root: &Hash, leaves: &Leaves) -> Vec<LeafOutline> {
+/// Describes the leaves of the certified `segment` with `root`.
+pub fn outline_leaves(root: &Hash, segment: &Segment) -> Vec<LeafOutline> {
     let mut previous_number = 0;
-    let outline_leaf = |bytes: &Vec<u8>| {
-        let leaf = LeafRef::parse(bytes).ok()?;
+    let outline_leaf = |bytes: Vec<u8>| {
+        let leaf = LeafRef::parse(&bytes).ok()?;
         let indices: Vec<u32> = leaf.iter().map(|(reading, _)| reading.index).collect();
         let runs = indices.chunk_by(|left, right| left + 1 == *right);
         let number = leaf.sensor().number();
         Some(LeafOutline {
             sensor_step: number - std::mem::replace(&mut previous_number, number),
             runs: runs.map(|run| (run[0], run.len() as u32)).collect(),
-            checksum: compute_checksum(root, bytes),
+            checksum: compute_checksum(root, &bytes),
         })
     };
-    leaves.iter().filter_map(outline_leaf).collect()
+    segment.list_leaves().filter_map(outline_leaf).collect()
 }
 
 /// A proposal whose leaves are being collected.
+#[derive(Default)]
 pub struct PartialLeaves {
     root: Hash,
     outlines: Vec<LeafOutline>,
-    /// One for each outline, or none before [`Self::build_own_leaves`]. A missing leaf is empty.
-    pub leaves: Leaves,
+    /// After [`Self::build_own_leaves`], the segment of those leaves, if there are any.
+    pub own: Option<Option<Segment>>,
+    /// The indices of the other leaves, and the first of those leaves.
+    missing_indices: Vec<u32>,
+    fetched: Vec<Vec<u8>>,
 }
 
 impl PartialLeaves {
@@ -63,7 +64,7 @@ impl PartialLeaves {
         is_valid.then_some(Self {
             root: statement.root,
             outlines,
-            leaves: Vec::new(),
+            ..Self::default()
         })
     }
 
@@ -79,17 +80,20 @@ impl PartialLeaves {
             let series = ledger.list_series().get(number)?.view_all_rows();
             let leaf = series
                 .encode_leaf(|row| row.get_sealable_time(quorum).filter(|_| is_listed(row)))?;
-            (compute_checksum(&self.root, &leaf) == outline.checksum).then(|| leaf[..].to_vec())
+            (compute_checksum(&self.root, &leaf) == outline.checksum).then_some(leaf)
         };
-        let leaves = (self.outlines.iter()).map(|outline| build_leaf(outline).unwrap_or_default());
-        self.leaves = leaves.collect();
+        let leaves = (self.outlines.iter().zip(0..)).filter_map(|(outline, index)| {
+            let leaf = build_leaf(outline);
+            self.missing_indices.extend(leaf.is_none().then_some(index));
+            leaf
+        });
+        self.own = Some(Segment::collect(ledger.rules().cell, leaves).ok());
     }
 
     /// Returns the first indices of the missing leaves.
     pub fn list_missing(&self) -> Vec<u32> {
-        let missing = (self.leaves.iter().zip(0..))
-            .filter_map(|(leaf, index)| leaf.is_empty().then_some(index));
-        missing.take(MAX_REQUESTED_LEAVES).collect()
+        let indices = self.missing_indices.iter().skip(self.fetched.len());
+        indices.take(MAX_REQUESTED_LEAVES).copied().collect()
     }
 
     /// Adds the leaves of an answer. Returns false unless they are the first missing ones.
@@ -97,29 +101,25 @@ impl PartialLeaves {
         let leaves = SegmentReader::from_bytes(segment).and_then(|reader| reader.read_all_leaves());
         let is_valid = leaves.is_ok_and(|leaves| {
             (self.list_missing().into_iter().zip(leaves)).all(|(index, leaf)| {
-                let is_expected =
-                    compute_checksum(&self.root, &leaf) == self.outlines[index as usize].checksum;
-                self.leaves[index as usize] = leaf;
-                is_expected
+                let checksum = compute_checksum(&self.root, &leaf);
+                self.fetched.push(leaf);
+                checksum == self.outlines[index as usize].checksum
             })
         });
-        is_valid && self.leaves.iter().map(Vec::len).sum::<usize>() <= MAX_SEGMENT_LEAF_BYTES
+        is_valid && self.fetched.iter().map(Vec::len).sum::<usize>() <= MAX_SEGMENT_LEAF_BYTES
     }
-}
 
-/// Returns a segment file of the first of `leaves` at `leaf_indices`, which must ascend.
-pub fn encode_requested_leaves(
-    cell: CellId,
-    leaves: &Leaves,
-    leaf_indices: &[u32],
-) -> Option<Vec<u8>> {
-    let mut size_bytes = 0;
-    let selected = (leaf_indices.iter().take(MAX_REQUESTED_LEAVES))
-        .map_while(|index| leaves.get(*index as usize))
-        .take_while(|leaf| {
-            size_bytes += leaf.len();
-            size_bytes - leaf.len() < ANSWER_LEAF_BYTES
-        });
-    let segment = Segment::build(cell, &Vec::from_iter(selected));
-    Some(segment.ok()?.to_bytes())
+    /// Returns the segment of the own and the fetched leaves. The caller checks its statement.
+    pub fn take_segment(&mut self, cell: CellId) -> Option<Segment> {
+        if self.fetched.is_empty() {
+            return self.own.take()?;
+        }
+        let mut own = self.own.iter().flatten().flat_map(Segment::list_leaves);
+        let mut fetched = self.fetched.drain(..);
+        let get_leaf = |index| match self.missing_indices.binary_search(&index) {
+            Ok(_) => fetched.next(),
+            Err(_) => own.next(),
+        };
+        Segment::collect(cell, (0..).map_while(get_leaf)).ok()
+    }
 }

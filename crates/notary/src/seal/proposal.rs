@@ -5,7 +5,7 @@ use pastnet_storage::Segment;
 
 use super::outline::PartialLeaves;
 use super::schedule::{BACKLOG_READINGS, Schedule, get_turn_ms};
-use super::selection::{Leaves, compare_leaves, is_enough_covered, is_near_limit};
+use super::selection::{compare_leaves, is_enough_covered, is_near_limit};
 use super::{SealMessage, uncertified};
 use crate::Result;
 use crate::context::SlotIo;
@@ -48,7 +48,7 @@ pub struct Proposal {
 pub enum Contents {
     Encoded(Vec<u8>),
     Outline(PartialLeaves),
-    Decoded(Segment, Leaves),
+    Decoded(Segment),
     /// The proposer delivered something else than its statement, or nothing.
     Unavailable,
 }
@@ -74,10 +74,10 @@ impl Proposal {
         }
     }
 
-    /// Returns the segment and its leaves, once they are decoded.
-    pub fn get_segment(&self) -> Option<(&Segment, &Leaves)> {
+    /// Returns the segment, once it is decoded.
+    pub fn get_segment(&self) -> Option<&Segment> {
         match &self.contents {
-            Contents::Decoded(segment, leaves) => Some((segment, leaves)),
+            Contents::Decoded(segment) => Some(segment),
             _ => None,
         }
     }
@@ -105,7 +105,7 @@ impl Proposal {
     /// Gives the decoded segment its signatures. Returns false unless `required_count` of them
     /// count, and `k + 1` precede any declared capture, as `verified` requires.
     pub fn attach_signatures(&mut self, io: &mut SlotIo<'_>, required_count: usize) -> bool {
-        let Contents::Decoded(segment, _) = &mut self.contents else {
+        let Contents::Decoded(segment) = &mut self.contents else {
             return false;
         };
         let (registry, quorum) = (io.context.registry, io.context.quorum());
@@ -128,10 +128,10 @@ impl Proposal {
         let decoded = match &mut self.contents {
             Contents::Encoded(bytes) if now_ms >= limits.decode_after_ms => {
                 limits.decode_after_ms = now_ms + turn_ms;
-                Segment::parse(bytes)
+                Segment::parse(bytes).ok().map(|(segment, _)| segment)
             }
             Contents::Outline(partial) if !self.is_awaiting_answer => {
-                if partial.leaves.is_empty() {
+                if partial.own.is_none() {
                     if now_ms < limits.decode_after_ms {
                         return false;
                     }
@@ -145,15 +145,12 @@ impl Proposal {
                     io.actions.send_seal(self.proposer, request);
                     return false;
                 }
-                let leaves = std::mem::take(&mut partial.leaves);
-                Segment::build(self.statement.cell, &leaves).map(|segment| (segment, leaves))
+                partial.take_segment(self.statement.cell)
             }
             _ => return self.get_segment().is_some(),
         };
         self.contents = match decoded {
-            Ok((segment, leaves)) if segment.statement() == self.statement => {
-                Contents::Decoded(segment, leaves)
-            }
+            Some(segment) if segment.statement() == self.statement => Contents::Decoded(segment),
             _ => {
                 io.actions.report_invalid(self.proposer);
                 Contents::Unavailable
@@ -218,10 +215,11 @@ impl Proposal {
         let context = io.context;
         let is_backlogged = io.store.ledger().certified_count() >= BACKLOG_READINGS * 3 / 4;
         let is_decoded = (self.is_in_turn || is_backlogged) && self.decode(io, limits);
-        let (true, Contents::Decoded(segment, leaves)) = (is_decoded, &self.contents) else {
+        let (true, Contents::Decoded(segment)) = (is_decoded, &self.contents) else {
             return Ok(Decision::Retry);
         };
         if segment.is_uncertified() {
+            let leaves = &Vec::from_iter(segment.list_leaves());
             let epoch = Some(schedule.get_epoch(context.now.wall_ms));
             // One of `k + 1` signers is honest, and has seen the forks itself.
             let may_sign_forks = self.signatures.len() > context.quorum().k.into()
@@ -236,7 +234,7 @@ impl Proposal {
             return Ok(Decision::Sign);
         }
         let earliest_ms = (context.registry).get_earliest_timestamp_ms(context.signer.period());
-        let comparison = compare_leaves(io.store.ledger(), leaves);
+        let comparison = compare_leaves(io.store.ledger(), segment);
         let Some((exact_count, ranges)) =
             comparison.filter(|_| segment.id().first_ms >= earliest_ms)
         else {
@@ -257,7 +255,7 @@ impl Proposal {
         let is_useful = 2 * exact_count >= segment.reading_count() as usize
             && (self.is_sufficient
                 || (is_backlogged && exact_count >= BACKLOG_READINGS * 3 / 8)
-                || is_near_limit(leaves)
+                || is_near_limit(segment.list_leaves())
                 || segment.to_bytes().len() >= LARGE_FILE_BYTES);
         if !is_useful {
             let (cell, slot) = (context.membership.cell.0, self.proposer.0);

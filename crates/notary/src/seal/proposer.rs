@@ -3,12 +3,12 @@
 use std::io::ErrorKind;
 
 use pastnet_protocol::CellId;
-use pastnet_storage::Segment;
+use pastnet_storage::{Leaves, Segment};
 
 use super::outline::outline_leaves;
 use super::proposal::{Contents, Proposal};
 use super::schedule::{BACKLOG_READINGS, Trigger};
-use super::selection::{self, Leaves, TARGET_SEGMENT_BYTES};
+use super::selection::{self, TARGET_SEGMENT_BYTES, truncate_leaves};
 use super::{SealMessage, Sealer, uncertified};
 use crate::Result;
 use crate::context::SlotIo;
@@ -23,18 +23,19 @@ impl Sealer {
         let Some(signer) = io.context.get_signer().filter(|_| has_quorum) else {
             return Ok(None);
         };
-        let (mut leaves, selected_count) = self.select_certified(io)?.unwrap_or_default();
+        let (mut segment, selected_count) = self.select_certified(io)?;
         let schedule = &self.schedule;
         let epoch = schedule.get_epoch(now.wall_ms);
-        if leaves.is_empty()
+        if selected_count == 0
             && schedule.has_uncertified_turn(now.wall_ms, membership.slot, live_slots)
             && self.uncertified_epoch.replace(epoch) != Some(epoch)
         {
             // A marker of a fork that too few signers have seen must not hold back the readings.
             let marks_forks = self.unsealed_root.take().is_none();
-            leaves = uncertified::select_leaves(io, schedule, marks_forks)?;
+            let leaves = uncertified::select_leaves(io, schedule, marks_forks)?;
+            segment = build_segment(membership.cell, leaves.into_iter());
         }
-        let Some(segment) = build_segment(membership.cell, &mut leaves) else {
+        let Some(segment) = segment else {
             return Ok(None);
         };
         let (statement, bytes) = (segment.statement(), segment.to_bytes());
@@ -49,24 +50,24 @@ impl Sealer {
         {
             SealMessage::Propose { segment: bytes }
         } else {
-            let leaves = outline_leaves(&statement.root, &leaves);
+            let leaves = outline_leaves(&statement.root, &segment);
             SealMessage::ProposeOutline { statement, leaves }
         };
         io.actions.broadcast_seal(message);
-        let contents = Contents::Decoded(segment, leaves);
+        let contents = Contents::Decoded(segment);
         let mut proposal = Proposal::new(membership.slot, statement, contents, now.monotonic_ms);
         proposal.is_sufficient = reading_count as usize == selected_count;
         proposal.endorse(io, signer);
         Ok(Some(proposal))
     }
 
-    /// Returns the leaves of the certified readings and their count, if a seal of them is due.
-    fn select_certified(&mut self, io: &mut SlotIo<'_>) -> Result<Option<(Leaves, usize)>> {
+    /// Returns the segment of the certified readings and their count, or 0 unless a seal is due.
+    fn select_certified(&mut self, io: &mut SlotIo<'_>) -> Result<(Option<Segment>, usize)> {
         let (context, certified_count) = (io.context, io.store.ledger().certified_count());
         let (now, slot, schedule) = (context.now, context.membership.slot, &mut self.schedule);
         let poll_trigger = || schedule.poll_trigger(now, slot, context.live_slots, certified_count);
         let Some(trigger) = (certified_count > 0).then(poll_trigger).flatten() else {
-            return Ok(None);
+            return Ok((None, 0));
         };
         seals::prune_redundant_certificates(io)?;
         let delay_ms =
@@ -78,17 +79,17 @@ impl Sealer {
             Trigger::Interval => earlier_count > 0,
             Trigger::Backlog => reading_count >= BACKLOG_READINGS / 2,
         };
-        let select_leaves = || selection::select_leaves(io, delay_ms);
-        Ok(is_due.then(|| (select_leaves(), reading_count)))
+        let leaves = is_due.then(|| selection::select_leaves(io, delay_ms));
+        let segment = leaves.and_then(|leaves| build_segment(context.membership.cell, leaves));
+        Ok((segment, reading_count * usize::from(is_due)))
     }
 }
 
 /// Cuts `leaves` to what fits a segment and returns that, unless there are none.
-fn build_segment(cell: CellId, leaves: &mut Leaves) -> Option<Segment> {
+fn build_segment(cell: CellId, leaves: impl Leaves) -> Option<Segment> {
     let mut target_bytes = TARGET_SEGMENT_BYTES;
-    while !leaves.is_empty() {
-        selection::truncate_leaves(leaves, target_bytes);
-        match Segment::build(cell, leaves) {
+    while leaves.clone().next().is_some() {
+        match Segment::collect(cell, truncate_leaves(leaves.clone(), target_bytes)) {
             Ok(segment) => return Some(segment),
             // Values chosen by a captured sensor can take more space compressed than canonical.
             Err(error) if error.kind() == ErrorKind::FileTooLarge && target_bytes > 1 => {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{LeafRef, LeafWriter, Parameters, get_key_period};
 use pastnet_protocol::{MAX_PAYLOAD_BYTES, Quorum, ReadingRef};
-use pastnet_storage::{MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES};
+use pastnet_storage::{Leaves, MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES, Segment};
 
 use super::schedule::get_turn_ms;
 use crate::context::{Context, SlotIo};
@@ -21,9 +21,6 @@ const MAX_UNSEALABLE_RANGES: usize = 65_536;
 
 /// A witness that is later than this gives a later receive time, so its testimony changes nothing.
 const WITNESS_DELAY_MS: u64 = 60_000;
-
-/// Canonical leaves in ascending order of sensor.
-pub type Leaves = Vec<Vec<u8>>;
 
 /// Returns the `received_at` with which a seal can replace the certificate of `row`, if its signatures
 /// count for the timestamps from `earliest_ms` on.
@@ -74,13 +71,11 @@ fn create_selector(context: &Context<'_>, delay_ms: u64) -> impl Fn(&Series, &Ro
 }
 
 /// Returns the leaves of the readings that [`create_selector`] selects.
-pub(super) fn select_leaves(io: &SlotIo<'_>, delay_ms: u64) -> Leaves {
-    let select = create_selector(io.context, delay_ms);
-    let encode_leaf =
-        |series: &Series| (series.view_all_rows()).encode_leaf(|row| select(series, row));
-    let leaves = (io.store.ledger().list_series().iter()).filter_map(encode_leaf);
-    // The copy has no spare capacity. A station's memory peaks when it collects these leaves.
-    leaves.map(|leaf| leaf[..].to_vec()).collect()
+pub(super) fn select_leaves(io: &SlotIo<'_>, delay_ms: u64) -> impl Leaves {
+    (io.store.ledger().list_series().iter()).filter_map(move |series| {
+        let select = create_selector(io.context, delay_ms);
+        (series.view_all_rows()).encode_leaf(|row| select(series, row))
+    })
 }
 
 /// Counts the readings that [`create_selector`] selects, and those with a `received_at` before `cutoff_ms`.
@@ -113,14 +108,14 @@ pub(super) fn is_enough_covered(io: &SlotIo<'_>, exact_count: usize, pruned_coun
     4 * exact_count >= (selected_count + pruned_count).max(3 * (aged_count + pruned_count))
 }
 
-/// Compares the proposed `leaves` with `ledger`, unless no certificate could make them acceptable.
+/// Compares the proposed `segment` with `ledger`, unless no certificate could make it acceptable.
 ///
 /// Returns the number of readings whose `received_at` equals the local one, which the seal would prune,
 /// and the first ranges of those without a local certificate of the proposed time or an earlier one.
-pub fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<(usize, Vec<SensorRange>)> {
+pub fn compare_leaves(ledger: &Ledger, segment: &Segment) -> Option<(usize, Vec<SensorRange>)> {
     let (mut exact_count, mut ranges) = (0, Vec::new());
-    for leaf in leaves {
-        let leaf = LeafRef::parse(leaf).ok().filter(LeafRef::is_certifiable)?;
+    for leaf in segment.list_leaves() {
+        let leaf = LeafRef::parse(&leaf).ok().filter(LeafRef::is_certifiable)?;
         let series = ledger.get_series(leaf.sensor())?.view_all_rows();
         let mut hint = usize::MAX;
         // Returns the timestamp of a reading that lacks a certificate.
@@ -146,30 +141,29 @@ pub fn compare_leaves(ledger: &Ledger, leaves: &[Vec<u8>]) -> Option<(usize, Vec
 }
 
 /// Returns true if `leaves` are near a size limit, so that a proposer may have had to omit readings.
-pub(super) fn is_near_limit(leaves: &[Vec<u8>]) -> bool {
-    let has_many_readings = |leaf: &[u8]| {
-        leaf.len() >= MAX_LEAF_READINGS
-            && LeafRef::parse(leaf).is_ok_and(|leaf| leaf.len() >= MAX_LEAF_READINGS / 2)
-    };
-    leaves.len() >= MAX_SEGMENT_LEAVES / 2
-        || leaves.iter().map(Vec::len).sum::<usize>() >= TARGET_SEGMENT_BYTES / 2
-        || leaves
-            .iter()
-            .any(|leaf| leaf.len() >= MAX_LEAF_BYTES / 2 || has_many_readings(leaf))
+pub(super) fn is_near_limit(leaves: impl Leaves) -> bool {
+    let mut total_bytes = 0;
+    (1..).zip(leaves).any(|(leaf_count, leaf)| {
+        total_bytes += leaf.len();
+        leaf_count >= MAX_SEGMENT_LEAVES / 2
+            || total_bytes >= TARGET_SEGMENT_BYTES / 2
+            || leaf.len() >= MAX_LEAF_BYTES / 2
+            || LeafRef::parse(&leaf).is_ok_and(|leaf| leaf.len() >= MAX_LEAF_READINGS / 2)
+    })
 }
 
 /// Cuts `leaves` to one segment of about `target_bytes`. Every sensor gives up the same share of its
 /// latest readings, so none is starved.
-pub(super) fn truncate_leaves(leaves: &mut Leaves, target_bytes: usize) {
-    leaves.truncate(MAX_SEGMENT_LEAVES);
-    let sizes = leaves.iter().map(|leaf| leaf.len().min(MAX_LEAF_BYTES));
+pub(super) fn truncate_leaves(leaves: impl Leaves, target_bytes: usize) -> impl Leaves {
+    let leaves = leaves.take(MAX_SEGMENT_LEAVES);
+    let sizes = leaves.clone().map(|leaf| leaf.len().min(MAX_LEAF_BYTES));
     let total_bytes = sizes.sum::<usize>().max(target_bytes);
-    for bytes in leaves {
+    leaves.map(move |bytes| {
         let max_bytes =
             bytes.len().min(MAX_LEAF_BYTES - MAX_READING_BYTES) * target_bytes / total_bytes;
         // A reading takes at least four bytes.
         if bytes.len() > max_bytes.min(4 * MAX_LEAF_READINGS)
-            && let Ok(leaf) = LeafRef::parse(bytes)
+            && let Ok(leaf) = LeafRef::parse(&bytes)
         {
             let mut head = LeafWriter::new(leaf.sensor());
             for (reading, received_s) in leaf.iter().take(MAX_LEAF_READINGS) {
@@ -177,9 +171,10 @@ pub(super) fn truncate_leaves(leaves: &mut Leaves, target_bytes: usize) {
                     head.push(reading, received_s);
                 }
             }
-            *bytes = head.finish();
+            return head.finish();
         }
-    }
+        bytes
+    })
 }
 
 #[cfg(test)]
@@ -203,25 +198,22 @@ mod tests {
         writer.finish()
     }
 
-    fn list_lengths(leaves: &[Vec<u8>]) -> Vec<usize> {
-        leaves
-            .iter()
-            .map(|leaf| LeafRef::parse(leaf).unwrap().len())
-            .collect()
+    fn list_lengths(leaves: impl Leaves) -> Vec<usize> {
+        Vec::from_iter(leaves.map(|leaf| LeafRef::parse(&leaf).unwrap().len()))
     }
 
     #[test]
     fn oversized_leaf_is_cut_and_marks_the_proposal_as_near_a_limit() {
-        let mut leaves = vec![create_leaf(0, 3), create_leaf(1, MAX_LEAF_READINGS + 5)];
-        truncate_leaves(&mut leaves, TARGET_SEGMENT_BYTES);
-        assert_eq!(list_lengths(&leaves), [3, MAX_LEAF_READINGS]);
-        assert!(is_near_limit(&leaves) && !is_near_limit(&[create_leaf(1, 5)]));
+        let leaves = [create_leaf(0, 3), create_leaf(1, MAX_LEAF_READINGS + 5)];
+        let leaves = truncate_leaves(leaves.into_iter(), TARGET_SEGMENT_BYTES);
+        assert_eq!(list_lengths(leaves.clone()), [3, MAX_LEAF_READINGS]);
+        assert!(is_near_limit(leaves) && !is_near_limit([create_leaf(1, 5)].into_iter()));
     }
 
     #[test]
     fn every_sensor_gets_its_share_of_a_full_segment() {
-        let mut leaves = vec![create_leaf(0, 1000), create_leaf(1, 1), create_leaf(2, 100)];
-        truncate_leaves(&mut leaves, 3300);
-        assert_eq!(list_lengths(&leaves), [499, 1, 50]);
+        let leaves = [create_leaf(0, 1000), create_leaf(1, 1), create_leaf(2, 100)];
+        let leaves = truncate_leaves(leaves.into_iter(), 3300);
+        assert_eq!(list_lengths(leaves), [499, 1, 50]);
     }
 }

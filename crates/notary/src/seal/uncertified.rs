@@ -12,7 +12,7 @@ use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{LeafRef, UNCERTIFIED, is_valid_reading};
 
 use super::schedule::Schedule;
-use super::selection::{Leaves, get_selection_delay_ms};
+use super::selection::get_selection_delay_ms;
 use crate::context::SlotIo;
 use crate::ledger::{FORK_MARKER, Ledger, Series, encode_uncertified_leaves};
 
@@ -39,7 +39,7 @@ fn is_period_full(io: &SlotIo<'_>, period: &Range<u64>) -> io::Result<bool> {
 }
 
 /// Returns true if this notary has seen a fork of every sensor that `leaves` mark.
-pub fn are_forks_known(ledger: &Ledger, leaves: &Leaves) -> bool {
+pub fn are_forks_known(ledger: &Ledger, leaves: &[Vec<u8>]) -> bool {
     (leaves.iter().filter_map(|leaf| LeafRef::parse(leaf).ok())).all(|leaf| {
         leaf.iter().all(|(_, marker)| marker == UNCERTIFIED)
             || (ledger.get_series(leaf.sensor())).is_some_and(Series::has_forked)
@@ -47,7 +47,7 @@ pub fn are_forks_known(ledger: &Ledger, leaves: &Leaves) -> bool {
 }
 
 /// Returns true if the uncertified segment `id` with `leaves` is well-formed and within the limits.
-pub fn is_acceptable(io: &SlotIo<'_>, id: &SegmentId, leaves: &Leaves) -> io::Result<bool> {
+pub fn is_acceptable(io: &SlotIo<'_>, id: &SegmentId, leaves: &[Vec<u8>]) -> io::Result<bool> {
     let period = get_period(io, id.first_ms);
     let is_valid = |leaf: LeafRef<'_>| {
         io.store.ledger().get_series(leaf.sensor()).is_some()
@@ -64,7 +64,7 @@ pub fn select_leaves(
     io: &SlotIo<'_>,
     schedule: &Schedule,
     marks_forks: bool,
-) -> io::Result<Leaves> {
+) -> io::Result<Vec<Vec<u8>>> {
     let (ledger, wall_ms) = (io.store.ledger(), io.context.now.wall_ms);
     let delay_ms = get_selection_delay_ms(io.context.parameters(), false);
     let cutoff_ms = (schedule.get_epoch_start_ms(wall_ms)).saturating_sub(delay_ms);

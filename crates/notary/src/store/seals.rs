@@ -10,7 +10,7 @@ use std::io::ErrorKind;
 use pastnet_evidence::read::{SegmentId, SensorRange};
 use pastnet_evidence::{LeafRef, Signature, SlotSet, Statement, Tenure};
 use pastnet_protocol::MAX_SLOTS;
-use pastnet_storage::{Segment, SegmentReader};
+use pastnet_storage::{Leaves, Segment, SegmentReader};
 use serde::{Deserialize, Serialize};
 
 use super::{LogRecord, Store, checkpoint};
@@ -19,7 +19,6 @@ use crate::context::SlotIo;
 use crate::ledger::Row;
 use crate::message::encode_value;
 use crate::read::attach_testimony;
-use crate::seal::Leaves;
 
 /// Seal records at which the log is compacted, which bounds the time of a restart.
 const MAX_LOGGED_SEALS: usize = 16;
@@ -85,8 +84,8 @@ pub fn filter_signatures(
     counted
 }
 
-/// Returns the segment in `bytes` with its leaves, if it is the seal `id` and has enough signatures.
-fn verify_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Option<(Segment, Leaves)> {
+/// Returns the segment in `bytes`, if it is the seal `id` and has enough signatures.
+fn verify_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Option<Segment> {
     let reader = SegmentReader::from_bytes(bytes).ok()?;
     let statement = reader.statement();
     if reader.id() != id || statement.cell != io.context.membership.cell {
@@ -97,26 +96,25 @@ fn verify_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Option<(Segm
     if signatures.len() < id.get_required_signature_count(io.context.quorum()) {
         return None;
     }
-    let (mut segment, leaves) = Segment::parse(bytes).ok()?;
+    let (mut segment, _) = Segment::parse(bytes).ok()?;
     segment.set_signatures(signatures);
-    (segment.statement() == statement).then_some((segment, leaves))
+    (segment.statement() == statement).then_some(segment)
 }
 
 /// Verifies and stores the file of the seal `id` from a peer or an archive, unless it is held
 /// already. Returns false if it is needed and invalid.
 pub fn restore_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Result<bool> {
     if is_needed(io.store, &id)? {
-        let Some((segment, leaves)) = verify_seal(io, id, bytes) else {
+        let Some(segment) = verify_seal(io, id, bytes) else {
             return Ok(false);
         };
-        store_seal(io, &segment, &leaves)?;
+        store_seal(io, &segment)?;
     }
     Ok(true)
 }
 
-/// Durably stores a valid seal with its canonical `leaves`. Prunes the certificates that it
-/// replaces, and returns their number.
-pub fn store_seal(io: &mut SlotIo<'_>, segment: &Segment, leaves: &[Vec<u8>]) -> Result<usize> {
+/// Durably stores a valid seal. Prunes the certificates that it replaces, and returns their number.
+pub fn store_seal(io: &mut SlotIo<'_>, segment: &Segment) -> Result<usize> {
     let (id, store) = (segment.id(), &mut *io.store);
     // A stale disk is rebuilt from all its segments after a restart.
     if !store.is_stale {
@@ -124,13 +122,13 @@ pub fn store_seal(io: &mut SlotIo<'_>, segment: &Segment, leaves: &[Vec<u8>]) ->
         store.commit()?;
         store.logged_seal_count += 1;
     }
-    let attached = attach_testimony(io, segment, leaves);
+    let attached = attach_testimony(io, segment);
     (io.store.segments).insert(attached.as_ref().unwrap_or(segment))?;
     if id.is_signed {
         let stored_ms = io.context.now.wall_ms;
         io.store.record_last_seal(StoredSeal { id, stored_ms });
     }
-    let sealed_count = apply_leaves(io, id.is_signed, leaves);
+    let sealed_count = apply_leaves(io, id.is_signed, segment.list_leaves());
     // A stale disk may copy years of seals that change no row.
     let may_compact = !io.store.is_stale || sealed_count > 0;
     if io.store.logged_seal_count >= MAX_LOGGED_SEALS || (may_compact && checkpoint::is_due(io)) {
@@ -154,12 +152,12 @@ pub(super) fn apply_stored_seal(io: &mut SlotIo<'_>, id: &SegmentId) -> Result<u
     };
     // The process that wrote the file may have been killed before it synced the directory.
     segments.sync_entry(id)?;
-    apply_leaves(io, id.is_signed, &leaves);
+    apply_leaves(io, id.is_signed, leaves.into_iter());
     Ok(reading_count)
 }
 
 /// Prunes from memory what the `leaves` of a stored seal replace. Returns the number of certificates.
-fn apply_leaves(io: &mut SlotIo<'_>, is_certified: bool, leaves: &[Vec<u8>]) -> usize {
+fn apply_leaves(io: &mut SlotIo<'_>, is_certified: bool, leaves: impl Leaves) -> usize {
     let (registry, ledger) = (io.context.registry, &mut io.store.ledger);
     let is_declared = |tenure: &&Tenure| registry.get_capture_period(tenure.station).is_some();
     let tenures = registry.list_tenures(io.context.membership.cell);
@@ -168,10 +166,11 @@ fn apply_leaves(io: &mut SlotIo<'_>, is_certified: bool, leaves: &[Vec<u8>]) -> 
         ledger.renew_raised_quota();
     }
     let previous_count = ledger.certified_count();
-    for leaf in leaves.iter().filter_map(|leaf| LeafRef::parse(leaf).ok()) {
-        match is_certified {
-            true => ledger.mark_sealed(&leaf),
-            false => ledger.mark_in_uncertified_seal(&leaf),
+    for leaf in leaves {
+        match LeafRef::parse(&leaf) {
+            Ok(leaf) if is_certified => ledger.mark_sealed(&leaf),
+            Ok(leaf) => ledger.mark_in_uncertified_seal(&leaf),
+            Err(_) => {}
         }
     }
     checkpoint::prune_memory(io.store);
@@ -204,7 +203,8 @@ pub fn prune_redundant_certificates(io: &mut SlotIo<'_>) -> Result<()> {
             copies.extend(series.encode_leaf(get_time));
         }
     }
-    if !copies.is_empty() && apply_leaves(io, true, &copies) > 0 && checkpoint::is_due(io) {
+    let has_pruned = !copies.is_empty() && apply_leaves(io, true, copies.into_iter()) > 0;
+    if has_pruned && checkpoint::is_due(io) {
         checkpoint::write_checkpoint(io)?;
     }
     Ok(())
@@ -249,7 +249,7 @@ impl Rebuild {
                 continue;
             }
             let bytes = (io.store.segments.read_verified_bytes(&id)).unwrap_or_default();
-            let Some((segment, leaves)) = verify_seal(io, id, &bytes) else {
+            let Some(segment) = verify_seal(io, id, &bytes) else {
                 io.store.segments.quarantine(&id)?;
                 continue;
             };
@@ -258,7 +258,7 @@ impl Rebuild {
                 true => verified_ids.push(id),
                 false => io.store.segments.insert(&segment)?,
             }
-            apply_leaves(io, id.is_signed, &leaves);
+            apply_leaves(io, id.is_signed, segment.list_leaves());
             reading_count += segment.reading_count();
         }
         self.next_step_ms = (!self.is_complete).then_some(now_ms + REBUILD_PAUSE_MS);

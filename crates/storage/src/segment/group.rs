@@ -39,7 +39,11 @@ fn get_receipt_base(is_certified: bool, timestamp_ms: u64) -> i64 {
 }
 
 /// Writes the columns of `leaf` and returns its lowest and highest timestamp.
-fn encode_leaf(leaf: &LeafRef<'_>, writer: &mut StreamWriter) -> Result<(u64, u64)> {
+fn encode_leaf(
+    leaf: &LeafRef<'_>,
+    writer: &mut StreamWriter,
+    min_received_s: &mut u32,
+) -> Result<(u64, u64)> {
     let (first, first_received_s) = leaf.iter().next().ok_or(Error::Malformed)?;
     let is_certified = pastnet_evidence::is_certified(first_received_s);
     let create_column = || Vec::with_capacity(leaf.len());
@@ -57,6 +61,7 @@ fn encode_leaf(leaf: &LeafRef<'_>, writer: &mut StreamWriter) -> Result<(u64, u6
         let payload = Payload::decode(reading.payload)?;
         let (timestamp_ms, values) = (reading.timestamp_ms, payload.values());
         (first_ms, last_ms) = (first_ms.min(timestamp_ms), last_ms.max(timestamp_ms));
+        *min_received_s = received_s.min(*min_received_s);
         columns
             .index_steps
             .push(reading.index.wrapping_sub(previous.index).into());
@@ -196,15 +201,19 @@ fn create_leaf(sensor: SensorId, leaf: &LeafColumns) -> Result<Leaf> {
 }
 
 /// Appends the compressed form of `leaves`, which have ascending sensors, to `output`, and
-/// returns their lowest and highest timestamp.
-pub(super) fn encode_group(leaves: &[LeafRef<'_>], output: &mut Vec<u8>) -> io::Result<(u64, u64)> {
+/// returns their lowest and highest timestamp. Lowers `min_received_s` to their receive times.
+pub(super) fn encode_group(
+    leaves: &[LeafRef<'_>],
+    output: &mut Vec<u8>,
+    min_received_s: &mut u32,
+) -> io::Result<(u64, u64)> {
     let mut writer = StreamWriter::default();
     for pair in leaves.windows(2) {
         writer.write_varint((pair[1].sensor().0 - pair[0].sensor().0).into());
     }
     let (mut first_ms, mut last_ms) = (u64::MAX, 0);
     for leaf in leaves {
-        let range = encode_leaf(leaf, &mut writer).map_err(|error| {
+        let range = encode_leaf(leaf, &mut writer, min_received_s).map_err(|error| {
             let sensor = leaf.sensor().0;
             create_data_error(format!(
                 "leaf of sensor {sensor} is empty or has an invalid payload: {error}"

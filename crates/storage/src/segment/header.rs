@@ -52,6 +52,16 @@ pub(super) struct Header {
 }
 
 impl Header {
+    /// Returns the offsets in the body, and the leaf count, of the group at `index`.
+    pub fn locate_group(&self, index: usize) -> (std::ops::Range<usize>, usize) {
+        let start = (index.checked_sub(1)).map_or(0, |previous| self.groups[previous].end_offset);
+        let leaf_count = GROUP_LEAF_COUNT.min(self.leaf_count as usize - index * GROUP_LEAF_COUNT);
+        (
+            start as usize..self.groups[index].end_offset as usize,
+            leaf_count,
+        )
+    }
+
     pub fn get_id(&self) -> SegmentId {
         let Self {
             first_ms,

@@ -13,11 +13,12 @@ use std::io;
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{
     Hash, KEY_PERIOD_MS, LeafRef, MerkleTree, Parameters, Signature, Statement, get_key_period,
-    hash_leaf, is_certified, list_leaf_entries,
+    hash_leaf, is_certified,
 };
 use pastnet_protocol::{CellId, SensorId};
 
 use crate::file_system::create_data_error;
+use group::Group;
 use header::{GroupEntry, Header};
 pub use reader::SegmentReader;
 
@@ -36,6 +37,11 @@ pub const MAX_SEGMENT_BYTES: usize = MAX_BODY_BYTES + header::MAX_HEADER_BYTES;
 const MAX_GROUP_STREAM_BYTES: usize = 16 << 20;
 /// Leaves per group. A power of two, so that each group is a subtree of the Merkle tree.
 const GROUP_LEAF_COUNT: usize = 4;
+
+/// Canonical leaves in ascending order of sensor. They are produced on demand, because those of an
+/// hour would be a fifth of a station's heap.
+pub trait Leaves: Iterator<Item = Vec<u8>> + Clone {}
+impl<T: Iterator<Item = Vec<u8>> + Clone> Leaves for T {}
 
 /// One sensor's readings in a segment.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -62,24 +68,34 @@ pub struct Segment {
     header: Header,
     body: Vec<u8>,
     testimony: Vec<u8>,
+    /// The lowest `received_s` of any reading.
+    first_received_s: u32,
 }
 
 impl Segment {
     /// Compresses canonical `leaves`, which must be non-empty and have strictly ascending
     /// sensors of `cell`. Fails with `FileTooLarge` if a size limit is exceeded.
     pub fn build(cell: CellId, leaves: &[impl AsRef<[u8]>]) -> io::Result<Self> {
-        let total_bytes = leaves.iter().map(|leaf| leaf.as_ref().len()).sum();
-        check_limit("leaf count", leaves.len(), MAX_SEGMENT_LEAVES)?;
-        check_limit("total leaf size", total_bytes, MAX_SEGMENT_LEAF_BYTES)?;
-        if leaves.is_empty() {
+        Self::collect(cell, leaves.iter())
+    }
+
+    /// Like [`Self::build`], with only one group of `leaves` in memory at a time.
+    pub fn collect(cell: CellId, leaves: impl Iterator<Item: AsRef<[u8]>>) -> io::Result<Self> {
+        let mut leaves = leaves.peekable();
+        if leaves.peek().is_none() {
             return Err(create_data_error("segment has no leaves"));
         }
+        let (mut leaf_count, mut total_bytes, mut first_received_s) = (0, 0, u32::MAX);
         let (mut body, mut groups, mut previous_sensor) = (Vec::new(), Vec::new(), None);
         let (mut first_ms, mut last_ms, mut reading_count) = (u64::MAX, 0, 0);
         let mut is_uncertified = true;
-        for group in leaves.chunks(GROUP_LEAF_COUNT) {
+        while leaves.peek().is_some() {
+            let group = &Vec::from_iter(leaves.by_ref().take(GROUP_LEAF_COUNT));
             let mut parsed_leaves = Vec::with_capacity(GROUP_LEAF_COUNT);
             for bytes in group {
+                (leaf_count, total_bytes) = (leaf_count + 1, total_bytes + bytes.as_ref().len());
+                check_limit("leaf count", leaf_count, MAX_SEGMENT_LEAVES)?;
+                check_limit("total leaf size", total_bytes, MAX_SEGMENT_LEAF_BYTES)?;
                 check_limit("leaf size", bytes.as_ref().len(), MAX_LEAF_BYTES)?;
                 let leaf = LeafRef::parse(bytes.as_ref()).map_err(|error| {
                     create_data_error(format!("segment leaf is invalid: {error}"))
@@ -98,7 +114,7 @@ impl Segment {
                 parsed_leaves.push(leaf);
             }
             let start = body.len();
-            let range = group::encode_group(&parsed_leaves, &mut body)?;
+            let range = group::encode_group(&parsed_leaves, &mut body, &mut first_received_s)?;
             check_limit("compressed size", body.len(), MAX_BODY_BYTES)?;
             (first_ms, last_ms) = (first_ms.min(range.0), last_ms.max(range.1));
             groups.push(GroupEntry {
@@ -111,7 +127,7 @@ impl Segment {
         let header = Header {
             is_uncertified,
             cell,
-            leaf_count: leaves.len() as u32,
+            leaf_count: leaf_count as u32,
             reading_count,
             first_ms,
             last_ms,
@@ -124,7 +140,24 @@ impl Segment {
             header,
             body,
             testimony: Vec::new(),
+            first_received_s,
         })
+    }
+
+    /// Iterates over the canonical leaves, decompressing one group at a time. A group that exceeds
+    /// the decoder's limits yields one empty, invalid leaf.
+    pub fn list_leaves(&self) -> impl Leaves {
+        let decode_group = |index| {
+            let (range, leaf_count) = self.header.locate_group(index);
+            let first_sensor = self.header.groups[index].first_sensor;
+            let leaves = Group::decompress(&self.body[range], first_sensor, leaf_count)
+                .and_then(|group| group.decode_leaves(None));
+            leaves.map_or_else(
+                |_| vec![Vec::new()],
+                |leaves| Vec::from_iter(leaves.into_iter().map(|leaf| leaf.bytes)),
+            )
+        };
+        (0..self.header.groups.len()).flat_map(decode_group)
     }
 
     /// Decodes untrusted bytes in bounded memory and returns the segment and its canonical leaves.
@@ -171,12 +204,11 @@ impl Segment {
         self.header.signatures = signatures;
     }
 
-    /// Returns true if the seal, whose canonical leaves are `leaves`, was signed in a later key period
-    /// than its interval required. A declaration could then void its signatures and not the testimony.
-    pub fn is_overdue(&self, leaves: &[Vec<u8>], parameters: &Parameters) -> bool {
-        let entries = leaves.iter().flat_map(|leaf| list_leaf_entries(leaf));
-        let received_s = entries.map(|(_, received_s)| received_s).min().unwrap_or(0);
-        let due_ms = u64::from(received_s) * 1000 + parameters.seal_interval_ms + KEY_PERIOD_MS / 4;
+    /// Returns true if the seal was signed in a later key period than its interval required.
+    /// A declaration could then void its signatures and not the testimony.
+    pub fn is_overdue(&self, parameters: &Parameters) -> bool {
+        let received_ms = u64::from(self.first_received_s) * 1000;
+        let due_ms = received_ms + parameters.seal_interval_ms + KEY_PERIOD_MS / 4;
         let is_late = |signature: &&Signature| signature.period > get_key_period(due_ms);
         !self.is_uncertified()
             && self.signatures().iter().filter(is_late).count() > parameters.quorum.k.into()
@@ -211,10 +243,7 @@ impl Segment {
 
     /// Returns the segment file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = self.header.encode();
-        bytes.extend_from_slice(&self.body);
-        bytes.extend_from_slice(&self.testimony);
-        bytes
+        [&self.header.encode()[..], &self.body, &self.testimony].concat()
     }
 }
 

@@ -122,6 +122,32 @@ impl<'a> SegmentReader<'a> {
         }
     }
 
+    /// Returns a segment file of the leaves at `leaf_indices`, up to the one with which their canonical
+    /// size reaches `max_bytes`. Returns `None` unless the indices ascend and the first has a leaf.
+    pub fn extract_leaves(&self, leaf_indices: &[u32], max_bytes: usize) -> Option<Vec<u8>> {
+        let mut size_bytes = 0;
+        let leaves = (leaf_indices.iter())
+            .map_while(|index| self.read_leaf_at(*index).ok()?)
+            .take_while(|leaf| {
+                size_bytes += leaf.len();
+                size_bytes - leaf.len() < max_bytes
+            });
+        Some(
+            super::Segment::collect(self.header.cell, leaves)
+                .ok()?
+                .to_bytes(),
+        )
+    }
+
+    fn read_leaf_at(&self, leaf_index: u32) -> io::Result<Option<Vec<u8>>> {
+        if leaf_index >= self.header.leaf_count {
+            return Ok(None);
+        }
+        let group = self.read_group(leaf_index as usize / GROUP_LEAF_COUNT)?;
+        let mut leaves = group.decode_leaves(None)?.into_iter();
+        Ok((leaves.nth(leaf_index as usize % GROUP_LEAF_COUNT)).map(|leaf| leaf.bytes))
+    }
+
     /// Returns the leaf of `sensor` with its inclusion proof, if the segment has one.
     pub fn read_excerpt(&mut self, sensor: SensorId) -> io::Result<Option<Excerpt>> {
         Ok(self.read_proven_leaf(sensor)?.map(|(_, excerpt)| excerpt))
@@ -217,18 +243,15 @@ impl<'a> SegmentReader<'a> {
     }
 
     fn read_group_bytes(&self, index: usize) -> io::Result<Vec<u8>> {
-        let groups = &self.header.groups;
-        let start = index
-            .checked_sub(1)
-            .map_or(0, |previous| groups[previous].end_offset) as usize;
-        let length = groups[index].end_offset as usize - start;
-        self.source
-            .read_checked(self.body_offset + start, length, groups[index].checksum)
+        let (range, checksum) = (
+            self.header.locate_group(index).0,
+            self.header.groups[index].checksum,
+        );
+        (self.source).read_checked(self.body_offset + range.start, range.len(), checksum)
     }
 
     fn read_group(&self, index: usize) -> io::Result<Group> {
-        let leaf_count =
-            GROUP_LEAF_COUNT.min(self.header.leaf_count as usize - index * GROUP_LEAF_COUNT);
+        let (_, leaf_count) = self.header.locate_group(index);
         let first_sensor = self.header.groups[index].first_sensor;
         Group::decompress(&self.read_group_bytes(index)?, first_sensor, leaf_count)
     }
