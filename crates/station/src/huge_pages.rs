@@ -1,11 +1,12 @@
-//! Uses transparent huge pages only once a station's heap is large, or is about to be.
+//! Uses mimalloc and transparent huge pages only once a station's heap is large, or is about to be.
 //!
-//! The allocator requests them from its first allocation, so the binary disables them at start-up.
+//! mimalloc requests huge pages from its first allocation, so the binary disables them at start-up.
 //! They add 12 MB to a station at the normal load, and save a tenth of the CPU time at saturation.
 //! See `journal/runtime.md`.
 
 use std::time::{Duration, Instant};
 
+use crate::allocator::use_system_allocator;
 use crate::report::{read_cpu_seconds, read_memory_bytes};
 
 const MIN_RESIDENT_BYTES: u64 = 64_000_000;
@@ -16,7 +17,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The CPU time between two reads of the resident size, which would be 1% of an idle station's work.
 const CHECK_CPU_SECONDS: f64 = 0.2;
 
-/// Allows huge pages at [`MIN_RESIDENT_BYTES`] or [`MIN_RADIO_BYTES`].
+/// Switches to both at [`MIN_RESIDENT_BYTES`] or [`MIN_RADIO_BYTES`].
 pub(crate) struct HugePageSwitch {
     /// `None` once they are allowed.
     next_check_at: Option<Instant>,
@@ -41,6 +42,7 @@ impl HugePageSwitch {
         if self.next_check_at.is_some() && self.poll_high_load(now, radio_bytes) {
             self.next_check_at = None;
             allow_huge_pages(true);
+            use_system_allocator(false);
         }
     }
 

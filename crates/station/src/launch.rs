@@ -11,6 +11,7 @@ use pastnet_storage::{FileSystem, OsFileSystem, StationDirectory};
 use pastnet_transport::TransportKey;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::allocator::use_system_allocator;
 use crate::lock::ProcessLock;
 use crate::setup::lock_memory;
 use crate::{Clock, Runtime, RuntimeConfig, SystemClock, raise_descriptor_limit};
@@ -50,6 +51,7 @@ pub fn run_station_with<L: StationLogic>(
         signal_hook::flag::register(signal, is_stopping.clone())
             .context("cannot handle signals")?;
     }
+    use_system_allocator(true);
     raise_descriptor_limit();
     lock_memory()?;
     // The data directory may be a link or a mount that another station directory also names.

@@ -1,5 +1,6 @@
 //! The station runtime: sockets, timers and metrics around a [`pastnet_notary::StationLogic`].
 
+mod allocator;
 mod clock;
 mod event_loop;
 pub mod forwarder;

@@ -1,4 +1,4 @@
-//! The allocator, the logging and the resource limits of every binary that can run a station.
+//! The logging and the resource limits of every binary that can run a station.
 
 use std::io::{self, IsTerminal};
 
@@ -9,10 +9,6 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
 use crate::huge_pages::allow_huge_pages;
-
-/// Stations make many small, short-lived allocations. See `journal/runtime.md` for the gain.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Disables huge pages, and logs to stderr at the level that `PASTNET_LOG` names. Call it first.
 pub fn initialize_process() {
