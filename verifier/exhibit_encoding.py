@@ -5,6 +5,7 @@ import json
 import re
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta, timezone
+from fractions import Fraction
 from functools import lru_cache
 from hashlib import sha256
 from io import BytesIO
@@ -128,19 +129,33 @@ def parse_leaf(leaf: bytes, sensor: int) -> dict[Reading, int]:
     return entries
 
 
-def format_decimal(encoded: int, scale: int) -> str:
-    digits = str(abs(unzigzag(encoded))).rjust(scale + 1, "0")
-    return "-" * (encoded & 1) + (f"{digits[:-scale]}.{digits[-scale:]}" if scale else digits)
+class Number(NamedTuple):
+    """The specification's decimal: mantissa / 10^scale."""
+
+    mantissa: int
+    scale: int
+
+    def rescale(self, scale: int) -> int:
+        """Returns the mantissa at scale, rounded down."""
+        return int(self.mantissa * 10**scale // 10**self.scale)
+
+    def to_fraction(self) -> Fraction:
+        return Fraction(self.mantissa, 10**self.scale)
+
+    def __str__(self) -> str:
+        digits, scale = str(abs(self.mantissa)).rjust(self.scale + 1, "0"), self.scale
+        sign = "-" * (self.mantissa < 0)
+        return f"{sign}{digits[:-scale]}.{digits[-scale:]}" if scale else sign + digits
 
 
-def parse_values(payload: bytes) -> list[str] | None:
-    """Returns the text of each value of payload, or None if payload is invalid."""
+def parse_values(payload: bytes) -> list[Number | None] | None:
+    """Returns the values of payload, with None for a missing one, or None if it is invalid."""
     stream = BytesIO(payload[1:])
     form = payload[0] & 15 if payload else 15
     if form <= 11 and len(payload) <= 9 and not payload[1:].endswith(b"\0"):
-        return [format_decimal(int.from_bytes(payload[1:], "little"), form)]
+        return [Number(unzigzag(int.from_bytes(payload[1:], "little")), form)]
     if form in (12, 13) and len(payload) == 1:
-        return [""] if form == 12 else []
+        return [None] if form == 12 else []
     if form != 14:
         return None
     try:
@@ -149,7 +164,7 @@ def parse_values(payload: bytes) -> list[str] | None:
             (scale,) = stream.read(1)
             require(scale <= 38 or scale == 255, "invalid scale")
             require(channel_count > 1 or skipped_count or 11 < scale < 255, "not the shortest form")
-            values.append("" if scale == 255 else format_decimal(read_varint(stream), scale))
+            values.append(None if scale == 255 else Number(unzigzag(read_varint(stream)), scale))
     except ValueError:
         return None
     is_valid = skipped_count < 1 << 32 and 1 <= channel_count <= 16 and not stream.read()
@@ -169,6 +184,11 @@ def format_time(time_ms: int, offset_s: int = 0) -> str:
     time = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=min(time_ms, MAX_TIME_MS))
     zone = timezone(timedelta(minutes=int(offset_s / 60)))
     return time.astimezone(zone).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def convert_to_lower(text: str) -> str:
+    """Converts only ASCII letters."""
+    return text.encode().lower().decode()
 
 
 def escape_text(text: str) -> str:

@@ -2,12 +2,14 @@
 
 import base64
 import re
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from copy import deepcopy
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cache
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 from exhibit_encoding import (
@@ -17,16 +19,18 @@ from exhibit_encoding import (
     JsonValue,
     compute_proof_root,
     decode_base64,
+    get_integer,
     hash_parts,
     parse_json,
     require,
     verify_ed25519,
 )
+from exhibit_series import Channel, SeriesEntry, get_members, list_channels
 
 ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator"}
 ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit", "migration"}
 OPERATOR_KINDS = {"reader", "sensor_range", "declaration", "withdrawal", "sites", "amendment"}
-OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone"}
+OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone", "series"}
 
 
 class Record(NamedTuple):
@@ -84,6 +88,8 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
     version = 3 if kind == "migration" or list_listed_records(kind, value) else 2
     if kind == "delivery_limit" and value.get("keeps_overdue"):
         version = 4
+    if kind == "series":
+        version = 5
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
     for text in texts:
@@ -160,6 +166,15 @@ class Sensor:
             self.attributes[value[0]] = value[1]
 
 
+class Span(NamedTuple):
+    """A time in which a sensor's description and its channels stay the same."""
+
+    from_ms: int
+    to_ms: int
+    description: Sensor
+    channels: list[Channel]
+
+
 class Timeliness(IntEnum):
     TIMELY = 0
     LATE = 1
@@ -192,6 +207,7 @@ class Registry:
             self.records[record.id] = record._replace(entries=entries)
         self.effective = sorted(self.records.values())
         self.check_authority()
+        self.series_entries = self.parse_series_entries()
         retained = {
             item["key"]: item["retained_records"] for item in self.list_values("revocation")
         }
@@ -220,6 +236,8 @@ class Registry:
         self.known_ids = {*self.records, *(item.supersedes for item in self.records.values())}
         self.list_versions = cache(self.compute_versions)
         self.list_deadlines = cache(self.compute_deadlines)
+        self.list_series = cache(self.compute_series)
+        self.list_spans = cache(self.compute_spans)
         self.compromise_times: dict[int, int] = defaultdict(lambda: NEVER)
         self.exposed_periods: dict[int, int] = defaultdict(lambda: NEVER)
         self.withdrawn_ids = {item["declaration"] for item in self.list_values("withdrawal")}
@@ -306,6 +324,18 @@ class Registry:
             is_valid = is_valid and record.value["scope"] == get_scope(target)
             require(is_valid, f"record {record.id} has the wrong target, scope or signer")
 
+    def parse_series_entries(self) -> dict[str, SeriesEntry]:
+        """Returns the disclosed entry of each series record, effective or not, by record id."""
+        entries = {}
+        for record in self.list_records("series"):
+            (sensors,), (entry,) = get_members(record.value, "sensors"), record.entries
+            cells = {get_integer(sensor) >> 20 for sensor in sensors}
+            is_valid = len(set(sensors)) == len(sensors) and len(cells) == 1
+            require(is_valid and max(sensors) < 1 << 32, f"record {record.id} has invalid sensors")
+            if entry is not WITHHELD:
+                entries[record.id] = SeriesEntry(record.id, entry)
+        return entries
+
     def is_entry_needed(self, record: Record, index: int, sensors: set[int]) -> bool:
         """Returns whether an exhibit of sensors must disclose entry index of record."""
         value, cells = record.value, {sensor >> 20 for sensor in sensors}
@@ -319,6 +349,8 @@ class Registry:
             case "amendment":
                 amended = value["sensors"][index - 1 : index] if index else value["sensors"]
                 return not sensors.isdisjoint(amended)
+            case "series":
+                return not sensors.isdisjoint(value["sensors"])
             case "withdrawal":
                 return self.is_entry_needed(self.records[value["declaration"]], 0, sensors)
             case "declaration" | "end_of_service":
@@ -433,6 +465,40 @@ class Registry:
         versions = self.list_versions(sensor)
         require(versions, f"sensor {sensor} is undefined or left out")
         return next(item for from_ms, item in reversed(versions) if from_ms <= timestamp_ms)
+
+    def compute_series(self, sensor: int) -> list[SeriesEntry]:
+        """Returns the series records of sensor that are in force, in stored order."""
+        stored = [
+            (self.series_entries[record.id], record.is_root)
+            for _, record in sorted(self.list_stored("series", sensor >> 20))
+            if sensor in record.value["sensors"] and record.id in self.series_entries
+        ]
+        withdrawn = {
+            (item.effect, is_root) for item, is_root in stored if item.kind == "withdrawal"
+        }
+        return [
+            item
+            for item, is_root in stored
+            if item.kind != "withdrawal"
+            and withdrawn.isdisjoint([(item.record_id, True), (item.record_id, is_root)])
+        ]
+
+    def compute_spans(self, sensor: int, is_annotated: bool = True) -> list[Span]:
+        """Returns spans that tile all times. Unless is_annotated, only ratings and shifts apply."""
+        entries = self.list_series(sensor)
+        entries = [item for item in entries if is_annotated or item.kind in ("rating", "shift")]
+        times = {NEVER, *(from_ms for from_ms, _ in self.list_versions(sensor))}
+        times.update(time_ms for item in entries for time_ms in (item.from_ms, item.to_ms))
+        spans = []
+        for from_ms, to_ms in pairwise(sorted(times)):
+            description = self.find_sensor(sensor, from_ms)
+            channels = list_channels(description.site, description.variables, entries, from_ms)
+            spans.append(Span(from_ms, to_ms, description, channels))
+        return spans
+
+    def find_span(self, sensor: int, timestamp_ms: int) -> Span:
+        spans = self.list_spans(sensor)
+        return spans[bisect_right(spans, timestamp_ms, key=lambda span: span.from_ms) - 1]
 
     def list_devices(self, site: str) -> list[int]:
         """Returns the devices of site, from the oldest to the newest."""

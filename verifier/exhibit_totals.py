@@ -8,12 +8,15 @@ from dataclasses import dataclass, field
 from fractions import Fraction
 from functools import cache
 from itertools import pairwise
+from typing import NamedTuple
 
 from exhibit_encoding import (
     MAX_TIME_MS,
     NEVER,
     Json,
+    Number,
     Reading,
+    convert_to_lower,
     escape_text,
     format_time,
     get_integer,
@@ -21,7 +24,8 @@ from exhibit_encoding import (
     require,
     select_least,
 )
-from exhibit_registry import Registry
+from exhibit_registry import Registry, Sensor
+from exhibit_series import Channel, parse_number
 
 TOTAL_COLUMNS = "site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps"
 CUBIC_FOOT = Fraction("0.3048") ** 3
@@ -47,10 +51,6 @@ RATES |= {"cumec": "m3/s", "lps": "l/s", "lpm": "l/min", "gpm": "gal/min", "gph"
 RATES |= {"gpd": "gal/d", "mgd": "Mgal/d", "mld": "ML/d", "afd": "acre-ft/d"}
 
 Intervals = list[tuple[int, int]]  # Each with its start and its excluded end.
-
-
-def convert_to_lower(text: str) -> str:
-    return text.encode().lower().decode()
 
 
 def is_spelling(text: str, name: str) -> bool:
@@ -114,6 +114,53 @@ def format_ratio(ratio: Fraction) -> str:
     return f"{'-' * (millionths < 0)}{abs(millionths) // 10**6}.{abs(millionths) % 10**6:06}"
 
 
+def format_totals_header(version: int) -> str:
+    added = ",total_without_annotations,excluded_ms,outside_rating_ms,decreases"
+    return f"{TOTAL_COLUMNS}{',partial_ms' * (version > 2)}{added * (version > 3)}\n"
+
+
+def list_attributes(description: Sensor, name: str) -> list[str]:
+    """Returns the values of the attributes that are called name, in any of its spellings."""
+    return [
+        value
+        for key, value in sorted(description.attributes.items())
+        if value and convert_to_lower(key.replace("_", " ")) == name
+    ]
+
+
+def find_modulus(description: Sensor) -> Fraction | None:
+    text = next(iter(list_attributes(description, "counter rollover")), "")
+    is_valid = re.fullmatch(r"[0-9]+(\.[0-9]+)?", text) and len(text.replace(".", "")) <= 18
+    return parse_number(text).to_fraction() if is_valid else None
+
+
+def compute_increase(start: Fraction, end: Fraction, modulus: Fraction | None) -> Fraction | None:
+    if end >= start:
+        return end - start
+    return end - start + modulus if modulus and 0 <= 2 * (end - start + modulus) < modulus else None
+
+
+class ChannelSpan(NamedTuple):
+    """A time in which a device has one channel of the totalled variable."""
+
+    from_ms: int
+    to_ms: int
+    channel: Channel
+    factor: Fraction  # The size of its unit in cubic metres, or in cubic metres per millisecond.
+    modulus: Fraction | None
+    run: int  # A counter's readings in different runs are separated.
+
+    def identify_register(self) -> tuple[str, int, str | None]:
+        channel = self.channel
+        return channel.unit, channel.index, channel.rating.variable if channel.rating else None
+
+
+class CounterReading(NamedTuple):
+    timestamp_ms: int
+    value: Fraction
+    span: ChannelSpan
+
+
 @dataclass
 class Period:
     volume: Fraction = Fraction(0)
@@ -121,6 +168,9 @@ class Period:
     overlaps: dict[tuple[int, int], list[int]] = field(default_factory=dict)
     covered_ms: int = 0
     partial_ms: int = 0
+    excluded_ms: int = 0
+    outside_rating_ms: int = 0
+    decrease_count: int = 0
 
 
 class Device:
@@ -134,28 +184,51 @@ class Device:
         self.needed = range(max(0, totals.boundaries[0] - self.hold_ms), totals.boundaries[-1])
         self.complete_until_ms = self.needed.stop
         self.counted: Intervals = []
-        self.channels: list[tuple[int, int, int, Fraction]] = []  # Start, end, index and rate.
+        self.outside_rating: Intervals = []
+        self.spans: list[ChannelSpan] = []
         self.parallel: Intervals = []
-        versions = registry.list_versions(sensor)
-        ends = [start for start, _ in versions[1:]] + [NEVER]
-        for (start, description), end in zip(versions, ends, strict=True):
-            for name, value in description.attributes.items():
-                is_named = convert_to_lower(name.replace("_", " ")) == "parallel meter"
-                if is_named and convert_to_lower(value) in ("yes", "true"):
-                    self.parallel.append((start, end))
-            is_needed = start < self.needed.stop and self.needed.start < end
-            for channel, (name, unit) in enumerate(description.variables):
-                if is_needed and (description.site, name) == (totals.site, totals.variable):
-                    try:
-                        self.channels.append((start, end, channel, parse_rate(unit)))
-                    except ValueError:
-                        if definition.installed_at_ms < self.needed.stop:
-                            raise
+        for start, end, description, channels in registry.list_spans(sensor, totals.is_annotated):
+            values = list_attributes(description, "parallel meter")
+            if any(convert_to_lower(value) in ("yes", "true") for value in values):
+                self.parallel.append((start, end))
+            channel = next((item for item in channels if item.name == totals.variable), None)
+            if channel and description.site == totals.site:
+                try:
+                    factor = totals.parse_unit(channel.unit)
+                except ValueError:
+                    if self.is_needed(start, end) and definition.installed_at_ms < self.needed.stop:
+                        raise
+                    continue
+                self.add_span(
+                    ChannelSpan(start, end, channel, factor, find_modulus(description), 0)
+                )
+        self.excluded = unite_intervals(item[:2] for item in self.spans if item.channel.is_excluded)
+        self.meter_changes = [
+            item
+            for item in registry.list_series(sensor)
+            if (item.kind, item.site, item.variable)
+            == ("meter_change", totals.site, totals.variable)
+            and totals.is_annotated
+        ]
         self.meter: int | None = None
         self.limits: list[int] = []
         self.service: Intervals = []
         if totals.version > 2:
             self.apply_service_records(registry, site_devices)
+
+    def is_needed(self, from_ms: int, to_ms: int) -> bool:
+        return from_ms < self.needed.stop and self.needed.start < to_ms
+
+    def add_span(self, span: ChannelSpan) -> None:
+        if self.spans:
+            last = self.spans[-1]
+            is_same = last.identify_register() == span.identify_register()
+            span = span._replace(run=last.run + (last.to_ms < span.from_ms or not is_same))
+        self.spans.append(span)
+
+    def find_span(self, time_ms: int) -> ChannelSpan | None:
+        index = bisect_right(self.spans, time_ms, key=lambda span: span.from_ms) - 1
+        return self.spans[index] if index >= 0 and time_ms < self.spans[index].to_ms else None
 
     def apply_service_records(self, registry: Registry, site_devices: list[int]) -> None:
         definitions = {item: registry.find_sensor(item) for item in site_devices}
@@ -163,7 +236,7 @@ class Device:
         for sensor in reversed(site_devices):
             if sensor == next_sensor:
                 self.meter, next_sensor = sensor, definitions[sensor].predecessor
-        present = unite_intervals(item[:2] for item in self.channels)
+        present = unite_intervals(item[:2] for item in self.spans)
         ends = [
             record.value["at_ms"]
             for record in registry.list_records("end_of_service")
@@ -172,45 +245,122 @@ class Device:
         ]
         self.limits = [*ends, registry.compromise_times[self.sensor], *(end for _, end in present)]
         stored_ends = [max(times) for times in registry.list_deadlines(self.sensor)[0]]
-        self.limits += stored_ends
+        self.limits += stored_ends + [start for start, _ in self.excluded]
         successors = (item for item in definitions.values() if item.predecessor == self.sensor)
         end_ms = select_least(stored_ends or (item.installed_at_ms for item in successors))
         installed = [(definitions[self.sensor].installed_at_ms, end_ms)]
         self.service = intersect_intervals(present, installed)
 
 
+class Counter:
+    """The rates that the readings of one device's cumulative register give."""
+
+    def __init__(self, device: Device) -> None:
+        self.device = device
+        self.parts: list[list[CounterReading]] = []
+        self.decrease_times: list[int] = []
+
+    def list_changes(self, start: CounterReading, end: CounterReading) -> list[list[Number | None]]:
+        """Returns `last` and `first` of each meter change between the readings."""
+        changes = self.device.meter_changes
+        return [c.effect for c in changes if start.timestamp_ms < c.from_ms <= end.timestamp_ms]
+
+    def add_reading(self, reading: CounterReading) -> None:
+        last = self.parts[-1][-1] if self.parts else None
+        if last and reading.timestamp_ms <= last.timestamp_ms:
+            return
+        if not last or last.span.run != reading.span.run or self.list_changes(last, reading):
+            self.parts.append([])
+        self.parts[-1].append(reading)
+
+    def remove_dropouts(self, part: list[CounterReading]) -> list[CounterReading]:
+        kept: list[CounterReading] = []
+        descent: list[CounterReading] = []
+        for reading in part:
+            if descent and reading.value > descent[-1].value:
+                if 2 * reading.value > kept[-1].value + descent[-1].value:
+                    self.decrease_times.append(descent[0].timestamp_ms)
+                else:
+                    kept += descent
+                descent = []
+            is_lower = descent or (kept and reading.value < kept[-1].value)
+            (descent if is_lower else kept).append(reading)
+        return kept + descent
+
+    def compute_volume(self, start: CounterReading, end: CounterReading) -> Fraction | None:
+        """Returns the volume between two consecutive kept readings, in the channel's unit."""
+        changes = self.list_changes(start, end)
+        stated = [value.to_fraction() for change in changes for value in change if value]
+        if start.span.run != end.span.run or len(changes) > 1 or len(stated) < 2 * len(changes):
+            return None
+        values, volume = [start.value, *stated, end.value], Fraction(0)
+        for low, high in zip(values[::2], values[1::2], strict=True):
+            if (increase := compute_increase(low, high, end.span.modulus)) is None:
+                self.decrease_times.append(end.timestamp_ms)
+                return None
+            volume += increase
+        is_excluded = measure_intervals(self.device.excluded, start.timestamp_ms, end.timestamp_ms)
+        return None if is_excluded else volume
+
+    def list_rates(self) -> Iterator[tuple[int, int, Fraction]]:
+        """Yields each start, end and rate, and completes decrease_times."""
+        kept = (reading for part in self.parts for reading in self.remove_dropouts(part))
+        for start, end in pairwise(kept):
+            if (volume := self.compute_volume(start, end)) is not None:
+                rate = volume * end.span.factor / (end.timestamp_ms - start.timestamp_ms)
+                yield start.timestamp_ms, end.timestamp_ms, rate
+
+
 class SiteTotals:
     """Integrates the verified readings of one site's devices, which arrive newest device first."""
 
-    def __init__(self, registry: Registry, site: str, request: Json, version: int) -> None:
+    def __init__(
+        self, registry: Registry, site: str, request: Json, version: int, is_annotated: bool = True
+    ) -> None:
         self.registry, self.site, self.version = registry, site, version
-        self.request, self.variable = request, request["variable"]
+        self.request, self.variable, self.is_annotated = request, request["variable"], is_annotated
+        require(request["kind"] in ("rate", "counter"), f"the kind {request['kind']!r} is unknown")
+        self.is_counter: bool = request["kind"] == "counter"
         self.boundaries = [get_integer(item) for item in request["boundaries_ms"]]
         is_valid = 2 <= len(self.boundaries) <= 10_001 and self.boundaries[-1] <= MAX_TIME_MS
         require(is_valid and self.boundaries == sorted(set(self.boundaries)), "invalid periods")
         self.unit = find_spellings(VOLUMES, request["unit"])
         sensors = registry.list_devices(site)
         devices = [Device(self, sensor, sensors) for sensor in reversed(sensors)]
-        self.devices = [device for device in devices if device.channels]
+        self.devices = [
+            device
+            for device in devices
+            if any(device.is_needed(*span[:2]) for span in device.spans)
+        ]
         require(self.devices, f"no sensor of site {site!r} measures {self.variable!r}")
         self.periods = [Period() for _ in self.boundaries[1:]]
         self.rank = 0
-        self.held: tuple[int, int, Fraction] | None = None  # The start, the end and the rate.
+        # The start, the end and the rate, which is None outside the rating.
+        self.held: tuple[int, int, Fraction | None] | None = None
+        self.counter = Counter(self.devices[0])
         # The disjoint (start, end, rank) in which the current meter's newer devices count.
         self.newer: list[tuple[int, int, int]] = []
+        self.unannotated = self
+        if is_annotated and any(map(registry.list_series, sensors)):
+            self.unannotated = SiteTotals(registry, site, request, version, is_annotated=False)
+
+    def parse_unit(self, unit: str) -> Fraction:
+        return VOLUMES[find_spellings(VOLUMES, unit)] if self.is_counter else parse_rate(unit)
 
     def add_page(
         self, sensor: int, times_ms: range, as_of_ms: int, verified: list[Reading]
     ) -> None:
         """Adds the next page of sensor, unless the totals do not depend on that sensor."""
+        if self.unannotated is not self:
+            self.unannotated.add_page(sensor, times_ms, as_of_ms, verified)
         rank = next((i for i, item in enumerate(self.devices) if item.sensor == sensor), None)
         if rank is None:
             return
         require(rank >= self.rank, f"the devices of site {self.site!r} are out of order")
         device = self.devices[rank]
         if rank > self.rank:
-            self.end_hold(NEVER)
-            self.rank = rank
+            self.end_device()
+            self.rank, self.counter = rank, Counter(device)
             self.newer = sorted(
                 (start, end, other_rank)
                 for other_rank, other in enumerate(self.devices)
@@ -222,23 +372,41 @@ class SiteTotals:
         for reading in verified:
             if values := parse_values(reading.payload):
                 self.end_hold(reading.timestamp_ms)
-                self.start_hold(device, reading.timestamp_ms, values)
+                span = device.find_span(reading.timestamp_ms)
+                if span and span.channel.index < len(values):
+                    self.add_value(reading.timestamp_ms, span, values[span.channel.index])
 
-    def start_hold(self, device: Device, time_ms: int, values: list[str]) -> None:
-        channels = (item[2:] for item in device.channels if item[0] <= time_ms < item[1])
-        channel, factor = next(channels, (NEVER, Fraction()))
-        if channel < len(values) and values[channel]:
+    def add_value(self, time_ms: int, span: ChannelSpan, measured: Number | None) -> None:
+        device, row = self.devices[self.rank], span.channel.evaluate_value(measured)
+        if self.is_counter:
+            if row.corrected:
+                self.counter.add_reading(CounterReading(time_ms, row.corrected.to_fraction(), span))
+        elif row.corrected or row.is_corrected_stage_outside:
             limit_ms = select_least(item for item in device.limits if item > time_ms)
-            end_ms = min(time_ms + device.hold_ms, limit_ms)
-            self.held = time_ms, end_ms, Fraction(values[channel]) * factor
+            rate = row.corrected.to_fraction() * span.factor if row.corrected else None
+            self.held = time_ms, min(time_ms + device.hold_ms, limit_ms), rate
 
     def end_hold(self, next_ms: int) -> None:
-        if not self.held:
-            return
-        (start_ms, end_ms, rate), self.held = self.held, None
+        if self.held:
+            (start_ms, end_ms, rate), self.held = self.held, None
+            self.add_rate(start_ms, min(end_ms, next_ms), rate)
+
+    def end_device(self) -> None:
+        self.end_hold(NEVER)
+        for start_ms, end_ms, rate in self.counter.list_rates():
+            self.add_rate(start_ms, end_ms, rate)
+        for time_ms in self.counter.decrease_times:
+            if self.boundaries[0] <= time_ms < self.boundaries[-1]:
+                self.periods[bisect_right(self.boundaries, time_ms) - 1].decrease_count += 1
+        self.counter = Counter(self.devices[self.rank])
+
+    def add_rate(self, start_ms: int, end_ms: int, rate: Fraction | None) -> None:
         device = self.devices[self.rank]
         start_ms = max(start_ms, self.boundaries[0])
-        end_ms = min(end_ms, next_ms, device.complete_until_ms)
+        end_ms = min(end_ms, device.complete_until_ms)
+        if rate is None:
+            device.outside_rating.append((start_ms, end_ms))
+            return
         first = bisect_right(self.newer, start_ms, key=lambda item: item[1])
         newer = self.newer[first : bisect_left(self.newer, end_ms, key=lambda item: item[0])]
         cuts = self.boundaries[bisect_right(self.boundaries, start_ms) :]
@@ -255,8 +423,8 @@ class SiteTotals:
             device.counted.append((device.counted.pop()[0] if is_adjacent else from_ms, to_ms))
 
     def measure_coverage(self) -> None:
-        """Ends the last hold. Raises ValueError if two meters count without being parallel."""
-        self.end_hold(NEVER)
+        """Ends the last device. Raises ValueError if two meters count without being parallel."""
+        self.end_device()
         counted = unite_intervals(item for device in self.devices for item in device.counted)
         silent: Intervals = []
         for device in self.devices:
@@ -274,13 +442,33 @@ class SiteTotals:
             require(not intersect_intervals(exclusive, others), message)
             silent += intersect_intervals(device.service, invert_intervals(own))
         partial = intersect_intervals(silent, counted)
+        gaps = invert_intervals(counted) + partial
+        excluded = [
+            item
+            for device in self.devices
+            for item in intersect_intervals(device.service, device.excluded)
+        ]
+        excluded = intersect_intervals(gaps, excluded)
+        outside = [item for device in self.devices for item in device.outside_rating]
+        outside = intersect_intervals(
+            intersect_intervals(gaps, outside), invert_intervals(excluded)
+        )
         for period, ends in zip(self.periods, pairwise(self.boundaries), strict=True):
+            period.excluded_ms = measure_intervals(excluded, *ends)
+            period.outside_rating_ms = measure_intervals(outside, *ends)
             period.partial_ms = measure_intervals(partial, *ends)
             period.covered_ms = measure_intervals(counted, *ends) - period.partial_ms
 
     def format_total(self, period: Period) -> str:
         has_total = period.covered_ms or self.version < 3
         return format_ratio(period.volume / VOLUMES[self.unit]) if has_total else ""
+
+    def format_totals(self) -> list[str]:
+        """Returns the total of each period, all of which are empty if the rules refuse the site."""
+        with suppress(ValueError):
+            self.measure_coverage()
+            return [self.format_total(period) for period in self.periods]
+        return [""] * len(self.periods)
 
     def list_figures(self) -> list[tuple[int, str, int]]:
         """Returns the start, the total and the covered time of each period that has coverage."""
@@ -298,7 +486,11 @@ class SiteTotals:
             return format_time(time_ms, applied[-1])
 
         self.measure_coverage()
-        for period, (from_ms, to_ms) in zip(self.periods, pairwise(self.boundaries), strict=True):
+        totals = self.unannotated.format_totals()
+        periods = zip(self.periods, pairwise(self.boundaries), totals, strict=True)
+        for period, (from_ms, to_ms), unannotated in periods:
+            durations = f"{period.excluded_ms},{period.outside_rating_ms}"
+            added = f",{unannotated},{durations},{period.decrease_count}"
             overlaps = "; ".join(
                 f"{self.devices[counted].name} counts instead of {self.devices[ignored].name} "
                 f"from {format_local_time(first_ms)} to {format_local_time(last_ms)}"
@@ -311,7 +503,7 @@ class SiteTotals:
                 f"{format_ratio(Fraction(period.covered_ms, to_ms - from_ms))},"
                 f"{period.covered_ms},{to_ms - from_ms - period.covered_ms},"
                 f"{sum(item[2] for item in period.overlaps.values())},{escape_text(overlaps)}"
-                f"{f',{period.partial_ms}' * (self.version > 2)}\n"
+                f"{f',{period.partial_ms}' * (self.version > 2)}{added * (self.version > 3)}\n"
             )
 
 
@@ -323,7 +515,7 @@ class Recalculation:
         self.totals: dict[str, SiteTotals] = {}  # Without the causes that refuse a total.
         for cause, registry in registries.items():
             with suppress(ValueError):
-                self.totals[cause] = SiteTotals(registry, stated.site, stated.request, 3)
+                self.totals[cause] = SiteTotals(registry, stated.site, stated.request, 4)
 
     def add_page(
         self, sensor: int, times_ms: range, as_of_ms: int, verified: dict[str, list[Reading]]

@@ -3,8 +3,8 @@
 
 Needs Python 3.11, the `cryptography` package, and the exhibit_*.py files in its own directory.
 
-This is a second implementation of exhibit-format.md, evidence-format.md and verdicts.md, and shares
-no code with `pastnet-verify`. It ignores RFC 3161 tokens and does not check report.html.
+This is a second implementation of exhibit-format.md and the pages that it names, and shares no code
+with `pastnet-verify`. It ignores RFC 3161 tokens and does not check report.html.
 
 A copy that came with an exhibit proves nothing unless it matches one obtained elsewhere.
 
@@ -42,13 +42,14 @@ from exhibit_encoding import (
 from exhibit_frozen_verdicts import FrozenEvaluation
 from exhibit_registry import (
     Registry,
-    Sensor,
+    Span,
     parse_records,
 )
+from exhibit_series import Channel
 from exhibit_totals import (
-    TOTAL_COLUMNS,
     Recalculation,
     SiteTotals,
+    format_totals_header,
 )
 from exhibit_verdicts import Evaluation, Page, Quorum, Verdict
 
@@ -58,6 +59,7 @@ VERSION_2_FILES = ["report.template", "verify_exhibit.py", "exhibit-format.md"]
 VERSION_2_FILES += ["evidence-format.md", "verdicts.md"]
 VERSION_3_MODULES = "encoding", "registry", "verdicts", "frozen_verdicts", "totals"
 VERSION_3_FILES = [f"exhibit_{name}.py" for name in VERSION_3_MODULES]
+VERSION_4_FILES = ["exhibit_series.py", "series-format.md"]
 COLUMNS = "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at"
 COLUMNS += ",clock_error_ms"
 
@@ -66,19 +68,28 @@ class UnreadableError(Exception):
     """An input is missing, or is in a form that cannot be checked. This is no sign of tampering."""
 
 
-def format_rows(sensor: Sensor, reading: Reading, verdict: Verdict, version: int) -> Iterator[str]:
+def format_rows(span: Span, reading: Reading, verdict: Verdict, version: int) -> Iterator[str]:
+    sensor, values = span.description, parse_values(reading.payload) or []
     is_certified = verdict.received_s < NEVER
     received_at = format_time(verdict.received_s * 1000) if is_certified else ""
-    for channel, value in enumerate(parse_values(reading.payload) or []):
-        is_named = channel < len(sensor.variables)
-        name, unit = sensor.variables[channel] if is_named else [f"channel_{channel + 1}", ""]
-        claimed = "" if version == 1 else "," if is_certified else f",{value}"
+    count = len(sensor.variables)
+    unnamed = [Channel(f"channel_{item + 1}", "", item, []) for item in range(count, len(values))]
+    for channel in span.channels[:count] + unnamed + span.channels[count:]:
+        if channel.index >= len(values):
+            continue
+        row = channel.evaluate_value(values[channel.index])
+        value = row.number or ""
+        suffix = "" if version == 1 else "," if is_certified else f",{value}"
+        if version > 3:
+            corrected = row.corrected if row.corrected and is_certified else ""
+            rating = channel.rating.record_id if channel.rating else ""
+            suffix += f",{escape_text(row.qualifier)},{corrected},{rating}"
         yield (
             f"{escape_text(sensor.site)},{escape_text(sensor.name)},{reading.number},"
-            f"{format_time(reading.timestamp_ms)},{escape_text(name)},"
+            f"{format_time(reading.timestamp_ms)},{escape_text(channel.name)},"
             f"{value if version == 1 or is_certified else ''},"
-            f"{escape_text(unit)},{verdict.verdict},{verdict.reason},{received_at},"
-            f"{get_clock_error_ms(reading.payload) or ''}{claimed}\n"
+            f"{escape_text(channel.unit)},{verdict.verdict},{verdict.reason},{received_at},"
+            f"{get_clock_error_ms(reading.payload) or ''}{suffix}\n"
         )
 
 
@@ -137,7 +148,7 @@ class Exhibit:
         self.files = ExhibitFiles(path)
         claim = parse_json(self.files.read_file("exhibit.json"))
         self.version = get_integer(claim["version"])
-        if self.version not in (1, 2, 3):
+        if self.version not in (1, 2, 3, 4):
             raise UnreadableError(f"exhibit version {self.version} is not supported")
         self.ranges = {get_integer(item["sensor"]): get_range(item) for item in claim["ranges"]}
         require(0 < len(self.ranges) == len(claim["ranges"]), "ranges is empty or repeats a sensor")
@@ -151,8 +162,12 @@ class Exhibit:
             limit.get("keeps_overdue") for limit in limits
         )
         require(self.version > 2 or not has_later_rules, "the exhibit version predates a record")
+        has_series = any(record.kind == "series" for record in self.records)
+        require(self.version > 3 or not has_series, "the exhibit version predates a series record")
         self.claim: Json = claim if self.version > 1 else {}
         sites, request = self.claim.get("sites", []), self.claim.get("totals")
+        if request is not None and self.version < 4:
+            request = request | {"kind": "rate"}
         require(len(set(sites)) == len(sites), "a site is named twice")
         require(sites or request is None, "totals need a site")
         for site in sites:
@@ -196,7 +211,8 @@ class Exhibit:
 
     def verify_rows(self) -> Iterator[tuple[Page, list[Reading]]]:
         """Compares readings.csv with the evidence. Yields each page with its verified readings."""
-        header = COLUMNS + ",claimed_value" * (self.version > 1) + "\n"
+        header = COLUMNS + ",claimed_value" * (self.version > 1)
+        header += ",qualifier,corrected_value,rating" * (self.version > 3) + "\n"
         row_counts: Counter[str] = Counter()
         last_indices: dict[int, int] = defaultdict(lambda: -1)
         with self.files.open_file("readings.csv") as rows:
@@ -216,8 +232,8 @@ class Exhibit:
                         verified.append(reading)
                     if evaluation.is_omitted(reading, verdict):
                         continue
-                    sensor = self.registry.find_sensor(page.sensor, reading.timestamp_ms)
-                    for row in map(str.encode, format_rows(sensor, reading, verdict, self.version)):
+                    span = self.registry.find_span(page.sensor, reading.timestamp_ms)
+                    for row in map(str.encode, format_rows(span, reading, verdict, self.version)):
                         require(rows.read(len(row)) == row, f"readings.csv lacks the row {row!r}")
                         row_counts[verdict.verdict] += 1
                 yield page, verified
@@ -230,13 +246,13 @@ class Exhibit:
         require(is_ascending and all(abs(item) < 86_400 for _, item in offsets), "invalid offsets")
         if self.totals:
             rows = "".join(row for totals in self.totals for row in totals.format_rows(offsets))
-            expected = f"{TOTAL_COLUMNS}{',partial_ms' * (self.version > 2)}\n{rows}".encode()
+            expected = (format_totals_header(self.version) + rows).encode()
             require(self.files.read_file("totals.csv") == expected, "totals.csv is wrong")
             print(f"totals: all {len(self.totals)} sites match the evidence")
 
     def verify_manifest(self) -> None:
         names = FILES + VERSION_2_FILES * (self.version > 1) + ["totals.csv"] * bool(self.totals)
-        names += VERSION_3_FILES * (self.version > 2)
+        names += VERSION_3_FILES * (self.version > 2) + VERSION_4_FILES * (self.version > 3)
         hashes = {name: self.files.compute_hash(name) for name in names}
         expected = [f"{digest.hex()}  {name}\n".encode() for name, digest in hashes.items()]
         lines = BytesIO(self.files.read_file("SHA256SUMS")).readlines()
@@ -304,6 +320,14 @@ def list_warnings(
             yield f"the newer records amend the labels of sensor {page.sensor}"
 
 
+def list_series_ids(registry: Registry, sensor: int, from_ms: int, to_ms: int) -> list[str]:
+    """Returns, in stored order, the series records in force that overlap from_ms to to_ms."""
+    entries = registry.list_series(sensor)
+    return [
+        item.record_id for item in entries if max(item.from_ms, from_ms) < min(item.to_ms, to_ms)
+    ]
+
+
 def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     """Prints the findings and returns the warnings. Raises an exception to reject the exhibit."""
     files = [read_records_file(path) for path in arguments.records]
@@ -334,6 +358,10 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
             for recalculation in recalculations:
                 recalculation.add_page(page.sensor, page.range, page.as_of_ms, readings)
     exhibit.verify_totals()
+    for sensor, until_ms in complete_times.items():
+        scope = sensor, exhibit.ranges[sensor].start, until_ms
+        if list_series_ids(exhibit.registry, *scope) != list_series_ids(newer, *scope):
+            warnings.add(f"the newer records change the ratings or annotations of sensor {sensor}")
     for recalculation in recalculations:
         for cause, change in recalculation.list_changes():
             if causes[cause] is exhibit.registry:
