@@ -54,9 +54,10 @@ pub struct SlotSet(u16);
 
 impl SlotSet {
     pub const EMPTY: Self = Self(0);
+    pub const ALL: Self = Self::from_count(MAX_SLOTS);
 
     /// Returns the slots below `slot_count`, which is at most [`MAX_SLOTS`].
-    pub fn from_count(slot_count: usize) -> Self {
+    pub const fn from_count(slot_count: usize) -> Self {
         Self(((1_u32 << slot_count) - 1) as u16)
     }
 

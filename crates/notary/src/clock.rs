@@ -181,9 +181,7 @@ impl ClockAgreement {
         let is_live = |slot: &SlotId| {
             (self.get_silence_ms(*slot, now)).is_some_and(|silence_ms| silence_ms <= timeout_ms)
         };
-        (SlotSet::from_count(MAX_SLOTS).iter())
-            .filter(is_live)
-            .collect()
+        SlotSet::from_iter(SlotSet::ALL.iter().filter(is_live))
     }
 
     /// Returns the shorter of the last two round trips to `slot`, which one lost packet does not raise.
@@ -226,7 +224,8 @@ impl ClockAgreement {
             (-max_offset_ms..=tolerance_ms).contains(&lower_ms)
                 && (-tolerance_ms..=max_offset_ms).contains(&upper_ms)
         };
-        (SlotSet::from_count(MAX_SLOTS).iter())
+        SlotSet::ALL
+            .iter()
             .filter(move |slot| self.get_offset_bounds(*slot, now).is_some_and(is_agreeing))
     }
 

@@ -57,9 +57,7 @@ impl Membership {
     }
 
     pub fn find_slot(&self, station: StationId) -> Option<SlotId> {
-        self.get_slots()
-            .iter()
-            .find(|slot| self.get_station(*slot) == station)
+        (self.get_slots().iter()).find(|slot| self.get_station(*slot) == station)
     }
 
     pub fn get_slots(&self) -> SlotSet {
@@ -79,6 +77,8 @@ pub struct Context<'a> {
     pub tuning: &'a Tuning,
     pub registry: &'a Registry,
     pub membership: Membership,
+    /// The slot whose message is being handled. It is this slot during any other input.
+    pub sender: SlotId,
     /// Differs each time that the notary is opened.
     pub incarnation: u32,
     /// The key for summaries. Testimony and seals use [`Self::get_signer`].
@@ -137,9 +137,7 @@ impl<'a> Context<'a> {
     /// Returns the monotonic time of the next run of a task that the cell's slots run together.
     pub fn get_next_task_ms(&self, interval_ms: u64) -> u64 {
         let (cell, now) = (self.membership.cell, self.now);
-        let delay_ms = self
-            .tuning
-            .compute_task_delay_ms(cell, now.wall_ms, interval_ms.max(1));
+        let delay_ms = (self.tuning).compute_task_delay_ms(cell, now.wall_ms, interval_ms.max(1));
         now.monotonic_ms.saturating_add(delay_ms)
     }
 
@@ -183,6 +181,11 @@ impl<'a> SlotIo<'a> {
             store,
             actions,
         }
+    }
+
+    /// Counts the message being handled as invalid.
+    pub fn reject_message(&mut self) {
+        self.actions.report_invalid(self.context.sender);
     }
 }
 

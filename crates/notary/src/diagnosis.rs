@@ -4,7 +4,7 @@ use pastnet_evidence::SlotId;
 use pastnet_evidence::read::SLOW_ROUND_TRIP_MS;
 
 use crate::clock::ClockAgreement;
-use crate::context::Context;
+use crate::context::SlotIo;
 
 /// A link counts as saturated once every round trip exceeds its shortest by this much.
 const SATURATION_DELAY_MS: u64 = 1000;
@@ -12,17 +12,14 @@ const SATURATION_DELAY_MS: u64 = 1000;
 /// The faults that hold at one moment. The default is a healthy cell.
 #[derive(Default)]
 pub struct Diagnosis {
-    /// True if messages queue on the way to or from every peer, and so on this station's own link.
-    pub is_link_saturated: bool,
-    /// True if round trips prove that most live peers' clocks differ from this station's.
-    pub is_clock_refuted: bool,
     /// The log message of each fault.
     faults: Vec<String>,
 }
 
 impl Diagnosis {
-    /// Finds the present faults, and logs those that have begun or ended.
-    pub fn update(&mut self, context: &Context<'_>, clock: &ClockAgreement) {
+    /// Finds the present faults, flags them in the status, and logs those that have begun or ended.
+    pub fn update(&mut self, io: &mut SlotIo<'_>, clock: &ClockAgreement) {
+        let (context, status) = (io.context, &mut io.actions.status);
         let (now, membership) = (context.now, context.membership);
         let live_peers = clock.get_live_peers(now);
         let is_queueing = |slot| clock.get_queueing_ms(slot) > Some(SATURATION_DELAY_MS);
@@ -30,16 +27,16 @@ impl Diagnosis {
             let offset_ms = clock.get_offset_ms(*slot, now).map(i64::unsigned_abs);
             offset_ms > Some(context.parameters().clock_tolerance_ms)
         };
-        self.is_link_saturated = live_peers.len() > 1 && live_peers.iter().all(is_queueing);
-        self.is_clock_refuted =
+        status.is_link_saturated = live_peers.len() > 1 && live_peers.iter().all(is_queueing);
+        status.is_clock_refuted =
             2 * live_peers.iter().filter(is_refuting).count() > live_peers.len().max(2);
         let mut faults: Vec<String> = Vec::new();
-        if self.is_clock_refuted {
+        if status.is_clock_refuted {
             faults.push("this station's clock differs from those of most members".into());
         } else if !clock.has_quorum(now) {
             faults.push("no quorum: too few members answer, so nothing is signed".into());
         }
-        if self.is_link_saturated {
+        if status.is_link_saturated {
             faults.push("this station's link is saturated: messages to every member queue".into());
         }
         if !context.is_clock_plausible {
@@ -54,7 +51,7 @@ impl Diagnosis {
             let is_slow = clock.get_round_trip_ms(slot) > Some(SLOW_ROUND_TRIP_MS);
             if !live_peers.contains(slot) {
                 faults.push(format!("member {name} is silent"));
-            } else if is_slow && !self.is_link_saturated {
+            } else if is_slow && !status.is_link_saturated {
                 faults.push(format!(
                     "member {name} is slow: its round trip exceeds {SLOW_ROUND_TRIP_MS} ms"
                 ));

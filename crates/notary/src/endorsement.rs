@@ -36,20 +36,15 @@ pub type Endorsement = (Hash, Signature);
 pub struct Endorsements(BTreeMap<SlotId, VecDeque<Endorsement>>);
 
 impl Endorsements {
-    /// Keeps the `endorsement` that `slot` sent. It may precede what its claim names.
-    pub fn handle_endorsement(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        slot: SlotId,
-        endorsement: Endorsement,
-    ) {
-        let (id, signature) = &endorsement;
+    /// Keeps the sender's `endorsement`. It may precede what its claim names.
+    pub fn handle_endorsement(&mut self, io: &mut SlotIo<'_>, endorsement: Endorsement) {
+        let (slot, (id, signature)) = (io.context.sender, &endorsement);
         let digest = compute_endorsement_digest(&io.context.registry.fingerprint(), id);
         let is_valid = signature.station == io.context.membership.get_station(slot)
             && io.verify_signature(&digest, signature);
         match is_valid {
             true => self.insert_endorsement(slot, endorsement),
-            false => io.actions.report_invalid(slot),
+            false => io.reject_message(),
         }
     }
 

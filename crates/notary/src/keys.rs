@@ -119,8 +119,7 @@ impl KeyStore {
     fn evolve_signer(&mut self, now: Now) -> Result<()> {
         let period = get_key_period(self.get_trusted_time_ms(now));
         if self.may_evolve && period > self.signer.period() {
-            self.signer
-                .evolve_to(period)
+            (self.signer.evolve_to(period))
                 .map_err(|error| create_key_file_error(SIGNER_FILE, error))?;
             self.file_system
                 .replace_secret_file(SIGNER_FILE, &self.signer.to_bytes())?;

@@ -74,6 +74,7 @@ impl Environment {
             tuning: &self.tuning,
             registry: &self.registry,
             membership: self.membership,
+            sender: self.membership.slot,
             incarnation: 0,
             signer: &self.keys.signer,
             trusted_time_ms: START_MS,

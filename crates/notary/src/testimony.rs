@@ -89,10 +89,8 @@ struct DeferredTestimony {
 impl Testifier {
     pub fn get_next_timeout(&self) -> u64 {
         let retry_ms = self.deferred.front().map(|deferred| deferred.retry_ms);
-        [self.vouching_ms, self.urgent_testimony_ms, retry_ms]
-            .into_iter()
-            .flatten()
-            .fold(self.testimony_ms, u64::min)
+        let timeouts_ms = [self.vouching_ms, self.urgent_testimony_ms, retry_ms];
+        (timeouts_ms.into_iter().flatten()).fold(self.testimony_ms, u64::min)
     }
 
     /// Returns how much longer than usual testimony may wait for its blocks.
@@ -118,12 +116,8 @@ impl Testifier {
         if let Some(slot) = slot.filter(|slot| *slot != context.membership.slot)
             && signature.period >= context.signer.period()
         {
-            self.set_key_proof(slot, &signature.key_proof);
+            self.key_proofs[slot].clone_from(&signature.key_proof);
         }
-    }
-
-    fn set_key_proof(&mut self, slot: SlotId, key_proof: &[u8]) {
-        key_proof.clone_into(&mut self.key_proofs[slot]);
     }
 
     /// Retries the deferred testimony that is due. Returns what must be fetched, and from which slot.
@@ -216,23 +210,22 @@ impl Testifier {
     pub fn handle_testimony(
         &mut self,
         io: &mut SlotIo<'_>,
-        slot: SlotId,
         mut testimony: CompactTestimony,
     ) -> Result<()> {
-        let signature = &mut testimony.signature;
+        let (slot, signature) = (io.context.sender, &mut testimony.signature);
         let Some(compact_leaves) = decompress(&testimony.compact_leaves).filter(|leaves| {
             signature.station == io.context.membership.get_station(slot)
                 && leaves.len() <= MAX_COMPACT_BYTES
                 && signature.key_proof.len() <= KEY_PROOF_BYTES
         }) else {
-            io.actions.report_invalid(slot);
+            io.reject_message();
             return Ok(());
         };
         testimony.compact_leaves = compact_leaves;
         if signature.key_proof.is_empty() {
             (signature.key_proof).clone_from(&self.key_proofs[slot]);
         } else {
-            self.set_key_proof(slot, &signature.key_proof);
+            self.key_proofs[slot].clone_from(&signature.key_proof);
         }
         if self.accept_compact(io, &testimony)? {
             return Ok(());
@@ -360,10 +353,12 @@ mod tests {
                 .unwrap();
             let (context, mut testimony) = (&receiver.create_context(1000), signer.held.remove(0));
             testimony.compact_leaves = compress(&testimony.compact_leaves);
+            let context = &Context {
+                sender: SlotId(slot),
+                ..*context
+            };
             let io = &mut SlotIo::new(context, &mut receiver_store, &mut actions);
-            testifier
-                .handle_testimony(io, SlotId(slot), testimony)
-                .unwrap();
+            testifier.handle_testimony(io, testimony).unwrap();
         }
         assert_eq!(
             (

@@ -87,10 +87,12 @@ pub struct Detector {
 }
 
 impl Detector {
-    /// Records the `suspicion` that `slot` has of `sensor`, which must be one of the cell's.
-    pub fn handle_suspicion(&mut self, slot: SlotId, sensor: SensorId, suspicion: Suspicion) {
-        let suspicions = self.sensors.entry(sensor).or_default();
-        suspicions.0.insert(slot, suspicion);
+    /// Records the sender's `suspicion` of `sensor`.
+    pub fn add_suspicion(&mut self, io: &SlotIo<'_>, sensor: SensorId, suspicion: Suspicion) {
+        if io.context.has_sensor(sensor) {
+            let suspicions = self.sensors.entry(sensor).or_default();
+            suspicions.0.insert(io.context.sender, suspicion);
+        }
     }
 
     /// Checks the ledger's new suspect windows and tamper readings, and returns what is proven.

@@ -58,19 +58,20 @@ struct Case {
 /// The open cases of one slot: at most one for each sensor and cause.
 #[derive(Default)]
 pub struct Alarms {
+    pub detector: Detector,
     cases: BTreeMap<Subject, Case>,
 }
 
 impl Alarms {
-    /// Keeps the valid statements of a message from `slot`.
-    pub fn handle_message(&mut self, io: &mut SlotIo<'_>, slot: SlotId, message: AlarmMessage) {
+    /// Keeps the valid statements of `message`.
+    pub fn handle_message(&mut self, io: &mut SlotIo<'_>, message: AlarmMessage) {
         let context = io.context;
         let (registry, subject @ (sensor, _)) = (context.registry, message.subject);
         if !context.has_sensor(sensor) || registry.find_cell_declaration(sensor).is_some() {
             return;
         }
         if message.findings.len() > context.membership.slot_count() {
-            return io.actions.report_invalid(slot);
+            return io.reject_message();
         }
         let case = self.cases.entry(subject).or_default();
         for finding in message.findings {
@@ -83,12 +84,12 @@ impl Alarms {
                     Finding::compute_digest(&registry.fingerprint(), subject, index, dated_ms);
                 match io.verify_signature(&digest, &finding.signature) {
                     true => case.add_finding(signer_slot, finding),
-                    false => return io.actions.report_invalid(slot),
+                    false => return io.reject_message(),
                 }
             }
         }
         if let Some(endorsement) = message.endorsement {
-            case.endorsements.handle_endorsement(io, slot, endorsement);
+            case.endorsements.handle_endorsement(io, endorsement);
         }
     }
 
@@ -233,9 +234,12 @@ mod tests {
                     panic!("an alarm sent another message");
                 };
                 let peer = usize::from(context.membership.find_slot(station).unwrap());
-                let context = environments[peer].create_context(elapsed_ms);
+                let context = Context {
+                    sender: context.membership.slot,
+                    ..environments[peer].create_context(elapsed_ms)
+                };
                 let io = &mut SlotIo::new(&context, store, &mut actions);
-                slots[peer].handle_message(io, SlotId(slot as u8), message);
+                slots[peer].handle_message(io, message);
             }
         }
         None

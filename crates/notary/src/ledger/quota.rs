@@ -57,64 +57,59 @@ pub struct Quotas {
 
 impl Quotas {
     /// Returns true if `source` may add one more frame, block or testimony.
-    pub fn has_capacity(&self, source: Source, sensor_usage: &SensorUsage) -> bool {
+    pub fn has_capacity(&self, source: Source, usage: &SensorUsage) -> bool {
         let slot = source.get_slot();
         match source {
             Source::Origin(_) => {
-                let count = sensor_usage.origin[slot];
+                let count = usage.origin[slot];
                 count < RESERVED_PER_SENSOR
                     || (count < MAX_PER_SENSOR && self.origin[slot] < MAX_PER_ORIGIN)
             }
-            Source::Repair(_) => self.has_repair_capacity(slot, sensor_usage, 1),
+            Source::Repair(_) => self.has_repair_capacity(slot, usage, 1),
             _ => self.testimony[slot].saturating_add(self.repeated[slot]) < MAX_PER_SIGNER,
         }
     }
 
     /// Returns true if `slot` has used less than `1 / divisor` of each of its repair quotas.
-    pub fn has_repair_capacity(
-        &self,
-        slot: SlotId,
-        sensor_usage: &SensorUsage,
-        divisor: u32,
-    ) -> bool {
+    pub fn has_repair_capacity(&self, slot: SlotId, usage: &SensorUsage, divisor: u32) -> bool {
         self.repair[slot] < MAX_PER_REPAIR_PEER / divisor
-            && sensor_usage.repair[slot] < MAX_PER_REPAIR_PEER_AND_SENSOR / divisor
+            && usage.repair[slot] < MAX_PER_REPAIR_PEER_AND_SENSOR / divisor
     }
 
     /// Returns true if this notary may vouch for one more window of the sensor.
-    pub fn has_vouch_capacity(&self, sensor_usage: &SensorUsage) -> bool {
-        sensor_usage.open_vouches < RESERVED_PER_SENSOR || self.open_vouches < MAX_OPEN_VOUCHES
+    pub fn has_vouch_capacity(&self, usage: &SensorUsage) -> bool {
+        usage.open_vouches < RESERVED_PER_SENSOR || self.open_vouches < MAX_OPEN_VOUCHES
     }
 
     /// Adds `delta` to the number of the sensor's vouches that are neither certified nor sealed.
     #[inline]
-    pub fn add_open_vouches(&mut self, delta: i32, sensor_usage: &mut SensorUsage) {
-        for count in [&mut self.open_vouches, &mut sensor_usage.open_vouches] {
+    pub fn add_open_vouches(&mut self, delta: i32, usage: &mut SensorUsage) {
+        for count in [&mut self.open_vouches, &mut usage.open_vouches] {
             *count = count.strict_add_signed(delta);
         }
     }
 
     /// Counts `row` against its source.
     #[inline]
-    pub fn acquire(&mut self, row: &mut Row, sensor_usage: &mut SensorUsage) {
+    pub fn acquire(&mut self, row: &mut Row, usage: &mut SensorUsage) {
         row.flags |= flag::USES_QUOTA;
-        self.add(row.source, sensor_usage, 1);
+        self.add(row.source, usage, 1);
     }
 
     /// Stops counting `row`, if it was counted.
     #[inline]
-    pub fn release(&mut self, row: &mut Row, sensor_usage: &mut SensorUsage) {
+    pub fn release(&mut self, row: &mut Row, usage: &mut SensorUsage) {
         if row.has(flag::USES_QUOTA) {
             row.flags &= !flag::USES_QUOTA;
-            self.add(row.source, sensor_usage, -1);
+            self.add(row.source, usage, -1);
         }
     }
 
     /// Makes `source` the source of `row`, and moves its count there.
-    pub fn transfer(&mut self, row: &mut Row, source: Source, sensor_usage: &mut SensorUsage) {
+    pub fn transfer(&mut self, row: &mut Row, source: Source, usage: &mut SensorUsage) {
         let count = i32::from(row.has(flag::USES_QUOTA));
-        self.add(row.source, sensor_usage, -count);
-        self.add(source, sensor_usage, count);
+        self.add(row.source, usage, -count);
+        self.add(source, usage, count);
         row.source = source;
     }
 
@@ -126,13 +121,13 @@ impl Quotas {
 
     /// Adds `delta` to the number of the sensor's blocks that count against `source`.
     #[inline]
-    fn add(&mut self, source: Source, sensor_usage: &mut SensorUsage, delta: i32) {
+    fn add(&mut self, source: Source, usage: &mut SensorUsage, delta: i32) {
         let slot = source.get_slot();
         let add =
             |counts: &mut [u32; MAX_SLOTS]| counts[slot] = counts[slot].strict_add_signed(delta);
         match source {
-            Source::Origin(_) => _ = [&mut sensor_usage.origin, &mut self.origin].map(add),
-            Source::Repair(_) => _ = [&mut sensor_usage.repair, &mut self.repair].map(add),
+            Source::Origin(_) => _ = [&mut usage.origin, &mut self.origin].map(add),
+            Source::Repair(_) => _ = [&mut usage.repair, &mut self.repair].map(add),
             Source::Testimony(_) => add(&mut self.testimony),
         }
     }

@@ -7,7 +7,7 @@ use pastnet_evidence::{Parameters, Record, Registry, SlotId, Tenure};
 use pastnet_protocol::{CellId, Frame, StationId};
 
 pub use self::read::refuse_request;
-use crate::alarm::{Alarms, Detector};
+use crate::alarm::Alarms;
 use crate::backlog::{BlockState, expand_backlog, is_backlog};
 use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
 use crate::context::{Actions, Context, Membership, SlotIo};
@@ -67,7 +67,6 @@ pub(crate) struct Notary {
     origins: [Origin; 2],
     saver: Saver,
     testifier: Testifier,
-    detector: Detector,
     alarms: Alarms,
     attester: Attester,
     sessions: crate::read::Sessions,
@@ -115,7 +114,6 @@ impl Notary {
             origins: [0, 1].map(|parity| Origin::new((incarnation as u16) << 1 | parity)),
             saver: Saver::default(),
             testifier: Testifier::default(),
-            detector: Detector::default(),
             alarms: Alarms::default(),
             attester: Attester::default(),
             sessions: Default::default(),
@@ -181,15 +179,17 @@ impl Notary {
 
     pub fn handle_forward(&mut self, context: &Context<'_>, route: Route, frame: &Frame<'_>) {
         let is_backlog = is_backlog(frame, context.now.wall_ms);
-        let (origins, io) = &mut self.split_origins(context);
-        origins[usize::from(is_backlog)].handle_forward(io, route, frame);
+        let (origins, io) = &mut self.split_origins(context, route.relay);
+        origins[usize::from(is_backlog)].handle_forward(io, route.token, frame);
     }
 
     fn split_origins<'a>(
         &'a mut self,
         context: &'a Context<'a>,
+        relay: StationId,
     ) -> (&'a mut [Origin], OriginIo<'a>) {
         let io = OriginIo {
+            relay,
             context,
             ledger: self.store.ledger(),
             saver: &self.saver,
@@ -207,8 +207,8 @@ impl Notary {
         let mut frames = Vec::from_iter(iterate_items(&frames).flat_map(Frame::parse));
         let now = context.now;
         frames.retain(|frame| self.find_block_state(frame, now) != Some(BlockState::Certified));
-        let (origins, io) = &mut self.split_origins(context);
-        origins[1].handle_spooled(io, route, &frames);
+        let (origins, io) = &mut self.split_origins(context, route.relay);
+        origins[1].handle_spooled(io, route.token, &frames);
     }
 
     /// Handles a `message` that names this notary's cell.
@@ -220,9 +220,9 @@ impl Notary {
     ) -> Result<()> {
         match message {
             PeerMessage::Cell { message, .. }
-                if let Some(slot) = self.membership.find_slot(peer) =>
+                if let Some(sender) = self.membership.find_slot(peer) =>
             {
-                self.handle_cell_message(context, slot, message)?
+                self.route_message(&Context { sender, ..*context }, message)?
             }
             PeerMessage::Spooled { token, frames, .. } => {
                 self.handle_spooled(context, Route { relay: peer, token }, frames)
@@ -230,27 +230,23 @@ impl Notary {
             PeerMessage::Heard {
                 frames, link_tags, ..
             } => {
-                let (origins, io) = &mut self.split_origins(context);
-                origins[0].handle_heard(io, peer, frames, link_tags.as_chunks().0);
+                let (origins, io) = &mut self.split_origins(context, peer);
+                origins[0].handle_heard(io, frames, link_tags.as_chunks().0);
             }
             _ => {}
         }
         Ok(())
     }
 
-    fn handle_cell_message(
-        &mut self,
-        context: &Context<'_>,
-        slot: SlotId,
-        message: CellMessage<'_>,
-    ) -> Result<()> {
+    fn route_message(&mut self, context: &Context<'_>, message: CellMessage<'_>) -> Result<()> {
+        let slot = context.sender;
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         match message {
             CellMessage::Save(batch) => {
                 if batch.is_backlog() {
                     self.testifier.backlog_ms[slot] = Some(context.now.monotonic_ms);
                 }
-                self.saver.handle_save(io, slot, batch)?;
+                self.saver.handle_save(io, batch)?;
                 // While a slot is missing, the last witness of a reading is urgent.
                 let is_degraded = context.live_slots.len() < self.membership.slot_count();
                 if self.saver.pacing.poll_vouching() || is_degraded {
@@ -264,13 +260,12 @@ impl Notary {
                 shares,
             } => self.origins[usize::from(batch % 2)]
                 .handle_shares(context, io.actions, slot, batch, &refused, shares),
-            CellMessage::Alarm(message) => self.alarms.handle_message(io, slot, message),
-            CellMessage::Suspicion(sensor, _) if !context.has_sensor(sensor) => {}
-            CellMessage::Suspicion(sensor, suspicion) => {
-                self.detector.handle_suspicion(slot, sensor, suspicion)
+            CellMessage::Alarm(message) => self.alarms.handle_message(io, message),
+            CellMessage::Suspicion(sensor, new) => {
+                self.alarms.detector.add_suspicion(io, sensor, new)
             }
             CellMessage::Endorsement(endorsement) => {
-                (self.attester.endorsements).handle_endorsement(io, slot, endorsement)
+                (self.attester.endorsements).handle_endorsement(io, endorsement)
             }
             CellMessage::Heartbeat(heartbeat) => {
                 if heartbeat.needs_reply {
@@ -281,25 +276,23 @@ impl Notary {
                 let is_intact = heartbeat.is_intact && knows_tenures;
                 let wait_ms = self.testifier.get_backlog_wait_ms(context.now.monotonic_ms);
                 let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
-                (self.sync).handle_heartbeat(io, slot, is_intact, &heartbeat.inventory, wait_ms)?
+                (self.sync).handle_heartbeat(io, is_intact, &heartbeat.inventory, wait_ms)?
             }
-            CellMessage::Testimony(testimony) => {
-                self.testifier.handle_testimony(io, slot, testimony)?
-            }
+            CellMessage::Testimony(testimony) => self.testifier.handle_testimony(io, testimony)?,
             CellMessage::Seal(SealMessage::Announce { id }) => {
                 let delay_ms =
                     (self.sealer).get_completion_delay_ms(context.parameters(), &id.root);
-                self.sync.add_announced_seal(io, slot, id, delay_ms)
+                self.sync.add_announced_seal(io, id, delay_ms)
             }
             CellMessage::Seal(message) => {
                 if let SealMessage::GetCertificates { .. } = message {
                     // The signer may have pruned the readings for a seal that this notary lacks.
                     self.sync.segments.set.peers[slot].next_pass_ms = 0;
                 }
-                self.sealer.handle_message(io, slot, message)?
+                self.sealer.handle_message(io, message)?
             }
             CellMessage::Sync(message) => {
-                self.sync.handle_message(io, slot, &message)?;
+                self.sync.handle_message(io, &message)?;
                 for signature in self.sync.testimony.set.signatures.drain(..) {
                     self.testifier.record_key_proof(context, &signature);
                 }
@@ -347,7 +340,8 @@ impl Notary {
         let uptime_ms = context.now.monotonic_ms - self.sync.catch_up.started_ms;
         // Until then the first heartbeats may be on their way.
         if uptime_ms >= MAX_CLOCK_OFFSET_MS {
-            self.diagnosis.update(context, &self.clock);
+            let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+            self.diagnosis.update(io, &self.clock);
         }
         if (!context.is_caught_up && uptime_ms < START_UP_MS) || !context.is_clock_confirmed {
             self.broadcast_heartbeat(context, true);
@@ -360,7 +354,7 @@ impl Notary {
         self.sealer.run_maintenance(io)?;
         let mut records = Vec::from_iter(self.attester.run_maintenance(io));
         if context.get_signer().is_some() {
-            let observations = self.detector.collect_observations(io);
+            let observations = self.alarms.detector.collect_observations(io);
             records.extend(self.alarms.advance(io, observations));
         }
         Ok(records)
@@ -373,6 +367,7 @@ impl Notary {
             tuning: &station.config.tuning,
             registry: station.registry(),
             membership: self.membership,
+            sender: self.membership.slot,
             incarnation: self.incarnation,
             signer: &station.keys.signer,
             trusted_time_ms: station.keys.get_trusted_time_ms(now),
@@ -438,8 +433,6 @@ impl Notary {
             is_caught_up: self.is_caught_up(),
             is_disk_intact: !self.store.is_stale(),
             is_clock_confirmed: context.is_clock_confirmed,
-            is_clock_refuted: self.diagnosis.is_clock_refuted,
-            is_link_saturated: self.diagnosis.is_link_saturated,
             commits: self.store.commit_count(),
             stored_blocks: counters.stored_blocks,
             vouched_readings: counters.vouched_readings,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Excerpt, LeafRef, SlotId, encode_leaf_entries};
+use pastnet_evidence::{Excerpt, LeafRef, encode_leaf_entries};
 use pastnet_protocol::{ReadingRef, SensorId};
 use pastnet_storage::Leaf;
 
@@ -17,15 +17,11 @@ use crate::store::LogRecord;
 /// The decoding budget of a lookup of sealed readings.
 const LOOKUP_BUDGET_BYTES: usize = 1 << 20;
 
-/// Stores a page of certificates from the peer in `slot`. Returns true if one was new.
-pub fn store_certificate_page(
-    io: &mut SlotIo<'_>,
-    slot: SlotId,
-    excerpts: Vec<Excerpt>,
-) -> Result<bool> {
+/// Stores a page of certificates from the sender. Returns true if one was new.
+pub fn store_certificate_page(io: &mut SlotIo<'_>, excerpts: Vec<Excerpt>) -> Result<bool> {
     let sequence = io.store.log().sequence();
     if excerpts.len() > MAX_PAGE_EXCERPTS || !store_certificates(io, excerpts)? {
-        io.actions.report_invalid(slot);
+        io.reject_message();
     }
     Ok(io.store.log().sequence() > sequence)
 }
@@ -107,14 +103,10 @@ fn find_new_certificates(
     }));
     let closed = (times.keys()).filter(|reading| series.is_closed(reading.index));
     let closed_ms = closed.map(|reading| reading.timestamp_ms);
-    let lookup = SensorRange::from_timestamps(sensor, closed_ms).and_then(|range| {
-        (store
-            .segments()
-            .find_leaves_cached(range, LOOKUP_BUDGET_BYTES))
-        .ok()
-    });
-    let leaves = lookup.unwrap_or_default().0.sealed;
-    for (reading, sealed_s) in leaves.iter().flat_map(Leaf::list_entries) {
+    let find_leaves = |range| (store.segments()).find_leaves_cached(range, LOOKUP_BUDGET_BYTES);
+    let lookup = SensorRange::from_timestamps(sensor, closed_ms).map(find_leaves);
+    let (page, _) = lookup.and_then(|page| page.ok()).unwrap_or_default();
+    for (reading, sealed_s) in page.sealed.iter().flat_map(Leaf::list_entries) {
         if (times.get(&reading)).is_some_and(|time_s| !is_better(&reading, *time_s, sealed_s)) {
             times.remove(&reading);
         }

@@ -148,20 +148,14 @@ impl Broadcasts {
     /// Sends the batches that are due.
     pub fn flush_batches(&mut self, io: &mut RelayIo<'_>) {
         let now_ms = io.now.monotonic_ms;
-        for ((origin, cell), batch) in self
-            .batches
-            .extract_if(.., |_, batch| batch.flush_ms <= now_ms)
-        {
-            let frames = &compress_frames(&batch.frames, Receiver::Origin);
-            let link_tags = batch.link_tags.as_flattened();
-            io.outbox.send(
-                origin,
-                &PeerMessage::Heard {
-                    cell,
-                    frames,
-                    link_tags,
-                },
-            );
+        let due_batches = (self.batches).extract_if(.., |_, batch| batch.flush_ms <= now_ms);
+        for ((origin, cell), batch) in due_batches {
+            let message = PeerMessage::Heard {
+                cell,
+                frames: &compress_frames(&batch.frames, Receiver::Origin),
+                link_tags: batch.link_tags.as_flattened(),
+            };
+            io.outbox.send(origin, &message);
             self.last_batches.insert(origin, batch.frames);
         }
     }

@@ -474,14 +474,12 @@ impl Relay {
                 let source = FrameSource::Spool(entries);
                 self.push_pending(now_ms, origin, destination, charge, source);
                 let frames = &compress_backlog(&frames, Receiver::Origin);
-                io.outbox.send(
-                    origin,
-                    &PeerMessage::Spooled {
-                        cell,
-                        token,
-                        frames,
-                    },
-                );
+                let message = PeerMessage::Spooled {
+                    cell,
+                    token,
+                    frames,
+                };
+                io.outbox.send(origin, &message);
             }
         }
     }

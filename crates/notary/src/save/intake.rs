@@ -49,14 +49,9 @@ impl Intake {
             .filter(|sighting| sighting.sensor == frame.sensor())
     }
 
-    /// Records the first copyof the authentic `frame`. If it has a `route`, so may later copies.
-    pub fn record_frame(
-        &mut self,
-        now_ms: u64,
-        relay: StationId,
-        route: Option<Route>,
-        frame: &Frame<'_>,
-    ) {
+    /// Records the first copy of the authentic `frame`. If it has a `route`, so may later copies.
+    pub fn record_frame(&mut self, io: &OriginIo<'_>, route: Option<Route>, frame: &Frame<'_>) {
+        let (now_ms, relay) = (io.context.now.monotonic_ms, io.relay);
         self.sightings.expire_entries(now_ms, GENERATION_MS);
         let sighting = Sighting {
             arrival_ms: now_ms,
@@ -71,13 +66,11 @@ impl Intake {
     /// Returns true if `frame` has arrived before, and then handles this copy. A request has a `route`.
     pub fn handle_duplicate(
         &mut self,
-        OriginIo {
-            context, actions, ..
-        }: &mut OriginIo<'_>,
-        relay: StationId,
+        io: &mut OriginIo<'_>,
         route: Option<Route>,
         frame: &Frame<'_>,
     ) -> bool {
+        let (context, relay, actions) = (io.context, io.relay, &mut *io.actions);
         let Some(sighting) = self.find_frame(frame) else {
             return false;
         };
@@ -127,14 +120,9 @@ impl Intake {
         }
     }
 
-    /// Answers the streamed `frame` with a gap report, through `relay` and later through its announcers.
-    pub fn report_gap(
-        &mut self,
-        actions: &mut Actions,
-        relay: StationId,
-        frame: &Frame<'_>,
-        index: u32,
-    ) {
+    /// Answers the streamed `frame` with a gap report, through its relay and later through its announcers.
+    pub fn report_gap(&mut self, io: &mut OriginIo<'_>, frame: &Frame<'_>, index: u32) {
+        let (relay, actions) = (io.relay, &mut *io.actions);
         let report = encode_gap_report(frame.sensor(), index);
         send_hint(actions, relay, frame.link_tag(), RelayHint::Reply(&report));
         if let Some(sighting) = self.find_frame(frame) {
@@ -142,22 +130,20 @@ impl Intake {
         }
     }
 
-    /// Records that `relay` holds the frames with `link_tags`.
-    pub fn handle_announcements(&mut self, now_ms: u64, relay: StationId, link_tags: &[LinkTag]) {
+    /// Records that `io.relay` holds the frames with `link_tags`.
+    pub fn handle_announcements(&mut self, io: &OriginIo<'_>, link_tags: &[LinkTag]) {
+        let (due_ms, relay) = (io.context.now.monotonic_ms + PULL_DELAY_MS, io.relay);
         let count = self.announcement_counts.entry(relay).or_default();
         let capacity =
             (MAX_RELAY_ANNOUNCEMENTS - *count).min(MAX_ANNOUNCEMENTS - self.announcements.len());
         for &link_tag in link_tags.iter().take(capacity) {
-            self.announcements
-                .push_back((now_ms + PULL_DELAY_MS, relay, link_tag));
+            self.announcements.push_back((due_ms, relay, link_tag));
             *count += 1;
         }
     }
 
     pub fn get_next_timeout(&self) -> u64 {
-        self.announcements
-            .front()
-            .map_or(u64::MAX, |(due_ms, ..)| *due_ms)
+        (self.announcements.front()).map_or(u64::MAX, |(due_ms, ..)| *due_ms)
     }
 
     /// Pulls the announced frames that have not arrived. Of those that have, it sends the gap
@@ -198,15 +184,12 @@ fn has_first_rank(frame: &Frame<'_>, routes: &[Route], relay: StationId) -> bool
 }
 
 fn send_saved(actions: &mut Actions, route: Route, window_index: Option<u8>, ack: &[u8]) {
-    let token = route.token;
-    actions.send_to_station(
-        route.relay,
-        &PeerMessage::Saved {
-            token,
-            window_index,
-            ack,
-        },
-    );
+    let message = PeerMessage::Saved {
+        token: route.token,
+        window_index,
+        ack,
+    };
+    actions.send_to_station(route.relay, &message);
 }
 
 fn send_hint(actions: &mut Actions, relay: StationId, link_tag: LinkTag, hint: RelayHint<'_>) {

@@ -54,8 +54,9 @@ pub struct Route {
     pub token: u16,
 }
 
-/// What an origin reads and sends to accept a frame.
+/// What an origin reads and sends to accept the frames of `relay`.
 pub struct OriginIo<'a> {
+    pub relay: StationId,
     pub context: &'a Context<'a>,
     pub ledger: &'a Ledger,
     pub saver: &'a Saver,
@@ -63,8 +64,8 @@ pub struct OriginIo<'a> {
 }
 
 impl OriginIo<'_> {
-    fn send(&mut self, relay: StationId, message: PeerMessage<'_>) {
-        self.actions.send_to_station(relay, &message);
+    fn reply(&mut self, message: PeerMessage<'_>) {
+        self.actions.send_to_station(self.relay, &message);
     }
 }
 
@@ -175,12 +176,13 @@ impl Origin {
 
     /// Adds a frame that asks for an ack to the next batch, if its link tag is valid and no other
     /// relay has forwarded it.
-    pub fn handle_forward(&mut self, io: &mut OriginIo<'_>, route: Route, frame: &Frame<'_>) {
-        let (context, Route { relay, token }) = (io.context, route);
+    pub fn handle_forward(&mut self, io: &mut OriginIo<'_>, token: u16, frame: &Frame<'_>) {
+        let (context, relay) = (io.context, io.relay);
+        let route = Route { relay, token };
         // Every relay forwards a retry, and on LoRa their copies of the message would all collide.
         let may_rekey = !frame.ack_request().is_retry || get_relay_rank(frame, relay) >> 31 == 0;
         if let Some(datagram) = io.saver.rekeys.get_message(frame).filter(|_| may_rekey) {
-            io.send(relay, PeerMessage::Downlink { token, datagram });
+            io.reply(PeerMessage::Downlink { token, datagram });
         }
         // Recovery takes only the rate that new frames leave, or each timeout would cause more.
         let is_repeated = frame.ack_request().is_retry
@@ -192,20 +194,20 @@ impl Origin {
         };
         match is_authentic {
             None if self.is_backlog() => {
-                return io.send(relay, PeerMessage::Deferred { token });
+                return io.reply(PeerMessage::Deferred { token });
             }
             None => return io.actions.status.refused_frames += 1,
             Some(true) if frame.requests_ack() => {}
             Some(_) => {
-                return io.send(relay, PeerMessage::Rejected { token });
+                return io.reply(PeerMessage::Rejected { token });
             }
         }
         if frame.mode() != FrameMode::Unicast {
-            if (self.intake).handle_duplicate(io, relay, Some(route), frame) {
+            if (self.intake).handle_duplicate(io, Some(route), frame) {
                 return;
             }
             let route = (frame.ack_request().is_retry || self.is_backlog()).then_some(route);
-            (self.intake).record_frame(context.now.monotonic_ms, relay, route, frame);
+            self.intake.record_frame(io, route, frame);
         }
         let gap_index = frame.ack_request().range.and_then(|range| {
             find_gap(io.ledger, frame, range.block_count)
@@ -216,10 +218,10 @@ impl Origin {
     }
 
     /// Adds the authentic ones of a relay's spooled `frames` to the next batch.
-    pub fn handle_spooled(&mut self, io: &mut OriginIo<'_>, route: Route, frames: &[Frame<'_>]) {
-        let (context, Route { relay, token }) = (io.context, route);
+    pub fn handle_spooled(&mut self, io: &mut OriginIo<'_>, token: u16, frames: &[Frame<'_>]) {
+        let (context, relay) = (io.context, io.relay);
         if self.is_queueing(context) {
-            return io.send(relay, PeerMessage::Deferred { token });
+            return io.reply(PeerMessage::Deferred { token });
         }
         // One batch must hold all of them.
         if self.next.frames.len() >= MAX_BATCH_BYTES / 2
@@ -236,35 +238,28 @@ impl Origin {
             }
         }
         if is_deferred || self.next.number != number {
-            io.send(relay, PeerMessage::Deferred { token });
+            io.reply(PeerMessage::Deferred { token });
         } else if self.next.frame_count == initial_count {
-            io.send(relay, PeerMessage::Duplicate { token });
+            io.reply(PeerMessage::Duplicate { token });
         } else {
-            self.next.spool_routes.push(route);
+            self.next.spool_routes.push(Route { relay, token });
         }
     }
 
-    /// Adds the authentic streamed `frames` of `relay` to the next batch, and reports their gaps.
-    pub fn handle_heard(
-        &mut self,
-        io: &mut OriginIo<'_>,
-        relay: StationId,
-        frames: &[u8],
-        link_tags: &[LinkTag],
-    ) {
-        let now_ms = io.context.now.monotonic_ms;
+    /// Adds the authentic streamed `frames` to the next batch, and reports their gaps.
+    pub fn handle_heard(&mut self, io: &mut OriginIo<'_>, frames: &[u8], link_tags: &[LinkTag]) {
         // Blocks that only this slot holds would later spoil the short form of its testimony.
         if io.context.live_slots.len() == 1 {
             return;
         }
-        self.intake.handle_announcements(now_ms, relay, link_tags);
+        self.intake.handle_announcements(io, link_tags);
         let frames = expand_frames(frames, Receiver::Origin).unwrap_or_default();
         for frame in iterate_items(&frames).filter_map(|bytes| Frame::parse(bytes).ok()) {
             let FrameMode::Streamed(check) = frame.mode() else {
                 continue;
             };
             if frame.sensor().cell() != io.context.membership.cell
-                || (self.intake).handle_duplicate(io, relay, None, &frame)
+                || (self.intake).handle_duplicate(io, None, &frame)
             {
                 continue;
             }
@@ -277,11 +272,11 @@ impl Origin {
                 // The retransmission asks for an ack, and so gets the rekey message.
                 .or_else(|| io.saver.rekeys.get_message(&frame).and(frame.first_index()));
             if is_authentic {
-                self.intake.record_frame(now_ms, relay, None, &frame);
+                self.intake.record_frame(io, None, &frame);
                 self.add_frame(io, &frame);
             }
             if let Some(index) = gap_index {
-                self.intake.report_gap(io.actions, relay, &frame, index);
+                self.intake.report_gap(io, &frame, index);
             }
         }
     }
@@ -477,9 +472,7 @@ impl Origin {
             let Some(Request { route, gap_index }) = *request else {
                 continue;
             };
-            let mut shares: SmallVec<[(u8, Share); MAX_SLOTS]> = batch
-                .responses
-                .iter()
+            let mut shares: SmallVec<[(u8, Share); MAX_SLOTS]> = (batch.responses.iter())
                 .filter_map(|(slot, shares)| Some((slot.0, shares[request_index]?)))
                 .collect();
             let is_included = |(slot, _): &(u8, Share)| frame.excluded_slots() & (1 << slot) == 0;
@@ -546,9 +539,7 @@ fn remove_request(ledger: &Ledger, frame: &Frame<'_>, mut use_frame: impl FnMut(
             .count();
         blocks.drain(..block_count.max(1));
         let length = writer.finish(series.link_key()).length;
-        Frame::parse(&buffer[..length])
-            .iter()
-            .for_each(&mut use_frame);
+        (Frame::parse(&buffer[..length]).iter()).for_each(&mut use_frame);
     }
 }
 

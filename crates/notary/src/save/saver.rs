@@ -3,7 +3,7 @@
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{SlotId, is_certified};
 use pastnet_protocol::{
-    Frame, FrameDigest, MAX_SLOTS, RangeDigest, SensorId, Share, WindowLayout, compute_digests,
+    Frame, FrameDigest, MAX_SLOTS, RangeDigest, Share, WindowLayout, compute_digests,
     compute_shares,
 };
 use pastnet_storage::Leaf;
@@ -15,7 +15,7 @@ use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, SlotIo};
-use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Source};
+use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Series, Source};
 use crate::message::{CellMessage, SaveBatch};
 use crate::packed::{iterate_items, push_item};
 use crate::store::LogRecord;
@@ -71,12 +71,8 @@ impl Saver {
     }
 
     /// Stores the frames of `batch`, and holds their shares until [`Self::release_shares`].
-    pub fn handle_save(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        origin: SlotId,
-        batch: SaveBatch<'_>,
-    ) -> Result<()> {
+    pub fn handle_save(&mut self, io: &mut SlotIo<'_>, batch: SaveBatch<'_>) -> Result<()> {
+        let origin = io.context.sender;
         let (context, store, actions) = (io.context, &mut *io.store, &mut *io.actions);
         let Some(frames) = &batch.expand_frames() else {
             actions.report_invalid(origin);
@@ -117,11 +113,10 @@ impl Saver {
         let (mut request_count, mut ranges, mut has_refused_spooled) = (0, Vec::new(), false);
         for (frame_index, frame) in parsed.iter().copied().enumerate() {
             store.ledger().prefetch_ahead(frame_index, get_access);
-            let request_index = frame
-                .is_none_or(|frame| frame.requests_ack())
-                .then_some(request_count);
-            request_count += u16::from(request_index.is_some());
-            let is_spooled = batch.is_backlog() && request_index.is_none();
+            let is_request = frame.is_none_or(|frame| frame.requests_ack());
+            let request_index = is_request.then_some(request_count);
+            request_count += u16::from(is_request);
+            let is_spooled = batch.is_backlog() && !is_request;
             let admission = frame.as_ref().map_or(Admission::Refused, |frame| {
                 self.admit_frame(store, frame, arrival)
             });
@@ -244,13 +239,14 @@ impl Saver {
         arrival: Arrival,
     ) -> bool {
         let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
-        let is_valid = store.ledger().get_series(sensor).is_some_and(|series| {
-            let mut layout = series.layout();
-            layout.window_length = window_length;
-            self.decode_frame(frame, layout, arrival.stored_s)
-        });
+        let Some(series) = store.ledger().get_series(sensor) else {
+            return false;
+        };
+        let mut layout = series.layout();
+        layout.window_length = window_length;
+        let is_valid = self.decode_frame(frame, layout, arrival.stored_s);
         if is_valid {
-            self.drop_sealed_blocks(store, sensor, None);
+            self.drop_sealed_blocks(store, series, None);
             (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, None, now_ms);
         }
         is_valid
@@ -270,7 +266,7 @@ impl Saver {
         else {
             return Some(BlockState::Missing);
         };
-        self.drop_sealed_blocks(store, sensor, Some(SPOOL_BUDGET_INDEX))
+        self.drop_sealed_blocks(store, series, Some(SPOOL_BUDGET_INDEX))
             .then_some(())?;
         let (Some(first), Some(last)) = (self.blocks.first(), self.blocks.last()) else {
             return Some(BlockState::Certified);
@@ -291,12 +287,11 @@ impl Saver {
 
     fn admit_frame(&mut self, store: &mut Store, frame: &Frame<'_>, arrival: Arrival) -> Admission {
         let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
-        let is_valid = (store
-            .ledger()
-            .get_series(sensor)
-            .filter(|series| series.is_defined()))
-        .is_some_and(|series| self.decode_frame(frame, series.layout(), arrival.stored_s))
-            && self.drop_sealed_blocks(store, sensor, Some(SlotId(frame.origin())));
+        let is_valid = store.ledger().get_series(sensor).is_some_and(|series| {
+            series.is_defined()
+                && self.decode_frame(frame, series.layout(), arrival.stored_s)
+                && self.drop_sealed_blocks(store, series, Some(SlotId(frame.origin())))
+        });
         let limit = Some(MAX_PER_ORIGIN_AND_INDEX);
         match is_valid {
             true => (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, limit, now_ms),
@@ -315,16 +310,8 @@ impl Saver {
     /// Removes the decoded blocks whose readings were pruned into a segment. Returns false if that
     /// needs a lookup and `slot` has no budget for it. Replay has no slot, and trusts only certified seals,
     /// because an uncertified seal from just before a kill may not be durable.
-    fn drop_sealed_blocks(
-        &mut self,
-        store: &Store,
-        sensor: SensorId,
-        slot: Option<SlotId>,
-    ) -> bool {
-        let (ledger, segments) = (store.ledger(), store.segments());
-        let Some(series) = ledger.get_series(sensor) else {
-            return false;
-        };
+    fn drop_sealed_blocks(&mut self, store: &Store, series: &Series, slot: Option<SlotId>) -> bool {
+        let (ledger, segments, sensor) = (store.ledger(), store.segments(), series.sensor());
         let is_pruned = |block: &Row| series.is_pruned(block.reading());
         let drop_blocks = |blocks: &mut Vec<Row>, leaves: &[Leaf]| {
             for leaf in leaves {

@@ -110,7 +110,7 @@ pub fn list_selections(
     for (slot, _) in candidates.iter().filter(has_conflict).flatten() {
         conflict_counts[*slot] += 1;
     }
-    let mut suspects: SmallVec<[SlotId; MAX_SLOTS]> = (SlotSet::from_count(MAX_SLOTS).iter())
+    let mut suspects: SmallVec<[SlotId; MAX_SLOTS]> = (SlotSet::ALL.iter())
         .filter(|slot| conflict_counts[*slot] > 0)
         .collect();
     suspects.sort_by_key(|slot| std::cmp::Reverse(conflict_counts[*slot]));

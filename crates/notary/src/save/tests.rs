@@ -80,9 +80,8 @@ impl TestSlot {
             stated_time_ms: START_MS + stated_ms,
             frames: &compress_frames(&frames, Receiver::Slot),
         };
-        let origin = context.membership.slot;
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
-        self.saver.handle_save(io, origin, batch).unwrap();
+        self.saver.handle_save(io, batch).unwrap();
     }
 
     /// Returns the number of shares in each answer that the saver has sent by `elapsed_ms`.
@@ -101,6 +100,7 @@ impl TestSlot {
     /// Gives the origin `count` copies of the frame.
     fn forward_frames(&mut self, elapsed_ms: u64, count: usize) {
         let io = &mut OriginIo {
+            relay: self.relay,
             context: &self.environment.create_context(elapsed_ms),
             ledger: self.store.ledger(),
             saver: &self.saver,
@@ -108,27 +108,21 @@ impl TestSlot {
         };
         let frame = Frame::parse(&self.frame).unwrap();
         for _ in 0..count {
-            (self.origin).handle_forward(
-                io,
-                Route {
-                    relay: self.relay,
-                    token: 0,
-                },
-                &frame,
-            );
+            (self.origin).handle_forward(io, 0, &frame);
         }
     }
 
     /// Gives the origin one message with `count` spooled copies of the frame.
     fn spool_frames(&mut self, elapsed_ms: u64, count: usize) {
         let io = &mut OriginIo {
+            relay: self.relay,
             context: &self.environment.create_context(elapsed_ms),
             ledger: self.store.ledger(),
             saver: &self.saver,
             actions: &mut self.actions,
         };
-        let (relay, frames) = (self.relay, vec![Frame::parse(&self.frame).unwrap(); count]);
-        (self.origin).handle_spooled(io, Route { relay, token: 0 }, &frames);
+        let frames = vec![Frame::parse(&self.frame).unwrap(); count];
+        (self.origin).handle_spooled(io, 0, &frames);
     }
 
     /// Runs the origin's next timeout, which must send a batch to every slot. Returns its time.
@@ -336,6 +330,7 @@ fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_lo
         slot.save_frame(0, 0);
         let frame = Frame::parse(&slot.frame).unwrap();
         let io = OriginIo {
+            relay: slot.relay,
             context: &slot.environment.create_context(0),
             ledger: slot.store.ledger(),
             saver: &slot.saver,

@@ -90,14 +90,9 @@ impl Sealer {
 
     /// Handles any `message` but [`SealMessage::Announce`]. Requests beyond
     /// [`MAX_ANSWERS_PER_SECOND`] get an empty answer.
-    pub fn handle_message(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        slot: SlotId,
-        message: SealMessage,
-    ) -> Result<()> {
-        let (own_slot, now_ms) = (io.context.membership.slot, io.get_now_ms());
-        let is_proposing = self.slots[own_slot].proposal.is_some();
+    pub fn handle_message(&mut self, io: &mut SlotIo<'_>, message: SealMessage) -> Result<()> {
+        let slot = io.context.sender;
+        let is_proposing = self.slots[io.context.membership.slot].proposal.is_some();
         let state = &mut self.slots[slot];
         let mut is_answered = || {
             state.request_count += 1;
@@ -110,21 +105,21 @@ impl Sealer {
                     .map(|reader| (reader.statement(), reader.is_uncertified()));
                 let proposal = header.map(|(statement, is_uncertified)| {
                     let mut proposal =
-                        Proposal::new(slot, statement, Contents::Encoded(segment), now_ms);
+                        Proposal::new(io.context, statement, Contents::Encoded(segment));
                     // An uncertified seal has a quota instead of a turn.
                     proposal.is_in_turn = is_uncertified;
                     proposal
                 });
-                self.add_proposal(io, slot, proposal)
+                self.add_proposal(io, proposal)
             }
             SealMessage::ProposeOutline { statement, leaves } => {
-                let proposal = PartialLeaves::new(&statement, leaves).map(|leaves| {
-                    Proposal::new(slot, statement, Contents::Outline(leaves), now_ms)
-                });
-                self.add_proposal(io, slot, proposal)
+                let contents = PartialLeaves::new(&statement, leaves).map(Contents::Outline);
+                let proposal =
+                    contents.map(|contents| Proposal::new(io.context, statement, contents));
+                self.add_proposal(io, proposal)
             }
             SealMessage::Endorse { root, signature } => {
-                return self.add_endorsement(io, slot, (root, signature));
+                return self.add_endorsement(io, (root, signature));
             }
             SealMessage::GetLeaves { root, leaf_indices } => {
                 let segment =
@@ -148,7 +143,7 @@ impl Sealer {
             {
                 state.limits.certificate_request_count -= 1;
                 let excerpts = testimony.select_excerpts(MAX_ANSWER_BYTES, |_| true);
-                let is_new = store_certificate_page(io, slot, excerpts)?;
+                let is_new = store_certificate_page(io, excerpts)?;
                 (state.proposal.iter_mut())
                     .for_each(|proposal| proposal.handle_certificates(is_new));
             }
@@ -157,11 +152,11 @@ impl Sealer {
         self.check_proposal(io, slot)
     }
 
-    /// Replaces the proposal of `slot`. `None` stands for a malformed one.
-    fn add_proposal(&mut self, io: &mut SlotIo<'_>, slot: SlotId, proposal: Option<Proposal>) {
-        let cell = io.context.membership.cell;
+    /// Replaces the sender's proposal. `None` stands for a malformed one.
+    fn add_proposal(&mut self, io: &mut SlotIo<'_>, proposal: Option<Proposal>) {
+        let (cell, slot) = (io.context.membership.cell, io.context.sender);
         let Some(mut proposal) = proposal.filter(|proposal| proposal.statement.cell == cell) else {
-            return io.actions.report_invalid(slot);
+            return io.reject_message();
         };
         let sensor_count = io.store.ledger().list_series().len();
         let leaf_count = sensor_count.min(proposal.statement.leaf_count as usize);
@@ -185,17 +180,13 @@ impl Sealer {
         (store.segments().read_segment(&id, |file| Ok(encode(file)))).ok()?
     }
 
-    fn add_endorsement(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        slot: SlotId,
-        new: Endorsement,
-    ) -> Result<()> {
+    fn add_endorsement(&mut self, io: &mut SlotIo<'_>, new: Endorsement) -> Result<()> {
+        let slot = io.context.sender;
         let (membership, (_, signature)) = (io.context.membership, &new);
         if signature.station != membership.get_station(slot)
             || signature.key_proof.len() != KEY_PROOF_BYTES
         {
-            io.actions.report_invalid(slot);
+            io.reject_message();
             return Ok(());
         }
         for proposer in io.context.membership.get_slots().iter() {
@@ -204,7 +195,7 @@ impl Sealer {
                 && !proposal.add_signature(io, &new)
                 && proposer == membership.slot
             {
-                io.actions.report_invalid(slot);
+                io.reject_message();
             }
             self.complete_proposal(io, proposer, true)?;
         }

@@ -8,7 +8,7 @@ use super::schedule::{BACKLOG_READINGS, Schedule, get_turn_ms};
 use super::selection::{compare_leaves, is_enough_covered, is_near_limit};
 use super::{SealMessage, uncertified};
 use crate::Result;
-use crate::context::SlotIo;
+use crate::context::{Context, SlotIo};
 use crate::endorsement::Endorsement;
 use crate::store::seals;
 
@@ -60,15 +60,16 @@ enum Decision {
 }
 
 impl Proposal {
-    pub fn new(proposer: SlotId, statement: Statement, contents: Contents, now_ms: u64) -> Self {
+    /// Returns a proposal of `context.sender`.
+    pub fn new(context: &Context<'_>, statement: Statement, contents: Contents) -> Self {
         Self {
-            proposer,
+            proposer: context.sender,
             statement,
             contents,
             signatures: Vec::new(),
-            received_ms: now_ms,
+            received_ms: context.now.monotonic_ms,
             is_in_turn: false,
-            check_ms: Some(now_ms),
+            check_ms: Some(0),
             is_awaiting_answer: false,
             is_sufficient: false,
         }

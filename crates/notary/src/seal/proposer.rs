@@ -55,7 +55,7 @@ impl Sealer {
         };
         io.actions.broadcast_seal(message);
         let contents = Contents::Decoded(segment);
-        let mut proposal = Proposal::new(membership.slot, statement, contents, now.monotonic_ms);
+        let mut proposal = Proposal::new(io.context, statement, contents);
         proposal.is_sufficient = reading_count as usize == selected_count;
         proposal.endorse(io, signer);
         Ok(Some(proposal))

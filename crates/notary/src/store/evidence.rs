@@ -118,16 +118,13 @@ impl SlotIo<'_> {
     /// Returns true if `evidence` from a peer or a reader is well-formed testimony of this cell
     /// with a valid signature.
     pub fn verify_evidence(&mut self, evidence: &Evidence<'_>) -> bool {
-        let is_authentic = self.is_authentic(evidence);
+        let (is_authentic, store) = (self.is_authentic(evidence), &*self.store);
         let is_usable = |leaf: &LeafRef<'_>| {
-            self.store.ledger.get_series(leaf.sensor()).is_some()
+            store.ledger.get_series(leaf.sensor()).is_some()
                 && leaf.iter().all(|(reading, _)| is_valid_reading(reading))
         };
         is_authentic
-            && self
-                .store
-                .get_signer_scope(self.context, evidence)
-                .is_some()
+            && store.get_signer_scope(self.context, evidence).is_some()
             && (evidence.parse_leaves()).is_some_and(|leaves| leaves.iter().all(is_usable))
     }
 

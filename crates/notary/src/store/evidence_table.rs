@@ -45,9 +45,7 @@ impl EvidenceTable {
     }
 
     pub fn relocate(&mut self, number: u32, location: Location) {
-        self.entries
-            .entry(number)
-            .and_modify(|entry| entry.1 = location);
+        (self.entries.entry(number)).and_modify(|entry| entry.1 = location);
     }
 
     pub fn retain_needed<T>(&mut self, needed: &BTreeMap<u32, T>) {

@@ -55,14 +55,13 @@ fn decode_blocks(item: &[u8]) -> impl Iterator<Item = Option<Block<'_>>> {
     iterate_items(item).map(decode_value)
 }
 
-/// Stores and logs those of `blocks` from `peer` that are well-formed and expected. Returns their count.
+/// Stores and logs those of the sender's `blocks` that are well-formed and expected. Returns their count.
 fn store_blocks<'a>(
     io: &mut SlotIo<'_>,
-    peer: Peer,
     blocks: impl Iterator<Item = Option<Block<'a>>>,
     purpose: Purpose,
 ) -> u64 {
-    let (slot, arrival) = (get_slot(peer), io.context.get_arrival());
+    let (slot, arrival) = (io.context.sender, io.context.get_arrival());
     let is_stale = io.store.is_stale();
     let max_per_index = match purpose {
         Purpose::CatchUp => io.context.membership.slot_count(),
@@ -218,11 +217,8 @@ impl ItemSet for ReadingSet {
         let lengths = decompress(lengths).and_then(|bytes| decode_value::<Vec<u16>>(&bytes));
         let (mut lengths, mut blocks) = (lengths.unwrap_or_default().into_iter(), Vec::new());
         for leaf in (leaves.iter().take(MAX_BLOCKS)).flat_map(|leaf| LeafRef::parse(leaf)) {
-            for ((reading, _), length) in leaf
-                .iter()
-                .zip(&mut lengths)
-                .take(MAX_BLOCKS - blocks.len())
-            {
+            let entries = leaf.iter().zip(&mut lengths);
+            for ((reading, _), length) in entries.take(MAX_BLOCKS - blocks.len()) {
                 let length = usize::from(length).checked_sub(1);
                 blocks.push(Some(Block {
                     sensor: leaf.sensor(),
@@ -231,7 +227,7 @@ impl ItemSet for ReadingSet {
                 }));
             }
         }
-        store_blocks(io, reply.peer, blocks.into_iter(), Purpose::Backfill);
+        store_blocks(io, blocks.into_iter(), Purpose::Backfill);
         let (group, sensor_count) = (reply.fetch.id, io.store.ledger().list_series().len());
         match self.cursors.get_mut(&group) {
             Some(cursor) if *cursor < end_number => *cursor = end_number,
@@ -385,7 +381,7 @@ impl ItemSet for BlockSet {
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
-        store_blocks(io, reply.peer, decode_blocks(reply.item), Purpose::CatchUp);
+        store_blocks(io, decode_blocks(reply.item), Purpose::CatchUp);
         Ok(Outcome::Finished)
     }
 }
@@ -456,7 +452,7 @@ impl ItemSet for WindowSet {
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
-        let stored_count = store_blocks(io, reply.peer, decode_blocks(reply.item), Purpose::Repair);
+        let stored_count = store_blocks(io, decode_blocks(reply.item), Purpose::Repair);
         self.budget.credit += CREDIT_PER_BLOCK * stored_count as usize;
         Ok(Outcome::Finished)
     }

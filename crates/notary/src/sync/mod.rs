@@ -90,18 +90,18 @@ impl Synchronizer {
     pub fn handle_heartbeat(
         &mut self,
         io: &mut SlotIo<'_>,
-        slot: SlotId,
         is_intact: bool,
         inventory: &Inventory,
         wait_ms: u64,
     ) -> Result<()> {
+        let slot = io.context.sender;
         // A notary that was closed has dropped the requests that arrived meanwhile.
         if self.testimony.set.get_incarnation(slot.into()) != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
         }
         self.reachable_slots.insert(slot);
         self.catch_up.set_intact(slot, is_intact, io.get_now_ms());
-        (self.testimony).handle_inventory(io, slot.into(), inventory, wait_ms);
+        (self.testimony).handle_inventory(io, inventory, wait_ms);
         self.advance(io)
     }
 
@@ -136,34 +136,24 @@ impl Synchronizer {
     }
 
     /// `delay_ms` is the further time that the proposal of the seal `id` may need here.
-    pub fn add_announced_seal(
-        &mut self,
-        io: &SlotIo<'_>,
-        slot: SlotId,
-        id: SegmentId,
-        delay_ms: u64,
-    ) {
-        let delay_ms = delay_ms + ANNOUNCEMENT_DELAY_MS + io.get_round_trip_ms();
-        (self.segments).queue_item(slot.into(), id, io.get_now_ms() + delay_ms, false);
+    pub fn add_announced_seal(&mut self, io: &SlotIo<'_>, id: SegmentId, delay_ms: u64) {
+        let due_ms = io.get_now_ms() + delay_ms + ANNOUNCEMENT_DELAY_MS + io.get_round_trip_ms();
+        (self.segments).queue_item(io.context.sender.into(), id, due_ms, false);
     }
 
-    pub fn handle_message(
-        &mut self,
-        io: &mut SlotIo<'_>,
-        slot: SlotId,
-        message: &SyncMessage,
-    ) -> Result<()> {
+    pub fn handle_message(&mut self, io: &mut SlotIo<'_>, message: &SyncMessage) -> Result<()> {
+        let peer = Peer::from(io.context.sender);
         self.catch_up.received_bytes +=
             postcard::experimental::serialized_size(message).unwrap_or(0);
         match message.set {
-            SetKind::Readings => self.readings.handle_message(io, slot.into(), message)?,
-            SetKind::Testimony => self.testimony.handle_message(io, slot.into(), message)?,
-            SetKind::Certificates => self.certificates.handle_message(io, slot.into(), message)?,
-            SetKind::Blocks => self.blocks.handle_message(io, slot.into(), message)?,
-            SetKind::Segments => self.segments.handle_message(io, slot.into(), message)?,
-            SetKind::Statements => self.statements.handle_message(io, slot.into(), message)?,
-            SetKind::Windows => self.windows.handle_message(io, slot.into(), message)?,
-            SetKind::Records => io.actions.report_invalid(slot),
+            SetKind::Readings => self.readings.handle_message(io, peer, message)?,
+            SetKind::Testimony => self.testimony.handle_message(io, peer, message)?,
+            SetKind::Certificates => self.certificates.handle_message(io, peer, message)?,
+            SetKind::Blocks => self.blocks.handle_message(io, peer, message)?,
+            SetKind::Segments => self.segments.handle_message(io, peer, message)?,
+            SetKind::Statements => self.statements.handle_message(io, peer, message)?,
+            SetKind::Windows => self.windows.handle_message(io, peer, message)?,
+            SetKind::Records => io.reject_message(),
         }
         self.advance(io)
     }

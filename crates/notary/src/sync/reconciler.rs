@@ -115,9 +115,8 @@ pub struct Fetch<S: ItemSet> {
     pub is_required: bool,
 }
 
-/// The answer of `peer` to `fetch`.
+/// The answer to `fetch`.
 pub struct Reply<'a, S: ItemSet> {
-    pub peer: Peer,
     pub fetch: &'a mut Fetch<S>,
     pub item: &'a [u8],
 }
@@ -412,7 +411,7 @@ impl<S: ItemSet> Reconciler<S> {
         let (mut items, mut repeated_count) = (iterate_items(&list).chain(padding), 0);
         for mut fetch in request.fetches {
             let outcome = match (items.next(), &mut fetch) {
-                (Some(item), fetch) => self.set.store_item(io, Reply { peer, fetch, item })?,
+                (Some(item), fetch) => self.set.store_item(io, Reply { fetch, item })?,
                 (None, _) => Outcome::Partial,
             };
             if !self.set.is_needed(io, fetch.id)? {

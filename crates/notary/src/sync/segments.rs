@@ -125,9 +125,9 @@ impl SegmentSet {
         }
     }
 
-    /// Records that `peer` lists `id` without a copy. If an honest peer does, the segment exists.
-    fn record_loss(&mut self, io: &SlotIo<'_>, peer: Peer, id: SegmentId) -> Result<()> {
-        let lost_ids = &mut self.peers[usize::from(peer)].lost_ids;
+    /// Records that the sender lists `id` without a copy. If an honest peer does, the segment exists.
+    fn record_loss(&mut self, io: &SlotIo<'_>, id: SegmentId) -> Result<()> {
+        let lost_ids = &mut self.peers[io.context.sender].lost_ids;
         if lost_ids.len() < PAGE_IDS && !io.store.segments().is_in_catalog(&id)? {
             lost_ids.insert(id);
         }
@@ -182,10 +182,10 @@ impl ItemSet for SegmentSet {
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
-        let Reply { peer, fetch, item } = reply;
+        let Reply { fetch, item } = reply;
         let Some((size_bytes, bytes)) = decode_value::<(usize, &[u8])>(item) else {
             if fetch.is_required {
-                self.record_loss(io, peer, fetch.id)?;
+                self.record_loss(io, fetch.id)?;
             }
             return Ok(Outcome::Finished);
         };
@@ -199,9 +199,8 @@ impl ItemSet for SegmentSet {
             }
         }
         if !seals::restore_seal(io, fetch.id, file)? {
-            io.actions.report_invalid(get_slot(peer));
-            self.peers[usize::from(peer)].resume_ms =
-                io.context.now.monotonic_ms + INVALID_SEGMENT_PAUSE_MS;
+            io.reject_message();
+            self.peers[io.context.sender].resume_ms = io.get_now_ms() + INVALID_SEGMENT_PAUSE_MS;
         }
         Ok(Outcome::Finished)
     }

@@ -47,12 +47,12 @@ impl ItemSet for CertificateSet {
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
-        let Reply { peer, fetch, item } = reply;
+        let Reply { fetch, item } = reply;
         let Some((excerpts, Some(end))) = decode_value::<(Vec<Excerpt>, Option<PageEnd>)>(item)
         else {
             return Ok(Outcome::Finished);
         };
-        store_certificate_page(io, get_slot(peer), excerpts)?;
+        store_certificate_page(io, excerpts)?;
         fetch.progress = encode_value(&end);
         Ok(match Self::list_ranges(io, &fetch.progress).is_empty() {
             true => Outcome::Finished,
@@ -96,7 +96,7 @@ impl ItemSet for StatementSet {
         if let Some((statement, signature)) = decode_value::<(Statement, Signature)>(reply.item)
             && !io.import_statement(&statement, &signature)
         {
-            io.actions.report_invalid(get_slot(reply.peer));
+            io.reject_message();
         }
         Ok(Outcome::Finished)
     }

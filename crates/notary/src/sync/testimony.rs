@@ -123,13 +123,8 @@ impl Reconciler<TestimonySet> {
     }
 
     /// Queues the announced testimony, which waits `wait_ms` longer than usual for its signer's copy.
-    pub fn handle_inventory(
-        &mut self,
-        io: &SlotIo<'_>,
-        peer: Peer,
-        inventory: &Inventory,
-        wait_ms: u64,
-    ) {
+    pub fn handle_inventory(&mut self, io: &SlotIo<'_>, inventory: &Inventory, wait_ms: u64) {
+        let peer = Peer::from(io.context.sender);
         let is_restarted = self.set.get_incarnation(peer) != Some(inventory.incarnation);
         if is_restarted {
             self.remove_peer(peer);
@@ -236,7 +231,7 @@ impl ItemSet for TestimonySet {
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
-        let Reply { peer, fetch, item } = reply;
+        let Reply { fetch, item } = reply;
         let (context, mut leaves) = (io.context, ResolvedLeaves::default());
         let (evidence, resolved) = match decode_value(item) {
             Some(FetchedEvidence::Full(evidence)) => (evidence, None),
@@ -247,7 +242,7 @@ impl ItemSet for TestimonySet {
             }
             None => {
                 // A checkpoint may have replaced the testimony with excerpts under later numbers.
-                self.followers[usize::from(peer)].needs_pass = true;
+                self.followers[context.sender].needs_pass = true;
                 return Ok(Outcome::Finished);
             }
         };
@@ -261,7 +256,7 @@ impl ItemSet for TestimonySet {
                 return Ok(Outcome::Partial);
             }
             // It may be valid under records that have not arrived.
-            io.actions.report_invalid(get_slot(peer));
+            io.reject_message();
             return Ok(Outcome::Postponed);
         }
         io.actions.status.fetched_testimonies += 1;

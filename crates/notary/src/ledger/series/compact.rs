@@ -103,12 +103,9 @@ impl Ledger {
             series.unpack_rows(access.first_index?, runs.last()?.0.end - 1);
             let (rows, mut end) = (series.rows.as_slice(), usize::MAX);
             let get_rank = |row: &Row| {
-                let support = state.reputation.get_support(row);
-                (
-                    !row.has(flag::VARIANT),
-                    state.rules.is_binding(row),
-                    support,
-                )
+                let (support, is_variant) =
+                    (state.reputation.get_support(row), row.has(flag::VARIANT));
+                (!is_variant, state.rules.is_binding(row), support)
             };
             entries.clear();
             for (indices, delay_s) in runs {

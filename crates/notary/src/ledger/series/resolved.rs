@@ -59,9 +59,8 @@ impl ResolvedLeaves {
     /// length. Leaves must be appended in ascending order of sensor, and entries of index.
     pub(super) fn push_leaf(&mut self, series: &Series, entries: &[ResolvedReading]) -> usize {
         let has_capacity = self.packed.len() + MAX_TESTIMONY_LEAF_BYTES + 4 <= MAX_TESTIMONY_BYTES;
-        let entries = &entries[..entries
-            .len()
-            .min(MAX_TESTIMONY_READINGS - self.entries.len())];
+        let free_count = MAX_TESTIMONY_READINGS - self.entries.len();
+        let entries = &entries[..entries.len().min(free_count)];
         if !has_capacity || entries.is_empty() {
             return 0;
         }

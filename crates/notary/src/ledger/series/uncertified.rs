@@ -25,9 +25,7 @@ pub fn encode_uncertified_leaves(
         let (sensor, marker) = (rows[0].0, get_marker(rows[0].0));
         encode_leaf_entries(sensor, rows.iter().map(|(_, row)| (row.reading(), marker)))
     };
-    rows.chunk_by(|left, right| left.0 == right.0)
-        .map(encode_leaf)
-        .collect()
+    Vec::from_iter((rows.chunk_by(|left, right| left.0 == right.0)).map(encode_leaf))
 }
 
 impl Ledger {

@@ -189,9 +189,7 @@ impl Series {
     /// Returns the witness of `slot` in the block at `row_offset`. A deferred one is 0.
     pub(super) fn get_witness(&self, row_offset: usize, slot: SlotId) -> Option<u128> {
         let row = &self.rows[row_offset];
-        let witness = self
-            .layout
-            .get_witness(slot.0, row.index, row.witnesses()?)?;
+        let witness = (self.layout).get_witness(slot.0, row.index, row.witnesses()?)?;
         Some(self.layout.read_witness(witness))
     }
 }
