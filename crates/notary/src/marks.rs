@@ -67,7 +67,7 @@ impl MarkStore {
             }
         };
         let bytes = recent_file.read_range(0, recent_file.get_length()? as usize)?;
-        // The checksum fails if the file is torn, or older than the durable marks.
+        // `checksum` differs if `RECENT_FILE` is torn, or older than `DURABLE_FILE`.
         let recent = bytes.split_first_chunk().and_then(|(checksum, items)| {
             let encoded = iterate_items(items).next()?;
             decode_versioned(MARKS_VERSION, encoded)
@@ -148,7 +148,7 @@ impl MarkFiles {
         let encoded = encode_versioned(MARKS_VERSION, &self.marks);
         let mut bytes = compute_checksum(&self.durable_bytes, &encoded).to_vec();
         push_item(&mut bytes, &encoded);
-        // A change of the file's length would not be atomic with the write.
+        // Pad to `SECTOR_BYTES`: a change of the file's length would not be atomic with the write.
         bytes.resize(bytes.len().max(SECTOR_BYTES), 0);
         bytes
     }

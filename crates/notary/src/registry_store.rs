@@ -80,7 +80,7 @@ impl RegistryStore {
         let registry = &self.registry;
         let is_admitted = |record: &&Record| {
             let is_held = registry.get_record(&record.id()).is_some();
-            // Peers still pass on the activations from before an upgrade, but no client adds one.
+            // Peers pass on each `Activation` from before an upgrade, but no client may add one.
             let is_activation = matches!(record.get_body(), RecordBody::Activation(_));
             is_held
                 || registry.is_record_effective(record)

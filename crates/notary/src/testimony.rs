@@ -176,7 +176,7 @@ impl Testifier {
                 self.urgent_testimony_ms = Some(self.urgent_resume_ms);
                 return Ok(());
             }
-            // The mean interval holds, and a batch that is a little early need not wait.
+            // The mean interval is `interval_ms`, and a batch that is up to half of it early need not wait.
             let interval_ms = io.context.tuning.urgent_testimony_interval_ms;
             self.urgent_resume_ms = (self.urgent_resume_ms.saturating_add(interval_ms))
                 .max(now.monotonic_ms.saturating_add(interval_ms / 2));

@@ -100,7 +100,7 @@ impl Detector {
         let (context, (ledger, segments)) = (io.context, io.store.split_ledger());
         let (registry, slot) = (context.registry, context.membership.slot);
         let is_undeclared = |sensor: SensorId| registry.find_cell_declaration(sensor).is_none();
-        // Without the segment, a later window that lies wholly after the fork shows it.
+        // If `lookup` fails, a later window that lies wholly after the fork shows the fork.
         ledger.restore_pruned_windows(|range| {
             let lookup = || segments.find_leaves_cached(range, LOOKUP_BUDGET_BYTES);
             Some(is_undeclared(range.sensor).then(lookup)?.ok()?.0.sealed)
@@ -166,7 +166,7 @@ fn confirm_window(
     since_ms: u64,
 ) -> Option<Suspicion> {
     let conflicts = rows.iter().filter_map(|(row, vouched_ms)| {
-        // A damaged segment must not stop the station. The other slots hold the same windows.
+        // An error of `find_certified_conflict` must not stop the station: peers hold the same windows.
         let certified_ms = find_certified_conflict(store, sensor, row).inspect_err(
             |error| tracing::warn!(sensor = sensor.0, %error, "a suspected fork cannot be checked"),
         );

@@ -182,7 +182,7 @@ impl Case {
             let own_finding = self.findings.get(&context.membership.slot)?;
             (vec![own_finding.clone()], None, 0)
         };
-        // Slots that resend after the same delay must do so in the same round.
+        // `send_ms` is aligned to the wall clock, so slots with one `delay_ms` resend in the same round.
         let doubling_count = self.send_count.saturating_sub(eager_count).min(16);
         let delay_ms = (ROUND_MS << doubling_count).min(MAX_RESEND_DELAY_MS);
         self.send_ms = now.monotonic_ms + delay_ms - now.wall_ms % delay_ms;

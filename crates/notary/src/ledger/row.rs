@@ -238,7 +238,7 @@ impl Row {
     pub fn get_receive_time(&self, quorum: Quorum) -> Option<ReceiveTime> {
         match self.times {
             _ if !self.is_certified(quorum) => None,
-            // A seal asks this several times per row, and the slots have usually signed one time.
+            // A seal calls this several times per row, and usually all `offsets` are 0.
             ReceiveTimes::Narrow(base_s, offsets)
                 if offsets == [0; NARROW_SLOTS] && self.trusted == self.attested =>
             {

@@ -247,7 +247,7 @@ impl Notary {
                     self.testifier.backlog_ms[slot] = Some(context.now.monotonic_ms);
                 }
                 self.saver.handle_save(io, batch)?;
-                // While a slot is missing, the last witness of a reading is urgent.
+                // While `is_degraded`, a certificate may need this slot's vouch, so it is not delayed.
                 let is_degraded = context.live_slots.len() < self.membership.slot_count();
                 if self.saver.pacing.poll_vouching() || is_degraded {
                     let delay_ms = context.tuning.commit_interval_ms;
@@ -269,7 +269,7 @@ impl Notary {
             }
             CellMessage::Heartbeat(heartbeat) => {
                 if heartbeat.needs_reply {
-                    // A peer without an echo has just started, and its clock may have changed.
+                    // A peer without an `echo` has just started, and its clock may have changed.
                     self.send_heartbeat(context, slot, heartbeat.clock.echo.is_none());
                 }
                 let knows_tenures = heartbeat.tenure_count >= self.view.tenures.len();
@@ -286,7 +286,7 @@ impl Notary {
             }
             CellMessage::Seal(message) => {
                 if let SealMessage::GetCertificates { .. } = message {
-                    // The signer may have pruned the readings for a seal that this notary lacks.
+                    // The sender may have pruned the readings for a seal that this notary lacks: start a pass.
                     self.sync.segments.set.peers[slot].next_pass_ms = 0;
                 }
                 self.sealer.handle_message(io, message)?
@@ -315,7 +315,7 @@ impl Notary {
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         let mut missing_testimony = Vec::new();
         if now_ms >= self.commit_ms {
-            // The shares go out before any further work, which the next timeout does.
+            // `finish_input` sends the shares before any further work, which the next timeout does.
             io.store.commit()?;
             self.last_commit_ms = now_ms;
         } else if now_ms >= self.testifier.get_next_timeout().min(self.heartbeat_ms) {
@@ -338,7 +338,7 @@ impl Notary {
     /// after [`Self::handle_timeout`].
     pub fn run_maintenance(&mut self, context: &Context<'_>) -> Result<Vec<Record>> {
         let uptime_ms = context.now.monotonic_ms - self.sync.catch_up.started_ms;
-        // Until then the first heartbeats may be on their way.
+        // Before `MAX_CLOCK_OFFSET_MS` the first heartbeats may still be in transit.
         if uptime_ms >= MAX_CLOCK_OFFSET_MS {
             let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
             self.diagnosis.update(io, &self.clock);

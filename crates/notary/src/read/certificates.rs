@@ -42,7 +42,7 @@ pub fn collect_certificates(
     answered.sort_by_key(|range| range.sensor);
     let mut excerpts = Vec::new();
     visit_certificates(io, &answered, |found| excerpts.extend(found));
-    // Cutting the list in sensor order leaves the first certificates whole.
+    // Truncating `excerpts` in sensor order leaves the first sensors' certificates complete.
     excerpts.sort_by_key(Excerpt::get_sensor);
     excerpts.truncate(MAX_PAGE_EXCERPTS);
     let mut leaf_bytes = 0;

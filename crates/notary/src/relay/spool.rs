@@ -153,7 +153,7 @@ impl Spool {
                 return (lists, false);
             };
             self.queues.entry(destination).or_default().remove(&entry);
-            // The first pass sends only what is unlikely to be certified by other means.
+            // On its first attempt an `Uncertified` frame waits, since it may be certified without a copy.
             let may_wait = entry.retry_s == 0 && state == BlockState::Uncertified;
             if state == BlockState::Certified {
                 self.remove_frame(entry);
@@ -202,7 +202,7 @@ impl Spool {
         let file_number = self.log.rotate()?;
         for queue in self.queues.values_mut() {
             for mut entry in std::mem::take(queue) {
-                // An unreadable frame keeps its location, and is dropped when its turn comes.
+                // An unreadable frame keeps its `location`, and `take_frames` drops it.
                 if let Ok(frame) = self.log.read(entry.location) {
                     entry.location = self.log.append(&frame);
                 }

@@ -170,7 +170,7 @@ impl Saver {
             store.commit()?;
         }
         if confirmed.is_empty() && !batch.is_backlog() {
-            // Such an answer promises nothing. It only paces the origin.
+            // `message` has no share, so it needs no commit. It only paces the origin.
             actions.send_encoded(origin, message);
             actions.schedule_commit(context.parameters().testimony_interval_ms);
         } else {
@@ -180,7 +180,7 @@ impl Saver {
                 release_ms: context.now.monotonic_ms + hold_ms,
                 message,
             });
-            // The batches of one window arrive within a fraction of the round trip.
+            // The batches of one window arrive within `spread_ms`, and share one commit.
             let spread_ms = (context.delays.round_trip_ms).min(context.tuning.batch_window_ms) / 8;
             let delay_ms = context.tuning.commit_delay_ms.max(spread_ms);
             actions.schedule_commit(delay_ms * u64::from(self.pacing.expects_other_origins()));
@@ -340,7 +340,7 @@ impl Saver {
         if spent_bytes.as_deref() >= Some(&(budget_count * LOOKUP_BYTES_PER_SECOND)) {
             return false;
         }
-        // After a failed or incomplete lookup the reading is stored a second time.
+        // If `find_leaves_cached` fails or exhausts its budget, the reading is stored a second time.
         let (page, cost_bytes) =
             (segments.find_leaves_cached(range, LOOKUP_BUDGET_BYTES)).unwrap_or_default();
         if let Some(spent_bytes) = spent_bytes {

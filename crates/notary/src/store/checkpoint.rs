@@ -34,7 +34,7 @@ pub fn remove_expired(io: &mut SlotIo<'_>) -> Result<()> {
     let row_count = io.store.ledger.row_count();
     (io.store.ledger).remove_expired(io.context.now.wall_ms.saturating_sub(age_ms));
     if io.store.ledger.row_count() < row_count {
-        // A log record of the expiry could remove other rows when replayed under a later registry.
+        // The expiry has no `LogRecord`: under a later registry its replay could remove other rows.
         prune_memory(io.store);
         write_checkpoint(io)?;
     }
@@ -66,7 +66,7 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
         let (sensor, ranges) = (series.sensor(), series.closed_ranges().to_vec());
         let mut blocks = Vec::new();
         (series.rows().iter()).for_each(|row| push_stored_block(&mut blocks, sensor, row));
-        // Any time marks a reading as sealed when the row has no certificate.
+        // These leaves only name readings, so `received_s` is 0.
         let [sealed, uncertified] = [flag::SEALED, flag::IN_UNCERTIFIED_SEAL]
             .map(|flag| series.encode_leaf(|row| row.has(flag).then_some(0)));
         let records = [

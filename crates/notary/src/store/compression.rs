@@ -31,7 +31,7 @@ impl RecordCompressor {
         let free_bytes = MAX_COMPRESSED_COMMIT_BYTES.saturating_sub(log.uncommitted_bytes());
         if self.is_enabled && (MIN_COMPRESSED_BYTES..=free_bytes).contains(&record.len()) {
             let mut bytes = vec![COMPRESSED_VERSION; record.len()];
-            // This fails if compression would not shorten the record.
+            // `bytes` is as long as `record`, so this fails unless compression shortens it.
             if let Ok(length) = (self.compressor).compress_to_buffer(record, &mut bytes[1..]) {
                 return log.append(&bytes[..1 + length]);
             }

@@ -226,7 +226,7 @@ impl SlotIo<'_> {
 
     fn apply_evidence(&mut self, evidence: &Evidence<'_>, scope: &SignerScope) -> bool {
         let (ledger, arrival) = (&mut self.store.ledger, self.context.get_arrival());
-        // An excerpt is accepted beyond its signer's quota, but then only supports existing rows.
+        // An `Excerpt` is accepted beyond its signer's quota, but then only supports existing rows.
         let may_create_rows =
             matches!(evidence, Evidence::Whole(..)) || ledger.has_testimony_capacity(scope);
         let leaves = evidence.parse_leaves().unwrap_or_default();

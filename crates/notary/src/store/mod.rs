@@ -154,7 +154,7 @@ impl Store {
     /// Checks the next segment, and compares the next directory with the catalog.
     pub fn scrub_segments(&mut self) -> std::io::Result<()> {
         self.segments.scrub_next()?;
-        // A stale disk adds a file to the catalog only once it has verified it.
+        // On a stale disk only `Rebuild` adds a file to the catalog, after verifying it.
         if !self.is_stale {
             self.segments.audit_next_partition()?;
         }

@@ -28,7 +28,7 @@ pub fn restore_state(
         io.store.mark_stale()?;
         io.store.segments.discard(&id)?;
     }
-    // A discarded seal must not keep its indices closed. The other seals close theirs again.
+    // A discarded seal must not keep its indices closed. `Rebuild` closes those of the other seals again.
     let resets_closed_ranges = !tenures.is_empty() && io.store.is_stale;
     let mut is_complete = true;
     for &location in locations {
@@ -106,7 +106,7 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
                 seals::apply_stored_seal(io, &id)?;
             }
             Some(SealRecord::Stored(seal)) => {
-                // With its catalog entry, a missing file is repaired like a corrupt one.
+                // If the catalog lists `seal.id`, a missing file is repaired like a corrupt one.
                 is_complete = segments.is_in_catalog(&seal.id)? || segments.contains(&seal.id)?;
                 io.store.last_seal = is_complete.then_some(seal);
             }
@@ -126,7 +126,7 @@ fn adopt_segments(store: &mut Store) -> Result<()> {
         return Ok(());
     }
     if store.log.sequence() == 0 && !store.segments.list_partitions()?.is_empty() {
-        // A station that had stored these segments would have logged them.
+        // `store_seal` logs each segment, so segments beside an empty log prove a loss.
         store.mark_stale()?;
     }
     for path in store.segments.list_legacy_files()? {

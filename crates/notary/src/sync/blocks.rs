@@ -84,7 +84,7 @@ fn store_blocks<'a>(
             _ => is_stale || ledger.has_spare_repair_capacity(slot, block.sensor),
         };
         let witness_bytes = series.layout().get_witness_bytes(block.reading.index);
-        // A block that conflicts with a sealed reading is useless, but a stale disk may have acked it.
+        // A block that `is_pruned` is useless, but a stale disk may have acked it.
         if !is_expected
             || (block.witnesses).is_some_and(|witnesses| witnesses.len() != witness_bytes)
             || (series.is_pruned(block.reading) && !(is_stale && purpose == Purpose::CatchUp))
@@ -282,11 +282,11 @@ impl BlockSet {
     /// at the monotonic `started_ms`. The blocks that a peer has stored since are not needed.
     pub fn create_filter(io: &SlotIo<'_>, started_ms: u64) -> (u64, u64, u64) {
         let (context, wall_ms) = (io.context, io.context.now.wall_ms);
-        // A backfill has brought the witnesses from then on.
+        // The backfill of `ReadingSet` has brought the witnesses from `recent_ms` on.
         let recent_ms =
             wall_ms.saturating_sub(WITNESS_AGE_MS) + context.parameters().clock_tolerance_ms;
         let age_ms = context.now.monotonic_ms - started_ms;
-        // Later blocks may be in flight, so that their digests would differ.
+        // Blocks after `cutoff_ms` may be in flight, so that their digests would differ.
         let cutoff_ms = wall_ms.saturating_sub(age_ms + context.get_transit_ms());
         (recent_ms.min(cutoff_ms), cutoff_ms, age_ms)
     }
@@ -309,7 +309,7 @@ impl ItemSet for BlockSet {
             true => latest_ms.saturating_sub(age_ms) / 1000,
             false => u64::MAX,
         };
-        // Variants can have equal ids, which must not count towards the end of a page.
+        // Variants can have equal ids, which must count only once towards `PAGE_IDS`.
         let mut ids = BTreeSet::new();
         for class in [
             BlockClass::Recent,

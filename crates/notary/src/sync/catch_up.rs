@@ -83,7 +83,7 @@ impl CatchUp {
             return Ok(());
         }
         if io.store.is_stale() {
-            // The rewrite removes damaged files, which would mark the disk stale at every start.
+            // `write_checkpoint` removes damaged log files, which would mark the disk stale at every start.
             checkpoint::write_checkpoint(io)?;
         }
         io.store.mark_caught_up()?;
@@ -103,7 +103,7 @@ impl CatchUp {
     fn has_enough_copies(&self, io: &SlotIo<'_>, lossy_slots: SlotSet) -> bool {
         let (membership, registry) = (&io.context.membership, io.context.registry);
         let (quorum_size, is_stale) = (io.context.quorum().size(), io.store.is_stale());
-        // The testimony of a retiring member cannot be restored before its replacement.
+        // The testimony of a member that `is_retiring` cannot be restored before its replacement.
         let is_retiring = |member: &_| registry.is_station_retiring(membership.cell, *member);
         if self.complete_slots.len() < quorum_size - 1
             || (is_stale && membership.stations().iter().any(is_retiring))

@@ -95,7 +95,7 @@ impl Synchronizer {
         wait_ms: u64,
     ) -> Result<()> {
         let slot = io.context.sender;
-        // A notary that was closed has dropped the requests that arrived meanwhile.
+        // A peer with a new `incarnation` has dropped the requests that arrived while it was closed.
         if self.testimony.set.get_incarnation(slot.into()) != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
         }
@@ -191,7 +191,7 @@ impl Synchronizer {
         if !self.catch_up.is_rebuilt(io.store) && self.informed_slots.len() >= quorum.size() - 1 {
             self.catch_up.rebuild.advance(io)?;
         }
-        // Captured peers alone must not be able to interrupt the testimony and the repairs.
+        // It takes `k + 1` peers, so that captured ones cannot suspend testimony fetches and repairs.
         let needs_backfill = |slot: &SlotId| {
             self.testimony
                 .needs_backfill((*slot).into(), io.get_now_ms())
@@ -262,7 +262,7 @@ impl Synchronizer {
                         self.catch_up.complete_slots.insert(get_slot(peer));
                         return Ok(());
                     }
-                    // Each peer starts with another signer, so that most lists later have equal digests.
+                    // Each peer starts with another `signer`, so that most later passes find equal digests.
                     let signer = stations[(count + usize::from(peer)) % stations.len()];
                     self.statements.start_pass(peer, &signer);
                     Stage::Statements(count + 1)

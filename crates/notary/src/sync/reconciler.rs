@@ -360,7 +360,7 @@ impl<S: ItemSet> Reconciler<S> {
                         push_item(&mut items, &item.transpose()?.unwrap_or_default());
                     }
                 }
-                // An item that is requested alone is compressed already.
+                // The items of a set with one id per request are compressed already; 0 marks plain bytes.
                 SyncBody::Items(match S::REQUEST_IDS {
                     1 => [&[0], &items[..]].concat(),
                     _ => compress(&items),
@@ -406,7 +406,7 @@ impl<S: ItemSet> Reconciler<S> {
             queue.extend(needed_ids.iter().map(|id| Fetch::new(*id, due_ms, true)));
         }
         let list = answer.body.unpack_items();
-        // Only a full answer may leave items out, or a short one could cause a long request again.
+        // Only an answer of `ANSWER_BYTES` may omit items, or a short one could cause a long request again.
         let padding = std::iter::repeat(&[][..]).take_while(|_| list.len() < ANSWER_BYTES);
         let (mut items, mut repeated_count) = (iterate_items(&list).chain(padding), 0);
         for mut fetch in request.fetches {

@@ -90,7 +90,7 @@ impl RecordSync {
             let records = std::mem::take(&mut self.set.received);
             let ids = Vec::from_iter(records.iter().map(Record::id));
             io.store.store_records(records)?;
-            // A record may depend on one that has not arrived, so the next pass fetches it again.
+            // A record may depend on a missing one. Its scope stays out of `synchronized` until the next pass.
             if io.store.registry().list_missing_ids(&ids).next().is_some() {
                 (self.set.pulls.entry(peer).or_default().running_scopes).clear();
             }
@@ -148,7 +148,7 @@ impl ItemSet for RecordSet {
 
     fn store_item(&mut self, io: &mut RecordIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         let record = decode_records(reply.item).unwrap_or_default().pop();
-        // The replacement waits for this member, so this member must not wait for such a record.
+        // A replacement waits for this member's list, so a record that `needs_retiring_endorser` is skipped.
         let is_storable = |record: &Record| !io.store.registry().needs_retiring_endorser(record);
         self.received.extend(record.filter(is_storable));
         Ok(Outcome::Finished)

@@ -91,7 +91,7 @@ impl Reconciler<SegmentSet> {
         };
         if !repair_ids.is_empty() {
             self.set.repair_ms = now_ms + REPAIR_INTERVAL_MS;
-            // The rotation keeps segments that no peer has from hiding the others.
+            // `offset` rotates, so that segments which no peer has cannot starve the other `repair_ids`.
             let offset = (now_ms / REPAIR_INTERVAL_MS) as usize * MAX_REPAIRS_PER_INTERVAL
                 % repair_ids.len();
             repair_ids.rotate_left(offset);
@@ -100,7 +100,7 @@ impl Reconciler<SegmentSet> {
         for slot in context.membership.list_peer_slots() {
             let (peer, state) = (slot.into(), &mut self.set.peers[slot]);
             if !context.live_slots.contains(slot) {
-                // Announcements may have been lost meanwhile.
+                // A `SealMessage::Announce` of the silent peer may be lost, so a pass follows its return.
                 state.next_pass_ms = 0;
                 continue;
             }

@@ -182,7 +182,7 @@ impl ItemSet for TestimonySet {
             decode_value(&query.filter).unwrap_or_default();
         let from = match query.peer {
             Some(peer) => {
-                // Between two pages, a checkpoint may replace testimony with excerpts of a lower key.
+                // Between two pages, the peer's checkpoint may replace testimony with excerpts below `from_key`.
                 self.followers[usize::from(peer)].needs_pass |= query.from_key > 0;
                 if from == 0 { 0 } else { u32::MAX }
             }
@@ -241,7 +241,7 @@ impl ItemSet for TestimonySet {
                 (testimony.expand(&leaves), Some(&leaves))
             }
             None => {
-                // A checkpoint may have replaced the testimony with excerpts under later numbers.
+                // The peer's `write_checkpoint` may have replaced the testimony with excerpts under later numbers.
                 self.followers[context.sender].needs_pass = true;
                 return Ok(Outcome::Finished);
             }
@@ -255,13 +255,13 @@ impl ItemSet for TestimonySet {
                 fetch.progress.push(1);
                 return Ok(Outcome::Partial);
             }
-            // It may be valid under records that have not arrived.
+            // `evidence` may be valid under registry records that have not arrived.
             io.reject_message();
             return Ok(Outcome::Postponed);
         }
         io.actions.status.fetched_testimonies += 1;
         (self.signatures).extend(evidence.get_parts().map(|(_, signature)| signature.clone()));
-        // Only a certificate justifies an excerpt beyond its signer's quota.
+        // Only `store_certificates` stores an excerpt beyond its signer's quota.
         let has_capacity = (io.store.get_signer_scope(context, &evidence))
             .is_some_and(|scope| io.store.ledger().has_testimony_capacity(&scope));
         if !(has_capacity && io.store_evidence(evidence, resolved)?) {

@@ -104,7 +104,7 @@ impl Series {
         let limit =
             max_per_index.saturating_add((block.source == Source::Origin(rules.slot)).into());
         let has_capacity = rows.iter().filter(is_counted).count() < limit;
-        // Repair offers only blocks from origins, and an origin's block may be acknowledged.
+        // `list_offers` passes on only `Source::Origin` rows, and such a block may have been acked.
         let is_from_origin = |row: &Row| matches!(row.source, Source::Origin(_));
         match rows.iter().find(|row| is_same_block(row, block)) {
             Some(row) if !has_capacity || is_from_origin(row) || !is_from_origin(block) => {
@@ -132,7 +132,7 @@ impl Series {
         }
         if let Some((slot, index)) = last.filter(|(_, index)| self.is_closed(*index)) {
             (state.alarms.closed_arrivals).insert(slot, (self.sensor, index));
-            // The block may complete a window of conflicts that have left memory.
+            // The block may complete a window of the pruned rows in `cached_conflicts`.
             let cached = (state.alarms.cached_conflicts.iter_mut())
                 .flat_map(|cache| cache.extract_if(.., |entry| entry.0 == self.sensor));
             for (_, row) in Vec::from_iter(cached) {

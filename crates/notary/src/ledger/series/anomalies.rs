@@ -59,7 +59,7 @@ impl Series {
     /// reading, or a whole window that does not match its witness. An honest origin does so only
     /// for someone who has the sensor's link key.
     pub fn list_refuted_origins(&self, rules: &Rules) -> SlotSet {
-        // The blocks of a fork have valid witnesses.
+        // After `has_forked`, a conflicting block has a valid witness and incriminates no origin.
         if self.has_forked {
             return SlotSet::EMPTY;
         }

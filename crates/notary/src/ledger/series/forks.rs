@@ -115,7 +115,7 @@ impl Series {
             let counted = conflict.filter(|row| Some(row.index) > self.guesses.last_restored_index);
             (suspect.clone(), counted.map(|row| row.timestamp_ms))
         }));
-        // A window at closed indices can be a second copy of readings that have expired.
+        // A window at closed indices may repeat expired readings, so it needs `has_conflict`.
         self.has_forked |= has_conflict || rows.iter().all(|(row, _)| !self.is_closed(row.index));
         let guess_bits = self.guesses.max_matched_count.next_power_of_two().ilog2() + 1;
         let bits = match self.layout.witness_length {

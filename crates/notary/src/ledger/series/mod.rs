@@ -313,7 +313,7 @@ impl Series {
             }
         }
         if self.rows.capacity() - self.rows.len() < rows.len() {
-            // Doubling the rows of every sensor would leave a third of a station's heap unused.
+            // Doubling the capacity of `rows` for every sensor would leave a third of the heap unused.
             let spare_count = match self.rows.len() {
                 length @ ..BUSY_SENSOR_ROWS => 7 + length / 4,
                 length => length,

@@ -66,7 +66,7 @@ impl Chunk {
         for ((reading, certified_s), item) in leaf.iter().zip(items) {
             details = if item.is_empty() { details } else { item };
             let mut reader = ByteReader::new(details);
-            // The source is forgotten. It must not be testimony, because the block may have been acked.
+            // `source` is not packed. It must not be `Testimony`, because the block may have been acked.
             let mut row = Row::new(reading, None, Source::Repair(SlotId(0)), 0);
             row.flags = reader.read_u8().ok()?;
             let attested = SlotSet::from_bits(reader.read_varint().ok()?);
@@ -147,7 +147,7 @@ impl Series {
         };
         let indices =
             Vec::from_iter((self.rows.iter().filter(|row| is_packable(row))).map(|row| row.index));
-        // These rows at each end of a run complete the windows, and bound the timestamps, of its neighbours.
+        // `edge_length` rows at each end of a run stay unpacked, for the windows and order of adjacent indices.
         let edge_length = usize::from(self.layout.get_max_window_length() - 1).max(1);
         for run in indices.chunk_by(|index, next| index + 1 == *next).rev() {
             let follows_chunk =
@@ -179,7 +179,7 @@ impl Series {
     fn unpack_chunks(&mut self, is_selected: impl Fn(&Chunk) -> bool) {
         let row_count = self.count_rows();
         let chunks = Vec::from_iter(self.chunks.extract_if(.., |chunk| is_selected(chunk)));
-        // Growing in steps would touch a page of the allocator for each size.
+        // Growing `rows` in steps would touch a page of the allocator for each size.
         self.rows.reserve_exact(row_count - self.count_rows());
         for chunk in chunks {
             let row_offset = self.find_row_offset(chunk.range.first_index);

@@ -78,7 +78,7 @@ impl Ledger {
                     series.enqueue(state);
                 }
                 let idle_ms = monotonic_ms.saturating_sub(window.updated_ms);
-                // Most windows await the sensor's next block, and their rows are not cached.
+                // Most windows await the sensor's next block. `awaits_tail` avoids a cache miss on their rows.
                 let awaits_tail =
                     window.has_unsent_tail && series.last_index < Some(window.last_index);
                 let min_idle_ms = if awaits_tail {

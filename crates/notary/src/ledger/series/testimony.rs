@@ -95,7 +95,7 @@ impl Ledger {
         for leaf in leaves {
             self.update_series(leaf.sensor(), |series, state| {
                 let mut hint = usize::MAX;
-                // Readings ascend, so an insertion never moves a row that is already resolved.
+                // Readings ascend, so `insert_reading` never moves a row that is in `resolved`.
                 for (reading, received_s) in leaf.iter() {
                     if !scope.timestamps.contains(&reading.timestamp_ms) {
                         continue;

@@ -152,7 +152,7 @@ impl Series {
         for index_rows in group_by_index(&self.rows[range]) {
             row_offsets = row_offsets.end..row_offsets.end + index_rows.len();
             let has_binding = index_rows.iter().any(|row| rules.is_binding(row));
-            // Testimony has no limit per index, so a signer that equivocates could exhaust the search.
+            // Testimony has no limit per index, so an equivocating signer could exceed `MAX_GUESSES`.
             let mut testimony_counts = [0_usize; MAX_SLOTS];
             for slot in index_rows.iter().filter_map(get_sole_signer) {
                 testimony_counts[slot] += 1;
@@ -164,7 +164,7 @@ impl Series {
             };
             let candidates = row_offsets.clone().filter(is_candidate);
             let group = Vec::from_iter(candidates.filter_map(&mut compute_tag));
-            // An earlier search may have tried one row of each signer that has equivocated since.
+            // `tried_count` includes one row per equivocating signer, which an earlier search may have tried.
             let equivocator_count = testimony_counts.iter().filter(|count| **count > 1).count();
             tried_count = tried_count.saturating_mul((group.len() + equivocator_count) as u64);
             groups.push(group);
