@@ -16,6 +16,31 @@ changes nothing outside its slot. The histories of 58 of 60 seeds stayed identic
 The ledger's fields and rows are private. Code outside it reads rows through a `SeriesView`, which has unpacked the requested range, so no caller
 can overlook a packed row. Quota counters panic on underflow instead of saturating, and each pruning recounts the ledger's totals.
 
-**What it did not achieve.** The crate did not shrink: explicit inputs cost lines, and it grew from 13,207 to about 19,000 lines while it gained
-broadcast reception, differential catch-up and replica streams. `Shared` has become `Station`, which only `Node` changes. Sets of slots have a type,
-`SlotSet` in `evidence`, but single slots and indices are plain integers.
+The components did not shrink the crate: explicit inputs cost lines, and it grew from 13,207 to 18,444 while it gained broadcast reception,
+differential catch-up and replica streams. `Shared` has become `Station`, which only `Node` changes.
+
+## Making it smaller
+
+Counts are lines outside tests. One reconciler and the removal of the vetoes brought the crate to 17,098. Each step below left the simulator's
+histories of seeds 0 to 299 identical, byte for byte.
+
+| Step | Lines |
+|---|---|
+| `SlotIo` in place of `Holdings`, `FrameInput` and separate arguments; one generational map, time file and leaf encoder | 16,672 |
+| The store opens its own files; no `Proposer`; one `SlotStatus` for the counters; lookups by `SensorRange` | 16,516 |
+| One encoder of short testimony; derived defaults; longer type names | 16,461 |
+| `SlotId` in place of `u8` | 16,513 |
+| The sender of a message is in the `Context`, and the relay in `OriginIo` | 16,393 |
+
+Most of the gain is fewer parameters and layers, and named intermediate values where an expression had spanned several lines. About 25 lines moved
+to `evidence::encoding`, which three crates now share.
+
+| Option | Outcome |
+|---|---|
+| The seal fetches certificates through `sync`'s `CertificateSet` | Rejected on paper. Both already call `collect_certificates` and `store_certificate_page`. The rest is policy: the seal sends a bundle, limits the rate and checks its proposal again on the answer. It would save under 30 lines and change the wire format |
+| Deferred testimony as a postponed fetch | Rejected on paper: 120 lines less, but each testimony that overtakes its blocks would cross the link twice |
+| A trait object for the seven reconcilers | Rejected on paper: the trait is as long as the three lists that it replaces |
+| A type for a reading's index | Not built. `ReadingRef` carries it from the firmware to the exports, and the ledger computes with it throughout |
+
+**Wrong guess.** That the crate still held large copies. A search for repeated runs of six lines found none in its code outside tests.
+`SlotId` was expected to shorten the code, and added 52 lines, mostly signatures that no longer fit a line.
