@@ -223,6 +223,7 @@ A model instance that wrote none of them compared every test with 15bd3ae. No ex
 | The browser tests await the first of the panel's headings | Accepted. The text must still appear, and in the first heading |
 | The archive test dates its certificate beside the refuting reading | Its assertions are as strict, but the input now avoids a real limit, which `docs/verdicts.md` states and a test of its own now covers. With more than `k` declared stations, the archive can give `notaries_compromised` where a query of all times gives `conflict`. No invariant applies there, and both are `unverifiable` |
 | An uncertified `clock_unknown` row may be followed by `verified` (22e0628) | The former rule was wrong: in seed 13252 one answer has the genuine row, `pending` with a clock error of 16 s, and a captured origin's copy without one. The new rule was weaker than necessary. It also passed a reader that loses or invents a clock error, in runs where nobody can forge a copy. Both checkers now make the exception only if the history's setup says that a station is captured, and only for a row without a clock error. Keying rows on the clock error was rejected: it makes the exception in every run, and for certified rows too |
+| That restriction itself (1abda37), read by another instance | Accepted. In both checkers the excepted rows are a subset of the former ones, and the second checker's rule on duplicates now binds every scenario without a capture or a theft. A history without the flag gets the strict rule. The new test fails under the former `rules.py`. The flag is still wider than needed: it covers the whole run, also other cells, the time before the capture, and behaviours that forge nothing |
 
 | Finding | Outcome |
 |---|---|
