@@ -68,3 +68,37 @@ With the stations limited to 1%, the manual claimed 99.56%, but release 0.3.0 ha
 | Both; eight seeds. Built | 99.4 to 99.8%, none lost |
 | The first, and late replies wait for 0, 1 or 3 frames; seed 0 | 99.7, 99.3, 97.3% |
 | The same without repetition on LoRa | 99.6, 98.6, 97.4% |
+
+## A burst of requests at 1%
+
+At the end of `lora-one-percent` 818 sensors ask for an ack in the same second. On seed 0 one of them was still unacked after 1,800 s.
+
+An ack takes 61.7 ms, so the law allows a station 583 an hour. The bucket gave one every 7.7 s and held 39. Even with one ack per sensor and an even
+spread, that is (818 - 7 x 39) / 0.91 = 600 s. The rest had three causes:
+
+- After three timeouts, 53 s, a closing sensor retransmits its range in frames of three blocks, and after eight in a frame of one. 1,263 acks were needed.
+- 667 sensors hear only stations 0, 1, 3, 4 and 5, and only 133 of them station 3. After 600 s three stations were mostly idle, and four saturated.
+- By then a sensor retries every 225 to 280 s, so one more refusal costs that much.
+
+Little airtime was wasted: 1,289 of 1,348 downlinks were accepted acks. But stations used the sensors' bucket, which holds back 4.8 s of every
+hour's 36 for a packet of unknown length. A station knows the length, so its bucket can hold 108 acks instead of 39.
+
+| Option | Last ack after the end | Within two periods | Never verified |
+|---|---|---|---|
+| Before; seed 0 in two builds | 1,733 s, and over 1,800 s | 99.75 and 99.64% | 3 in the second |
+| A station without airtime delays a retry by 6 s, so that the origin picks another relay, alone; seed 0 | 1,751 s | 99.75% | |
+| A bucket of 14 minutes, with late replies only while 11.5 are left; five seeds | 894 to 1,169 s | 99.60 to 99.79% | 2 on four seeds |
+| The third row and the delay of retries; five seeds | 957 to 1,132 s | 99.55 to 99.77% | 0 on four seeds |
+| The third row and a delay of all requests; five seeds | 763 to 1,006 s | 99.71 to 99.81% | 0 on four seeds |
+| The third row and no late replies; five seeds | 900 to 1,025 s | 99.70 to 99.86% | 2 on four seeds |
+| 50% of the limit and a bucket of 58 minutes, with the delay of retries; seed 0 | 1,252 s | 99.77% | |
+| A bucket of 14 minutes that starts half full, with late replies while it is half full; ten seeds | 880 to 1,253 s | 99.61 to 99.83% | 12 |
+| The same with 90 s reserved for clock synchronization; ten seeds. Built | 1,004 to 1,189 s | 99.42 to 99.81% | 0 |
+
+The first guess, that the random choice of a relay starved sensors, was wrong: the delay only moved acks to stations that the last sensors do not hear.
+Delaying all requests gains about 100 s, but needs a queue and a timer in the forwarder and holds readings back, so it was dropped. Without late replies,
+a station whose saves take over 6 s could ack nothing. Firmware that kept its range while closing would need a third fewer acks; it was not built, because
+it would hide what released firmware does.
+
+The readings that never verified were `clock_unknown`: during the installation, six synchronization frames in a row got no reply. The reserve trades
+those for later acks and gap reports of other sensors. The longest ack latency rose from 1,828 to 2,726 s.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pastnet_protocol::lora::{Region, get_airtime_us};
-use pastnet_protocol::{SensorId, StationId, identify_uplink};
+use pastnet_protocol::{Frame, SensorId, StationId, identify_uplink};
 use pastnet_station::forwarder::{Downlink, ReceiveWindows, Uplink};
 use rand::Rng;
 
@@ -90,7 +90,7 @@ impl LoraMedium {
     /// Has `station` transmit `packet` in one of the sensor's receive windows.
     pub fn send_reply(&mut self, now_ms: u64, station: StationId, sensor: SensorId, packet: &[u8]) {
         let downlinks = self
-            .get_transmitter(station)
+            .get_transmitter(now_ms, station)
             .send_reply(now_ms, sensor, packet);
         self.add_downlinks(station, downlinks);
     }
@@ -147,12 +147,15 @@ impl LoraMedium {
             counter_us: 0,
             frequency_hz: emission.frequency_hz,
             spreading_factor: self.settings.spreading_factor,
+            is_synchronization: Frame::parse(&packet).is_ok_and(|frame| frame.is_empty()),
         };
         let is_last_fragment = identify_uplink(&packet).is_some_and(|(_, is_last)| is_last);
         for &station in &stations {
-            let downlinks =
-                self.get_transmitter(station)
-                    .handle_uplink(sensor, uplink, is_last_fragment);
+            let downlinks = self.get_transmitter(now_ms, station).handle_uplink(
+                sensor,
+                uplink,
+                is_last_fragment,
+            );
             self.add_downlinks(station, downlinks);
         }
         let receivers = stations.into_iter().map(Some).collect();
@@ -169,9 +172,9 @@ impl LoraMedium {
         index.map_or(&[], |index| &self.topology.sensors[index].audible_stations)
     }
 
-    fn get_transmitter(&mut self, station: StationId) -> &mut ReceiveWindows {
+    fn get_transmitter(&mut self, now_ms: u64, station: StationId) -> &mut ReceiveWindows {
         self.transmitters.entry(station).or_insert_with(|| {
-            let mut windows = ReceiveWindows::new(Region::Eu868);
+            let mut windows = ReceiveWindows::new(now_ms, Region::Eu868);
             if self.settings.disables_second_window {
                 windows.disable_window(1);
             }

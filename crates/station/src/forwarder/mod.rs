@@ -2,6 +2,7 @@
 //!
 //! It shares the radio address with plain frames: its first byte is 1 or 2, and theirs at least 64.
 
+mod airtime_budget;
 mod windows;
 
 use std::net::{IpAddr, SocketAddr};
@@ -11,7 +12,7 @@ use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use pastnet_evidence::read::{LoraProblem, LoraStatus};
 use pastnet_notary::FORWARDER_IP;
 use pastnet_protocol::lora::{Region, SPREADING_FACTORS};
-use pastnet_protocol::{Reply, identify_uplink};
+use pastnet_protocol::{Frame, Reply, identify_uplink};
 use pastnet_storage::LoraSettings;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -233,7 +234,7 @@ impl Forwarders {
             return Some(index);
         }
         let windows = self.transmitter.map(|(region, power_dbm)| {
-            let mut windows = ReceiveWindows::new(region);
+            let mut windows = ReceiveWindows::new(now_ms, region);
             if power_dbm > region.get_max_powers_dbm()[0] {
                 windows.disable_window(0);
             }
@@ -277,6 +278,7 @@ impl Forwarders {
             counter_us: packet.tmst,
             frequency_hz: (packet.freq * 1e6).round() as u32,
             spreading_factor,
+            is_synchronization: Frame::parse(&payload).is_ok_and(|frame| frame.is_empty()),
         };
         if let Some(windows) = &mut self.concentrators[index].windows {
             let downlinks = windows.handle_uplink(sensor, uplink, is_last_fragment);

@@ -4,8 +4,10 @@
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
-use pastnet_protocol::lora::{DutyCycle, RECEIVE_DELAYS_MS, Region, get_airtime_us};
+use pastnet_protocol::lora::{RECEIVE_DELAYS_MS, Region, get_airtime_us};
 use pastnet_protocol::{Reply, ReplyBody, SensorId};
+
+use super::airtime_budget::AirtimeBudget;
 
 /// A packet forwarder needs a packet this long before its transmission.
 const MIN_LEAD_MS: u64 = 200;
@@ -24,6 +26,9 @@ pub struct Uplink {
     pub counter_us: u32,
     pub frequency_hz: u32,
     pub spreading_factor: u8,
+    /// Whether it is an empty frame, which asks for the time. Its reply has priority, because a sensor
+    /// that gets none takes readings that never verify. Any other reply can come later.
+    pub is_synchronization: bool,
 }
 
 /// A packet to transmit.
@@ -49,27 +54,26 @@ struct Mailbox {
 pub struct ReceiveWindows {
     mailboxes: [HashMap<SensorId, Mailbox>; 2],
     region: Region,
-    /// The duty cycle by window. A limit of 0 disables the window.
-    limits_permille: [u16; 2],
-    duty_cycles: [DutyCycle; 2],
+    /// By receive window.
+    budgets: [AirtimeBudget; 2],
     /// The scheduled transmissions that have not ended.
     busy_times_ms: Vec<Range<u64>>,
 }
 
 impl ReceiveWindows {
-    pub fn new(region: Region) -> Self {
+    pub fn new(now_ms: u64, region: Region) -> Self {
         Self {
             mailboxes: Default::default(),
             region,
-            limits_permille: region.get_duty_cycles_permille(),
-            duty_cycles: Default::default(),
+            budgets: (region.get_duty_cycles_permille())
+                .map(|limit| AirtimeBudget::new(now_ms, limit)),
             busy_times_ms: Vec::new(),
         }
     }
 
     /// Stops using the receive window with `window_index`.
     pub fn disable_window(&mut self, window_index: usize) {
-        self.limits_permille[window_index] = 0;
+        self.budgets[window_index] = AirtimeBudget::DISABLED;
     }
 
     /// Returns the frequency of the last uplink of `sensor`, if the region has no window after it.
@@ -95,8 +99,8 @@ impl ReceiveWindows {
             self.mailboxes[0].clear();
         }
         // The sensor has often retried since, so a late reply must not take the airtime of a new one.
-        let has_spare_airtime = (self.limits_permille.iter().zip(self.duty_cycles))
-            .any(|(limit, duty_cycle)| *limit > 0 && duty_cycle.has_spare_airtime(uplink.end_ms));
+        let has_spare_airtime =
+            (self.budgets.iter()).any(|budget| budget.has_spare_airtime(uplink.end_ms));
         let packets = previous
             .filter(|_| has_spare_airtime)
             .map(|mailbox| mailbox.packets)
@@ -146,12 +150,13 @@ impl ReceiveWindows {
             .div_ceil(u64::from(self.region.get_downlink_bandwidth_khz() / 125));
         let frequencies_hz = self.region.get_window_frequencies_hz(uplink.frequency_hz);
         let get_times_ms = |start_ms| start_ms..start_ms + airtime_us.div_ceil(1000);
+        let budgets = (self.budgets)
+            .map(|budget| budget.deduct_airtime(now_ms, airtime_us, uplink.is_synchronization));
         let is_usable = |&(window, start_ms): &(usize, u64)| {
             let end_ms = get_times_ms(start_ms).end;
             frequencies_hz[window].is_some()
-                && self.limits_permille[window] > 0
+                && budgets[window].is_some()
                 && start_ms >= now_ms + MIN_LEAD_MS
-                && now_ms >= self.duty_cycles[window].get_next_time_ms()
                 && (self.busy_times_ms.iter()).all(|busy| {
                     busy.end + PACKET_GAP_MS <= start_ms || end_ms + PACKET_GAP_MS <= busy.start
                 })
@@ -166,11 +171,7 @@ impl ReceiveWindows {
             .find(is_usable),
         }?;
         let times_ms = get_times_ms(start_ms);
-        self.duty_cycles[window].record_transmission(
-            now_ms,
-            airtime_us,
-            self.limits_permille[window],
-        );
+        self.budgets[window] = budgets[window]?;
         self.busy_times_ms.push(times_ms.clone());
         mailbox.open_window = Some((window, times_ms.end + PACKET_GAP_MS));
         Some(Downlink {
@@ -203,6 +204,7 @@ mod tests {
             counter_us,
             frequency_hz,
             spreading_factor: 7,
+            is_synchronization: false,
         }
     }
 
@@ -215,7 +217,7 @@ mod tests {
 
     #[test]
     fn a_reply_takes_the_first_window_that_is_free_and_not_too_close() {
-        let mut windows = ReceiveWindows::new(Region::Eu868);
+        let mut windows = ReceiveWindows::new(0, Region::Eu868);
         for number in 0..3 {
             windows.handle_uplink(SensorId(number), create_uplink(0, 868_100_000), true);
         }
@@ -238,8 +240,9 @@ mod tests {
 
     #[test]
     fn a_late_reply_is_dropped_while_airtime_is_scarce() {
-        for (ack_count, expected_count) in [(10, 1), (25, 0)] {
-            let mut windows = ReceiveWindows::new(Region::Eu868);
+        // The budget starts half full, and two acks take 15 s to refill.
+        for (ack_count, expected_count) in [(2, 1), (3, 0)] {
+            let mut windows = ReceiveWindows::new(0, Region::Eu868);
             windows.disable_window(1);
             for (now_ms, number) in (0..).step_by(200).zip(1..=ack_count) {
                 windows.handle_uplink(SensorId(number), create_uplink(now_ms, 868_100_000), true);
@@ -254,7 +257,7 @@ mod tests {
 
     #[test]
     fn nothing_is_sent_in_a_sub_band_with_a_lower_limit_or_outside_the_band() {
-        let mut windows = ReceiveWindows::new(Region::Eu868);
+        let mut windows = ReceiveWindows::new(0, Region::Eu868);
         windows.handle_uplink(SensorId(0), create_uplink(0, 868_900_000), true);
         windows.handle_uplink(SensorId(1), create_uplink(500, 902_300_000), true);
         assert_eq!(
@@ -275,7 +278,7 @@ mod tests {
             (Region::Au915, 917_400_000, Some(925_100_000)),
             (Region::Au915, 914_900_000, None),
         ] {
-            let mut windows = ReceiveWindows::new(region);
+            let mut windows = ReceiveWindows::new(0, region);
             let mut send = |number| {
                 windows.handle_uplink(SensorId(number), create_uplink(0, uplink_hz), true);
                 list_starts(windows.send_reply(500, SensorId(number), &ACK)).pop()
@@ -285,9 +288,81 @@ mod tests {
         }
     }
 
+    /// Returns the times of the replies in the 1% band, if a sensor asks every `interval_ms` in `times_ms`.
+    fn list_reply_times_ms(
+        times_ms: Range<u64>,
+        interval_ms: usize,
+        spreading_factor: u8,
+        packet: &[u8],
+    ) -> Vec<Range<u64>> {
+        let mut windows = ReceiveWindows::new(0, Region::Eu868);
+        windows.disable_window(1);
+        let request_reply = |(now_ms, number)| {
+            let uplink = Uplink {
+                spreading_factor,
+                is_synchronization: true,
+                ..create_uplink(now_ms, 868_100_000)
+            };
+            windows.handle_uplink(SensorId(number), uplink, true);
+            windows.send_reply(now_ms, SensorId(number), packet)
+        };
+        let downlinks = times_ms
+            .step_by(interval_ms)
+            .zip(0..)
+            .flat_map(request_reply);
+        downlinks.map(|downlink| downlink.times_ms).collect()
+    }
+
+    #[test]
+    fn an_idle_concentrator_answers_a_burst_and_a_restarted_one_half_of_it() {
+        for (start_ms, expected_counts) in [(600_000, 110..120), (0, 55..60)] {
+            let replies = list_reply_times_ms(start_ms..start_ms + 30_000, 200, 7, &ACK);
+            assert!(expected_counts.contains(&replies.len()), "{replies:?}");
+        }
+    }
+
+    #[test]
+    fn a_sensor_without_a_clock_is_answered_when_other_replies_have_spent_the_budget() {
+        let mut windows = ReceiveWindows::new(0, Region::Eu868);
+        windows.disable_window(1);
+        let mut is_answered = |number: u32, is_synchronization| {
+            let now_ms = 200 * u64::from(number);
+            let uplink = Uplink {
+                is_synchronization,
+                ..create_uplink(now_ms, 868_100_000)
+            };
+            windows.handle_uplink(SensorId(number), uplink, true);
+            !(windows.send_reply(now_ms, SensorId(number), &ACK)).is_empty()
+        };
+        let refused_number = (0..100)
+            .find(|number| !is_answered(*number, false))
+            .unwrap();
+        assert!((1..=10).all(|offset| is_answered(refused_number + offset, true)));
+        assert!(!is_answered(refused_number + 11, false));
+    }
+
+    #[test]
+    fn a_burst_and_the_overload_after_it_stay_within_the_duty_cycle_in_every_hour() {
+        const HOUR_MS: u64 = 3_600_000;
+        for (spreading_factor, packet) in [(7, &ACK[..]), (9, &[1; 115]), (12, &[1; 51])] {
+            let replies = list_reply_times_ms(HOUR_MS..3 * HOUR_MS, 500, spreading_factor, packet);
+            let get_hour_total_ms = |index: usize| {
+                (replies[index..].iter())
+                    .take_while(|times_ms| times_ms.start < replies[index].start + HOUR_MS)
+                    .map(|times_ms| times_ms.end - times_ms.start)
+                    .sum::<u64>()
+            };
+            let total_ms = (0..replies.len()).map(get_hour_total_ms).max().unwrap();
+            assert!(
+                (33_000..=36_000).contains(&total_ms),
+                "SF{spreading_factor}: {total_ms}"
+            );
+        }
+    }
+
     #[test]
     fn each_window_stays_within_its_duty_cycle_under_overload() {
-        let mut windows = ReceiveWindows::new(Region::Eu868);
+        let mut windows = ReceiveWindows::new(0, Region::Eu868);
         let mut totals_ms = [0, 0];
         for (now_ms, number) in (0..3_600_000).step_by(170).zip(0..) {
             windows.handle_uplink(SensorId(number), create_uplink(now_ms, 868_100_000), true);
