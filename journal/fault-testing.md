@@ -97,3 +97,18 @@ declarations and skips catch-up. Five are caught within the first 50 seeds, and 
 
 Random seeds have four sensors, so they never reach paging or the allowances. Power loss on real processes does not undo directory changes.
 A retired station stops, so its keys are not used after the replacement.
+
+## A read that outlasts its partition
+
+`disk-loss` once recorded no cut-off query on real processes, at a load average of 250. A query counted only if it ended within the partition. That lasts
+16 s and a lost request takes 10 s, so only the queries of the first 6 s could count.
+
+| Condition | Cut-off queries before the change |
+|---|---|
+| Three runs at a load average of about 150 | 59 to 63 |
+| All stations paused for 5 to 7 s from 16 s on, simulated. The first guess was that waiting reads fill the runner's 64 tasks | 43 to 57 |
+| All processes on one core beside 60 busy loops | 17 |
+| The runner stopped from 21.9 to 28.1 s, or from 31.9 to 38.1 s | 0, without a violation, as in the failure |
+
+The reader answered correctly in each. A read now also counts if it starts in the partition and receives responses from fewer than a quorum, whenever it ends.
+Both checkers then require `pending` of it. The runner must still start one read within the 16 s.

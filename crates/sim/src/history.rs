@@ -190,7 +190,8 @@ pub struct Query {
     pub started_ms: u64,
     /// Whether the reader claimed a fresh quorum for the whole range.
     pub is_complete: bool,
-    /// Whether the reader could reach fewer than a quorum of the cell throughout the query.
+    /// Whether the reader could reach fewer than a quorum of the cell at the start of the query, and
+    /// either until its end or for long enough that fewer than a quorum responded.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cut_off: bool,
     /// Whether this is the sensor's last query, after the faults stopped and the system settled.

@@ -1,11 +1,11 @@
 //! Turns the pages of one read into one history event per sensor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_client::{Page, Reading};
 use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
-use pastnet_protocol::{Payload, SensorId};
+use pastnet_protocol::{Payload, SensorId, StationId};
 
 use super::RunContext;
 use crate::history::{Event, Query, Row, Rule, Values, Verdict};
@@ -24,6 +24,8 @@ pub struct QueryLog {
     /// The sensors whose event has not been recorded yet.
     open_queries: BTreeMap<SensorId, Query>,
     has_failed: bool,
+    /// The stations whose responses the read has received.
+    responders: BTreeSet<StationId>,
 }
 
 impl QueryLog {
@@ -56,6 +58,7 @@ impl QueryLog {
             purpose,
             open_queries: ranges.into_iter().filter_map(create_query).collect(),
             has_failed: false,
+            responders: BTreeSet::new(),
         }
     }
 
@@ -125,6 +128,11 @@ impl QueryLog {
         }
     }
 
+    /// Notes that the read is about to receive a response from `station`.
+    pub fn add_responder(&mut self, station: StationId) {
+        self.responders.insert(station);
+    }
+
     /// Notes that the reader reported an error.
     pub fn add_error(&mut self) {
         self.has_failed = true;
@@ -153,18 +161,25 @@ impl QueryLog {
             ..
         } = context;
         let mut query = self.open_queries.remove(&sensor)?;
-        let members = topology.list_members(sensor.cell());
-        let reachable_count = members
-            .filter(|station| !timeline.is_unreachable(*station, query.started_ms, now_ms))
-            .count();
         let quorum = topology.registry.parameters().quorum;
+        let (required_count, started_ms) = (usize::from(quorum.f + quorum.k), query.started_ms);
+        let is_cut_off_until = |end_ms| {
+            let members = topology.list_members(sensor.cell());
+            let reachable =
+                members.filter(|station| !timeline.is_unreachable(*station, started_ms, end_ms));
+            reachable.count() < required_count
+        };
+        // A read can outlast the fault that lost its requests. A sweep uses earlier responses too.
+        let lacks_responses =
+            self.purpose != Purpose::Sweep && self.responders.len() < required_count;
         query.at_ms = now_ms;
         query.cell_declarations_ms.dedup();
         if query.cell_declarations_ms == [None] {
             query.cell_declarations_ms.clear();
         }
         query.is_complete &= !self.has_failed;
-        query.is_cut_off = reachable_count < usize::from(quorum.f + quorum.k);
+        query.is_cut_off =
+            is_cut_off_until(now_ms) || (lacks_responses && is_cut_off_until(started_ms));
         query.is_final =
             self.purpose == Purpose::Final && (query.is_complete || now_ms >= timeline.deadline_ms);
         let is_final = query.is_final;

@@ -309,9 +309,12 @@ impl CellReaders {
     }
 
     fn complete_request(&mut self, now_ms: u64, request_id: u64, response: Option<&[u8]>) {
-        if let Some((task_id, task_request_id, _)) = self.requests.remove(&request_id)
+        if let Some((task_id, task_request_id, station)) = self.requests.remove(&request_id)
             && let Some(mut task) = self.tasks.remove(&task_id)
         {
+            if let (Task::Read(_, log), Some(_)) = (&mut task, response) {
+                log.add_responder(station);
+            }
             (task.get_operation()).handle_response(now_ms, task_request_id, response);
             self.collect_output(now_ms, task_id, task);
         }
