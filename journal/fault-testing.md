@@ -110,5 +110,5 @@ A retired station stops, so its keys are not used after the replacement.
 | All processes on one core beside 60 busy loops | 17 |
 | The runner stopped from 21.9 to 28.1 s, or from 31.9 to 38.1 s | 0, without a violation, as in the failure |
 
-The reader answered correctly in each. A read now also counts if it starts in the partition and receives responses from fewer than a quorum, whenever it ends.
+With the change, both stopped runners record 63. The reader answered correctly in each. A read now also counts if it starts in the partition and receives responses from fewer than a quorum, whenever it ends.
 Both checkers then require `pending` of it. The runner must still start one read within the 16 s.
