@@ -11,6 +11,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from exhibit_encoding import (
+    HOUR_MS,
     MAX_TIME_MS,
     NEVER,
     Json,
@@ -134,6 +135,10 @@ def find_modulus(description: Sensor) -> Fraction | None:
     return parse_number(text).to_fraction() if is_valid else None
 
 
+def convert_register(value: Number) -> Fraction:
+    return Fraction(value.rescale(18), 10**18)
+
+
 def compute_increase(start: Fraction, end: Fraction, modulus: Fraction | None) -> Fraction | None:
     if end >= start:
         return end - start
@@ -181,7 +186,8 @@ class Device:
         definition = registry.find_sensor(sensor)
         self.sensor, self.name = sensor, definition.name
         self.hold_ms = definition.sample_period_ms * 3 // 2
-        self.needed = range(max(0, totals.boundaries[0] - self.hold_ms), totals.boundaries[-1])
+        self.margin_ms = self.hold_ms + 24 * HOUR_MS * totals.is_counter
+        self.needed = range(max(0, totals.boundaries[0] - self.margin_ms), totals.boundaries[-1])
         self.complete_until_ms = self.needed.stop
         self.counted: Intervals = []
         self.outside_rating: Intervals = []
@@ -273,6 +279,15 @@ class Counter:
             self.parts.append([])
         self.parts[-1].append(reading)
 
+    def remove_spikes(self, part: list[CounterReading]) -> list[CounterReading]:
+        spike_times = {
+            reading.timestamp_ms
+            for before, reading, after in zip(part, part[1:], part[2:], strict=False)
+            if before.value <= after.value and 2 * after.value < before.value + reading.value
+        }
+        self.decrease_times += spike_times
+        return [reading for reading in part if reading.timestamp_ms not in spike_times]
+
     def remove_dropouts(self, part: list[CounterReading]) -> list[CounterReading]:
         kept: list[CounterReading] = []
         descent: list[CounterReading] = []
@@ -290,7 +305,7 @@ class Counter:
     def compute_volume(self, start: CounterReading, end: CounterReading) -> Fraction | None:
         """Returns the volume between two consecutive kept readings, in the channel's unit."""
         changes = self.list_changes(start, end)
-        stated = [value.to_fraction() for change in changes for value in change if value]
+        stated = [convert_register(value) for change in changes for value in change if value]
         if start.span.run != end.span.run or len(changes) > 1 or len(stated) < 2 * len(changes):
             return None
         values, volume = [start.value, *stated, end.value], Fraction(0)
@@ -304,7 +319,8 @@ class Counter:
 
     def list_rates(self) -> Iterator[tuple[int, int, Fraction]]:
         """Yields each start, end and rate, and completes decrease_times."""
-        kept = (reading for part in self.parts for reading in self.remove_dropouts(part))
+        parts = map(self.remove_spikes, self.parts)
+        kept = (reading for part in parts for reading in self.remove_dropouts(part))
         for start, end in pairwise(kept):
             if (volume := self.compute_volume(start, end)) is not None:
                 rate = volume * end.span.factor / (end.timestamp_ms - start.timestamp_ms)
@@ -319,7 +335,6 @@ class SiteTotals:
     ) -> None:
         self.registry, self.site, self.version = registry, site, version
         self.request, self.variable, self.is_annotated = request, request["variable"], is_annotated
-        require(request["kind"] in ("rate", "counter"), f"the kind {request['kind']!r} is unknown")
         self.is_counter: bool = request["kind"] == "counter"
         self.boundaries = [get_integer(item) for item in request["boundaries_ms"]]
         is_valid = 2 <= len(self.boundaries) <= 10_001 and self.boundaries[-1] <= MAX_TIME_MS
@@ -379,8 +394,11 @@ class SiteTotals:
     def add_value(self, time_ms: int, span: ChannelSpan, measured: Number | None) -> None:
         device, row = self.devices[self.rank], span.channel.evaluate_value(measured)
         if self.is_counter:
-            if row.corrected:
-                self.counter.add_reading(CounterReading(time_ms, row.corrected.to_fraction(), span))
+            is_used = device.needed.start <= time_ms < device.needed.stop + device.margin_ms
+            if row.corrected and is_used:
+                self.counter.add_reading(
+                    CounterReading(time_ms, convert_register(row.corrected), span)
+                )
         elif row.corrected or row.is_corrected_stage_outside:
             limit_ms = select_least(item for item in device.limits if item > time_ms)
             rate = row.corrected.to_fraction() * span.factor if row.corrected else None

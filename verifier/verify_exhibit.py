@@ -166,8 +166,10 @@ class Exhibit:
         require(self.version > 3 or not has_series, "the exhibit version predates a series record")
         self.claim: Json = claim if self.version > 1 else {}
         sites, request = self.claim.get("sites", []), self.claim.get("totals")
-        if request is not None and self.version < 4:
-            request = request | {"kind": "rate"}
+        if request is not None:
+            kind = request.get("kind", "rate")
+            require(kind in ("rate", "counter"), f"the kind of total {kind!r} is unknown")
+            request = request | {"kind": kind if self.version > 3 else "rate"}
         require(len(set(sites)) == len(sites), "a site is named twice")
         require(sites or request is None, "totals need a site")
         for site in sites:
