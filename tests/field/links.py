@@ -37,11 +37,35 @@ PROFILES = {
 }
 
 
-class Network:
-    """One host per profile, and a last one, the office, for the sensors and the readers.
+class Uplink:
+    """A modem's queue. Each end of a path adds a quarter of its round trip to each packet."""
 
-    Each end of a path adds a quarter of its round trip to each packet.
-    """
+    def __init__(self, profile: Profile, seed: int) -> None:
+        self.profile, self.generator, self.idle_time_s = profile, random.Random(seed), 0.0
+
+    def queue_packet(self, byte_count: int, now_s: float) -> bool:
+        """Returns false if the queue is full."""
+        if self.idle_time_s > now_s + MODEM_QUEUE_S:
+            return False
+        duration_s = byte_count / (125 * self.profile.uplink_kbit)
+        self.idle_time_s = max(self.idle_time_s, now_s) + duration_s
+        return True
+
+    def draw_arrival_s(self, target: Profile) -> float | None:
+        """Returns when the last queued packet reaches `target`, or `None` if it is lost."""
+        if self.generator.random() < max(self.profile.loss, target.loss):
+            return None
+        return self.idle_time_s + (self.profile.round_trip_s + target.round_trip_s) / 4
+
+
+def open_tun_device(name: str) -> int:
+    device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", name.encode(), IFF_TUN | IFF_NO_PI))
+    return device
+
+
+class Network:
+    """One host per profile, and a last one, the office, for the sensors and the readers."""
 
     def __init__(self, station_profiles: list[Profile], mtu: int) -> None:
         self.profiles = [*station_profiles, PROFILES["unlimited"]]
@@ -61,9 +85,7 @@ class Network:
         self.run_ip(f"netns add {air}", f"-n {air} link add air up type bridge")
         for host in range(len(self.profiles)):
             namespace, name = f"{self.prefix}-{host}", f"f{os.getpid()}-{host}"
-            self.devices.append(os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK))
-            request = struct.pack("16sH", name.encode(), IFF_TUN | IFF_NO_PI)
-            fcntl.ioctl(self.devices[-1], TUNSETIFF, request)
+            self.devices.append(open_tun_device(name))
             self.run_ip(
                 f"netns add {namespace}",
                 f"link set {name} netns {namespace} mtu {self.mtu} txqueuelen 10000 up",
@@ -110,11 +132,10 @@ class Network:
 
     def forward_packets(self, first_host: int) -> None:
         os.nice(-10)
-        generator, sequence = random.Random(first_host), itertools.count()
-        selector = selectors.DefaultSelector()
+        sequence, selector = itertools.count(), selectors.DefaultSelector()
         for host, device in list(enumerate(self.devices))[first_host:][:HOSTS_PER_FORWARDER]:
             selector.register(device, selectors.EVENT_READ, host)
-        idle_times_s = [0.0] * len(self.profiles)
+        uplinks = [Uplink(profile, host) for host, profile in enumerate(self.profiles)]
         arrivals: list[tuple[float, int, int, bytes]] = []
         while True:
             for key, _ in selector.select(arrivals[0][0] - time.monotonic() if arrivals else None):
@@ -124,18 +145,14 @@ class Network:
                     continue
                 if self.is_offline[source] or self.is_offline[target]:
                     continue
-                arrival_s = now_s
+                arrival_s: float | None = now_s
                 if not self.is_unlimited.value:
-                    ends = self.profiles[source], self.profiles[target]
-                    if idle_times_s[source] > now_s + MODEM_QUEUE_S:
+                    if not uplinks[source].queue_packet(len(packet), now_s):
                         continue
-                    duration_s = len(packet) / (125 * ends[0].uplink_kbit)
-                    idle_times_s[source] = max(idle_times_s[source], now_s) + duration_s
                     self.byte_counts[source * len(self.profiles) + target] += len(packet)
-                    if generator.random() < max(end.loss for end in ends):
-                        continue
-                    arrival_s = idle_times_s[source] + sum(end.round_trip_s for end in ends) / 4
-                heapq.heappush(arrivals, (arrival_s, next(sequence), target, packet))
+                    arrival_s = uplinks[source].draw_arrival_s(self.profiles[target])
+                if arrival_s is not None:
+                    heapq.heappush(arrivals, (arrival_s, next(sequence), target, packet))
             while arrivals and arrivals[0][0] <= time.monotonic():
                 *_, target, packet = heapq.heappop(arrivals)
                 os.write(self.devices[target], packet)

@@ -94,7 +94,11 @@ class Laboratory:
 
     def run_outage(self, host: int, erases_disk: bool) -> None:
         start_s, duration_s = self.options.outage
-        time.sleep(start_s)
+        target = range(host, host + 1)
+        time.sleep(start_s / 2)
+        live_bytes = -self.network.count_bytes(self.hosts, target)
+        time.sleep(start_s / 2)
+        live_bytes += self.network.count_bytes(self.hosts, target)
         self.network.is_offline[host] = True
         if host in self.processes:
             self.processes[host].kill()
@@ -104,14 +108,25 @@ class Laboratory:
         time.sleep(duration_s)
         self.network.is_offline[host] = False
         restart_s = time.time()
-        received_bytes = -self.network.count_bytes(self.hosts, range(host, host + 1))
+        received_bytes = -self.network.count_bytes(self.hosts, target)
         self.start_station(host)
         while not self.is_caught_up(host) and not self.has_load_ended.wait(0.2):
             pass
-        received_bytes += self.network.count_bytes(self.hosts, range(host, host + 1))
+        received_bytes += self.network.count_bytes(self.hosts, target)
         prefix = "empty_disk_catch_up" if erases_disk else "catch_up"
         elapsed_s = time.time() - restart_s if self.is_caught_up(host) else NEVER_S
-        for name, value in [(f"{prefix}_s", elapsed_s), (f"{prefix}_kb", received_bytes / 1000)]:
+        log_text = (self.directory / f"{host}.log").read_text()
+        message_bytes = sum(map(int, re.findall(r"caught up.* received_bytes=(\d+)", log_text)))
+        values = {
+            "s": elapsed_s,
+            "message_kb": message_bytes / 1000,
+            # This includes headers, handshakes and live traffic.
+            "ip_kb": received_bytes / 1000,
+            # The live traffic of `elapsed_s` at its rate before the outage.
+            "live_kb": live_bytes / (start_s / 2) * elapsed_s / 1000,
+        }
+        for unit, value in values.items():
+            name = f"{prefix}_{unit}"
             self.figures[name] = max(value, self.figures.get(name, 0))
 
     def read_station_totals(self) -> list[float]:

@@ -2,7 +2,8 @@
 """Runs `fleet` against a running deployment, and measures what a client sees.
 
 Prints the share of polled readings that a query showed as verified within 60 s, the ack latency,
-and the time of `query --all`. It checks every verified value against the sensors' history.
+and the time of `query --all`. It checks every verified value against the sensors' history. With
+`--gateway`, it also scores every reading on the change feed of a gateway.
 """
 
 import argparse
@@ -11,10 +12,12 @@ import json
 import random
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -32,6 +35,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--duration-s", type=int, default=240)
     parser.add_argument("--warm-up-s", type=int, default=50)
     parser.add_argument("--fleet-options", default="")
+    parser.add_argument("--gateway", metavar="IP:PORT", help="runs one on this loopback address")
 
 
 class Observer:
@@ -51,6 +55,29 @@ class Observer:
             if row["verdict"] == "verified"
         }
 
+    @contextmanager
+    def score_feed(self, history_path: str) -> Iterator[Figures]:
+        """Follows a gateway during the load. The yielded figures are complete on exit."""
+        options, figures = self.options, dict[str, float]()
+        if not options.gateway:
+            yield figures
+            return
+        command = [*self.prefix, sys.executable, str(Path(__file__).with_name("feed_observer.py"))]
+        command += [f"http://{options.gateway}", history_path, f"--warm-up-s={options.warm_up_s}"]
+        command.append(f"--duration-s={options.duration_s + DEADLINE_S}")
+        gateway_command = self.build_command("gateway", "--listen", options.gateway)
+        with (
+            subprocess.Popen(gateway_command, stderr=subprocess.DEVNULL) as gateway,
+            subprocess.Popen(command, stdout=subprocess.PIPE) as follower,
+        ):
+            try:
+                yield figures
+                feed_figures = json.loads(follower.communicate()[0])
+                figures.update({f"feed_{name}": value for name, value in feed_figures.items()})
+            finally:
+                follower.kill()
+                gateway.kill()
+
     def run_load(self, handle_start: Callable[[], None] = lambda: None) -> Figures:
         options = self.options
         numbers = random.Random(0).sample(range(options.sensors), options.polled_sensors)
@@ -66,7 +93,11 @@ class Observer:
                 verified_times_s.setdefault(key, time.time())
             poll_durations_s.append(time.time() - poll_start_s)
 
-        with tempfile.NamedTemporaryFile("r") as history, ThreadPoolExecutor(2) as pool:
+        with (
+            tempfile.NamedTemporaryFile("r") as history,
+            ThreadPoolExecutor(2) as pool,
+            self.score_feed(history.name) as feed_figures,
+        ):
             arguments = [f"--duration={options.duration_s}s", f"--history={history.name}"]
             command = self.build_command("fleet", *arguments, *options.fleet_options.split())
             with subprocess.Popen(command, stdout=subprocess.DEVNULL):
@@ -106,7 +137,9 @@ class Observer:
             "poll_median_s": statistics.median(poll_durations_s),
             "poll_max_s": max(poll_durations_s),
             "verification_p99_s": min(get_p99(latencies_s), 999),
+            "ack_median_s": statistics.median(ack_latencies_s),
             "ack_p99_s": get_p99(ack_latencies_s),
+            **feed_figures,
         }
 
     def query_all(self, *arguments: str) -> Figures:
