@@ -63,6 +63,7 @@ impl Node {
     ) -> Result<Self> {
         let keys = KeyStore::open(keys, now)?;
         let station = Station {
+            min_round_trip_ms: 0,
             now,
             config,
             registry_store: RegistryStore::open(&config, &keys, data.clone())?,
@@ -316,6 +317,9 @@ impl Node {
         self.station.keys.run_maintenance(now)?;
         let io = &self.station.create_relay_io(&mut self.outbox);
         self.relay.run_maintenance(io)?;
+        let delays = (self.notaries.values()).map(|notary| notary.clock.quorum_delays());
+        self.station.min_round_trip_ms =
+            delays.map(|link| link.min_round_trip_ms).min().unwrap_or(0);
         for peer in self.record_sync.find_stalled_peers(now.monotonic_ms) {
             self.record_sync.handle_unreachable(StationId(peer));
         }

@@ -18,6 +18,8 @@ use crate::{NodeConfig, Now, Output};
 pub(crate) struct Station {
     /// The time of the input being handled.
     pub now: Now,
+    /// The shortest round trip to a quorum of one of its cells, or 0 without a slot.
+    pub min_round_trip_ms: u64,
     pub config: NodeConfig,
     pub data: Arc<dyn FileSystem>,
     pub keys: KeyStore,
@@ -33,6 +35,7 @@ impl Station {
         RelayIo {
             now: self.now,
             station: self.config.station,
+            min_round_trip_ms: self.min_round_trip_ms,
             tuning: &self.config.tuning,
             registry: self.registry(),
             outbox,

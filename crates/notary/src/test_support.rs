@@ -52,6 +52,7 @@ impl Environment {
         let secret = keys.read_slot_secret(CELL, tenure).unwrap().unwrap();
         let data = Arc::new(MemoryFileSystem::new(0));
         let station = Station {
+            min_round_trip_ms: 0,
             now: get_now(0),
             config,
             registry_store: RegistryStore::open(&config, &keys, data.clone()).unwrap(),

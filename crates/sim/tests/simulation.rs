@@ -93,6 +93,24 @@ fn shipped_scenarios_are_valid_and_the_small_ones_pass() {
 }
 
 #[test]
+fn several_relays_transmit_an_ack_only_if_the_round_trip_is_long() {
+    let [narrow, satellite] = ["narrow", "satellite"].map(|profile| {
+        let text = format!(
+            "version = 1
+            duration = '4m'
+            deployment = {{ stations = 7 }}
+            sensors = [{{ count = 40, blocks_per_ack = 4 }}]
+            backhaul = {{ profiles = ['{profile}'] }}"
+        );
+        let report = run_scenario(profile, &Scenario::parse(&text).unwrap()).unwrap();
+        let [_, downlinks_per_reading, _] = report.get_radio_cost();
+        downlinks_per_reading
+    });
+    // One ack per four readings, and those of the first and last frames, make about 0.33.
+    assert!(narrow < 0.36 && satellite > 0.45, "{narrow}, {satellite}");
+}
+
+#[test]
 fn expected_failure_accepts_only_the_listed_keys() {
     let failures: ExpectedFailures =
         toml::from_str(r#"known = { fails = ["max_gap"], cause = "a test" }"#).unwrap();

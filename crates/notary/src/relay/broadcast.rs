@@ -15,6 +15,7 @@ use crate::frame_list::{Receiver, compress_frames};
 use crate::message::{PeerMessage, RelayHint};
 use crate::packed::{iterate_items, push_item};
 use crate::recent::RecentMap;
+use crate::save::is_hedged;
 
 /// The least time for which a frame is held for a pull or a reply, and recognized if it is repeated.
 const HOLD_MS: u64 = 15_000;
@@ -101,6 +102,7 @@ impl Broadcasts {
         // A request that this station is the origin of crosses no link on its way in or out.
         let is_forwarded = !turn.is_standby
             || frame.ack_request().is_retry
+            || (is_hedged(frame, io.min_round_trip_ms) && sender.address.ip() != FORWARDER_IP)
             || (frame.requests_ack() && sender.origin == io.station);
         let held = HeldFrame {
             sender,

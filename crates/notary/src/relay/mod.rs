@@ -56,6 +56,7 @@ const RETRY_DELAY_S: u32 = 5;
 pub(crate) struct RelayIo<'a> {
     pub now: Now,
     pub station: StationId,
+    pub min_round_trip_ms: u64,
     pub tuning: &'a Tuning,
     pub registry: &'a Registry,
     pub outbox: &'a mut Outbox,

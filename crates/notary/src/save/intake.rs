@@ -107,7 +107,8 @@ impl Intake {
         reply: &[u8],
     ) {
         // No other frame has recorded routes, and at saturation the lookup misses the cache.
-        let has_routes = is_backlog || frame.ack_request().is_retry;
+        let request = frame.ack_request();
+        let has_routes = is_backlog || request.is_retry || request.range.is_some();
         match has_routes.then(|| self.find_frame(frame)).flatten() {
             Some(sighting) if !sighting.routes.is_empty() && sighting.reply.is_empty() => {
                 sighting.reply = reply.to_vec();

@@ -20,3 +20,11 @@ const MIN_CHALLENGE: u64 = 1 << 55;
 
 /// Ends the refused indices of a backlog's batch if the slot refused a spooled frame.
 const SPOOL_REFUSAL: u16 = u16::MAX;
+
+/// Returns true if all relays forward the request `frame` and get its ack. From a `round_trip_ms` of 1 s,
+/// TCP needs over 2 s to repeat a lost packet. A small radio lacks the airtime for copies of the ack.
+/// See `journal/slow-link-floors.md`.
+pub fn is_hedged(frame: &pastnet_protocol::Frame<'_>, round_trip_ms: u64) -> bool {
+    let request = frame.ack_request();
+    round_trip_ms >= 1000 && request.range.is_some() && !request.needs_fragments
+}

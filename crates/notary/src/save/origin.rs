@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, get_relay_rank};
-use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver};
+use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver, is_hedged};
 use crate::backlog::{BACKLOG_FRAME_BYTES, compress_backlog};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
@@ -206,8 +206,11 @@ impl Origin {
             if (self.intake).handle_duplicate(io, Some(route), frame) {
                 return;
             }
-            let route = (frame.ack_request().is_retry || self.is_backlog()).then_some(route);
-            self.intake.record_frame(io, route, frame);
+            let is_remote = route.relay != context.membership.get_own_station();
+            let has_routes = frame.ack_request().is_retry
+                || self.is_backlog()
+                || (is_remote && is_hedged(frame, context.delays.min_round_trip_ms));
+            (self.intake).record_frame(io, has_routes.then_some(route), frame);
         }
         let gap_index = frame.ack_request().range.and_then(|range| {
             find_gap(io.ledger, frame, range.block_count)
