@@ -347,6 +347,14 @@ fn quorum_with_a_nine_second_round_trip_is_read_under_a_lease_without_repeated_e
 }
 
 #[test]
+fn evidence_that_every_station_sends_slowly_is_requested_from_few() {
+    let mut cell = MockCell::new(1);
+    cell.evidence_delay_ms = 700;
+    assert_eq!(cell.read_all().error, None);
+    assert_eq!(cell.evidence_request_count, 2);
+}
+
+#[test]
 fn response_that_takes_a_minute_is_awaited() {
     let mut cell = MockCell::new(SEAL_COUNT);
     cell.evidence_delay_ms = 60_000;

@@ -11,6 +11,9 @@ use crate::reader::{Session, estimate_transfer_ms};
 /// The wait before a slot that still does not list a written-back reading is asked again. It may
 /// first have to fetch a record.
 const WRITE_BACK_INTERVAL_MS: u64 = 2500;
+/// The second and third open request for evidence multiply the hedge delay by this. When several sources
+/// are late, their uplinks are probably shared with other readers, and one more copy slows all.
+const HEDGE_BACKOFF_FACTOR: u64 = 4;
 
 impl PageFetch {
     pub(super) fn send_requests(&mut self, session: &mut Session) {
@@ -24,7 +27,7 @@ impl PageFetch {
         self.request_evidence(session);
     }
 
-    /// Asks one slot for the evidence that is missing, and one more after each hedge delay.
+    /// Asks one slot for the evidence that is missing, and one more after each hedge delay, which backs off.
     fn request_evidence(&mut self, session: &mut Session) {
         let usable_count = self
             .slots
@@ -48,9 +51,11 @@ impl PageFetch {
             EvidenceState::Requested { started_at_ms } => Some((started_at_ms, slot.station)),
             _ => None,
         });
-        let latest_source = sources.max();
+        let (source_count, latest_source) = (sources.clone().count() as u32, sources.max());
+        let get_delay_ms =
+            |exponent| hedge_delay_ms * HEDGE_BACKOFF_FACTOR.pow(u32::min(exponent, 2));
         if let Some((started_at_ms, _)) = latest_source
-            && !self.check_deadline(session, started_at_ms + hedge_delay_ms)
+            && !self.check_deadline(session, started_at_ms + get_delay_ms(source_count - 1))
         {
             return;
         }
@@ -64,7 +69,7 @@ impl PageFetch {
                     .or_default()
                     .penalty += 1;
             }
-            self.check_deadline(session, session.now_ms + hedge_delay_ms);
+            self.check_deadline(session, session.now_ms + get_delay_ms(source_count));
         }
     }
 
