@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{ReaderStore, Record, Registry, Scope};
@@ -17,6 +17,8 @@ use crate::{
 
 /// How long an acknowledged write still waits for the stations outside its quorums.
 const WRITE_LINGER: Duration = Duration::from_millis(300);
+/// Stations answer a query that starts at most this long ago ahead of the other one-off reads.
+const MAX_RECENT_QUERY_AGE: Duration = Duration::from_secs(300);
 
 /// Reads readings and reads and writes the registry. Clones share the connections and the
 /// registry, which grows with the records that any operation learns. Needs a tokio runtime.
@@ -90,7 +92,12 @@ impl Client {
 
     /// Returns the pages of `query`. Nothing is sent until the stream is polled.
     pub fn read(&self, query: Query) -> PageStream {
-        PageStream::new(self.clone(), &query)
+        let recent_since = SystemTime::now() - MAX_RECENT_QUERY_AGE;
+        let is_recent = (recent_since.duration_since(UNIX_EPOCH))
+            .is_ok_and(|since| u128::from(query.from_ms) >= since.as_millis());
+        let mut client = self.clone();
+        client.transport = client.transport.with_recency(is_recent);
+        PageStream::new(client, &query)
     }
 
     /// Fetches every acknowledged record of `scopes`; see [`RegistrySync`]. After an error,

@@ -25,9 +25,16 @@ const IO_CHUNK_BYTES: usize = 16 << 10;
 type ResponseSender = oneshot::Sender<Result<Vec<u8>, TransportError>>;
 type PendingResponses = Mutex<HashMap<RequestNumber, ResponseSender>>;
 
+/// The flags of a [`RequestNumber`] that the station schedules by.
+#[derive(Clone, Copy, Default)]
+struct Priority {
+    is_follower: bool,
+    is_recent: bool,
+}
+
 struct QueuedRequest {
     message: Vec<u8>,
-    is_follower: bool,
+    priority: Priority,
     response: ResponseSender,
 }
 
@@ -45,7 +52,7 @@ struct ConnectionHandle {
 #[derive(Clone)]
 pub struct RequestClient {
     key: TransportKey,
-    is_follower: bool,
+    priority: Priority,
     connections: Arc<Mutex<HashMap<Endpoint, ConnectionHandle>>>,
 }
 
@@ -54,7 +61,7 @@ impl RequestClient {
     pub fn new(key: TransportKey) -> Self {
         Self {
             key,
-            is_follower: false,
+            priority: Priority::default(),
             connections: Arc::default(),
         }
     }
@@ -62,10 +69,16 @@ impl RequestClient {
     /// Returns a client on the same connections whose requests are those of a follower if
     /// `is_follower`. A station answers them ahead of its repairs and of one-off reads.
     pub fn with_priority(&self, is_follower: bool) -> Self {
-        Self {
-            is_follower,
-            ..self.clone()
-        }
+        let mut client = self.clone();
+        client.priority.is_follower = is_follower;
+        client
+    }
+
+    /// Returns this client with requests that only read recent readings if `is_recent`. A station
+    /// answers them ahead of the other one-off reads.
+    pub fn with_recency(mut self, is_recent: bool) -> Self {
+        self.priority.is_recent = is_recent;
+        self
     }
 
     /// Sends `message` and returns the response. Must run on a tokio runtime; cancellation-safe.
@@ -85,23 +98,10 @@ impl RequestClient {
             });
         }
         let (connection, is_reused) = self.get_connection(endpoint);
-        match submit_request(
-            endpoint,
-            connection,
-            (message, self.is_follower),
-            idle_timeout,
-        )
-        .await
-        {
+        match submit_request(endpoint, connection, (message, self.priority), idle_timeout).await {
             Err(TransportError::Connection { .. }) if is_reused => {
                 let (connection, _) = self.get_connection(endpoint);
-                submit_request(
-                    endpoint,
-                    connection,
-                    (message, self.is_follower),
-                    idle_timeout,
-                )
-                .await
+                submit_request(endpoint, connection, (message, self.priority), idle_timeout).await
             }
             result => result,
         }
@@ -145,7 +145,7 @@ async fn submit_request(
         requests,
         mut progress,
     }: ConnectionHandle,
-    (message, is_follower): (&[u8], bool),
+    (message, priority): (&[u8], Priority),
     idle_timeout: Duration,
 ) -> Result<Vec<u8>, TransportError> {
     let (response, receiver) = oneshot::channel();
@@ -156,7 +156,7 @@ async fn submit_request(
             requests
                 .send(QueuedRequest {
                     message,
-                    is_follower,
+                    priority,
                     response,
                 })
                 .await,
@@ -277,7 +277,8 @@ async fn write_requests(
                 .filter(|request| !request.response.is_closed())
             {
                 sequence = sequence.wrapping_add(1);
-                let request_number = RequestNumber::new(sequence, request.is_follower);
+                let request_number = RequestNumber::new(sequence, request.priority.is_follower)
+                    .with_recency(request.priority.is_recent);
                 frames.push_numbered_message(TrafficClass::Save, request_number, &request.message);
                 pending.insert(request_number, request.response);
             }

@@ -21,16 +21,27 @@ const CLASS_COUNT: usize = TrafficClass::ALL.len();
 const PARTIAL_FLAG: usize = 8;
 const LENGTH_SHIFT: u32 = 4;
 
-/// Matches a response with its request: `sequence << 2 | is_cancellation << 1 | is_follower`.
+/// Matches a response with its request:
+/// `is_recent << 31 | sequence << 2 | is_cancellation << 1 | is_follower`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RequestNumber(pub u32);
 
 impl RequestNumber {
     const CANCELLATION_FLAG: u32 = 2;
+    const RECENT_FLAG: u32 = 1 << 31;
 
     /// The response to a follower's request has priority over repair and over one-off reads.
     pub fn new(sequence: u32, is_follower: bool) -> Self {
-        Self(sequence << 2 | u32::from(is_follower))
+        Self((sequence << 2) & !Self::RECENT_FLAG | u32::from(is_follower))
+    }
+
+    /// A one-off read of recent readings has priority over the other one-off reads.
+    pub fn with_recency(self, is_recent: bool) -> Self {
+        Self(self.0 | (Self::RECENT_FLAG * u32::from(is_recent)))
+    }
+
+    pub fn is_recent(self) -> bool {
+        self.0 & Self::RECENT_FLAG != 0
     }
 
     pub fn is_follower(self) -> bool {

@@ -4,7 +4,7 @@
 //! The modem's queue has no priorities, so it must stay short. One `rate` serves all connections:
 //! each byte in flight uses `1 / target round trip` of it. A delivery that is faster than the
 //! target raises the rate, and a slower one lowers it. Weighted fair queueing picks the class, and
-//! the connections of a class take turns.
+//! the connections of a class take turns, some of which go to a favored connection.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -25,10 +25,12 @@ const PATH_CHANGE_S: f64 = 10.0;
 /// The queueing delay of the peers' connections that one-off reads disregard.
 const PEER_DELAY_SLACK_S: f64 = 0.2;
 const PEER_DELAY_INTERVAL_S: f64 = 0.5;
-/// The weight of long reads is this many times as large for a reader that has waited for
-/// [`READ_AGING_S`] without a cancellation. Otherwise a backlog could starve each of many readers.
-const AGED_READ_FACTOR: u32 = 16;
+/// The weight of a one-off read is this many times as large if its connection's responses total at
+/// most [`MAX_LIGHT_READER_BYTES`], or have waited for [`READ_AGING_S`] without a cancellation.
+/// Otherwise a backlog or a catch-up would starve it.
+const READ_WEIGHT_FACTOR: u32 = 16;
 const READ_AGING_S: f64 = 45.0;
+const MAX_LIGHT_READER_BYTES: u64 = 128 << 10;
 /// The bounds of the interval at which deliveries are polled while output waits.
 const MIN_POLL_INTERVAL_S: f64 = 0.001;
 const MAX_POLL_INTERVAL_S: f64 = 0.05;
@@ -69,6 +71,8 @@ pub(crate) struct Flow {
     turns: [u64; TrafficClass::ALL.len()],
     /// Since when [`TrafficClass::LongRead`] has had frames, and no cancellation.
     pub read_since_s: Option<f64>,
+    /// False if the last response was for a read of recent readings.
+    pub is_reading_history: bool,
 }
 
 impl Flow {
@@ -99,7 +103,7 @@ pub struct Scheduler {
     virtual_times: [f64; TrafficClass::ALL.len()],
     virtual_time: f64,
     turn_count: u64,
-    favors_longest_queue: bool,
+    class_turn_counts: [u64; TrafficClass::ALL.len()],
     polled_s: f64,
     /// True if the last poll left frames waiting for `rate`, which may grow only then.
     is_limited: bool,
@@ -117,7 +121,7 @@ impl Default for Scheduler {
             virtual_times: Default::default(),
             virtual_time: 0.0,
             turn_count: 0,
-            favors_longest_queue: false,
+            class_turn_counts: Default::default(),
             polled_s: 0.0,
             is_limited: false,
             next_timeout_s: None,
@@ -177,7 +181,7 @@ impl Scheduler {
             && self.paced_until_s < now_s + poll_interval_s
             && let Some(index) = self.choose_turn(&waiting)
         {
-            let index = self.favor_longest_queue(&waiting, index, connections);
+            let index = self.favor_connection(&waiting, index, connections);
             let (class, _, id) = waiting[index];
             let queue = connections.get_queue(id);
             load += self.serve_turn(now_s, class, queue);
@@ -246,34 +250,49 @@ impl Scheduler {
         })
     }
 
-    /// Gives every other turn of [`TrafficClass::Bulk`] to its longest queue in place of `index`. A batch
-    /// goes to all peers, so with equal turns one that has fallen behind would never catch up.
-    fn favor_longest_queue(
+    /// Returns `index`, or the index of the connection that gets this turn of its class instead.
+    ///
+    /// The longest queue of [`TrafficClass::Bulk`] gets every other turn: a batch goes to all peers, so
+    /// with equal turns one that has fallen behind would never catch up. Three of four turns of
+    /// [`TrafficClass::LongRead`] go to a reader of recent readings if there is one, and among equals
+    /// to the one that has asked for least.
+    fn favor_connection(
         &mut self,
         waiting: &[(TrafficClass, u64, u32)],
         index: usize,
         connections: &mut impl Connections,
     ) -> usize {
-        let is_bulk = |index: &usize| waiting[*index].0 == TrafficClass::Bulk;
-        self.favors_longest_queue ^= is_bulk(&index);
-        if !(is_bulk(&index) && self.favors_longest_queue) {
-            return index;
-        }
-        let longest = (0..waiting.len()).filter(is_bulk).max_by_key(|index| {
-            let queue = connections.get_queue(waiting[*index].2);
-            queue.messages.count_class_bytes(TrafficClass::Bulk)
-        });
-        longest.unwrap_or(index)
+        let class = waiting[index].0;
+        self.class_turn_counts[class as usize] += 1;
+        let rivals = (0..waiting.len()).filter(|index| waiting[*index].0 == class);
+        let favored_index = match (class, self.class_turn_counts[class as usize] % 4) {
+            (TrafficClass::Bulk, 1 | 3) => rivals.max_by_key(|index| {
+                (connections.get_queue(waiting[*index].2).messages).count_class_bytes(class)
+            }),
+            (TrafficClass::LongRead, 1..) => rivals.min_by_key(|index| {
+                let queue = connections.get_queue(waiting[*index].2);
+                (queue.flow.is_reading_history, queue.count_total_bytes())
+            }),
+            _ => None,
+        };
+        favored_index.unwrap_or(index)
     }
 
     /// Releases one quantum of `class`, and returns the part of the rate that it uses.
     fn serve_turn(&mut self, now_s: f64, class: TrafficClass, queue: &mut SendQueue) -> f64 {
         let (byte_count, end_offset) =
             queue.release_frames(class, (self.rate * QUANTUM_S) as usize);
+        let is_light =
+            class >= TrafficClass::ShortRead && queue.count_total_bytes() <= MAX_LIGHT_READER_BYTES;
         let flow = &mut queue.flow;
         let is_aged = class == TrafficClass::LongRead
             && (flow.read_since_s).is_some_and(|since_s| now_s > since_s + READ_AGING_S);
-        let weight = class.get_weight().unwrap_or(1) * if is_aged { AGED_READ_FACTOR } else { 1 };
+        let weight = class.get_weight().unwrap_or(1)
+            * if is_aged || is_light {
+                READ_WEIGHT_FACTOR
+            } else {
+                1
+            };
         flow.flights.push_back(Flight {
             class,
             byte_count,

@@ -29,6 +29,11 @@ impl SendQueue {
         self.messages.len() + self.committed.len()
     }
 
+    /// Returns the number of bytes that were ever sent or are queued.
+    pub(crate) fn count_total_bytes(&self) -> u64 {
+        self.sent_bytes + self.count_bytes() as u64
+    }
+
     pub fn push_message(&mut self, class: TrafficClass, message: &[u8]) {
         self.messages.push_message(class, message);
     }
@@ -36,6 +41,7 @@ impl SendQueue {
     pub fn push_response(&mut self, number: RequestNumber, message: &[u8]) {
         let is_short = message.len() <= MAX_SHORT_RESPONSE_BYTES;
         let class = get_response_class(number, is_short);
+        self.flow.is_reading_history = !number.is_recent();
         self.messages.push_numbered_message(class, number, message);
     }
 

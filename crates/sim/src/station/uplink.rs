@@ -351,6 +351,35 @@ mod tests {
     }
 
     #[test]
+    fn light_or_recent_reader_waits_neither_for_other_readers_nor_for_a_catch_up() {
+        let measure_read_ms = |rivals: &[Output], copy_count: usize, is_recent: bool| {
+            let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
+            for output in rivals.iter().cycle().take(copy_count * rivals.len()) {
+                uplink.queue_output(output.clone());
+            }
+            let response = Output::Response {
+                request_id: RequestNumber::new(0, false)
+                    .with_recency(is_recent)
+                    .0
+                    .into(),
+                message: vec![0; MESSAGE_BYTES],
+            };
+            (0..5).for_each(|_| assert_eq!(uplink.queue_output(response.clone()), None));
+            let is_delivered = |now_ms: &u64| {
+                std::iter::from_fn(|| uplink.poll_arrival(*now_ms, LinkProfile::Narrow.into(), 0))
+                    .fold(false, |is_found, output| is_found | (output == response))
+            };
+            (0..DURATION_MS).filter(is_delivered).nth(4).unwrap()
+        };
+        let alone_ms = measure_read_ms(&[], 0, false);
+        let readers = Vec::from_iter((1..=12).map(|number| create_response(number, false)));
+        // Equal turns would give factors of 13 and 65.
+        assert!(measure_read_ms(&readers, 100, false) < 2 * alone_ms);
+        assert!(measure_read_ms(&readers, 4, true) < 2 * alone_ms);
+        assert!(measure_read_ms(&[create_bulk_output()], 100, false) < 6 * alone_ms);
+    }
+
+    #[test]
     fn rate_recovers_when_the_path_becomes_longer() {
         let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
         (0..1000).for_each(|_| assert_eq!(uplink.queue_output(create_response(0, true)), None));
