@@ -18,7 +18,7 @@ from recorded_cluster import COMMAND_TIMEOUT_S, Cluster, get_time_ms
 HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 COLUMNS = (
     "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at,clock_error_ms,"
-    "claimed_value"
+    "claimed_value,qualifier,corrected_value,rating"
 )
 Parameters = Sequence[tuple[str, object]]
 

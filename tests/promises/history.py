@@ -265,8 +265,8 @@ def read_rows(path: Path, is_default_output: bool) -> Iterator[tuple[str, list[R
             for line in sensor_lines:
                 index, timestamp, variable, value, _, verdict, reason, received, error = line[2:11]
                 # A version 1 exhibit has no `claimed_value`.
-                has_value = bool(value and line[11:])
-                value = value or "".join(line[11:])
+                has_value = bool(value and line[11:12])
+                value = value or "".join(line[11:12])
                 first_variable = first_variable or variable
                 previous_values = () if variable == first_variable else rows.pop().reading.values
                 reading = Reading(int(index), parse_time_ms(timestamp), (*previous_values, value))
