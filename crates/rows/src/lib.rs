@@ -2,9 +2,12 @@
 //! their CSV, JSON Lines and Parquet forms.
 
 mod buckets;
+mod evaluator;
 mod interval;
 #[cfg(feature = "parquet")]
 mod parquet;
+mod rating;
+mod sensor_series;
 mod series;
 mod text;
 mod timestamp;
@@ -13,20 +16,23 @@ use std::borrow::Cow;
 use std::io::{self, Write};
 use std::str::FromStr;
 
-use pastnet_evidence::{Reading, Registry};
+use pastnet_evidence::{Hash, Reading, Registry};
 use pastnet_protocol::{Decimal, Payload, SensorId};
 
 use self::text::{Layout, TextEncoder};
 pub use buckets::{Buckets, Extent};
+pub use evaluator::{Adjustments, ChannelEvaluator, Evaluation, Outcome, validate_flag};
 pub use interval::Interval;
+pub use rating::{Segment, are_stage_units_compatible, compute_discharge, explain_discharge};
+pub use sensor_series::{EffectiveEntry, SensorSeries};
 pub use series::{
     ChannelSpan, SeriesFilter, intersect_ranges, list_channel_spans, list_descriptions,
 };
 pub use text::escape_csv;
 pub use timestamp::format_timestamp;
 
-/// The CSV header, the JSON keys and the first Parquet columns.
-pub const COLUMN_NAMES: [&str; 12] = [
+/// The CSV header, the JSON keys and the Parquet columns other than `exact_value`.
+pub const COLUMN_NAMES: [&str; 15] = [
     "site",
     "sensor",
     "index",
@@ -39,6 +45,9 @@ pub const COLUMN_NAMES: [&str; 12] = [
     "received_at",
     "clock_error_ms",
     "claimed_value",
+    "qualifier",
+    "corrected_value",
+    "rating",
 ];
 
 /// An output format for rows.
@@ -141,6 +150,18 @@ struct Row<'a> {
     /// Present only if it has none.
     claimed_value: Option<Decimal>,
     clock_error_ms: Option<u64>,
+    qualifier: &'a str,
+    /// Present only if the reading has a certificate.
+    corrected_value: Option<Decimal>,
+    /// The id of the rating's record, in a derived row.
+    rating: Option<&'a Hash>,
+}
+
+/// A selected variable, for as long as its labels are constant.
+struct Channel<'a, Labels> {
+    labels: Labels,
+    /// `None` if the sensor has no series records.
+    evaluator: Option<Box<ChannelEvaluator<'a>>>,
 }
 
 trait RowEncoder {
@@ -162,6 +183,9 @@ struct RowFilter {
     series: SeriesFilter,
     verdicts: Option<Vec<String>>,
     includes_omitted_rows: bool,
+    ignores_series_records: bool,
+    /// The buffer of the current row's qualifier.
+    qualifier: String,
     row_count: u64,
     omitted_row_count: u64,
 }
@@ -189,11 +213,23 @@ impl<W: Write + Send> RowWriter<W> {
 
     /// Starts the CSV file of a version 1 exhibit, which has every row, and every number in `value`.
     pub fn new_version_1_csv(output: W) -> Self {
-        let writer = Self {
-            encoder: Encoder::Text(TextEncoder::new(output, Layout::Version1Csv)),
-            filter: RowFilter::default(),
-        };
-        writer.with_all_rows(true)
+        Self::new_frozen_csv(output, Layout::Version1Csv).with_all_rows(true)
+    }
+
+    /// Starts the CSV file of a version 2 or 3 exhibit, which ends at `claimed_value` and has no
+    /// derived rows.
+    pub fn new_version_2_csv(output: W) -> Self {
+        Self::new_frozen_csv(output, Layout::Version2Csv)
+    }
+
+    fn new_frozen_csv(output: W, layout: Layout) -> Self {
+        Self {
+            encoder: Encoder::Text(TextEncoder::new(output, layout)),
+            filter: RowFilter {
+                ignores_series_records: true,
+                ..RowFilter::default()
+            },
+        }
     }
 
     /// Restricts the rows to those whose verdict is one of `names`.
@@ -283,16 +319,29 @@ impl RowFilter {
         sensor: SensorId,
         readings: &[Reading],
     ) -> io::Result<()> {
-        // `None` marks a channel that `series` excludes.
-        let mut channels: Vec<Option<E::Labels>> = Vec::new();
-        // The first version starts at 0, so a sensor without amendments needs no allocation.
-        let version_starts = Vec::from_iter(
-            registry
+        let series = match self.ignores_series_records {
+            true => SensorSeries::with_entries(registry, sensor, Vec::new()),
+            false => SensorSeries::new(registry, sensor),
+        };
+        let mut derived_spans = series.list_derived_spans();
+        derived_spans.retain(|span| self.series.matches(sensor, span.site, &span.variable.name));
+        // `None` marks a channel that `self.series` excludes.
+        let mut channels: Vec<Option<Channel<'_, E::Labels>>> = Vec::new();
+        // Each with the index of its stage in the payload.
+        let mut derived_channels: Vec<(usize, Channel<'_, E::Labels>)> = Vec::new();
+        // The times at which the set of labels changes. The first description starts at 0, so a
+        // sensor without amendments and ratings needs no allocation.
+        let mut version_starts = Vec::from_iter(
+            (registry
                 .list_sensor_versions(sensor)
                 .skip(1)
-                .map(|(from_ms, _)| from_ms),
+                .map(|(from_ms, _)| from_ms))
+            .chain(
+                (derived_spans.iter()).flat_map(|span| [span.range_ms.start, span.range_ms.end]),
+            ),
         );
-        let mut labelled_version = 0;
+        version_starts.sort_unstable();
+        let mut labelled_version = None;
         for reading in readings {
             if self
                 .verdicts
@@ -303,8 +352,23 @@ impl RowFilter {
             }
             let version =
                 version_starts.partition_point(|from_ms| *from_ms <= reading.timestamp_ms);
-            if std::mem::replace(&mut labelled_version, version) != version {
+            let get_labels = |channel_index| {
+                BorrowedLabels::at_time(registry, sensor, channel_index, reading.timestamp_ms)
+            };
+            if labelled_version.replace(version) != Some(version) {
                 channels.clear();
+                derived_channels.clear();
+                for span in &derived_spans {
+                    if span.range_ms.contains(&reading.timestamp_ms) {
+                        let labels = encoder.encode_labels(&BorrowedLabels {
+                            variable: span.variable.name.as_str().into(),
+                            unit: &span.variable.unit,
+                            ..get_labels(span.channel)?
+                        });
+                        let evaluator = Some(Box::new(series.create_evaluator(span)));
+                        derived_channels.push((span.channel, Channel { labels, evaluator }));
+                    }
+                }
             }
             // Stations store only valid payloads, so an invalid one comes from a hostile listing.
             let Ok(payload) = Payload::decode(&reading.payload) else {
@@ -313,32 +377,76 @@ impl RowFilter {
             let clock_error_ms = payload.clock_error().to_ms();
             for (channel_index, value) in payload.values().enumerate() {
                 if channel_index == channels.len() {
-                    let labels = BorrowedLabels::at_time(
-                        registry,
-                        sensor,
-                        channel_index,
-                        reading.timestamp_ms,
-                    )?;
+                    let labels = get_labels(channel_index)?;
                     let is_selected = self.series.matches(sensor, labels.site, &labels.variable);
-                    channels.push(is_selected.then(|| encoder.encode_labels(&labels)));
+                    channels.push(is_selected.then(|| {
+                        // No record applies to a channel that the description does not list.
+                        let has_records = !series.entries().is_empty()
+                            && matches!(labels.variable, Cow::Borrowed(_));
+                        let create_evaluator = || {
+                            ChannelEvaluator::new(
+                                series.entries(),
+                                labels.site,
+                                &labels.variable,
+                                None,
+                            )
+                        };
+                        Channel {
+                            labels: encoder.encode_labels(&labels),
+                            evaluator: has_records.then(create_evaluator).map(Box::new),
+                        }
+                    }));
                 }
-                let Some(labels) = &channels[channel_index] else {
-                    continue;
-                };
-                if reading.is_omitted && !self.includes_omitted_rows {
-                    self.omitted_row_count += 1;
-                    continue;
+                if let Some(channel) = &mut channels[channel_index] {
+                    self.encode_row(encoder, channel, reading, value, clock_error_ms)?;
                 }
-                let row = Row {
-                    reading,
-                    value: value.filter(|_| reading.is_certified()),
-                    claimed_value: value.filter(|_| !reading.is_certified()),
-                    clock_error_ms,
-                };
-                encoder.write_row(labels, row)?;
-                self.row_count += 1;
+            }
+            for (stage_index, channel) in &mut derived_channels {
+                if let Some(stage) = payload.values().nth(*stage_index) {
+                    self.encode_row(encoder, channel, reading, stage, clock_error_ms)?;
+                }
             }
         }
+        Ok(())
+    }
+
+    /// `raw` is the payload's value.
+    #[inline(always)]
+    fn encode_row<E: RowEncoder>(
+        &mut self,
+        encoder: &mut E,
+        channel: &mut Channel<'_, E::Labels>,
+        reading: &Reading,
+        raw: Option<Decimal>,
+        clock_error_ms: Option<u64>,
+    ) -> io::Result<()> {
+        if reading.is_omitted && !self.includes_omitted_rows {
+            self.omitted_row_count += 1;
+            return Ok(());
+        }
+        let (mut number, mut corrected, mut rating) = (raw, raw, None);
+        self.qualifier.clear();
+        if let Some(evaluator) = &mut channel.evaluator {
+            let evaluation = evaluator.evaluate(reading.timestamp_ms, raw);
+            (number, corrected) = (
+                evaluation.value.to_decimal(),
+                evaluation.corrected.to_decimal(),
+            );
+            let adjustments = evaluator.get_adjustments(reading.timestamp_ms);
+            adjustments.write_qualifier(evaluation, &mut self.qualifier);
+            rating = adjustments.rating.as_ref().map(|(id, _)| id);
+        }
+        let row = Row {
+            reading,
+            value: number.filter(|_| reading.is_certified()),
+            claimed_value: number.filter(|_| !reading.is_certified()),
+            clock_error_ms,
+            qualifier: &self.qualifier,
+            corrected_value: corrected.filter(|_| reading.is_certified()),
+            rating,
+        };
+        encoder.write_row(&channel.labels, row)?;
+        self.row_count += 1;
         Ok(())
     }
 }

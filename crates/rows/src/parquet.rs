@@ -1,5 +1,6 @@
 //! Parquet, through the column API of the `parquet` crate.
 
+use std::cell::RefCell;
 use std::io::{self, Write};
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
-use pastnet_evidence::Verdict;
+use pastnet_evidence::{Hash, Verdict};
 use pastnet_protocol::Decimal;
 
 use super::timestamp::MAX_TIMESTAMP_MS;
@@ -33,6 +34,9 @@ const SCHEMA: &str = "message reading {
     optional int64 clock_error_ms;
     optional double claimed_value;
     optional binary exact_value (STRING);
+    optional binary qualifier (STRING);
+    optional double corrected_value;
+    optional binary rating (STRING);
 }";
 const ROW_GROUP_ROWS: usize = 128 * 1024;
 /// Columns are converted in batches that fit the CPU cache.
@@ -50,6 +54,41 @@ struct BufferedRow {
     verdict: Verdict,
     received_at_s: Option<u32>,
     clock_error_ms: Option<u64>,
+    corrected_value: Option<f64>,
+    /// `None` if the row has neither a qualifier nor a rating.
+    notes: Option<Arc<Notes>>,
+}
+
+/// The qualifier and the rating, which consecutive rows of a channel usually share.
+struct Notes {
+    qualifier: Option<ByteArray>,
+    /// The id, and its hexadecimal form.
+    rating: Option<(Hash, ByteArray)>,
+}
+
+pub(super) struct ParquetLabels {
+    labels: Labels,
+    /// Those of the channel's most recent row that had any.
+    notes: RefCell<Option<Arc<Notes>>>,
+}
+
+impl ParquetLabels {
+    fn get_notes(&self, row: &Row<'_>) -> Option<Arc<Notes>> {
+        if row.qualifier.is_empty() && row.rating.is_none() {
+            return None;
+        }
+        let mut notes = self.notes.borrow_mut();
+        notes.take_if(|notes| {
+            notes.qualifier.as_ref().map_or(&[][..], ByteArray::data) != row.qualifier.as_bytes()
+                || notes.rating.as_ref().map(|(id, _)| id) != row.rating
+        });
+        Some(Arc::clone(notes.get_or_insert_with(|| {
+            Arc::new(Notes {
+                qualifier: (!row.qualifier.is_empty()).then(|| row.qualifier.into()),
+                rating: (row.rating).map(|id| (*id, hex::encode(id).into_bytes().into())),
+            })
+        })))
+    }
 }
 
 pub(super) struct ParquetEncoder<W: Write + Send> {
@@ -114,21 +153,29 @@ impl<W: Write + Send> ParquetEncoder<W> {
         group.write_column::<ByteArrayType>(|row| {
             row.value.map(|value| value.to_string().into_bytes().into())
         })?;
+        group.write_column::<ByteArrayType>(|row| row.notes.as_ref()?.qualifier.clone())?;
+        group.write_column::<DoubleType>(|row| row.corrected_value)?;
+        group.write_column::<ByteArrayType>(|row| {
+            Some(row.notes.as_ref()?.rating.as_ref()?.1.clone())
+        })?;
         group.writer.close()?;
         Ok(())
     }
 }
 
 impl<W: Write + Send> RowEncoder for ParquetEncoder<W> {
-    type Labels = Labels;
+    type Labels = ParquetLabels;
 
-    fn encode_labels(&self, labels: &BorrowedLabels<'_>) -> Labels {
-        Arc::new(labels.to_array().map(convert_label))
+    fn encode_labels(&self, labels: &BorrowedLabels<'_>) -> ParquetLabels {
+        ParquetLabels {
+            labels: Arc::new(labels.to_array().map(convert_label)),
+            notes: RefCell::default(),
+        }
     }
 
-    fn write_row(&mut self, labels: &Labels, row: Row<'_>) -> io::Result<()> {
+    fn write_row(&mut self, labels: &ParquetLabels, row: Row<'_>) -> io::Result<()> {
         self.rows.push(BufferedRow {
-            labels: Arc::clone(labels),
+            labels: Arc::clone(&labels.labels),
             index: row.reading.index,
             timestamp_ms: row.reading.timestamp_ms,
             value: row.value,
@@ -136,6 +183,8 @@ impl<W: Write + Send> RowEncoder for ParquetEncoder<W> {
             verdict: row.reading.verdict,
             received_at_s: row.reading.received_at_s,
             clock_error_ms: row.clock_error_ms,
+            corrected_value: row.corrected_value.map(convert_to_f64),
+            notes: labels.get_notes(&row),
         });
         if self.rows.len() == ROW_GROUP_ROWS {
             self.write_row_group().map_err(convert_error)?;

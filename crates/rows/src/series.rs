@@ -4,6 +4,7 @@
 //! A site's series of a variable is the rows with that site and that variable, whichever devices
 //! took them. Every output selects and labels rows through this module.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -11,16 +12,22 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Registry, Sensor, Variable};
 use pastnet_protocol::SensorId;
 
-/// A maximal range of timestamps in which one channel of a device has one site, variable and unit.
+use crate::SensorSeries;
+
+/// A maximal range of timestamps in which one channel of a device has one site, variable and unit,
+/// or in which ratings derive one variable and unit from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChannelSpan<'a> {
     pub sensor: SensorId,
     /// The index of the value in a reading's payload.
     pub channel: usize,
-    /// The first span of a channel starts at 0, and the last ends at `u64::MAX`.
+    /// The first measured span of a channel starts at 0, and the last ends at `u64::MAX`.
     pub range_ms: Range<u64>,
     pub site: &'a str,
-    pub variable: &'a Variable,
+    pub variable: Cow<'a, Variable>,
+    /// For a derived variable, the measured one in `channel`. The payload's value is then not the
+    /// row's: see [`SensorSeries::create_evaluator`].
+    pub stage: Option<&'a Variable>,
 }
 
 /// Returns the part of `first` that is in `second`, which can be empty.
@@ -28,6 +35,20 @@ pub struct ChannelSpan<'a> {
 pub fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Range<u64> {
     let start = first.start.max(second.start);
     start..first.end.min(second.end).max(start)
+}
+
+/// Returns the union of `ranges`, as ranges that ascend and do not adjoin.
+pub(crate) fn merge_ranges(ranges: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
+    let mut ranges = Vec::from_iter(ranges.filter(|range| !range.is_empty()));
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|later, earlier| {
+        let is_joined = later.start <= earlier.end;
+        if is_joined {
+            earlier.end = earlier.end.max(later.end);
+        }
+        is_joined
+    });
+    ranges
 }
 
 /// Iterates over the descriptions of `sensor`, ascending, each with the timestamps that it describes.
@@ -41,7 +62,7 @@ pub fn list_descriptions(
         .map(|((from_ms, description), to_ms)| (from_ms..to_ms, description))
 }
 
-/// Returns the spans of `sensor`, ascending by channel and then by time.
+/// Returns the measured spans of `sensor`, ascending by channel and then by time.
 pub fn list_channel_spans(registry: &Registry, sensor: SensorId) -> Vec<ChannelSpan<'_>> {
     let mut spans = Vec::new();
     for (range_ms, description) in list_descriptions(registry, sensor) {
@@ -51,19 +72,31 @@ pub fn list_channel_spans(registry: &Registry, sensor: SensorId) -> Vec<ChannelS
             channel,
             range_ms: range_ms.clone(),
             site: &description.site,
-            variable,
+            variable: Cow::Borrowed(variable),
+            stage: None,
         }));
     }
     spans.sort_by_key(|span| span.channel);
+    join_spans(&mut spans);
+    spans
+}
+
+/// Merges each span into the previous one if it continues that.
+pub(crate) fn join_spans(spans: &mut Vec<ChannelSpan<'_>>) {
     spans.dedup_by(|later, earlier| {
-        let is_continuation = (later.channel, later.site, later.variable)
-            == (earlier.channel, earlier.site, earlier.variable);
+        let is_continuation = later.range_ms.start == earlier.range_ms.end
+            && (later.channel, later.site, &later.variable, later.stage)
+                == (
+                    earlier.channel,
+                    earlier.site,
+                    &earlier.variable,
+                    earlier.stage,
+                );
         if is_continuation {
             earlier.range_ms.end = later.range_ms.end;
         }
         is_continuation
     });
-    spans
 }
 
 /// Selects rows by their site and variable. The default selects all.
@@ -104,6 +137,13 @@ impl SeriesFilter {
         spans
     }
 
+    /// Returns the selected ones of [`SensorSeries::list_spans`], which includes derived variables.
+    pub fn select_spans<'a>(&self, series: &SensorSeries<'a>) -> Vec<ChannelSpan<'a>> {
+        let mut spans = series.list_spans();
+        spans.retain(|span| self.matches(span.sensor, span.site, &span.variable.name));
+        spans
+    }
+
     /// Returns the parts of `range_ms` in which `sensor` has selected rows. They ascend, and do not
     /// adjoin.
     pub fn list_ranges(
@@ -112,21 +152,13 @@ impl SeriesFilter {
         sensor: SensorId,
         range_ms: &Range<u64>,
     ) -> Vec<SensorRange> {
-        let mut ranges: Vec<SensorRange> = Vec::new();
-        for (described_ms, description) in list_descriptions(registry, sensor) {
-            let Range { start, end } = intersect_ranges(&described_ms, range_ms);
-            let mut variables = description.variables.iter();
-            if start < end
-                && variables.any(|variable| self.matches(sensor, &description.site, &variable.name))
-            {
-                let adjoining = ranges.pop_if(|last| last.to_ms == start);
-                ranges.push(SensorRange {
-                    sensor,
-                    from_ms: adjoining.map_or(start, |last| last.from_ms),
-                    to_ms: end,
-                });
-            }
-        }
-        ranges
+        let spans = self.select_spans(&SensorSeries::new(registry, sensor));
+        let parts = (spans.iter()).map(|span| intersect_ranges(&span.range_ms, range_ms));
+        let create_range = |part: Range<u64>| SensorRange {
+            sensor,
+            from_ms: part.start,
+            to_ms: part.end,
+        };
+        Vec::from_iter(merge_ranges(parts).into_iter().map(create_range))
     }
 }

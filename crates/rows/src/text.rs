@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::io::{self, Write};
 
+use pastnet_evidence::Hash;
 use pastnet_protocol::Decimal;
 
 use super::timestamp::TimestampFormatter;
@@ -28,6 +29,8 @@ pub(super) enum Layout {
     Csv,
     /// Without the column `claimed_value`, whose number is in `value`.
     Version1Csv,
+    /// Without the columns after `claimed_value`.
+    Version2Csv,
     JsonLines,
 }
 
@@ -37,6 +40,8 @@ pub(super) struct TextEncoder<W> {
     layout: Layout,
     timestamps: TimestampFormatter,
     receive_times: TimestampFormatter,
+    /// The most recent qualifier that was not empty, and its escaped form.
+    qualifier: (String, String),
 }
 
 impl<W: Write> TextEncoder<W> {
@@ -44,6 +49,7 @@ impl<W: Write> TextEncoder<W> {
         let header = match layout {
             Layout::Csv => COLUMN_NAMES.join(",") + "\n",
             Layout::Version1Csv => COLUMN_NAMES[..11].join(",") + "\n",
+            Layout::Version2Csv => COLUMN_NAMES[..12].join(",") + "\n",
             Layout::JsonLines => String::new(),
         };
         Self {
@@ -52,6 +58,7 @@ impl<W: Write> TextEncoder<W> {
             layout,
             timestamps: Default::default(),
             receive_times: Default::default(),
+            qualifier: Default::default(),
         }
     }
 
@@ -79,7 +86,7 @@ impl<W: Write> TextEncoder<W> {
             None => buffer.extend_from_slice(null),
         };
         let append_value = |buffer: &mut Vec<u8>, value: Option<Decimal>| match value {
-            Some(value) => write!(buffer, "{value}").expect("writing to a Vec cannot fail"),
+            Some(value) => append_decimal(buffer, value),
             None => buffer.extend_from_slice(null),
         };
         let (buffer, reading) = (&mut self.buffer, row.reading);
@@ -111,6 +118,33 @@ impl<W: Write> TextEncoder<W> {
         if !is_version_1 {
             buffer.extend_from_slice(select(b",\"claimed_value\":", b","));
             append_value(buffer, row.claimed_value);
+        }
+        if JSON || self.layout == Layout::Csv {
+            buffer.extend_from_slice(select(b",\"qualifier\":", b","));
+            if row.qualifier.is_empty() {
+                buffer.extend_from_slice(null);
+            } else {
+                if self.qualifier.0 != row.qualifier {
+                    let escaped = match JSON {
+                        true => serde_json::Value::from(row.qualifier).to_string(),
+                        false => escape_csv(row.qualifier),
+                    };
+                    self.qualifier = (row.qualifier.to_owned(), escaped);
+                }
+                buffer.extend_from_slice(self.qualifier.1.as_bytes());
+            }
+            buffer.extend_from_slice(select(b",\"corrected_value\":", b","));
+            append_value(buffer, row.corrected_value);
+            buffer.extend_from_slice(select(b",\"rating\":", b","));
+            match row.rating {
+                Some(id) => {
+                    let mut digits = [0; 2 * size_of::<Hash>()];
+                    hex::encode_to_slice(id, &mut digits)
+                        .expect("digits has two bytes for each of id");
+                    append_string(buffer, Some(&digits));
+                }
+                None => buffer.extend_from_slice(null),
+            }
         }
         buffer.extend_from_slice(select(b"}\n", b"\n"));
     }
@@ -159,6 +193,23 @@ impl<W: Write> RowEncoder for TextEncoder<W> {
             self.flush()?;
         }
         Ok(())
+    }
+}
+
+/// Appends what `Display` writes for `value`, without the cost of a formatter.
+fn append_decimal(buffer: &mut Vec<u8>, value: Decimal) {
+    let mut integers = itoa::Buffer::new();
+    let digits = integers.format(value.mantissa.unsigned_abs()).as_bytes();
+    let scale = usize::from(value.scale);
+    let (integer, fraction) = digits.split_at(digits.len().saturating_sub(scale));
+    if value.mantissa < 0 {
+        buffer.push(b'-');
+    }
+    buffer.extend_from_slice(if integer.is_empty() { b"0" } else { integer });
+    if scale > 0 {
+        buffer.push(b'.');
+        buffer.resize(buffer.len() + scale - fraction.len(), b'0');
+        buffer.extend_from_slice(fraction);
     }
 }
 

@@ -1,15 +1,19 @@
 //! The row formats, read back with their libraries.
 
+use std::sync::LazyLock;
+
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::RowAccessor;
 use pastnet_evidence::test_support::{CELL, START_MS, TestCell, TestReading, create_sensor};
-use pastnet_evidence::{Reading, RecordBody, Sensor, SensorBatch, Variable, Verdict};
+use pastnet_evidence::{Reading, RecordBody, Registry, Sensor, SensorBatch, Variable, Verdict};
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_rows::{COLUMN_NAMES, Format, RowWriter};
 
-/// Writes a two-channel reading, a closing block, a pending reading and a refuted one.
-fn write_readings(writer: &mut RowWriter<Vec<u8>>, first_value: Decimal) {
-    let (mut cell, sensor) = (TestCell::new(1), SensorId::new(CELL, 8));
+const SENSOR: SensorId = SensorId::new(CELL, 8);
+
+/// Shared, because generating a cell's keys takes far longer than a test case.
+static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+    let mut cell = TestCell::new(1);
     let create_variable = |(name, unit): (&str, &str)| Variable {
         name: name.to_owned(),
         unit: unit.to_owned(),
@@ -20,9 +24,14 @@ fn write_readings(writer: &mut RowWriter<Vec<u8>>, first_value: Decimal) {
         ..create_sensor("007")
     };
     cell.add_root_record(RecordBody::Sensors(SensorBatch::new(
-        sensor,
+        SENSOR,
         vec![definition],
     )));
+    cell.registry
+});
+
+/// Writes a two-channel reading, a closing block, a pending reading and a refuted one.
+fn write_readings(writer: &mut RowWriter<Vec<u8>>, first_value: Decimal) {
     let create_reading = |index, values: &[Option<Decimal>], verdict| {
         let reading = TestReading::new(index).with_values(values);
         let received_at_s = (verdict == Verdict::Verified).then_some(reading.received_s);
@@ -47,9 +56,7 @@ fn write_readings(writer: &mut RowWriter<Vec<u8>>, first_value: Decimal) {
         ),
         create_reading(3, &[Some(Decimal::new(999, 0))], Verdict::Conflict),
     ];
-    writer
-        .write_readings(&cell.registry, sensor, &readings)
-        .unwrap();
+    writer.write_readings(&REGISTRY, SENSOR, &readings).unwrap();
 }
 
 fn write_file(format: Format, first_value: Decimal) -> Vec<u8> {
@@ -64,10 +71,10 @@ fn open_parquet(first_value: Decimal) -> SerializedFileReader<bytes::Bytes> {
 
 #[test]
 fn csv_keeps_digits_and_neutralizes_formulas() {
-    let expected = r#"site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at,clock_error_ms,claimed_value
-"Mill, ""upper""",007,0,2027-01-15T08:00:00.005Z,stage,-0.050,m,verified,,2027-01-15T08:00:01.000Z,4096,
-"Mill, ""upper""",007,0,2027-01-15T08:00:00.005Z,'=1+1,,,verified,,2027-01-15T08:00:01.000Z,4096,
-"Mill, ""upper""",007,2,2027-01-15T08:00:20.005Z,stage,,m,pending,awaiting_witnesses,,4096,21200
+    let expected = r#"site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at,clock_error_ms,claimed_value,qualifier,corrected_value,rating
+"Mill, ""upper""",007,0,2027-01-15T08:00:00.005Z,stage,-0.050,m,verified,,2027-01-15T08:00:01.000Z,4096,,,-0.050,
+"Mill, ""upper""",007,0,2027-01-15T08:00:00.005Z,'=1+1,,,verified,,2027-01-15T08:00:01.000Z,4096,,,,
+"Mill, ""upper""",007,2,2027-01-15T08:00:20.005Z,stage,,m,pending,awaiting_witnesses,,4096,21200,,,
 "#;
     assert_eq!(
         String::from_utf8(write_file(Format::Csv, Decimal::new(-50, 3))).unwrap(),
@@ -87,6 +94,7 @@ fn json_lines_use_numbers_strings_and_null() {
         "site": "Mill, \"upper\"", "sensor": "007", "index": 0, "timestamp": "2027-01-15T08:00:00.005Z",
         "variable": "=1+1", "value": null, "unit": "", "verdict": "verified", "reason": null,
         "received_at": "2027-01-15T08:00:01.000Z", "clock_error_ms": 4096, "claimed_value": null,
+        "qualifier": null, "corrected_value": null, "rating": null,
     });
     assert_eq!((rows.len(), &rows[1]), (3, &expected));
     assert_eq!(
@@ -105,7 +113,7 @@ fn parquet_has_typed_columns_and_metadata() {
             .columns()
             .iter()
             .map(|column| column.name())
-            .eq(COLUMN_NAMES.into_iter().chain(["exact_value"]))
+            .eq([&COLUMN_NAMES[..12], &["exact_value"], &COLUMN_NAMES[12..]].concat())
     );
     assert_eq!(
         metadata.key_value_metadata().unwrap()[0].value.as_deref(),
@@ -128,6 +136,13 @@ fn parquet_has_typed_columns_and_metadata() {
 }
 
 proptest::proptest! {
+    #[test]
+    fn csv_holds_every_value(mantissa: i64, shift in 0..64, scale in 0..=38u8) {
+        let value = Decimal::new(mantissa >> shift, scale);
+        let text = String::from_utf8(write_file(Format::Csv, value)).unwrap();
+        assert!(text.contains(&format!(",stage,{value},m,")), "{text}");
+    }
+
     #[test]
     fn parquet_holds_every_value(mantissa: i64, shift in 0..64, scale in 0..=38u8) {
         let value = Decimal::new(mantissa >> shift, scale);

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{SignatureVerifier, Verdict};
 use pastnet_protocol::SensorId;
-use pastnet_rows::{Format, RowWriter};
+use pastnet_rows::RowWriter;
 use rayon::prelude::*;
 
 use crate::files::{ExhibitFiles, Unreadable};
@@ -25,7 +25,7 @@ const BATCH_BYTES: usize = 8 << 20;
 fn encode_rows(checker: PageChecker<'_>, page: Option<&CheckedPage>) -> io::Result<Vec<u8>> {
     let mut rows = match checker.frozen_rules {
         Some(Rules::Version1) => RowWriter::new_version_1_csv(Vec::new()),
-        _ => RowWriter::new(Format::Csv, Vec::new())?,
+        _ => RowWriter::new_version_2_csv(Vec::new()),
     };
     if let Some(page) = page {
         rows.write_readings(checker.registry, page.range.sensor, &page.readings)?;

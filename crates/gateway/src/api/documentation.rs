@@ -54,6 +54,12 @@ pub struct Row {
     clock_error_ms: Option<u64>,
     /// What a station reports for a reading without a certificate.
     claimed_value: Option<f64>,
+    /// The row's flags and words such as `excluded`, joined by semicolons.
+    qualifier: Option<String>,
+    /// The value after all annotations; null if it is excluded.
+    corrected_value: Option<f64>,
+    /// The id of the rating, if the row is derived from a stage.
+    rating: Option<String>,
 }
 
 /// The response of an endpoint whose `format` parameter chooses the kind of file.

@@ -171,7 +171,7 @@ pub async fn get_plot(
         let is_in_range = !intersect_ranges(&span.range_ms, &range_ms).is_empty();
         (is_in_range, span.range_ms.start)
     });
-    let last_variable = last_span.map(|span| span.variable).ok_or_else(|| {
+    let last_variable = last_span.map(|span| span.variable.clone()).ok_or_else(|| {
         let variable = variable.map_or("any variable".to_owned(), |name| {
             format!("the variable {name:?}")
         });
@@ -209,7 +209,7 @@ pub async fn get_plot(
     let (points, gaps) = plot.list_points_and_gaps(get_max_hold_ms(definition));
     Ok(attestation.create_response(Json(PlotBody {
         has_quorum: attestation.has_quorum(),
-        variable: last_variable.into(),
+        variable: last_variable.as_ref().into(),
         compromised_at_ms: gateway.client.get_registry().get_compromise_time_ms(sensor),
         verdict_counts: Verdict::NAMES
             .into_iter()
@@ -249,10 +249,11 @@ mod tests {
             channel: 0,
             range_ms: 0..u64::MAX,
             site: "weir",
-            variable: &pastnet_evidence::Variable {
+            variable: std::borrow::Cow::Owned(pastnet_evidence::Variable {
                 name: "stage".to_owned(),
                 unit: "m".to_owned(),
-            },
+            }),
+            stage: None,
         };
         let mut plot = Plot {
             spans: vec![span],

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
 use indicatif::{ProgressBar, ProgressStyle};
-use pastnet_client::rows::{Format, RowWriter, SeriesFilter, format_timestamp};
+use pastnet_client::rows::{Format, RowWriter, SensorSeries, SeriesFilter, format_timestamp};
 use pastnet_client::{ClientError, Query};
 use pastnet_evidence::Verdict;
 use pastnet_protocol::SensorId;
@@ -156,21 +156,23 @@ fn list_sensors(connection: &Connection, arguments: &Arguments) -> Result<Vec<Se
             ..arguments.create_series_filter()
         };
         let list_variables = |sensor: &SensorId| {
-            (series.list_spans(&registry, *sensor).into_iter()).map(|span| &span.variable.name)
+            let spans = series.select_spans(&SensorSeries::new(&registry, *sensor));
+            spans.into_iter().map(|span| span.variable.name.clone())
         };
         let known = BTreeSet::from_iter(sensors.iter().flat_map(list_variables));
         if let Some(name) = arguments
             .variables
             .iter()
-            .find(|name| !known.contains(name))
+            .find(|name| !known.contains(*name))
         {
             bail!(
                 "no selected sensor has the variable {name:?}; they have {}",
-                describe_names("variable", &Vec::from_iter(known.into_iter().cloned()))
+                describe_names("variable", &Vec::from_iter(known))
             );
         }
-        sensors
-            .retain(|sensor| list_variables(sensor).any(|name| arguments.variables.contains(name)));
+        sensors.retain(|sensor| {
+            list_variables(sensor).any(|name| arguments.variables.contains(&name))
+        });
     }
     Ok(sensors)
 }

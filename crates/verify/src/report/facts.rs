@@ -118,7 +118,7 @@ struct RecordFacts<'a> {
 #[derive(Serialize)]
 struct Figure<'a> {
     site: &'a str,
-    variable: &'a Variable,
+    variable: Variable,
     minimum: String,
     maximum: String,
     /// By verdict: the x, the top and the bottom of each column that has values.
@@ -160,7 +160,7 @@ fn create_figure<'a>(
     }
     Some(Figure {
         site: span.site,
-        variable: span.variable,
+        variable: span.variable.clone().into_owned(),
         minimum: (total.minimum as f32).to_string(),
         maximum: (total.maximum as f32).to_string(),
         marks,
