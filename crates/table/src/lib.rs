@@ -4,17 +4,24 @@
 //! mark, title rows above the header, empty rows and padded cells. Every cell stays text, and
 //! every row keeps its line number for error messages. `docs/input-files.md` has the size limits.
 
+mod annotations;
 mod limits;
 pub mod logger;
+mod rating;
+mod series_file;
 mod split;
 mod text;
+mod usgs_rating;
 mod workbook;
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
+pub use annotations::{Annotation, read_annotations};
 use limits::{MAX_FILE_BYTES, check_limit};
+pub use rating::{Interpolation, RatingOptions, read_rating};
+pub use series_file::SeriesFileError;
 pub use text::{abbreviate, fold_identifier, is_invisible, normalize_name};
 use workbook::Workbook;
 

@@ -15,6 +15,7 @@ use crate::{Table, TableError, abbreviate};
 use pastnet_protocol::Decimal;
 
 use sentinels::Sentinels;
+pub(crate) use value::parse_value;
 pub use value::{DecimalSeparator, ValueError};
 
 /// A failure to read a column. No values are returned with it.

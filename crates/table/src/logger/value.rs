@@ -38,7 +38,7 @@ pub(super) fn is_known_missing_code(cell: &str) -> bool {
 }
 
 /// Returns `None` for a spreadsheet error and any cell without a digit.
-pub(super) fn parse_value(
+pub(crate) fn parse_value(
     cell: &str,
     separator: DecimalSeparator,
 ) -> Result<Option<Decimal>, ValueError> {
