@@ -102,3 +102,6 @@ it would hide what released firmware does.
 
 The readings that never verified were `clock_unknown`: during the installation, six synchronization frames in a row got no reply. The reserve trades
 those for later acks and gap reports of other sensors. The longest ack latency rose from 1,828 to 2,726 s.
+
+The new budget also costs `lora-long-range` 0.2 points within two periods. On 32 seeds the mean fell from 99.88 to 99.67%, and the worst from 99.57 to 99.04%.
+The cause is not known. On ten seeds, buckets of 485, 750 and 840 s gave 99.90, 99.76 and 99.85%, and the threshold for late replies changed nothing.
