@@ -16,8 +16,8 @@ the sensor's last changes.
 | Backhaul bytes per reading on cellular | 400 | 250 | Met |
 | Written by a station | 25 KB/s | 12 KB/s | Floor met |
 | `query --all`; its bytes per row | 30 s; 150 | 10 s; 60 | Met |
-| CPU of 300 stations; memory with hourly seals | 1.0; 35 MB | 0.6; 24 MB | Memory **misses the floor**. CPU meets it with link-time optimization on 32 cores, and **misses** it without on 8 |
-| Readings per CPU-second at saturation, against 928b440 | 0.9 | | **Floor missed**, single and batched. Measured at 4031385, and not profiled |
+| CPU of 300 stations; memory with hourly seals | 1.0; 35 MB | 0.6; 24 MB | Floors met, targets **missed**: [real-load-cost.md](real-load-cost.md) |
+| Readings per CPU-second at saturation, against 928b440 | 0.9 | | Met with single readings, **missed** batched: [notary-speed.md](notary-speed.md) |
 | Greedy readers do not lower the first row | | | Saves are unaffected, but another reader is delayed: **missed** |
 
 [The save path](save-path-on-slow-links.md), [the uplink](uplink.md) and [catch-up](catch-up.md) have the attempts.

@@ -73,3 +73,27 @@ Turning the free functions and their wrappers into methods, with one result per 
 the ledger alone (admit, vouch, seven testimonies) takes 1.3% more instructions, and the same time within the noise: 340 against 352 ns per reading with large frames.
 
 **Wrong guess.** One path for first and repeated testimony was shorter, and made attesting 17% slower. The repeated case is a cold function again.
+
+## Against release 0.1.0, both with link-time optimization
+
+Thousand readings per CPU-second in alternating runs on 8-core VMs, the present build first. After the changes, the stations were
+`pastnet-station` under the earlier build's generator.
+
+| Build | One per frame | 100 per frame | One per frame, `--max-unacked 100000` |
+|---|---|---|---|
+| 21119e0 | 48.1, 42.3, 47.8 against 51.2, 50.2, 49.4 | 113, 92, 117 against 114, 105, 105 | 56.4 against 53.8 |
+| With early huge pages, streamed leaves and the allocator switch | 49.3, 39.9, 43.1 against 52.0, 44.6, 46.5 | 98, 90, 87 against 115, 107, 95 | 52.5, 54.8, 49.6 against 61.5, 61.6, 51.2 |
+
+**Wrong guess:** the first row's median of 1.08 showed that the floor of 0.9 holds with 100 per frame. It was noise: the speed of the VM
+drifts by 15% within minutes. Two builds that share one cell and rotate through its stations see the same machine, and in that way the
+two rows' builds cost the same within 1%. The ratio is probably about 0.9, and **the floor is not shown to hold**.
+
+| Change, timed in one cell | CPU time, one per frame | 100 per frame |
+|---|---|---|
+| Huge pages from the start of the load. Before, the first 64 MB stayed on small pages, and 4% of the time was spent at one prefetch | -6% | -4% |
+| No purging besides. Not built; locked memory has that effect already | -2% | -2% |
+| Streamed leaves | -1%, which is noise | +1.5% |
+
+With both `--blocks-per-frame 100` and `--max-unacked 100000`, one run fell to 23 against 102, with an ack p99 of 16 s. That is not traced.
+On the shared 32-core machine that load gave 70, and 50 for 21119e0. With both releases running at once there, under other work, the ratio
+was 0.82 to 0.93 in four runs with 100 per frame, and 0.79 to 0.88 in three with one.

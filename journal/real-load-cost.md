@@ -84,7 +84,7 @@ FAKETIME_DONT_RESET=1 faketime -f '@2027-01-08 05:00:00 x12' pastnet bench --sta
 It magnifies every stall of a shared machine, which can cause a second proposal and so a higher peak. It reads about
 2 MB above a real hour.
 
-### Result: the target is missed
+### First result: the target is missed
 
 | Build | Peak resident MB of the largest station | Speed of the clock |
 |---|---|---|
@@ -124,3 +124,32 @@ One run each unless noted, all with the first one applied.
 | `MIMALLOC_ALLOW_THP=1`; also with no delay and no retained pages | 36.7; 34.2 | No gain seen, in runs that stalled |
 
 **Wrong guess:** LTO would shrink the mapped executable. Its text is only 6% smaller, and the resident size did not fall.
+
+### Streamed leaves and the system's allocator
+
+`tests/field/accelerate.sh` with 933 sensors at 50 times the speed, two or three cells at once on an 8-core VM. Peak MB of the seven
+stations, one run each. A third hour adds about 2 MB. The packaged station locks its memory, so mimalloc cannot return pages; the rows
+with `MIMALLOC_PURGE_DELAY=-1` stand for that.
+
+| Build | Hours | Peak MB |
+|---|---|---|
+| Before | 2 | 35.2 to 41.4 |
+| Before, `MIMALLOC_PURGE_DELAY=0` | 2 | 33.3 to 34.5 |
+| Before, `MIMALLOC_PURGE_DELAY=-1` | 3 | 39.2 to 56.5 |
+| The same with mimalloc's slices of 16 KB, not 64. It costs 3 to 5% at saturation | 3 | 39.2 to 42.9 |
+| Leaves streamed; no copy of the statements file or of the references | 3 | 35.1 to 37.9 |
+| The same with `MIMALLOC_PURGE_DELAY=-1`; and with LTO | 3; 2 | 36.0 to 43.6; 33.6 to 34.9 |
+| Streamed, and blocks of 129 bytes to 32 KB from glibc. It costs 2% at saturation | 2 | 31.4 to 32.5 |
+| Streamed, and all blocks from glibc | 2 | 28.4 to 29.5 |
+| **Choice:** streamed, and glibc until huge pages are allowed; also at 40 times the speed | 3 | 31.0 to 32.9; 30.8 to 31.2 |
+
+The highest peaks came with two proposals at once, each with its leaves. Streaming decodes a segment twice more, which costs 1.5% with
+100 readings per frame. The two avoided copies were not measured by themselves, and the last row was not run with locked memory. The
+target of 24 MB is missed: 9 MB are mapped files, and the heap grows by 8 MB an hour until the seal.
+
+**Wrong guesses.** The copies in the send queues had gone with the outline of a proposal. Purging sooner lowers the figure only where
+memory is not locked. The largest remaining slack was not at the seal: the rows and references of all sensors grow through mimalloc's size
+classes together, and the references touched 4 MB to hold 1.7.
+
+With 300 stations on 8 cores for 60 s and without LTO, glibc used 1.05 cores and mimalloc 1.11. For 120 s with LTO, it was 0.80 after
+these changes and 0.97 before, on two different VMs, so most of that difference may be the machine's. One run each.
