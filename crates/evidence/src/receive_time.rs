@@ -152,7 +152,7 @@ pub struct Deadlines {
     /// Each end of service in force, with the time at which the cell stored it.
     service_ends: Vec<(u64, u64)>,
     /// Each delivery limit, with the time at which the cell stored it, latest record first.
-    delivery_limits: Vec<(DeliveryLimit, u64)>,
+    delivery_limits: SmallVec<[(DeliveryLimit, u64); 1]>,
 }
 
 impl Deadlines {

@@ -31,6 +31,28 @@ pub(super) enum Topic {
     Successor(Hash),
 }
 
+impl Topic {
+    const GROUP_COUNT: usize = 3;
+
+    /// Returns the index of the map that holds this topic. It ascends with the topics. Each verdict
+    /// looks up topics of the first and the last group, which the many of each sensor would slow down.
+    fn get_group_index(self) -> usize {
+        match self {
+            Self::Common
+            | Self::TimeZone
+            | Self::DeliveryLimit
+            | Self::Operator(_)
+            | Self::Reader(_)
+            | Self::Revocation(_)
+            | Self::AddressChange(_)
+            | Self::Declaration(_)
+            | Self::EndOfService(_) => 0,
+            Self::Amendment(_) | Self::Series(_) | Self::SiteList(_) => 1,
+            Self::Withdrawal(_) | Self::StoredTime(_) | Self::Listing(_) | Self::Successor(_) => 2,
+        }
+    }
+}
+
 /// Returns whether `body` is of [`Topic::Common`].
 pub(super) fn is_common(body: &RecordBody) -> bool {
     use RecordBody::*;
@@ -89,13 +111,13 @@ fn list_topics(record: &Record) -> Vec<Topic> {
 
 /// The records of each topic, effective or not, in ascending order of precedence.
 #[derive(Clone, Debug, Default)]
-pub(super) struct RecordIndex(BTreeMap<Topic, Vec<Record>>);
+pub(super) struct RecordIndex([BTreeMap<Topic, Vec<Record>>; Topic::GROUP_COUNT]);
 
 impl RecordIndex {
     /// Adds `record`, or replaces the copy with its id.
     pub fn insert_record(&mut self, record: &Record) {
         for topic in list_topics(record) {
-            let records = self.0.entry(topic).or_default();
+            let records = self.0[topic.get_group_index()].entry(topic).or_default();
             match records.binary_search_by_key(&record.get_precedence(), Record::get_precedence) {
                 Ok(index) => records[index] = record.clone(),
                 Err(index) => records.insert(index, record.clone()),
@@ -104,7 +126,7 @@ impl RecordIndex {
     }
 
     pub fn list_records(&self, topic: Topic) -> &[Record] {
-        self.0.get(&topic).map_or(&[], Vec::as_slice)
+        (self.0[topic.get_group_index()].get(&topic)).map_or(&[], Vec::as_slice)
     }
 
     pub fn get_latest(&self, topic: Topic) -> Option<&Record> {
@@ -113,6 +135,6 @@ impl RecordIndex {
 
     /// Iterates over the topics that have a record.
     pub fn list_topics(&self) -> impl Iterator<Item = Topic> {
-        self.0.keys().copied()
+        self.0.iter().flat_map(BTreeMap::keys).copied()
     }
 }
