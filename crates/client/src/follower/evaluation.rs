@@ -201,9 +201,9 @@ impl Evaluator<'_> {
         &'a self,
         range: SensorRange,
         buffers: &'a mut Vec<Listing>,
-    ) -> Vec<CoveringListing<'a>> {
+    ) -> SmallVec<[CoveringListing<'a>; MAX_SLOTS]> {
         buffers.resize_with(self.slots.len(), || Listing::new_empty(range.sensor));
-        let mut covering = Vec::with_capacity(self.slots.len());
+        let mut covering = SmallVec::<[_; MAX_SLOTS]>::new();
         for (slot, listing) in self.slots.iter().zip(buffers) {
             if let Some(to_ms) = slot.copy_listing(range, listing) {
                 covering.push(CoveringListing {

@@ -9,6 +9,7 @@ use pastnet_evidence::{
     VerifiedExcerpt, VerifiedTestimony, get_leaf_sensor, list_leaf_entries, verify_excerpts,
 };
 use pastnet_protocol::{CellId, SensorId, StationId};
+use smallvec::SmallVec;
 
 use super::ranges::OpenRanges;
 use crate::SensorMap;
@@ -291,11 +292,11 @@ impl Pool {
         excerpts.filter(move |pooled| pooled.is_overlapping(&range))
     }
 
-    pub fn list_excerpts(&self, range: SensorRange) -> Vec<ExcerptRef<'_>> {
-        let mut excerpts = Vec::with_capacity(32);
-        excerpts
-            .extend((self.list_overlapping(range)).map(|pooled| pooled.evidence.as_excerpt_ref()));
-        excerpts
+    pub fn list_excerpts(&self, range: SensorRange) -> SmallVec<[ExcerptRef<'_>; 32]> {
+        (self
+            .list_overlapping(range)
+            .map(|pooled| pooled.evidence.as_excerpt_ref()))
+        .collect()
     }
 
     /// Iterates over the testimony for `range`, with the proofs that a station needs to store it.

@@ -15,6 +15,11 @@ use crate::{
     SlotSet, StatementKind, UNCERTIFIED, get_leaf_sensor, list_leaf_entries,
 };
 
+/// The evaluation of a follower's open range has fewer sources and claims, and so allocates for
+/// neither. Freed blocks are rarely reused while they are in the cache.
+const INLINE_SOURCE_COUNT: usize = 32;
+const INLINE_CLAIM_COUNT: usize = 64;
+
 /// A signature that counts for its statement.
 #[derive(Debug)]
 pub(super) struct CountedSigner {
@@ -90,13 +95,13 @@ impl Claim<'_> {
 pub(super) struct Claims<'a> {
     pub quorum: Quorum,
     /// The first well-formed listing of each slot.
-    pub listings: Vec<SlotListing<'a>>,
+    pub listings: SmallVec<[SlotListing<'a>; MAX_SLOTS]>,
     /// The bitmap of the slots that list a reading as [`FORKED`].
     pub forked_slots: SlotSet,
     /// The bitmap of the slots that list a seal which the excerpts lack.
     pub missing_seal_slots: SlotSet,
-    sources: Vec<ClaimSource>,
-    claims: Vec<Claim<'a>>,
+    sources: SmallVec<[ClaimSource; INLINE_SOURCE_COUNT]>,
+    claims: SmallVec<[Claim<'a>; INLINE_CLAIM_COUNT]>,
 }
 
 /// Returns what `excerpt` counts as under `registry`, or `None` if it counts for nothing.
@@ -134,6 +139,17 @@ fn classify_excerpt(
     })
 }
 
+/// Iterates over the times that testimony states for the reading of `group`.
+fn list_signed_times(
+    sources: &[ClaimSource],
+    group: &[Claim<'_>],
+) -> impl Iterator<Item = SignedTime> {
+    (group.iter()).filter_map(|claim| match &sources[claim.source_index as usize] {
+        ClaimSource::Testimony { signer, .. } => signer.get_signed_time(claim),
+        _ => None,
+    })
+}
+
 impl<'a> Claims<'a> {
     pub fn collect(
         registry: &Registry,
@@ -142,10 +158,10 @@ impl<'a> Claims<'a> {
         excerpts: &[ExcerptRef<'a>],
     ) -> Self {
         let quorum = registry.parameters().quorum;
-        let mut leaves: Vec<(ClaimSource, &'a [u8])> =
-            Vec::with_capacity(listings.len() + excerpts.len());
+        let mut leaves: SmallVec<[(ClaimSource, &'a [u8]); INLINE_SOURCE_COUNT]> =
+            SmallVec::with_capacity(listings.len() + excerpts.len());
         let mut listing_slots = HashMap::<Hash, SlotSet>::new();
-        let mut slot_listings: Vec<SlotListing<'a>> = Vec::with_capacity(listings.len());
+        let mut slot_listings = SmallVec::<[SlotListing<'a>; MAX_SLOTS]>::new();
         for listed in listings {
             let unsealed = listed.listing.unsealed.as_slice();
             if usize::from(listed.slot) >= quorum.slot_count()
@@ -189,12 +205,26 @@ impl<'a> Claims<'a> {
                     .map(|(reading, _)| reading.index)
             });
         }
-        let mut sources = Vec::with_capacity(leaves.len());
-        let (mut claims, mut forked_slots) = (Vec::with_capacity(4 * leaves.len()), SlotSet::EMPTY);
-        for (source_index, (source, leaf)) in (0..).zip(leaves) {
+        let mut collected = Self {
+            quorum,
+            listings: slot_listings,
+            forked_slots: SlotSet::EMPTY,
+            missing_seal_slots: listing_slots
+                .into_values()
+                .fold(SlotSet::EMPTY, BitOr::bitor),
+            sources: SmallVec::with_capacity(leaves.len()),
+            claims: SmallVec::with_capacity(2 * leaves.len()),
+        };
+        let Self {
+            forked_slots,
+            sources,
+            claims,
+            ..
+        } = &mut collected;
+        for (source_index, (source, leaf)) in (0..).zip(leaves.drain(..)) {
             for (reading, mut received_s) in list_leaf_entries(leaf) {
                 if let (FORKED, ClaimSource::Listing { listing_slots }) = (received_s, &source) {
-                    forked_slots = forked_slots | *listing_slots;
+                    *forked_slots = *forked_slots | *listing_slots;
                     received_s = UNCERTIFIED;
                 }
                 claims.push(Claim {
@@ -209,26 +239,13 @@ impl<'a> Claims<'a> {
         // Each index nearly always has one reading, so the second sort has nothing to do.
         claims.sort_by_key(|claim| claim.reading.index);
         claims.sort_by(Claim::compare_readings);
-        let mut collected = Self {
-            quorum,
-            listings: slot_listings,
-            forked_slots,
-            missing_seal_slots: listing_slots
-                .into_values()
-                .fold(SlotSet::EMPTY, BitOr::bitor),
-            sources,
-            claims: Vec::new(),
-        };
         for group in claims.chunk_by_mut(|first, second| first.compare_readings(second).is_eq()) {
             if group.len() >= quorum.size() {
-                let time =
-                    ReceiveTime::from_signed_times(quorum, collected.list_testimony(group), |_| {
-                        false
-                    });
+                let signed_times = list_signed_times(sources, group);
+                let time = ReceiveTime::from_signed_times(quorum, signed_times, |_| false);
                 group[0].certified_s = time.map(|time| time.signed_s);
             }
         }
-        collected.claims = claims;
         collected
     }
 
@@ -277,12 +294,7 @@ impl<'a> Claims<'a> {
     }
 
     fn list_testimony(&self, group: &[Claim<'_>]) -> impl Iterator<Item = SignedTime> {
-        group
-            .iter()
-            .filter_map(|claim| match self.get_source(claim) {
-                ClaimSource::Testimony { signer, .. } => signer.get_signed_time(claim),
-                _ => None,
-            })
+        list_signed_times(&self.sources, group)
     }
 
     /// Returns the least time of the seals that count for the reading of `group`.

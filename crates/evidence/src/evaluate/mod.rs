@@ -210,9 +210,9 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    fn evaluate(self) -> Evaluation {
+    fn evaluate(&self) -> Evaluation {
         let (claims, context) = (&self.claims, &self.context);
-        let (groups, ordered): (Vec<_>, Vec<_>) = (claims.list_groups())
+        let (groups, ordered): (SmallVec<[_; 8]>, SmallVec<[_; 8]>) = (claims.list_groups())
             .filter_map(|group| Some((group, self.order_group(group)?)))
             .unzip();
         let conflicts = find_conflicts(&ordered);

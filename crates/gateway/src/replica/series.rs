@@ -11,6 +11,7 @@ use pastnet_evidence::{Reading, ReadingFacts, Verdict, VerdictContext};
 use pastnet_protocol::Payload;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
@@ -249,17 +250,16 @@ impl Series {
         if range_ms.is_empty() {
             return;
         }
-        let (mut previous, mut followed_until_ms) =
-            (Vec::with_capacity(readings.len()), range_ms.start);
+        let (mut versions, mut followed_until_ms) = (SmallVec::<[_; 16]>::new(), range_ms.start);
         for open in
             (self.open_ranges.iter()).filter(|open| is_overlapping(&open.range_ms, range_ms))
         {
             if let Content::Followed(run) = &open.content
                 && open.range_ms.start <= followed_until_ms
             {
-                previous.extend(
+                versions.extend(
                     run.list_facts(range_ms.clone())
-                        .map(|facts| context.evaluate(&facts)),
+                        .map(|facts| (context.evaluate(&facts), false)),
                 );
                 followed_until_ms = open.range_ms.end;
             }
@@ -270,8 +270,8 @@ impl Series {
             let current = readings
                 .iter()
                 .filter(|facts| range_ms.contains(&facts.timestamp_ms));
-            let current = current.map(|facts| context.evaluate(facts)).collect();
-            for changed in compare_readings(range_ms, previous, current) {
+            versions.extend(current.map(|facts| (context.evaluate(facts), true)));
+            for changed in compare_readings(range_ms, &mut versions) {
                 self.log_change(now_ms, changed.range_ms, changed.has_removal);
             }
         }
@@ -296,7 +296,7 @@ impl Series {
         if range_ms.is_empty() {
             return;
         }
-        let mut readings = Vec::from_iter(
+        let mut readings = SmallVec::<[_; 8]>::from_iter(
             (readings.iter().copied()).filter(|facts| range_ms.contains(&facts.timestamp_ms)),
         );
         // One captured station can invent any number of omitted rows. A clone has about one per reading.
@@ -372,14 +372,11 @@ impl Series {
 
 /// Returns the parts of `range_ms` between the unchanged readings that have a changed one. They reach
 /// up to the unchanged ones, so they cover whatever another gateway may have shown there.
+/// `versions` has the previous readings with `false`, and then the current ones with `true`.
 fn compare_readings(
     range_ms: &Range<u64>,
-    previous: Vec<Reading>,
-    current: Vec<Reading>,
-) -> Vec<ChangedRange> {
-    let previous = previous.into_iter().map(|reading| (reading, false));
-    let mut versions =
-        Vec::from_iter(previous.chain(current.into_iter().map(|reading| (reading, true))));
+    versions: &mut [(Reading, bool)],
+) -> SmallVec<[ChangedRange; 2]> {
     let get_row = |reading: &Reading| (reading.verdict, reading.received_at_s, reading.is_omitted);
     versions.sort_by(|(first, _), (second, _)| {
         (first.timestamp_ms, first.index, &first.payload).cmp(&(
@@ -388,7 +385,7 @@ fn compare_readings(
             &second.payload,
         ))
     });
-    let (mut changes, mut from_ms, mut removal) = (Vec::new(), range_ms.start, None);
+    let (mut changes, mut from_ms, mut removal) = (SmallVec::new(), range_ms.start, None);
     for versions in
         versions.chunk_by(|(first, _), (second, _)| first.timestamp_ms == second.timestamp_ms)
     {

@@ -9,6 +9,7 @@ use pastnet_client::{CellUpdate, FollowerOptions};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Registry, VerdictContext};
 use pastnet_protocol::SensorId;
+use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::{block_in_place, spawn_blocking};
@@ -140,13 +141,13 @@ impl Cell {
                     &VerdictContext::new(registry, sensor, proof.as_of_ms),
                 ),
                 &(update.range.from_ms..update.range.to_ms),
-                &Vec::from_iter(
+                &SmallVec::<[_; 8]>::from_iter(
                     update
                         .readings
                         .iter()
                         .map(|reading| reading.facts.as_deref().expect("an update has facts")),
                 ),
-                &Vec::from_iter(
+                &SmallVec::<[_; 2]>::from_iter(
                     update
                         .open_ranges
                         .iter()
