@@ -11,6 +11,7 @@ mod follower;
 mod key_period;
 mod operation;
 mod page;
+pub mod prefetch;
 mod preview;
 mod reader;
 mod registry;

@@ -2,6 +2,8 @@
 
 use pastnet_protocol::SensorId;
 
+use crate::prefetch::prefetch_slice;
+
 /// The values are stored by sensor number, so a look-up touches one cache line and a pass is sequential.
 /// Memory is proportional to the highest number, so insert only sensors of the registry.
 #[derive(Clone, Debug)]
@@ -29,6 +31,12 @@ impl<T> SensorMap<T> {
     pub fn get_mut(&mut self, sensor: SensorId) -> Option<&mut T> {
         let (key, value) = self.0.get_mut(sensor.number() as usize)?.as_mut()?;
         (*key == sensor).then_some(value)
+    }
+
+    #[inline]
+    pub fn prefetch_value(&self, sensor: SensorId) {
+        let index = sensor.number() as usize;
+        prefetch_slice(self.0.get(index..=index).unwrap_or_default());
     }
 
     /// `sensor` must be of the same cell as the other keys.

@@ -11,9 +11,10 @@ use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
 
 use super::pool::Pool;
-use super::ranges::{MAX_MERGED_WEIGHT, OpenRange, SensorRanges, merge_ranges};
+use super::ranges::{MAX_MERGED_WEIGHT, OpenRange, OpenRanges, SensorRanges, merge_ranges};
 use super::slot::Slot;
 use super::{Proof, RangeUpdate};
+use crate::prefetch::{prefetch_facts, prefetch_slice};
 
 /// The weight of a sealed leaf, and the bytes of a listing that count as one reading.
 const SEAL_WEIGHT: usize = 8;
@@ -175,12 +176,47 @@ impl Evaluator<'_> {
         index + part_count
     }
 
-    /// Evaluates the changed ranges of one sensor that `is_due` accepts.
-    pub fn evaluate_sensor(
+    /// Evaluates the changed ranges of `sensors` that `is_due` accepts.
+    pub fn evaluate_sensors(
         &mut self,
-        ranges: &mut SensorRanges,
+        ranges: &mut OpenRanges,
+        sensors: &[SensorId],
         is_due: impl Fn(&OpenRange) -> bool,
     ) {
+        for (index, sensor) in sensors.iter().enumerate() {
+            self.prefetch_sensors(ranges, &sensors[index..]);
+            if let Some(ranges) = ranges.0.get_mut(*sensor) {
+                self.evaluate_sensor(ranges, &is_due);
+            }
+        }
+    }
+
+    /// Prefetches for the evaluations after the first of `sensors`. Each stage reads the addresses
+    /// that the previous one has loaded.
+    fn prefetch_sensors(&self, ranges: &OpenRanges, sensors: &[SensorId]) {
+        if let Some(&sensor) = sensors.get(2) {
+            self.pool.prefetch_excerpts(sensor);
+            for open in ranges.get_sensor_ranges(sensor) {
+                prefetch_slice(&open.readings);
+            }
+            for slot in self.slots {
+                prefetch_slice(slot.session.mirror.estimate_ranges(sensor));
+            }
+        }
+        if let Some(&sensor) = sensors.get(1) {
+            self.pool.prefetch_leaves(sensor);
+            for mirror in self.slots.iter().map(|slot| &slot.session.mirror) {
+                if let Some(range) = mirror.estimate_ranges(sensor).first() {
+                    prefetch_slice(mirror.get_listing_prefix(range));
+                }
+            }
+            let readings =
+                (ranges.get_sensor_ranges(sensor).iter()).flat_map(|open| &open.readings);
+            readings.for_each(prefetch_facts);
+        }
+    }
+
+    fn evaluate_sensor(&mut self, ranges: &mut SensorRanges, is_due: impl Fn(&OpenRange) -> bool) {
         let (mut index, mut has_evaluated) = (0, false);
         while let Some(open) = ranges.get(index) {
             index = match open.is_changed && is_due(open) {

@@ -26,11 +26,12 @@ use rand_chacha::ChaCha20Rng;
 pub use self::driver::FollowerDriver;
 use self::evaluation::{Evaluator, combine_proofs};
 use self::pool::Pool;
-use self::ranges::OpenRanges;
+use self::ranges::{OpenRange, OpenRanges};
 use self::repair::EvidenceRequest;
 use self::slot::Slot;
 use self::suspension::SuspendedRanges;
 use crate::operation::{Failure, Outcome, RequestTable, decode_outcome};
+use crate::prefetch::PREFETCH_DISTANCE;
 use crate::registry::{RegistryView, list_member_stations};
 use crate::{ClientError, Operation, OutgoingRequest, ReaderOptions};
 
@@ -410,31 +411,39 @@ impl CellFollower {
             narrowed_sensors: Vec::new(),
             has_progress: false,
         };
+        let is_due = |open: &OpenRange| is_new || open.is_lagging(&proof);
+        let mut due_sensors = Vec::new();
         for (sensor, ranges) in self.ranges.0.iter_mut() {
             for open in ranges.iter_mut() {
                 open.is_changed |= open.expiry_ms < proof.as_of_ms
                     || is_new && (open.counted_slots == 0 || open.is_lagging(&latest));
             }
-            if self.unacknowledged_sensors.binary_search(&sensor).is_err() {
-                evaluator.evaluate_sensor(ranges, |open| is_new || open.is_lagging(&proof));
+            if ranges.iter().any(|open| open.is_changed && is_due(open))
+                && self.unacknowledged_sensors.binary_search(&sensor).is_err()
+            {
+                due_sensors.push(sensor);
             }
-            for open in ranges {
-                if !open.is_changed && open.awaited.is_none() {
-                    let counted = *(range_proofs.entry(open.counted_slots)).or_insert_with(|| {
-                        combine_proofs(registry, &self.slots, open.counted_slots)
-                    });
-                    has_progress |= open.advance_proof(counted);
-                }
-                if open.is_lagging(&proof) {
-                    lagging.push((open.range, open.proof));
-                }
+        }
+        evaluator.evaluate_sensors(&mut self.ranges, &due_sensors, is_due);
+        for open in self.ranges.iter_mut() {
+            if !open.is_changed && open.awaited.is_none() {
+                let counted = *(range_proofs.entry(open.counted_slots))
+                    .or_insert_with(|| combine_proofs(registry, &self.slots, open.counted_slots));
+                has_progress |= open.advance_proof(counted);
+            }
+            if open.is_lagging(&proof) {
+                lagging.push((open.range, open.proof));
             }
         }
         let updates = evaluator.updates;
         self.has_lagging_ranges = !lagging.is_empty();
         self.is_round_requested |= evaluator.has_progress && self.has_lagging_ranges;
-        for sensor in evaluator.narrowed_sensors {
-            self.pool.prune_sensor(&self.ranges, sensor);
+        let narrowed_sensors = evaluator.narrowed_sensors;
+        for (index, sensor) in narrowed_sensors.iter().enumerate() {
+            if let Some(later) = narrowed_sensors.get(index + PREFETCH_DISTANCE) {
+                self.pool.prefetch_excerpts(*later);
+            }
+            self.pool.prune_sensor(&self.ranges, *sensor);
         }
         if has_progress || !updates.is_empty() {
             let suspended = self.suspend_idle_ranges();

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::ranges::OpenRanges;
 use crate::SensorMap;
+use crate::prefetch::{PREFETCH_DISTANCE, prefetch_slice};
 
 /// These bound what one signer can make the pool hold for each open range. Evicted evidence is
 /// fetched again if a listing needs it.
@@ -169,7 +170,11 @@ impl Pool {
             (StatementKind::Testimony, id.signer),
             testimony.get_size_bytes(),
         );
+        let mut later_leaves = leaves.iter().skip(PREFETCH_DISTANCE);
         for leaf in TestimonyLeaf::list_all(&Arc::new(testimony)) {
+            if let Some(sensor) = later_leaves.next().and_then(|leaf| get_leaf_sensor(leaf)) {
+                self.prefetch_excerpts(sensor);
+            }
             if let Some((sensor, added)) = PooledExcerpt::new(Evidence::Leaf(leaf)) {
                 self.evict_excerpts(ranges, sensor, &added);
                 self.insert_excerpt(ranges, sensor, added);
@@ -297,6 +302,20 @@ impl Pool {
             .list_overlapping(range)
             .map(|pooled| pooled.evidence.as_excerpt_ref()))
         .collect()
+    }
+
+    /// Prefetches the list of the excerpts of `sensor`.
+    pub fn prefetch_excerpts(&self, sensor: SensorId) {
+        prefetch_slice(self.excerpts.get(sensor).map_or(&[], Vec::as_slice));
+    }
+
+    /// Prefetches the leaves of those excerpts, for which it reads the list.
+    pub fn prefetch_leaves(&self, sensor: SensorId) {
+        for pooled in self.excerpts.get(sensor).into_iter().flatten() {
+            if let Evidence::Leaf(leaf) = &pooled.evidence {
+                prefetch_slice(ExcerptRef::from(leaf).leaf);
+            }
+        }
     }
 
     /// Iterates over the testimony for `range`, with the proofs that a station needs to store it.

@@ -25,6 +25,7 @@ pub const MAX_SESSION_RANGES: usize = 65_536;
 pub const MAX_SESSION_BYTES: usize = 8 << 20;
 /// The most record ids in one session: 32 MiB.
 const MAX_RECORD_IDS: usize = 1 << 20;
+const TYPICAL_LISTING_BYTES: usize = 64;
 /// A mirror forgets all key proofs above this many signers.
 const MAX_SIGNERS: usize = 64;
 
@@ -226,15 +227,34 @@ impl<T: Default> SummaryMirror<T> {
         &self.record_ids
     }
 
+    /// Returns the index of the range of `sensor` if each sensor had as many, or `None` without ranges.
+    #[inline]
+    fn estimate_range_index(&self, sensor: SensorId) -> Option<usize> {
+        let last_number = u64::from(self.ranges.last()?.sensor.number());
+        let number = u64::from(sensor.number()).min(last_number);
+        Some((number * self.ranges.len() as u64 / (last_number + 1)) as usize)
+    }
+
+    /// Returns the range at which a search for `sensor` starts, if any, without reading it. For prefetching.
+    #[inline]
+    pub fn estimate_ranges(&self, sensor: SensorId) -> &[MirroredRange<T>] {
+        (self.estimate_range_index(sensor)).map_or(&[], |index| &self.ranges[index..=index])
+    }
+
+    /// Returns the first stored bytes of the listing of `range`, without reading them. For prefetching.
+    #[inline]
+    pub fn get_listing_prefix(&self, range: &MirroredRange<T>) -> &[u8] {
+        let bytes = &self.listings.0[range.offset as usize..];
+        &bytes[..bytes.len().min(TYPICAL_LISTING_BYTES)]
+    }
+
     /// Returns the last range of `sensor` that starts at or before `timestamp_ms`.
     pub fn find_range(&self, sensor: SensorId, timestamp_ms: u64) -> Option<&MirroredRange<T>> {
         let is_before =
             |range: &MirroredRange<T>| (range.sensor, range.from_ms) <= (sensor, timestamp_ms);
         // Most sensors have one range, so the search starts near its result and touches little memory.
-        let last_number = u64::from(self.ranges.last()?.sensor.number());
-        let guess = u64::from(sensor.number()).min(last_number) * self.ranges.len() as u64
-            / (last_number + 1);
-        let (mut start, mut end) = (guess as usize, guess as usize + 1);
+        let guess = self.estimate_range_index(sensor)?;
+        let (mut start, mut end) = (guess, guess + 1);
         while start > 0 && !is_before(&self.ranges[start])
             || self.ranges.get(end).is_some_and(is_before)
         {

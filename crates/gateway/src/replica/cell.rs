@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use pastnet_client::{Client, SensorMap};
+use pastnet_client::prefetch::{prefetch_facts, prefetch_slice};
+use pastnet_client::{Client, RangeUpdate, SensorMap};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
@@ -16,7 +17,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::basis::Basis;
 use super::database::Database;
 use super::history::History;
-use super::series::{Content, Series};
+use super::run::Run;
+use super::series::{Content, OpenRange, Series};
 use super::{Proof, lock_mutex};
 
 /// Requests wait for a cell's first proof until this long after the start, and for a later one until
@@ -101,6 +103,25 @@ impl CellState {
             self.store_queue.push_back((Instant::now(), sensor));
         }
         Some(series)
+    }
+
+    /// Prefetches the series after the first of `updates`. Each stage reads the addresses that the
+    /// previous one has loaded.
+    pub fn prefetch_updates(&self, updates: &[RangeUpdate]) {
+        let find_series = |distance: usize| self.series.get(updates.get(distance)?.range.sensor);
+        if let Some(update) = updates.get(3) {
+            self.series.prefetch_value(update.range.sensor);
+            prefetch_slice(&update.readings);
+        }
+        if let Some(series) = find_series(2) {
+            prefetch_slice(&series.open_ranges);
+            prefetch_slice(&series.unstored);
+        }
+        if let Some(series) = find_series(1) {
+            let runs = series.open_ranges.iter().filter_map(OpenRange::get_run);
+            (runs.chain(series.unstored.last())).for_each(Run::prefetch_bytes);
+            updates[1].readings.iter().for_each(prefetch_facts);
+        }
     }
 
     /// Calls [`Series::reopen_range`], and queues the result for the follower.

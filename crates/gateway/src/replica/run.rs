@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use pastnet_client::prefetch::prefetch_slice;
 use pastnet_client::rows::intersect_ranges;
 use pastnet_evidence::ReadingFacts;
 use serde::{Deserialize, Serialize};
@@ -155,6 +156,10 @@ impl Run {
         // Doubling would waste a third of the memory of every sensor.
         self.bytes.reserve_exact(bytes.len());
         self.bytes.extend(bytes);
+    }
+
+    pub fn prefetch_bytes(&self) {
+        prefetch_slice(&self.bytes);
     }
 
     pub fn get_size_bytes(&self) -> usize {

@@ -129,7 +129,12 @@ impl Cell {
         let registry: &Registry = &self.apply_records();
         let (mut state, mut large_sensors) = (self.lock_state(), Vec::new());
         let now_ms = state.advance_log_time(proof.as_of_ms);
-        for update in update.ranges {
+        let mut updates = update.ranges.into_iter();
+        loop {
+            state.prefetch_updates(updates.as_slice());
+            let Some(update) = updates.next() else {
+                break;
+            };
             let sensor = update.range.sensor;
             state.received_count += update.readings.len() as u64;
             let Some(series) = state.edit_series(sensor) else {
