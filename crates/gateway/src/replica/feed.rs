@@ -64,6 +64,9 @@ impl Snapshot<'_> {
             return sensors.to_vec();
         }
         let state = self.cell.lock_state();
+        if state.logged_until_ms == mark.logged_until_ms {
+            return Vec::new();
+        }
         let has_changed = |sensor: &SensorId| {
             (state.series.get(*sensor))
                 .is_some_and(|series| series.changes.get_last_logged_ms() > mark.logged_until_ms)
