@@ -485,8 +485,10 @@ impl<T: Default> SummaryMirror<T> {
             let previous = self.listings.get_listing(range.offset);
             let (until_ms, listing) = list_range(range, previous);
             range.offset = listings.push_listing(listing.as_listing_ref());
+            // `memcmp` of an empty `Vec` makes a masked load from an unmapped page, which takes over 100 ns.
+            let has_same_seals = listing.sealed.iter().eq(previous.sealed);
             let flags = HAS_UNTIL * usize::from(until_ms != range.until_ms)
-                + HAS_SEALED * usize::from(listing.sealed != previous.sealed);
+                + HAS_SEALED * usize::from(!has_same_seals);
             if flags == 0 && listing.unsealed == previous.unsealed {
                 skipped_count += 1;
                 continue;
