@@ -123,6 +123,7 @@ impl RangeLister<'_> {
     }
 
     fn list_prefix(&self, mut range: SensorRange, stored: &StoredLeaves) -> Option<(u64, Listing)> {
+        self.io.store.ledger().prefetch_next_listings(range.sensor);
         range.to_ms = (range.to_ms.min(stored.until_ms)).min(stored.get_limit_ms(range.from_ms));
         if range.from_ms >= range.to_ms {
             return None;

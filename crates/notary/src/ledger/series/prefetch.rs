@@ -3,6 +3,7 @@
 
 use std::mem::offset_of;
 
+use pastnet_protocol::SensorId;
 use prefetch_index::prefetch_index;
 
 use super::Series;
@@ -53,6 +54,19 @@ impl Ledger {
             for entry in entries.iter().take(MAX_ROWS) {
                 prefetch_index(&series.rows, entry.row_offset as usize);
             }
+        }
+    }
+
+    /// Prefetches all that [`Self::list_unsealed`] reads of the sensors that follow `sensor`.
+    #[inline]
+    pub fn prefetch_next_listings(&self, sensor: SensorId) {
+        let find_series = |distance| self.series.get(sensor.number() as usize + distance);
+        if let Some(series) = find_series(SERIES_DISTANCE) {
+            series.prefetch_fields(size_of::<Series>());
+        }
+        if let Some(series) = find_series(ROW_DISTANCE) {
+            series.prefetch_rows(Some(0), series.rows.len() + 1);
+            prefetch_index(&series.chunks, 0);
         }
     }
 
