@@ -10,7 +10,7 @@ use jiff::tz::TimeZone;
 use pastnet_client::Client;
 use pastnet_evidence::{Registry, Scope};
 use pastnet_protocol::SensorId;
-use pastnet_verify::totals::{Interval, SiteIntegrator, TotalsRequest, VolumeUnit};
+use pastnet_verify::totals::{Interval, SiteIntegrator, TotalKind, TotalsRequest, VolumeUnit};
 use pastnet_verify::{Header, UtcOffsets, list_devices};
 
 use crate::records::select_records;
@@ -56,6 +56,7 @@ pub async fn refresh_sites(client: &Client, sites: &[String]) -> Result<Arc<Regi
 #[derive(Clone, Debug)]
 pub struct TotalsOptions {
     pub variable: String,
+    pub kind: TotalKind,
     pub unit: VolumeUnit,
     pub interval: Option<Interval>,
 }
@@ -83,13 +84,14 @@ impl TotalsOptions {
             range_ms.end = get_wall_time_ms();
         }
         ensure!(!range_ms.is_empty(), "the time range is empty");
-        let request = TotalsRequest::new(
+        let mut request = TotalsRequest::new(
             self.variable.clone(),
             self.unit,
             range_ms,
             self.interval,
             zone,
         )?;
+        request.kind = self.kind;
         for site in sites {
             SiteIntegrator::new(registry, site, &request)?;
         }
@@ -150,6 +152,7 @@ impl ExhibitRequest {
                 for (group_index, needed) in needed_ranges.into_iter().enumerate() {
                     group_indices.insert(needed.sensor, group_index);
                     range_ms.start = range_ms.start.min(needed.from_ms);
+                    range_ms.end = range_ms.end.max(needed.to_ms);
                 }
             }
             header.totals = Some(totals);

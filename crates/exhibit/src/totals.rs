@@ -30,11 +30,11 @@ pub async fn compute_totals(
     sites: &[String],
     request: &TotalsRequest,
 ) -> Result<Vec<SiteTotals>> {
-    let integrators = create_integrators(&client.get_registry(), sites, request)?;
-    let client = client.clone();
-    run_tasks(integrators, move |mut integrator| {
-        let client = client.clone();
+    let registry = client.get_registry();
+    run_tasks(sites.to_vec(), |site| {
+        let (client, registry, request) = (client.clone(), Arc::clone(&registry), request.clone());
         async move {
+            let mut integrator = SiteIntegrator::new(&registry, &site, &request)?;
             for range in integrator.list_ranges() {
                 let mut pages =
                     client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
@@ -48,17 +48,6 @@ pub async fn compute_totals(
         }
     })
     .await
-}
-
-fn create_integrators(
-    registry: &Registry,
-    sites: &[String],
-    request: &TotalsRequest,
-) -> Result<Vec<SiteIntegrator>> {
-    (sites
-        .iter()
-        .map(|site| SiteIntegrator::new(registry, site, request)))
-    .collect()
 }
 
 /// Runs `process` for each of `inputs` in a task of its own. Dropping the future ends them.
@@ -88,61 +77,81 @@ pub async fn compute_archived_totals(
     sites: &[String],
     request: &TotalsRequest,
 ) -> Result<Vec<SiteTotals>> {
-    let mut remaining: Vec<_> = create_integrators(&registry, sites, request)?
-        .into_iter()
-        .enumerate()
-        .collect();
-    let mut totals = BTreeMap::new();
+    // The sites that share a cell are read together, because they share its files.
+    let mut groups: BTreeMap<CellId, Vec<(usize, String)>> = BTreeMap::new();
+    for (site_index, site) in sites.iter().enumerate() {
+        let newest = SiteIntegrator::new(&registry, site, request)?.list_ranges()[0].sensor;
+        (groups.entry(newest.cell()).or_default()).push((site_index, site.clone()));
+    }
+    let integrate_group = |sites| {
+        let (archive, registry, request) =
+            (archive.clone(), Arc::clone(&registry), request.clone());
+        async move { integrate_archived_sites(&archive, &registry, sites, &request).await }
+    };
+    let totals = run_tasks(groups.into_values().collect(), integrate_group).await?;
+    Ok(BTreeMap::from_iter(totals.into_iter().flatten())
+        .into_values()
+        .collect())
+}
+
+/// Returns the totals of `sites`, each with the index that it has there.
+async fn integrate_archived_sites(
+    archive: &Archive,
+    registry: &Arc<Registry>,
+    sites: Vec<(usize, String)>,
+    request: &TotalsRequest,
+) -> Result<Vec<(usize, SiteTotals)>> {
+    let (mut remaining, mut totals) = (Vec::new(), Vec::new());
+    for (site_index, site) in sites {
+        remaining.push((site_index, SiteIntegrator::new(registry, &site, request)?));
+    }
     // Each pass reads the next older device of every site that has one.
-    for device_index in 0.. {
-        let mut groups: BTreeMap<CellId, Vec<ArchivedDevice>> = BTreeMap::new();
-        for (site_index, integrator) in remaining {
+    let mut device_index = 0;
+    while !remaining.is_empty() {
+        let mut groups: BTreeMap<CellId, Vec<ArchivedDevice<'_>>> = BTreeMap::new();
+        for (site_index, integrator) in std::mem::take(&mut remaining) {
             match integrator.list_ranges().get(device_index) {
-                None => drop(totals.insert(site_index, integrator.finish()?)),
+                None => totals.push((site_index, integrator.finish()?)),
                 Some(&range) => {
-                    let device = ArchivedDevice::new(&registry, site_index, integrator, range)?;
+                    let from_ms = integrator.list_needed_ranges()[device_index].from_ms;
+                    let device =
+                        ArchivedDevice::new(registry, site_index, integrator, range, from_ms)?;
                     groups.entry(range.sensor.cell()).or_default().push(device);
                 }
             }
         }
-        if groups.is_empty() {
-            break;
-        }
-        let read_cell = |(cell, mut devices): (CellId, Vec<ArchivedDevice>)| {
-            let (archive, registry) = (archive.clone(), Arc::clone(&registry));
-            async move {
-                for devices in devices.chunks_mut(SensorReader::MAX_SENSOR_COUNT) {
-                    add_archived_readings(&archive, &registry, cell, devices).await?;
-                }
-                Ok(devices)
+        for (cell, mut devices) in groups {
+            for devices in devices.chunks_mut(SensorReader::MAX_SENSOR_COUNT) {
+                add_archived_readings(archive, registry, cell, devices, request.get_range_ms().end)
+                    .await?;
             }
-        };
-        let devices = run_tasks(groups.into_iter().collect(), read_cell)
-            .await?
-            .into_iter()
-            .flatten();
-        remaining = devices
-            .map(|device| (device.site_index, device.integrator))
-            .collect();
+            remaining.extend(
+                devices
+                    .into_iter()
+                    .map(|device| (device.site_index, device.integrator)),
+            );
+        }
+        device_index += 1;
     }
-    Ok(totals.into_values().collect())
+    Ok(totals)
 }
 
 /// The device of a site whose archived readings are being added.
-struct ArchivedDevice {
+struct ArchivedDevice<'a> {
     site_index: usize,
-    integrator: SiteIntegrator,
+    integrator: SiteIntegrator<'a>,
     name: String,
     range: SensorRange,
     complete_until_ms: u64,
 }
 
-impl ArchivedDevice {
+impl<'a> ArchivedDevice<'a> {
     fn new(
         registry: &Registry,
         site_index: usize,
-        integrator: SiteIntegrator,
+        integrator: SiteIntegrator<'a>,
         range: SensorRange,
+        needed_from_ms: u64,
     ) -> Result<Self> {
         let sensor = (registry.get_sensor(range.sensor)).context("a device is undefined")?;
         Ok(Self {
@@ -150,20 +159,23 @@ impl ArchivedDevice {
             integrator,
             name: sensor.name.clone(),
             range,
-            complete_until_ms: range.from_ms.max(sensor.installed_at_ms),
+            complete_until_ms: needed_from_ms.max(sensor.installed_at_ms),
         })
     }
 }
 
+/// Fails unless the archive is complete for `devices` until `end_ms`.
 async fn add_archived_readings(
     archive: &Archive,
     registry: &Arc<Registry>,
     cell: CellId,
-    devices: &mut [ArchivedDevice],
+    devices: &mut [ArchivedDevice<'_>],
+    end_ms: u64,
 ) -> Result<()> {
     let sensors: Vec<_> = devices.iter().map(|device| device.range.sensor).collect();
     let from_ms = devices.iter().map(|device| device.range.from_ms).min();
-    let range_ms = from_ms.unwrap_or(0)..devices[0].range.to_ms;
+    let to_ms = devices.iter().map(|device| device.range.to_ms).max();
+    let range_ms = from_ms.unwrap_or(0)..to_ms.unwrap_or(end_ms);
     let mut reader = SensorReader::open(archive, cell, &sensors, range_ms).await?;
     let verifier = SignatureVerifier::with_shared_cache();
     let mut batch = read_batch(&mut reader).await?;
@@ -180,7 +192,7 @@ async fn add_archived_readings(
         });
         batch = read_batch(&mut reader).await?;
         for (range, result) in evaluation.await? {
-            let is_same = |device: &&mut ArchivedDevice| device.range.sensor == range.sensor;
+            let is_same = |device: &&mut ArchivedDevice<'_>| device.range.sensor == range.sensor;
             let (readings, as_of_ms) = result.with_context(|| {
                 let name = registry
                     .get_sensor(range.sensor)
@@ -199,7 +211,7 @@ async fn add_archived_readings(
     }
     for device in devices {
         ensure!(
-            device.complete_until_ms >= device.range.to_ms,
+            device.complete_until_ms >= end_ms,
             "the archive is complete for sensor {:?} only until {}",
             device.name,
             format_timestamp(device.complete_until_ms)

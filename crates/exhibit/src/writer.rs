@@ -27,6 +27,8 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../verifier/exhibit_verdicts.py"),
     include_str!("../../../verifier/exhibit_frozen_verdicts.py"),
     include_str!("../../../verifier/exhibit_totals.py"),
+    include_str!("../../../docs/series-format.md"),
+    include_str!("../../../verifier/exhibit_series.py"),
 ];
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only

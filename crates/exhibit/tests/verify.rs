@@ -7,6 +7,7 @@ use std::path::Path;
 
 use cases::GOLDEN_DIRECTORY;
 use cases::builder::*;
+use cases::gauge::Gauge;
 use cases::sites::{HOUR_MS, NEW_SENSOR, OLD_SENSOR, Season};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::test_support::*;
@@ -162,10 +163,10 @@ fn totals_count_verified_readings_of_the_newer_device() {
         .write(directory.path())
         .unwrap();
     let expected = "\
-site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps,partial_ms
-weir,discharge,2027-01-15T01:30:00.000-07:00,2027-01-16T00:00:00.000-07:00,136800.000000,m3,0.844444,68400000,12600000,0,,0
-weir,discharge,2027-01-16T00:00:00.000-07:00,2027-01-17T00:00:00.000-07:00,104400.000000,m3,1.000000,86400000,0,16200000,new counts instead of old from 2027-01-16T05:00:00.000-07:00 to 2027-01-16T09:30:00.000-07:00,0
-weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200.000000,m3,0.500000,43200000,43200000,0,,0
+site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps,partial_ms,total_without_annotations,excluded_ms,outside_rating_ms,decreases
+weir,discharge,2027-01-15T01:30:00.000-07:00,2027-01-16T00:00:00.000-07:00,136800.000000,m3,0.844444,68400000,12600000,0,,0,136800.000000,0,0,0
+weir,discharge,2027-01-16T00:00:00.000-07:00,2027-01-17T00:00:00.000-07:00,104400.000000,m3,1.000000,86400000,0,16200000,new counts instead of old from 2027-01-16T05:00:00.000-07:00 to 2027-01-16T09:30:00.000-07:00,0,104400.000000,0,0,0
+weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200.000000,m3,0.500000,43200000,43200000,0,,0,43200.000000,0,0,0
 ";
     assert_eq!(read_text(directory.path(), "totals.csv"), expected);
     assert_eq!(
@@ -179,6 +180,68 @@ weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200
         gap_counts,
         [("new", 0), ("old", 1)],
         "the replacement is no gap"
+    );
+}
+
+/// Returns the columns from `total` on of the exhibit of `gauge`, without the header.
+fn write_gauge_totals(gauge: &Gauge) -> Vec<String> {
+    let directory = tempfile::tempdir().unwrap();
+    gauge.write(directory.path());
+    let text = read_text(directory.path(), "totals.csv");
+    (text
+        .lines()
+        .skip(1)
+        .map(|row| row.splitn(5, ',').last().unwrap().to_owned()))
+    .collect()
+}
+
+/// The expected values are worked out by hand from the description of [`Gauge::with_ratings`].
+#[test]
+fn totals_apply_ratings_shifts_and_annotations() {
+    let expected = [
+        "621000.000000,m3,0.958333,82800000,3600000,0,,0,621000.000000,0,3600000,0",
+        "3672000.000000,m3,1.000000,86400000,0,0,,0,3672000.000000,0,0,0",
+        "5206500.000000,m3,0.854167,73800000,12600000,0,,0,5400000.000000,12600000,0,0",
+    ];
+    assert_eq!(
+        write_gauge_totals(&Gauge::with_ratings(History::new(1))),
+        expected
+    );
+}
+
+/// The same for [`Gauge::with_counter`]. Without the meter change, its step is an increase of 405.
+#[test]
+fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
+    let mut gauge = Gauge::with_counter(History::new(1));
+    let expected = [
+        "240.000000,m3,1.000000,86400000,0,0,,0,240.000000,0,0,0",
+        "240.000000,m3,1.000000,86400000,0,0,,0,635.000000,0,0,1",
+        "190.000000,m3,0.791667,68400000,18000000,0,,0,220.000000,7200000,0,1",
+    ];
+    assert_eq!(write_gauge_totals(&gauge), expected);
+
+    // The readings before and after the range bridge it, and thirds are rounded only at the end.
+    gauge.totals.boundaries_ms = [0, 20, 40]
+        .map(|minute| START_MS + 23 * HOUR_MS + minute * 60_000)
+        .into();
+    assert_eq!(
+        write_gauge_totals(&gauge),
+        ["3.333333,m3,1.000000,1200000,0,0,,0,3.333333,0,0,0"; 2]
+    );
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(
+        gauge.write(directory.path()).totals[0]
+            .whole
+            .total
+            .as_deref(),
+        Some("6.666667")
+    );
+
+    // A range that starts in a dropout does not count the register's return.
+    gauge.totals.boundaries_ms = vec![START_MS + 33 * HOUR_MS, START_MS + 34 * HOUR_MS];
+    assert_eq!(
+        write_gauge_totals(&gauge),
+        ["10.000000,m3,1.000000,3600000,0,0,,0,10.000000,0,0,1"]
     );
 }
 
@@ -536,7 +599,7 @@ fn earlier_exhibit_names_the_activations_that_rest_on_the_operator_key() {
 /// Writes the exhibit of `history` in version 2, as a maker can who has summaries from before the migration.
 fn write_version_2_exhibit(directory: &Path, history: &History) -> anyhow::Result<Findings> {
     let root = history.write(directory).root_fingerprint;
-    let (old, new) = (r#""version": 3"#, r#""version": 2"#);
+    let (old, new) = (r#""version": 4"#, r#""version": 2"#);
     replace_text(directory, "exhibit.json", old, new);
     rederive_exhibit(directory, root)
 }

@@ -23,7 +23,9 @@ use self::text::{Layout, TextEncoder};
 pub use buckets::{Buckets, Extent};
 pub use evaluator::{Adjustments, ChannelEvaluator, Evaluation, Outcome, validate_flag};
 pub use interval::Interval;
-pub use rating::{Segment, are_stage_units_compatible, compute_discharge, explain_discharge};
+pub use rating::{
+    Segment, are_stage_units_compatible, compute_discharge, explain_discharge, get_unit_sizes,
+};
 pub use sensor_series::{EffectiveEntry, SensorSeries};
 pub use series::{
     ChannelSpan, SeriesFilter, intersect_ranges, list_channel_spans, list_descriptions,

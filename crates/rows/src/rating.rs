@@ -94,7 +94,8 @@ pub fn are_stage_units_compatible(stage_unit: &str, rating_unit: &str) -> bool {
     get_unit_sizes(stage_unit, rating_unit).is_some()
 }
 
-fn get_unit_sizes(stage_unit: &str, rating_unit: &str) -> Option<(i128, i128)> {
+/// Returns the sizes of the two units in a common one, if they are compatible.
+pub fn get_unit_sizes(stage_unit: &str, rating_unit: &str) -> Option<(i128, i128)> {
     let get_size = |unit: &str| {
         let is_spelling = |spelling: &&str| spelling.eq_ignore_ascii_case(unit.trim_matches(' '));
         (LENGTH_UNITS.iter())

@@ -7,73 +7,86 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{SignatureVerifier, Verdict};
+use pastnet_evidence::{Registry, SignatureVerifier, Verdict};
 use pastnet_protocol::SensorId;
-use pastnet_rows::RowWriter;
+use pastnet_rows::{Format, RowWriter};
 use rayon::prelude::*;
 
+use crate::Header;
 use crate::files::{ExhibitFiles, Unreadable};
 use crate::format::{EVIDENCE_FILE, EvidencePage};
-use crate::frozen_rules::Rules;
 use crate::page_check::{CheckedPage, PageChecker};
 
 const MAX_LINE_BYTES: u64 = 256 << 20;
 /// Lines are checked in parallel, in batches of about this size.
 const BATCH_BYTES: usize = 8 << 20;
 
-/// Returns the header of the rows, followed by the rows of `page`.
-fn encode_rows(checker: PageChecker<'_>, page: Option<&CheckedPage>) -> io::Result<Vec<u8>> {
-    let mut rows = match checker.frozen_rules {
-        Some(Rules::Version1) => RowWriter::new_version_1_csv(Vec::new()),
-        _ => RowWriter::new_version_2_csv(Vec::new()),
+/// The header of the rows followed by some rows, and their number.
+type EncodedRows = (Vec<u8>, u64);
+
+fn encode_rows(
+    registry: &Registry,
+    exhibit_version: u32,
+    page: Option<&CheckedPage>,
+) -> io::Result<EncodedRows> {
+    let mut rows = match exhibit_version {
+        1 => RowWriter::new_version_1_csv(Vec::new()),
+        2 | 3 => RowWriter::new_version_2_csv(Vec::new()),
+        _ => RowWriter::new(Format::Csv, Vec::new())?,
     };
     if let Some(page) = page {
-        rows.write_readings(checker.registry, page.range.sensor, &page.readings)?;
+        rows.write_readings(registry, page.range.sensor, &page.readings)?;
     }
-    rows.finish()
+    let row_count = rows.row_count();
+    Ok((rows.finish()?, row_count))
 }
 
-/// Checks every page, and that the pages tile `ranges`. Writes their rows to `output` and passes
-/// them to `consume_page`, in order.
+/// Checks every page, and that the pages tile the ranges. Writes their rows to `output` and passes
+/// them to `consume_page`, in order. Returns the number of rows.
 pub(crate) fn check_pages(
     files: &ExhibitFiles,
     checker: PageChecker<'_>,
-    ranges: &[SensorRange],
+    header: &Header,
     mut output: impl Write,
     mut consume_page: impl FnMut(&CheckedPage) -> Result<()>,
-) -> Result<()> {
+) -> Result<u64> {
     let mut tiling = Tiling {
-        remaining: ranges,
+        remaining: &header.ranges,
         covered_until_ms: None,
     };
-    let mut last_verified = None;
-    let header = encode_rows(checker, None)?;
-    output.write_all(&header)?;
+    let (mut last_verified, mut row_count) = (None, 0);
+    let (column_names, _) = encode_rows(checker.registry, header.version, None)?;
+    output.write_all(&column_names)?;
     thread::scope(|scope| {
         let (sender, batches) = mpsc::sync_channel(0);
         let reader = scope.spawn(move || {
             files.stream_file(EVIDENCE_FILE, |input| {
-                check_batches(input, checker, |batch| sender.send(batch).is_ok())
+                check_batches(input, checker, header.version, |batch| {
+                    sender.send(batch).is_ok()
+                })
             })
         });
-        for (rows, page) in batches.into_iter().flatten() {
+        for ((rows, page_row_count), page) in batches.into_iter().flatten() {
             tiling.advance(page.range)?;
             check_index_order(&page, &mut last_verified)?;
             consume_page(&page)?;
-            output.write_all(&rows[header.len()..])?;
+            output.write_all(&rows[column_names.len()..])?;
+            row_count += page_row_count;
         }
         reader
             .join()
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })?;
-    tiling.finish()
+    tiling.finish()?;
+    Ok(row_count)
 }
 
 /// Passes batches of checked pages to `emit_batch` until `input` ends or it returns false.
 fn check_batches(
     input: &mut dyn BufRead,
     checker: PageChecker<'_>,
-    emit_batch: impl Fn(Vec<(Vec<u8>, CheckedPage)>) -> bool,
+    exhibit_version: u32,
+    emit_batch: impl Fn(Vec<(EncodedRows, CheckedPage)>) -> bool,
 ) -> Result<()> {
     let (verifier, mut line_count) = (SignatureVerifier::with_shared_cache(), 0);
     loop {
@@ -82,13 +95,18 @@ fn check_batches(
             let page = EvidencePage::from_line(&line);
             drop(line);
             page.and_then(|page| checker.check_page(verifier, page))
-                .and_then(|page| Ok((encode_rows(checker, Some(&page))?, page)))
+                .and_then(|page| {
+                    Ok((
+                        encode_rows(checker.registry, exhibit_version, Some(&page))?,
+                        page,
+                    ))
+                })
                 .with_context(|| format!("{EVIDENCE_FILE} line {}", line_count + offset + 1))
         };
         let numbered = lines.into_par_iter().enumerate();
         // Collecting the results first makes the reported error the earliest one.
         let results: Vec<_> = numbered.map_with(verifier.clone(), check_line).collect();
-        let batch: Vec<(Vec<u8>, CheckedPage)> = results.into_iter().collect::<Result<_>>()?;
+        let batch: Vec<(EncodedRows, CheckedPage)> = results.into_iter().collect::<Result<_>>()?;
         line_count += batch.len();
         if batch.is_empty() || !emit_batch(batch) {
             return Ok(());

@@ -9,7 +9,7 @@ use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 /// The version that is written. Every earlier one is still read.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 pub const HEADER_FILE: &str = "exhibit.json";
 pub const EVIDENCE_FILE: &str = "evidence.jsonl";
@@ -21,7 +21,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 9] = [
+pub const ENCLOSED_FILES: [&str; 11] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -31,9 +31,19 @@ pub const ENCLOSED_FILES: [&str; 9] = [
     "exhibit_verdicts.py",
     "exhibit_frozen_verdicts.py",
     "exhibit_totals.py",
+    "series-format.md",
+    "exhibit_series.py",
 ];
-/// Version 2 has this many of [`ENCLOSED_FILES`], from the first.
-pub(crate) const VERSION_2_ENCLOSED_COUNT: usize = 4;
+
+/// Returns those of [`ENCLOSED_FILES`] that an exhibit of `version` has.
+pub(crate) fn list_enclosed_files(version: u32) -> &'static [&'static str] {
+    match version {
+        ..2 => &[],
+        2 => &ENCLOSED_FILES[..4],
+        3 => &ENCLOSED_FILES[..9],
+        _ => &ENCLOSED_FILES,
+    }
+}
 
 /// An excerpt with the RFC 3161 tokens that cover its statement's digest.
 #[derive(Clone, Debug, PartialEq, Eq)]

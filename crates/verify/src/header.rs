@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::Unreadable;
 use crate::format::VERSION;
-use crate::totals::TotalsRequest;
+use crate::totals::{TotalKind, TotalsRequest};
 
 /// The longest free text, in characters.
 const MAX_LABEL_LENGTH: usize = 200;
@@ -51,7 +51,10 @@ impl Header {
                 "exhibit version {version} is not supported; this release reads 1 to {VERSION}"
             ))
         );
-        let header: Self = serde_json::from_slice(bytes)?;
+        let mut header: Self = serde_json::from_slice(bytes)?;
+        if let Some(totals) = header.totals.as_mut().filter(|_| version < 4) {
+            totals.kind = TotalKind::Rate;
+        }
         let sensors: BTreeSet<_> = header.ranges.iter().map(|range| range.sensor).collect();
         ensure!(!sensors.is_empty(), "the exhibit covers no sensor");
         ensure!(

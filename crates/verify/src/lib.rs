@@ -19,6 +19,7 @@ mod page_check;
 mod records_file;
 mod report;
 mod requirements;
+mod series_records;
 mod stretches;
 mod total_changes;
 pub mod totals;

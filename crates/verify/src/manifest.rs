@@ -20,13 +20,8 @@ fn list_files(header: &Header) -> Vec<&'static str> {
         REGISTRY_FILE,
         REPORT_FILE,
     ];
-    if header.version > 1 {
-        names.push(TEMPLATE_FILE);
-        names.extend(&ENCLOSED_FILES[..VERSION_2_ENCLOSED_COUNT]);
-    }
-    if header.version > 2 {
-        names.extend(&ENCLOSED_FILES[VERSION_2_ENCLOSED_COUNT..]);
-    }
+    names.extend((header.version > 1).then_some(TEMPLATE_FILE));
+    names.extend(list_enclosed_files(header.version));
     names.extend(header.totals.as_ref().map(|_| TOTALS_FILE));
     names
 }

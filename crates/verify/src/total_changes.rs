@@ -8,7 +8,7 @@ use pastnet_rows::format_timestamp;
 use serde::Serialize;
 
 use crate::page_check::CheckedPage;
-use crate::totals::{SiteIntegrator, SiteTotals, Total, TotalsRequest, is_parallel_attribute};
+use crate::totals::{SiteIntegrator, SiteTotals, Total, TotalsRequest, is_totals_attribute};
 use crate::{ChangeCause, SensorFindings};
 
 /// A site whose total or coverage in some period is no longer the exhibit's.
@@ -37,12 +37,12 @@ impl fmt::Display for TotalChange {
 }
 
 /// Computes one site's totals again under the present rules, once for each cause.
-pub(crate) struct TotalsRecalculation(Vec<(ChangeCause, Result<SiteIntegrator>)>);
+pub(crate) struct TotalsRecalculation<'a>(Vec<(ChangeCause, Result<SiteIntegrator<'a>>)>);
 
-impl TotalsRecalculation {
+impl<'a> TotalsRecalculation<'a> {
     /// `registries` ascend by cause, and each includes the earlier ones.
     pub fn new(
-        registries: &[(ChangeCause, &Registry)],
+        registries: &[(ChangeCause, &'a Registry)],
         site: &str,
         request: &TotalsRequest,
     ) -> Self {
@@ -139,7 +139,7 @@ pub(crate) fn list_label_changes(
         change.from_ms < sensor.complete_until_ms
             && match &change.new_value {
                 FieldValue::Coordinates(_) => false,
-                FieldValue::Attribute(name, _) => is_parallel_attribute(name),
+                FieldValue::Attribute(name, _) => is_totals_attribute(name),
                 _ => true,
             }
     };

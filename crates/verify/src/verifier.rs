@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_anchor::TrustedRoots;
-use pastnet_evidence::{Registry, RootFingerprint, decode_records};
+use pastnet_evidence::{Record, RecordBody, Registry, RootFingerprint, decode_records};
 use pastnet_rows::format_timestamp;
 use sha2::{Digest, Sha256};
 
@@ -21,6 +21,7 @@ use crate::page_check::PageChecker;
 use crate::records_file::{RecordsFile, find_as_of_ms};
 use crate::report::{self, Plots};
 use crate::requirements::{Requirements, check_site, check_total_range};
+use crate::series_records::list_series_changes;
 use crate::total_changes::{TotalsRecalculation, list_label_changes};
 use crate::totals::{SiteIntegrator, TotalsRules, format_csv};
 use crate::{Header, version1};
@@ -89,6 +90,12 @@ impl Exhibit {
             "exhibit version {} predates a migration or a keeps_overdue limit in {REGISTRY_FILE}",
             header.version
         );
+        let is_series = |record: &Record| matches!(record.get_body(), RecordBody::Series(_));
+        ensure!(
+            header.version > 3 || !registry.list_records().any(is_series),
+            "exhibit version {} predates the ratings and annotations in {REGISTRY_FILE}",
+            header.version
+        );
         let end_ms = header
             .ranges
             .iter()
@@ -107,16 +114,17 @@ impl Exhibit {
 
     /// Returns for each site with totals their integrator, and their recalculation under a corrected
     /// rule and under `newer_registry`.
-    fn create_integrators(
-        &self,
-        newer_registry: Option<&Registry>,
-    ) -> Result<Vec<(SiteIntegrator, TotalsRecalculation)>> {
+    fn create_integrators<'a>(
+        &'a self,
+        newer_registry: Option<&'a Registry>,
+    ) -> Result<Vec<(SiteIntegrator<'a>, TotalsRecalculation<'a>)>> {
         let (registry, header) = (&self.registry, &self.header);
         let (rules, mut registries) = match header.version {
             ..3 => (
                 TotalsRules::Version2,
                 vec![(ChangeCause::CorrectedRule, registry)],
             ),
+            3 => (TotalsRules::Version3, Vec::new()),
             _ => (TotalsRules::Current, Vec::new()),
         };
         registries.extend(newer_registry.map(|newer| (ChangeCause::NewerRecords, newer)));
@@ -124,7 +132,7 @@ impl Exhibit {
         if let Some(request) = &header.totals {
             for site in &header.sites {
                 let integrator = SiteIntegrator::with_rules(registry, site, request, rules)?;
-                for needed in integrator.list_ranges() {
+                for needed in integrator.list_needed_ranges() {
                     check_total_range(registry, &header.ranges, needed)?;
                 }
                 integrators.push((
@@ -158,7 +166,7 @@ impl Exhibit {
         let mut integrators = self.create_integrators(newer_registry)?;
         let mut plots = Plots::default();
         let mut version1_report = (header.version == 1).then(version1::Report::default);
-        check_pages(&self.files, checker, &header.ranges, output, |page| {
+        let row_count = check_pages(&self.files, checker, header, output, |page| {
             findings.add_page(page);
             let certified = page
                 .readings
@@ -175,6 +183,7 @@ impl Exhibit {
             Ok(())
         })?;
         let mut findings = findings.finish(self.compute_id()?);
+        findings.derived_row_count = row_count.saturating_sub(findings.count_rows());
         for (integrator, recalculation) in integrators {
             let totals = integrator.finish()?;
             (findings.total_changes).extend(recalculation.list_changes(&totals));
@@ -187,6 +196,7 @@ impl Exhibit {
         findings.amendments = (findings.sensors.iter())
             .flat_map(|sensor| list_label_changes(sensor, registry, newer_registry))
             .collect();
+        findings.series_changes = list_series_changes(&findings.sensors, registry, newer_registry);
         Ok(Derived {
             version1_report: version1_report.map(|report| report.render(registry, &findings)),
             findings,

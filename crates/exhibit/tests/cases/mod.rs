@@ -4,6 +4,7 @@
 pub mod builder;
 mod cell_records;
 mod dispute;
+pub mod gauge;
 mod genuine;
 mod random;
 mod random_totals;
@@ -118,6 +119,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
         cases: Vec::new(),
     };
     genuine::add_cases(&mut writer);
+    gauge::add_cases(&mut writer);
     tampered::add_cases(&mut writer);
     cell_records::add_cases(&mut writer);
     sites::add_cases(&mut writer);

@@ -102,6 +102,7 @@ pub(super) fn take_totals_options(
     let TotalsParameters { unit, interval } = parameters.take_fields()?;
     Ok(TotalsOptions {
         variable,
+        kind: Default::default(),
         unit: unit.unwrap_or_default().0,
         interval: interval.map(|interval| interval.0),
     })

@@ -15,7 +15,7 @@ use pastnet_exhibit::{
     resolve_time_zone,
 };
 use pastnet_protocol::SensorId;
-use pastnet_verify::totals::{Interval, VolumeUnit};
+use pastnet_verify::totals::{Interval, TotalKind, VolumeUnit};
 use pastnet_verify::{Findings, Header};
 
 use crate::archive_location::find_gateway_archive;
@@ -49,9 +49,12 @@ pub struct Arguments {
     /// Directory to create; an existing one must be empty
     #[arg(long, value_name = "DIR", required_unless_present = "list")]
     output: Option<PathBuf>,
-    /// Include each site's total volume of this rate variable
+    /// Include each site's total volume of this variable
     #[arg(long, value_name = "VARIABLE")]
     total: Option<String>,
+    /// What that variable is: `rate`, a volume per time, or `counter`, a cumulative volume
+    #[arg(long, value_name = "KIND", default_value = "rate", requires = "total")]
+    kind: TotalKind,
     /// Unit of the totals: m3, l, ML, ft3, gal, Mgal or acre-ft
     #[arg(long, value_name = "UNIT", default_value = "m3", requires = "total")]
     unit: VolumeUnit,
@@ -111,6 +114,7 @@ impl Arguments {
             time_zone: resolve_time_zone(registry, self.time_zone.as_deref())?,
             totals: self.total.clone().map(|variable| TotalsOptions {
                 variable,
+                kind: self.kind,
                 unit: self.unit,
                 interval: self.interval,
             }),

@@ -12,7 +12,8 @@ use pastnet_exhibit::{
 };
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{
-    Interval, SiteTotals, TotalsRequest, VolumeUnit, format_csv, format_json_lines,
+    Interval, ROLLOVER_ATTRIBUTE, SiteTotals, StepKind, TotalKind, TotalsRequest, VolumeUnit,
+    format_csv, format_json_lines,
 };
 
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
@@ -23,10 +24,15 @@ const EXAMPLES: &str = "\
 Examples:
   pastnet total --site weir --variable discharge --from 2027-04-01T00:00:00Z --to 2027-10-01T00:00:00Z --unit m3
   pastnet total --sites-file diversions.csv --variable discharge --unit acre-ft --interval month --time-zone America/Denver
+  pastnet total --site pump-7 --variable register --kind counter --unit acre-ft
 
 Only verified readings count. Each holds until the next, for at most 1.5 sample periods; the rest is
 a gap, which adds nothing and lowers `coverage`. A replacement counts instead of the device that it
-replaced. Other devices of one site add up if each has the attribute `parallel meter` with the value `yes`.";
+replaced. Other devices of one site add up if each has the attribute `parallel meter` with the value `yes`.
+A counter's volume is the difference between readings, also across gaps; the attribute `counter rollover` is its modulus.";
+
+/// For each site.
+const MAX_SHOWN_DECREASES: usize = 10;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum TotalFormat {
@@ -42,9 +48,12 @@ pub struct Arguments {
     deployment: DeploymentArgument,
     #[command(flatten)]
     sites: SiteArguments,
-    /// The variable to integrate; its unit must be a volume per time, such as m3/s or cfs
+    /// A measured variable, or one that a rating derives
     #[arg(long, value_name = "NAME")]
     variable: String,
+    /// `rate` for a volume per time, such as m3/s or cfs, or `counter` for a cumulative volume
+    #[arg(long, value_name = "KIND", default_value = "rate")]
+    kind: TotalKind,
     #[command(flatten)]
     range: TimeRangeArguments,
     /// m3, l, ML, ft3, gal, Mgal or acre-ft
@@ -74,6 +83,7 @@ impl Arguments {
         let zone = resolve_time_zone(registry, zone_name)?;
         let options = TotalsOptions {
             variable: self.variable.clone(),
+            kind: self.kind,
             unit: self.unit,
             interval: self.interval,
         };
@@ -138,6 +148,7 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
         site,
         silent_sensors,
         whole,
+        explanation,
         ..
     } in totals
     {
@@ -146,6 +157,30 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
                 "At site {site:?}, {} ms are not covered because one meter has a value while one of {silent_sensors:?} is in \
                  service and has none. If that device is gone, run `pastnet retire`.",
                 whole.partial_ms
+            );
+        }
+        let decreases = (explanation.counter_steps.iter()).filter(|step| step.kind.is_fault());
+        for step in decreases.take(MAX_SHOWN_DECREASES) {
+            let consequence = match step.kind {
+                StepKind::Dropout | StepKind::Spike => {
+                    "and returns. The readings in between are left out".to_owned()
+                }
+                _ => format!(
+                    "which is unexplained, so that interval is not covered. The attribute `{ROLLOVER_ATTRIBUTE}` explains a rollover, and `pastnet annotate --meter-change` a new register"
+                ),
+            };
+            eprintln!(
+                "At site {site:?}, the counter of {:?} goes from {} to {} at {}, {consequence}.",
+                step.sensor,
+                step.from.value,
+                step.to.value,
+                offsets.format_time(step.to.timestamp_ms)
+            );
+        }
+        if whole.decrease_count > MAX_SHOWN_DECREASES as u64 {
+            eprintln!(
+                "Site {site:?} has {} decreases in all.",
+                whole.decrease_count
             );
         }
     }

@@ -67,6 +67,10 @@ pub struct Findings {
     /// The sensors whose rows the newer records give another site, name, variable or unit.
     pub relabelled_sensors: Vec<String>,
     pub amendments: Vec<LabelChange>,
+    /// How the newer records change the ratings, shifts and annotations of the rows.
+    pub series_changes: BTreeSet<String>,
+    /// The rows that ratings derive. The other row counts do not include them.
+    pub derived_row_count: u64,
     pub sensors: Vec<SensorFindings>,
     pub totals: Vec<SiteTotals>,
     pub total_changes: Vec<TotalChange>,
@@ -80,10 +84,8 @@ pub struct Findings {
 impl Findings {
     /// Returns the number of rows.
     pub fn count_rows(&self) -> u64 {
-        self.sensors
-            .iter()
-            .flat_map(|sensor| sensor.row_counts.values())
-            .sum()
+        let counts = (self.sensors.iter()).flat_map(|sensor| sensor.row_counts.values());
+        counts.sum::<u64>() + self.derived_row_count
     }
 
     /// Returns each reason for which the exhibit is not accepted although its rows match its evidence.
@@ -105,6 +107,7 @@ impl Findings {
         objections.extend((self.relabelled_sensors.iter()).map(|name| {
             format!("the site, name, variable or unit of sensor {name:?} has been amended")
         }));
+        objections.extend(self.series_changes.iter().cloned());
         if !objections.is_empty() {
             let newer = self.amendments.iter().filter(|change| change.is_newer);
             objections.extend(newer.map(ToString::to_string));
@@ -166,6 +169,8 @@ impl<'a> FindingsBuilder<'a> {
             relabelled_sensors: Vec::new(),
             sensors: Vec::new(),
             amendments: Vec::new(),
+            series_changes: BTreeSet::new(),
+            derived_row_count: 0,
             totals: Vec::new(),
             total_changes: Vec::new(),
             unattested_activations: Vec::new(),

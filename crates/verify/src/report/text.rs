@@ -142,6 +142,7 @@ fn describe_exhibit(findings: &Findings) -> Vec<(&'static str, String)> {
         };
         (label, change.to_string())
     }));
+    lines.extend((findings.series_changes.iter()).map(|text| ("Changed since", text.clone())));
     lines.extend(
         findings
             .warnings

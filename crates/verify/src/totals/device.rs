@@ -3,26 +3,41 @@
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use pastnet_evidence::{Registry, Sensor};
+use pastnet_evidence::{Registry, Sensor, SeriesEffect, Variable};
 use pastnet_protocol::SensorId;
-use pastnet_rows::{SeriesFilter, intersect_ranges, list_descriptions};
-use rangemap::RangeSet;
+use pastnet_rows::{
+    ChannelEvaluator, ChannelSpan, SensorSeries, SeriesFilter, intersect_ranges, list_descriptions,
+};
+use rangemap::{RangeMap, RangeSet};
 
+use super::counter::{MeterChange, RegisterRules, parse_modulus};
 use super::units::parse_rate;
-use super::{TotalsRequest, TotalsRules, get_max_hold_ms};
+use super::{TotalKind, TotalsRequest, TotalsRules, VolumeUnit, get_max_hold_ms};
 use crate::list_devices;
 
 /// The attribute whose value `yes` or `true` states that a device's flow adds to that of the site's
 /// other devices.
 pub const PARALLEL_ATTRIBUTE: &str = "parallel meter";
 
-pub(crate) fn is_parallel_attribute(name: &str) -> bool {
-    (name.replace('_', " ")).eq_ignore_ascii_case(PARALLEL_ATTRIBUTE)
+/// The attribute whose value is the modulus of a counter's register.
+pub const ROLLOVER_ATTRIBUTE: &str = "counter rollover";
+
+/// How far beyond a hold a counter's readings are used, to bridge a gap at an end of the range.
+const COUNTER_MARGIN_MS: u64 = 86_400_000;
+
+fn is_attribute(name: &str, attribute: &str) -> bool {
+    (name.replace('_', " ")).eq_ignore_ascii_case(attribute)
+}
+
+/// Returns whether totals depend on the attribute `name`.
+pub(crate) fn is_totals_attribute(name: &str) -> bool {
+    is_attribute(name, PARALLEL_ATTRIBUTE) || is_attribute(name, ROLLOVER_ATTRIBUTE)
 }
 
 fn is_parallel(sensor: &Sensor) -> bool {
     sensor.attributes.iter().any(|(name, value)| {
-        is_parallel_attribute(name) && ["yes", "true"].contains(&&*value.to_ascii_lowercase())
+        is_attribute(name, PARALLEL_ATTRIBUTE)
+            && ["yes", "true"].contains(&&*value.to_ascii_lowercase())
     })
 }
 
@@ -34,12 +49,39 @@ pub(crate) fn collect_ranges(ranges_ms: impl IntoIterator<Item = Range<u64>>) ->
     .collect()
 }
 
-/// When and on which channel a device reports the variable at the site, and in which unit.
-pub(super) struct RateSpan {
+pub(super) fn subtract_ranges(first: &RangeSet<u64>, second: &RangeSet<u64>) -> RangeSet<u64> {
+    (first.iter().flat_map(|range| second.gaps(range))).collect()
+}
+
+/// Returns the milliseconds of `range_ms` that are in `set_ms`.
+pub(super) fn measure_overlap_ms(set_ms: &RangeSet<u64>, range_ms: &Range<u64>) -> u64 {
+    let parts_ms =
+        (set_ms.overlapping(range_ms)).map(|part_ms| intersect_ranges(part_ms, range_ms));
+    parts_ms.map(|part_ms| part_ms.end - part_ms.start).sum()
+}
+
+/// When and from which channel a device has the variable at the site, and in which unit.
+pub(super) struct ValueSpan {
     pub range_ms: Range<u64>,
     pub channel: usize,
-    pub nanolitres_per_day: u128,
+    pub variable: Variable,
+    /// The measured variable that a rating derives it from.
+    pub stage: Option<Variable>,
+    /// In nanolitres per day for a rate, and in nanolitres for a counter.
+    pub unit_size: u128,
 }
+
+/// Where a device's values stop counting.
+#[derive(Default)]
+pub(super) struct Limits {
+    /// The times across which no rate holds, ascending.
+    pub hold_limits_ms: Vec<u64>,
+    pub excluded_ms: RangeSet<u64>,
+    pub register: RegisterRules,
+}
+
+/// One for each span of a device. `None` if the device has no series records.
+type Evaluators<'a> = Vec<Option<ChannelEvaluator<'a>>>;
 
 pub(super) struct Device {
     pub id: SensorId,
@@ -49,78 +91,203 @@ pub(super) struct Device {
     pub max_hold_ms: u64,
     /// The timestamps of the readings that the totals depend on.
     pub needed_ms: Range<u64>,
-    /// Those that overlap `needed_ms`.
-    pub spans: Vec<RateSpan>,
-    /// The times across which no value holds.
-    pub hold_limits_ms: Vec<u64>,
+    /// `needed_ms`, and for a counter the later readings that are used if they exist.
+    pub used_ms: Range<u64>,
+    /// Those that overlap `needed_ms`, disjoint and ascending. There is at least one.
+    pub spans: Vec<ValueSpan>,
+    pub limits: Limits,
+    pub annotated_limits: Limits,
+    /// Whether an exclusion, an offset or a meter change concerns the variable or its stage.
+    pub has_annotations: bool,
+    /// The times at which a rating, a shift, an exclusion or an offset of those starts or ends.
+    pub record_times_ms: Vec<u64>,
     /// When it is expected to have a value.
     pub service_ms: RangeSet<u64>,
     /// When it has [`PARALLEL_ATTRIBUTE`].
     pub parallel_ms: RangeSet<u64>,
 }
 
+/// Returns those of `spans` that overlap `needed_ms`, each with the size of its unit. Where two
+/// channels have the variable, the first one is used.
+fn select_spans<'a>(
+    spans: Vec<ChannelSpan<'a>>,
+    sensor: &Sensor,
+    needed_ms: &Range<u64>,
+    request: &TotalsRequest,
+) -> Result<Vec<(ChannelSpan<'a>, u128)>> {
+    let mut selected = RangeMap::new();
+    for (index, span) in spans.iter().enumerate().rev() {
+        let unit = &span.variable.unit;
+        let volume_size = unit
+            .parse()
+            .ok()
+            .map(|unit: VolumeUnit| unit.nanolitres.into());
+        let (size, expectation) = match request.kind {
+            TotalKind::Counter => (
+                volume_size,
+                "a counter needs a volume, such as m3, l, gal or acre-ft",
+            ),
+            TotalKind::Rate if volume_size.is_some() => (
+                None,
+                "the total of a cumulative volume needs `--kind counter`",
+            ),
+            TotalKind::Rate => (
+                parse_rate(unit),
+                "a total needs a volume per time, such as m3/s, l/s, ft3/s or gal/min",
+            ),
+        };
+        match size {
+            _ if intersect_ranges(&span.range_ms, needed_ms).is_empty() => {}
+            Some(size) => selected.insert(span.range_ms.clone(), (index, size)),
+            None if sensor.installed_at_ms >= needed_ms.end => {}
+            None => bail!(
+                "sensor {:?} measures {:?} in {unit:?}; {expectation}",
+                sensor.name,
+                request.variable
+            ),
+        }
+    }
+    let create_part = |(range_ms, (index, size)): (Range<u64>, (usize, u128))| {
+        (
+            ChannelSpan {
+                range_ms,
+                ..spans[index].clone()
+            },
+            size,
+        )
+    };
+    Ok(selected.into_iter().map(create_part).collect())
+}
+
 impl Device {
     /// Returns the devices that `request` depends on at `site`, newest first. Fails if there is none,
-    /// or if a unit that applies to a needed reading is no rate.
-    pub fn list_all(
-        registry: &Registry,
+    /// or if a unit that applies to a needed reading is not of the request's kind.
+    pub fn list_all<'a>(
+        registry: &'a Registry,
         site: &str,
         request: &TotalsRequest,
         rules: TotalsRules,
-    ) -> Result<Vec<Self>> {
-        let (series, range_ms) = (
+        get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
+    ) -> Result<Vec<(Self, Evaluators<'a>)>> {
+        let (filter, range_ms) = (
             SeriesFilter::new(site, &request.variable),
             request.get_range_ms(),
         );
         let site_devices = list_devices(registry, site)?;
         let mut devices = Vec::new();
         for &(id, sensor) in site_devices.iter().rev() {
-            let max_hold_ms = get_max_hold_ms(sensor);
-            let needed_ms = range_ms.start.saturating_sub(max_hold_ms)..range_ms.end;
-            let mut spans = Vec::new();
-            for span in series.list_spans(registry, id) {
-                match parse_rate(&span.variable.unit) {
-                    _ if intersect_ranges(&span.range_ms, &needed_ms).is_empty() => {}
-                    Some(nanolitres_per_day) => spans.push(RateSpan {
-                        range_ms: span.range_ms,
-                        channel: span.channel,
-                        nanolitres_per_day,
-                    }),
-                    None if sensor.installed_at_ms >= range_ms.end => {}
-                    None => bail!(
-                        "sensor {:?} measures {:?} in {:?}; a total needs a volume per time, such as \
-                         m3/s, l/s, ft3/s or gal/min",
-                        sensor.name,
-                        request.variable,
-                        span.variable.unit
-                    ),
-                }
-            }
+            let (series, max_hold_ms) = (get_series(id), get_max_hold_ms(sensor));
+            let (before_ms, after_ms) = match request.kind {
+                TotalKind::Rate => (max_hold_ms, 0),
+                TotalKind::Counter => [max_hold_ms.saturating_add(COUNTER_MARGIN_MS); 2].into(),
+            };
+            let needed_ms = range_ms.start.saturating_sub(before_ms)..range_ms.end;
+            let spans = select_spans(filter.select_spans(&series), sensor, &needed_ms, request)?;
             if spans.is_empty() {
                 continue;
             }
+            let evaluators = Vec::from_iter(spans.iter().map(|(span, _)| {
+                (!series.entries().is_empty()).then(|| series.create_evaluator(span))
+            }));
+            let spans = spans.into_iter().map(|(span, unit_size)| ValueSpan {
+                range_ms: span.range_ms,
+                channel: span.channel,
+                variable: span.variable.into_owned(),
+                stage: span.stage.cloned(),
+                unit_size,
+            });
             let mut device = Self {
                 id,
                 name: sensor.name.clone(),
                 meter: site_devices[0].0,
                 max_hold_ms,
+                used_ms: needed_ms.start..needed_ms.end.saturating_add(after_ms),
                 needed_ms,
-                spans,
-                hold_limits_ms: Vec::new(),
+                spans: spans.collect(),
+                limits: Limits::default(),
+                annotated_limits: Limits::default(),
+                has_annotations: false,
+                record_times_ms: Vec::new(),
                 service_ms: RangeSet::new(),
                 parallel_ms: RangeSet::new(),
             };
-            if rules == TotalsRules::Current {
+            if rules != TotalsRules::Version2 {
                 device.apply_service_records(registry, sensor, &site_devices);
+                device.apply_series_records(site, &series, &evaluators);
             }
-            devices.push(device);
+            devices.push((device, evaluators));
         }
         ensure!(
             !devices.is_empty(),
-            "no sensor of site {site:?} measures the variable {:?} in this range",
+            "no sensor of site {site:?} measures the variable {:?} in this range, and no rating derives it",
             request.variable
         );
         Ok(devices)
+    }
+
+    /// Returns the index of the span that has `timestamp_ms`.
+    #[inline]
+    pub fn find_span(&self, timestamp_ms: u64) -> Option<usize> {
+        let index = (self.spans).partition_point(|span| span.range_ms.end <= timestamp_ms);
+        (self.spans.get(index)?.range_ms.start <= timestamp_ms).then_some(index)
+    }
+
+    /// Sets `annotated_limits` from `limits`, and the other fields that depend on series records.
+    fn apply_series_records(
+        &mut self,
+        site: &str,
+        series: &SensorSeries<'_>,
+        evaluators: &Evaluators<'_>,
+    ) {
+        let mut meter_changes = Vec::new();
+        for item in series.entries() {
+            let (entry, range_ms) = (item.entry, item.get_range_ms());
+            let is_of_span = |span: &ValueSpan| {
+                (span.stage.iter().chain([&span.variable]))
+                    .any(|variable| variable.name == entry.variable)
+            };
+            match entry.effect {
+                _ if entry.site != site || !self.spans.iter().any(is_of_span) => {}
+                SeriesEffect::MeterChange { last, first }
+                    if entry.variable == self.spans[0].variable.name =>
+                {
+                    meter_changes.push(MeterChange {
+                        at_ms: entry.from_ms,
+                        values: last.zip(first),
+                    });
+                    self.has_annotations = true;
+                }
+                SeriesEffect::Exclude | SeriesEffect::Offset(_) => {
+                    self.record_times_ms.extend([range_ms.start, range_ms.end]);
+                    self.has_annotations = true;
+                }
+                SeriesEffect::Rating(_) | SeriesEffect::Shift(_) => {
+                    self.record_times_ms.extend([range_ms.start, range_ms.end]);
+                }
+                _ => {}
+            }
+        }
+        meter_changes.sort_by_key(|change| change.at_ms);
+        let excluded_ms = collect_ranges(self.spans.iter().zip(evaluators).flat_map(
+            |(span, evaluator)| {
+                (evaluator
+                    .iter()
+                    .flat_map(ChannelEvaluator::list_excluded_ranges))
+                .map(|range_ms| intersect_ranges(&range_ms, &span.range_ms))
+            },
+        ));
+        let mut hold_limits_ms = self.limits.hold_limits_ms.clone();
+        hold_limits_ms.extend(excluded_ms.iter().map(|range_ms| range_ms.start));
+        hold_limits_ms.sort_unstable();
+        let moduli = self.limits.register.moduli.clone();
+        self.annotated_limits = Limits {
+            hold_limits_ms,
+            excluded_ms,
+            register: RegisterRules {
+                moduli,
+                meter_changes,
+            },
+        };
     }
 
     /// Sets the fields that [`TotalsRules::Version2`] lacks. `site_devices` are oldest first.
@@ -139,16 +306,18 @@ impl Device {
         }
 
         let present_ms = collect_ranges(self.spans.iter().map(|span| span.range_ms.clone()));
-        self.hold_limits_ms = present_ms.iter().map(|range_ms| range_ms.end).collect();
-        (self.hold_limits_ms).extend(registry.get_compromise_time_ms(self.id));
+        let hold_limits_ms = &mut self.limits.hold_limits_ms;
+        hold_limits_ms.extend(present_ms.iter().map(|range_ms| range_ms.end));
+        hold_limits_ms.extend(registry.get_compromise_time_ms(self.id));
         let mut stored_ends_ms = Vec::new();
         for (record, end) in registry.list_service_ends(self.id) {
             // Readings until the stored time stay verified, so a backdated `at_ms` costs one hold.
             let stored_ms = registry.get_stored_time_ms(record, self.id.cell());
             stored_ends_ms.extend(stored_ms.map(|stored_ms| stored_ms.max(end.at_ms)));
-            self.hold_limits_ms.push(end.at_ms);
+            hold_limits_ms.push(end.at_ms);
         }
-        self.hold_limits_ms.extend(&stored_ends_ms);
+        hold_limits_ms.extend(&stored_ends_ms);
+        hold_limits_ms.sort_unstable();
 
         let successor =
             (site_devices.iter()).find(|(_, device)| device.predecessor == Some(self.id));
@@ -162,5 +331,14 @@ impl Device {
             list_descriptions(registry, self.id)
                 .filter_map(|(range_ms, description)| is_parallel(description).then_some(range_ms)),
         );
+        let moduli = list_descriptions(registry, self.id).map(|(range_ms, description)| {
+            let attribute = (description.attributes.iter())
+                .find(|(name, text)| is_attribute(name, ROLLOVER_ATTRIBUTE) && !text.is_empty());
+            (
+                range_ms.start,
+                attribute.and_then(|(_, text)| parse_modulus(text)),
+            )
+        });
+        self.limits.register.moduli = moduli.collect();
     }
 }

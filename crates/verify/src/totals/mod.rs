@@ -1,13 +1,19 @@
-//! Totals: the integral of a rate over time for each site, from verified readings alone.
+//! Totals: the integral of a rate, or the increase of a counter, for each site, from verified readings alone.
 //! `docs/exhibit-format.md` defines them.
 
+mod chart;
+mod counter;
 mod device;
+mod explanation;
 mod site;
+mod sums;
+mod track;
 mod units;
 mod volume;
 
 use std::fmt;
 use std::ops::Range;
+use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use jiff::tz::TimeZone;
@@ -15,8 +21,12 @@ use pastnet_evidence::Sensor;
 pub use pastnet_rows::Interval;
 use pastnet_rows::escape_csv;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
-pub(crate) use device::{collect_ranges, is_parallel_attribute};
+pub use counter::{Sample, StepKind};
+pub use device::ROLLOVER_ATTRIBUTE;
+pub(crate) use device::{collect_ranges, is_totals_attribute};
+pub use explanation::{CounterStep, Explanation};
 pub use site::SiteIntegrator;
 pub use units::VolumeUnit;
 
@@ -26,8 +36,24 @@ use crate::header::MAX_TIME_MS;
 
 /// The most periods of one request: days in 27 years.
 const MAX_PERIOD_COUNT: usize = 10_000;
-const CSV_HEADER: &str =
-    "site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps";
+const COLUMN_NAMES: [&str; 16] = [
+    "site",
+    "variable",
+    "from",
+    "to",
+    "total",
+    "unit",
+    "coverage",
+    "covered_ms",
+    "gap_ms",
+    "overlap_ms",
+    "overlaps",
+    "partial_ms",
+    "total_without_annotations",
+    "excluded_ms",
+    "outside_rating_ms",
+    "decreases",
+];
 
 /// Returns the longest time for which a reading of `sensor` holds: 1.5 sample periods.
 pub fn get_max_hold_ms(sensor: &Sensor) -> u64 {
@@ -39,20 +65,58 @@ pub fn get_max_hold_ms(sensor: &Sensor) -> u64 {
 pub(crate) enum TotalsRules {
     /// That of version 2 exhibits: a site is one meter, and only time and the next reading end a hold.
     Version2,
+    /// The present one, without the columns that concern series records and counters.
+    Version3,
     Current,
+}
+
+impl TotalsRules {
+    /// Returns how many of [`COLUMN_NAMES`] a row has.
+    fn count_columns(self) -> usize {
+        match self {
+            Self::Version2 => 11,
+            Self::Version3 => 12,
+            Self::Current => COLUMN_NAMES.len(),
+        }
+    }
+}
+
+/// What the values of a totalled variable are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TotalKind {
+    /// A volume per time.
+    #[default]
+    Rate,
+    /// The volume of a cumulative register.
+    Counter,
+}
+
+impl FromStr for TotalKind {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "rate" => Ok(Self::Rate),
+            "counter" => Ok(Self::Counter),
+            _ => Err(format!("kind is {text:?}; expected rate or counter")),
+        }
+    }
 }
 
 /// Which totals to compute.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TotalsRequest {
     pub variable: String,
+    #[serde(default)]
+    pub kind: TotalKind,
     pub unit: VolumeUnit,
     /// The start of each period, and then the end of the last.
     pub boundaries_ms: Vec<u64>,
 }
 
 impl TotalsRequest {
-    /// Divides `range_ms` at each start of an `interval` in `zone`.
+    /// Returns the request for a rate that divides `range_ms` at each start of an `interval` in `zone`.
     pub fn new(
         variable: String,
         unit: VolumeUnit,
@@ -68,6 +132,7 @@ impl TotalsRequest {
         boundaries_ms.push(range_ms.end);
         let request = Self {
             variable,
+            kind: TotalKind::Rate,
             unit,
             boundaries_ms,
         };
@@ -114,12 +179,19 @@ pub struct Total {
     pub to_ms: u64,
     /// A decimal in the requested unit, or `None` if `covered_ms` is 0.
     pub total: Option<String>,
+    /// The same without exclusions, offsets and meter changes. Also `None` if that total is refused.
+    pub total_without_annotations: Option<String>,
     /// `covered_ms` as a decimal fraction of the period.
     pub coverage: String,
     /// The time in which every meter in service has a value.
     pub covered_ms: u64,
     /// The time in which only some of them have one. Their flow is in `total`.
     pub partial_ms: u64,
+    /// The parts of the uncovered time that are excluded, and otherwise have a stage outside the rating.
+    pub excluded_ms: u64,
+    pub outside_rating_ms: u64,
+    /// A counter's spikes, dropouts and unexplained decreases.
+    pub decrease_count: u64,
     pub overlaps: Vec<Overlap>,
 }
 
@@ -128,6 +200,7 @@ pub struct Total {
 pub struct SiteTotals {
     pub site: String,
     pub variable: String,
+    pub kind: TotalKind,
     pub unit: VolumeUnit,
     /// The total of all periods, from their exact values.
     pub whole: Total,
@@ -135,12 +208,18 @@ pub struct SiteTotals {
     /// The end of the range, or the earlier as-of time after which a device's value is unknown.
     pub complete_until_ms: u64,
     pub has_parallel_meters: bool,
+    /// Whether an exclusion, an offset or a meter change names the variable or its stage.
+    pub has_annotations: bool,
     /// The devices that lack a value in some of `whole.partial_ms`.
     pub silent_sensors: Vec<String>,
+    #[serde(skip)]
+    pub explanation: Explanation,
     #[serde(skip)]
     rules: TotalsRules,
     #[serde(skip)]
     volume: Volume,
+    #[serde(skip)]
+    unannotated_volume: Volume,
 }
 
 impl fmt::Display for SiteTotals {
@@ -152,6 +231,11 @@ impl fmt::Display for SiteTotals {
                 self.unit, self.whole.coverage
             ),
             None => formatter.write_str("none (coverage 0)"),
+        }?;
+        match &self.whole.total_without_annotations {
+            total if *total == self.whole.total => Ok(()),
+            Some(total) => write!(formatter, ", or {total} {} without annotations", self.unit),
+            None => formatter.write_str(", or none without annotations"),
         }
     }
 }
@@ -163,6 +247,16 @@ pub(crate) fn format_sum(sites: &[SiteTotals]) -> Option<String> {
     Some(Volume::format_sum(sites.map(|site| &site.volume), unit))
 }
 
+/// Like [`format_sum`], for the totals without annotations.
+pub(crate) fn format_unannotated_sum(sites: &[SiteTotals]) -> Option<String> {
+    let sites = (sites.iter()).filter(|site| site.whole.total_without_annotations.is_some());
+    let unit = sites.clone().next()?.unit;
+    Some(Volume::format_sum(
+        sites.map(|site| &site.unannotated_volume),
+        unit,
+    ))
+}
+
 /// One row of the output: a site and a period.
 #[derive(Serialize)]
 struct TotalRow<'a> {
@@ -170,14 +264,18 @@ struct TotalRow<'a> {
     variable: &'a str,
     from: String,
     to: String,
-    total: Option<Box<serde_json::value::RawValue>>,
+    total: Option<Box<RawValue>>,
     unit: VolumeUnit,
-    coverage: Box<serde_json::value::RawValue>,
+    coverage: Box<RawValue>,
     covered_ms: u64,
     gap_ms: u64,
     overlap_ms: u64,
     overlaps: String,
     partial_ms: u64,
+    total_without_annotations: Option<Box<RawValue>>,
+    excluded_ms: u64,
+    outside_rating_ms: u64,
+    decreases: u64,
 }
 
 /// Iterates over the rows of `sites`, with times in `zone`. They serialize to JSON with exact numbers.
@@ -194,9 +292,8 @@ fn list_rows<'a>(
             zone.format_time(overlap.to_ms)
         )
     };
-    let create_number = |text: &String| {
-        serde_json::value::RawValue::from_string(text.clone()).expect("a decimal is a JSON number")
-    };
+    let create_number =
+        |text: &String| RawValue::from_string(text.clone()).expect("a decimal is a JSON number");
     sites.iter().flat_map(move |site| {
         site.periods.iter().map(move |period| TotalRow {
             site: &site.site,
@@ -215,35 +312,44 @@ fn list_rows<'a>(
                 .sum(),
             overlaps: Vec::from_iter(period.overlaps.iter().map(describe_overlap)).join("; "),
             partial_ms: period.partial_ms,
+            total_without_annotations: period.total_without_annotations.as_ref().map(create_number),
+            excluded_ms: period.excluded_ms,
+            outside_rating_ms: period.outside_rating_ms,
+            decreases: period.decrease_count,
         })
     })
 }
 
 /// Returns the rows of `sites` as CSV, which is the content of `totals.csv`.
 pub fn format_csv(sites: &[SiteTotals], zone: &UtcOffsets) -> String {
-    let is_version_2 = sites.iter().any(|site| site.rules == TotalsRules::Version2);
-    let end_line = |last: &dyn fmt::Display| match is_version_2 {
-        true => "\n".to_owned(),
-        false => format!(",{last}\n"),
-    };
+    let column_count = (sites
+        .first()
+        .map_or(TotalsRules::Current, |site| site.rules))
+    .count_columns();
+    let format_number =
+        |number: Option<Box<RawValue>>| number.map_or(String::new(), |number| number.to_string());
     let format_row = |row: TotalRow<'_>| {
-        format!(
-            "{},{},{},{},{},{},{},{},{},{},{}{}",
+        let fields: [String; COLUMN_NAMES.len()] = [
             escape_csv(row.site),
             escape_csv(row.variable),
             row.from,
             row.to,
-            row.total.as_ref().map_or("", |total| total.get()),
-            row.unit,
-            row.coverage,
-            row.covered_ms,
-            row.gap_ms,
-            row.overlap_ms,
+            format_number(row.total),
+            row.unit.to_string(),
+            row.coverage.to_string(),
+            row.covered_ms.to_string(),
+            row.gap_ms.to_string(),
+            row.overlap_ms.to_string(),
             escape_csv(&row.overlaps),
-            end_line(&row.partial_ms)
-        )
+            row.partial_ms.to_string(),
+            format_number(row.total_without_annotations),
+            row.excluded_ms.to_string(),
+            row.outside_rating_ms.to_string(),
+            row.decreases.to_string(),
+        ];
+        fields[..column_count].join(",") + "\n"
     };
-    let mut text = CSV_HEADER.to_owned() + &end_line(&"partial_ms");
+    let mut text = COLUMN_NAMES[..column_count].join(",") + "\n";
     text.extend(list_rows(sites, zone).map(format_row));
     text
 }

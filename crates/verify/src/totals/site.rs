@@ -1,121 +1,143 @@
 //! Integrates one site's readings, device by device.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry, Verdict};
-use pastnet_protocol::{Decimal, Payload};
-use pastnet_rows::{format_timestamp, intersect_ranges};
+use pastnet_protocol::{Payload, SensorId};
+use pastnet_rows::{
+    Adjustments, ChannelEvaluator, Evaluation, Outcome, SensorSeries, intersect_ranges,
+};
 use rangemap::RangeSet;
 
-use super::device::{Device, PARALLEL_ATTRIBUTE, collect_ranges};
+use super::chart::{Charts, list_column_boundaries};
+use super::device::{Device, collect_ranges, measure_overlap_ms, subtract_ranges};
+use super::explanation::{
+    CounterStep, ExampleFinder, Explanation, MAX_SEGMENT_COUNT, Segment, Treatment,
+};
+use super::sums::Coverage;
+use super::track::{CurrentDevice, Track};
 use super::volume::{Volume, format_ratio};
-use super::{Overlap, SiteTotals, Total, TotalsRequest, TotalsRules};
-
-/// A value that holds in `range_ms`, unless the device's next reading comes first.
-struct HeldValue {
-    range_ms: Range<u64>,
-    value: Decimal,
-    nanolitres_per_day: u128,
-}
-
-#[derive(Clone, Default)]
-struct PeriodSum {
-    volume: Volume,
-    /// The extent and the duration, by the indices of the counted and the ignored device.
-    overlaps: BTreeMap<(usize, usize), (Range<u64>, u64)>,
-}
-
-impl PeriodSum {
-    fn add_overlap(&mut self, devices: (usize, usize), range_ms: &Range<u64>, duration_ms: u64) {
-        let (extent_ms, sum_ms) = (self.overlaps.entry(devices)).or_insert((range_ms.clone(), 0));
-        extent_ms.end = range_ms.end;
-        *sum_ms += duration_ms;
-    }
-}
-
-/// When the meters of a site have values.
-struct Coverage {
-    /// Some meter has a value.
-    counted_ms: RangeSet<u64>,
-    /// Some meter has a value, and another one that is in service has none.
-    partial_ms: RangeSet<u64>,
-    /// The devices that are in service without a value in `partial_ms`.
-    silent_sensors: Vec<String>,
-}
+use super::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest, TotalsRules};
 
 /// Computes a site's totals from the readings of its devices, newest device first. Its memory
-/// grows with the periods and with the gaps, not with the readings.
-pub struct SiteIntegrator {
+/// grows with the periods, the gaps and the time for which a counter stands still after a decrease.
+pub struct SiteIntegrator<'a> {
     site: String,
     request: TotalsRequest,
     rules: TotalsRules,
     /// Newest first.
     devices: Vec<Device>,
-    /// For each device: the disjoint intervals in which its value counts, ascending.
-    counted_intervals: Vec<Vec<Range<u64>>>,
+    /// For each span of each device. `None` if the device has no series records.
+    evaluators: Vec<Vec<Option<ChannelEvaluator<'a>>>>,
     /// For each device: the time from which its pages are not complete.
     complete_until_ms: Vec<u64>,
     device_index: usize,
-    held: Option<HeldValue>,
-    /// The counted intervals of the current meter's newer devices, ascending, each with its device.
-    newer_intervals: Vec<(Range<u64>, usize)>,
-    periods: Vec<PeriodSum>,
-    /// The first of `periods` and of `newer_intervals` that the current device has not passed.
-    period_index: usize,
-    newer_index: usize,
+    annotated: Track,
+    /// `None` if no annotation can make it differ from `annotated`.
+    unannotated: Option<Track>,
+    /// The ends of the range, and the times in it at which a series record starts or ends.
+    segment_boundaries_ms: Vec<u64>,
+    examples: ExampleFinder,
 }
 
-/// Returns the milliseconds of `range_ms` that are in `set_ms`.
-fn measure_overlap_ms(set_ms: &RangeSet<u64>, range_ms: &Range<u64>) -> u64 {
-    let parts_ms =
-        (set_ms.overlapping(range_ms)).map(|part_ms| intersect_ranges(part_ms, range_ms));
-    parts_ms.map(|part_ms| part_ms.end - part_ms.start).sum()
+fn sort_times(times_ms: impl IntoIterator<Item = u64>) -> Vec<u64> {
+    Vec::from_iter(std::collections::BTreeSet::from_iter(times_ms))
 }
 
-fn subtract_ranges(first: &RangeSet<u64>, second: &RangeSet<u64>) -> RangeSet<u64> {
-    (first.iter().flat_map(|range| second.gaps(range))).collect()
+fn list_intervals(boundaries_ms: &[u64]) -> impl Iterator<Item = Range<u64>> {
+    (boundaries_ms.windows(2)).map(|ends_ms| ends_ms[0]..ends_ms[1])
 }
 
-impl SiteIntegrator {
-    /// Fails unless a device of `site` measures the variable, and all that do use a unit of flow.
-    pub fn new(registry: &Registry, site: &str, request: &TotalsRequest) -> Result<Self> {
+/// What is known about a site once all readings are added.
+struct SiteCoverage {
+    annotated: Coverage,
+    /// `None` if that total is refused, or equals the annotated one.
+    unannotated: Option<Coverage>,
+    /// Disjoint parts of the time that is not covered.
+    excluded_ms: RangeSet<u64>,
+    outside_rating_ms: RangeSet<u64>,
+}
+
+impl<'a> SiteIntegrator<'a> {
+    /// Fails unless a device of `site` has the variable, and all that do use a unit of its kind.
+    pub fn new(registry: &'a Registry, site: &str, request: &TotalsRequest) -> Result<Self> {
         Self::with_rules(registry, site, request, TotalsRules::Current)
     }
 
     pub(crate) fn with_rules(
-        registry: &Registry,
+        registry: &'a Registry,
         site: &str,
         request: &TotalsRequest,
         rules: TotalsRules,
     ) -> Result<Self> {
-        let devices = Device::list_all(registry, site, request, rules)?;
+        let get_series = |sensor| SensorSeries::new(registry, sensor);
+        Self::with_series(registry, site, request, rules, &get_series)
+    }
+
+    /// Takes each device's ratings and annotations from `get_series`.
+    pub(crate) fn with_series(
+        registry: &'a Registry,
+        site: &str,
+        request: &TotalsRequest,
+        rules: TotalsRules,
+        get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
+    ) -> Result<Self> {
+        let (devices, evaluators): (Vec<_>, Vec<_>) =
+            (Device::list_all(registry, site, request, rules, get_series)?.into_iter()).unzip();
+        let range_ms = request.get_range_ms();
+        let record_times_ms = (devices
+            .iter()
+            .flat_map(|device| &device.record_times_ms)
+            .copied())
+        .filter(|time_ms| range_ms.contains(time_ms));
+        let segment_boundaries_ms =
+            sort_times(record_times_ms.chain([range_ms.start, range_ms.end]));
+        let boundaries_ms = sort_times(
+            (request
+                .boundaries_ms
+                .iter()
+                .chain(&segment_boundaries_ms)
+                .copied())
+            .chain(list_column_boundaries(&range_ms)),
+        );
+        let create_track =
+            |is_annotated| Track::new(is_annotated, boundaries_ms.clone(), devices.len());
         Ok(Self {
             site: site.to_owned(),
             request: request.clone(),
             rules,
-            counted_intervals: vec![Vec::new(); devices.len()],
-            complete_until_ms: vec![request.get_range_ms().end; devices.len()],
-            devices,
+            complete_until_ms: vec![range_ms.end; devices.len()],
             device_index: 0,
-            held: None,
-            newer_intervals: Vec::new(),
-            periods: vec![PeriodSum::default(); request.boundaries_ms.len() - 1],
-            period_index: 0,
-            newer_index: 0,
+            annotated: create_track(true),
+            unannotated: (devices.iter().any(|device| device.has_annotations))
+                .then(|| create_track(false)),
+            devices,
+            evaluators,
+            segment_boundaries_ms,
+            examples: ExampleFinder::default(),
         })
     }
 
-    /// Returns the readings that the totals depend on, in the order in which to add them.
-    pub fn list_ranges(&self) -> Vec<SensorRange> {
+    /// Returns the readings without which there are no totals, in the order in which to add them.
+    pub fn list_needed_ranges(&self) -> Vec<SensorRange> {
         let create_range = |device: &Device| SensorRange {
             sensor: device.id,
             from_ms: device.needed_ms.start,
             to_ms: device.needed_ms.end,
         };
         self.devices.iter().map(create_range).collect()
+    }
+
+    /// Returns the readings to add: [`Self::list_needed_ranges`], and those of a counter that bridge
+    /// the end of the last period, as far as they exist.
+    pub fn list_ranges(&self) -> Vec<SensorRange> {
+        let mut ranges = self.list_needed_ranges();
+        for (range, device) in ranges.iter_mut().zip(&self.devices) {
+            range.to_ms = device.used_ms.end;
+        }
+        ranges
     }
 
     /// Adds all `readings` of a sensor's next `range`, in index order, as a quorum knew them at
@@ -139,9 +161,17 @@ impl SiteIntegrator {
             self.site
         );
         if device_index > self.device_index {
-            self.start_device(device_index);
+            self.finish_device();
+            self.device_index = device_index;
+            self.examples.start_device();
+            for track in [&mut self.annotated]
+                .into_iter()
+                .chain(&mut self.unannotated)
+            {
+                track.sums.start_device(&self.devices, device_index);
+            }
         }
-        if as_of_ms < range.to_ms && self.rules == TotalsRules::Current {
+        if as_of_ms < range.to_ms && self.rules != TotalsRules::Version2 {
             let until_ms = &mut self.complete_until_ms[device_index];
             *until_ms = as_of_ms.max(range.from_ms).min(*until_ms);
         }
@@ -150,155 +180,190 @@ impl SiteIntegrator {
                 && let Ok(payload) = Payload::decode(&reading.payload)
                 && !payload.is_closing()
             {
-                self.end_hold(reading.timestamp_ms);
-                self.held = self.start_hold(reading.timestamp_ms, &payload);
+                self.add_reading(reading, &payload);
             }
         }
         Ok(())
     }
 
-    fn start_device(&mut self, device_index: usize) {
-        self.end_hold(u64::MAX);
-        self.newer_intervals.clear();
-        for (index, intervals) in self.counted_intervals.iter().enumerate() {
-            if self.devices[index].meter == self.devices[device_index].meter {
-                (self.newer_intervals)
-                    .extend(intervals.iter().map(|range_ms| (range_ms.clone(), index)));
-            }
+    #[inline]
+    fn add_reading(&mut self, reading: &Reading, payload: &Payload) {
+        let (index, time_ms) = (self.device_index, reading.timestamp_ms);
+        let device = &self.devices[index];
+        let current = CurrentDevice {
+            index,
+            device,
+            complete_until_ms: self.complete_until_ms[index],
+        };
+        (self.examples).end_hold(self.annotated.end_hold(current, time_ms), self.request.unit);
+        if let Some(track) = &mut self.unannotated {
+            track.end_hold(current, time_ms);
         }
-        (self.newer_intervals).sort_by_key(|(range_ms, _)| range_ms.start);
-        (self.device_index, self.period_index, self.newer_index) = (device_index, 0, 0);
-    }
-
-    #[inline]
-    fn start_hold(&self, from_ms: u64, payload: &Payload) -> Option<HeldValue> {
-        let device = &self.devices[self.device_index];
-        let span = (device.spans.iter()).find(|span| span.range_ms.contains(&from_ms))?;
-        let limits_ms =
-            (device.hold_limits_ms.iter().copied()).filter(|limit_ms| *limit_ms > from_ms);
-        Some(HeldValue {
-            range_ms: from_ms..limits_ms.fold(from_ms.saturating_add(device.max_hold_ms), u64::min),
-            value: payload.values().nth(span.channel)??,
-            nanolitres_per_day: span.nanolitres_per_day,
-        })
-    }
-
-    /// Counts the held value until `next_ms`, in pieces that each lie in one period and either
-    /// inside or outside an interval of a newer device.
-    #[inline]
-    fn end_hold(&mut self, next_ms: u64) {
-        let Some(held) = self.held.take() else {
+        let Some(span_index) = device.find_span(time_ms) else {
             return;
         };
-        let (device_index, boundaries_ms) = (self.device_index, &self.request.boundaries_ms);
-        let end_ms = (next_ms.min(held.range_ms.end)).min(self.complete_until_ms[device_index]);
-        let mut from_ms = held.range_ms.start.max(boundaries_ms[0]);
-        while from_ms < end_ms {
-            while boundaries_ms[self.period_index + 1] <= from_ms {
-                self.period_index += 1;
+        let span = &device.spans[span_index];
+        let Some(Some(raw)) = payload.values().nth(span.channel) else {
+            return;
+        };
+        let evaluator = &mut self.evaluators[index][span_index];
+        let evaluation = match evaluator {
+            Some(evaluator) => evaluator.evaluate(time_ms, Some(raw)),
+            None => Evaluation {
+                value: Outcome::Number(raw),
+                corrected: Outcome::Number(raw),
+            },
+        };
+        let add_value = |track: &mut Track, value: Outcome| match self.request.kind {
+            TotalKind::Rate => track.start_hold(device, span_index, time_ms, value),
+            TotalKind::Counter => {
+                let value = value
+                    .to_decimal()
+                    .filter(|_| device.used_ms.contains(&time_ms));
+                track.add_sample(current, span_index, time_ms, value)
             }
-            while (self.newer_intervals.get(self.newer_index))
-                .is_some_and(|(range_ms, _)| range_ms.end <= from_ms)
-            {
-                self.newer_index += 1;
-            }
-            let period = &mut self.periods[self.period_index];
-            let mut to_ms = end_ms.min(boundaries_ms[self.period_index + 1]);
-            match self.newer_intervals.get(self.newer_index) {
-                Some((newer_ms, newer_device)) if newer_ms.start <= from_ms => {
-                    to_ms = to_ms.min(newer_ms.end);
-                    period.add_overlap(
-                        (*newer_device, device_index),
-                        &(from_ms..to_ms),
-                        to_ms - from_ms,
-                    );
-                }
-                upcoming => {
-                    to_ms = upcoming.map_or(to_ms, |(newer_ms, _)| to_ms.min(newer_ms.start));
-                    (period.volume).add_flow(held.value, held.nanolitres_per_day, to_ms - from_ms);
-                    let intervals = &mut self.counted_intervals[device_index];
-                    match intervals.last_mut() {
-                        Some(last_ms) if last_ms.end == from_ms => last_ms.end = to_ms,
-                        _ => intervals.push(from_ms..to_ms),
+        };
+        add_value(&mut self.annotated, evaluation.corrected);
+        if let Some(track) = &mut self.unannotated {
+            add_value(track, evaluation.value);
+        }
+        if self.request.kind == TotalKind::Rate
+            && !self.examples.is_explained(time_ms)
+            && time_ms >= self.request.boundaries_ms[0]
+        {
+            let unadjusted = Adjustments {
+                range_ms: 0..u64::MAX,
+                ..Adjustments::default()
+            };
+            let adjustments = (evaluator.as_mut())
+                .map_or(&unadjusted, |evaluator| evaluator.get_adjustments(time_ms));
+            (self.examples).start_hold(
+                (device, span),
+                adjustments,
+                reading,
+                (raw, evaluation.corrected),
+            );
+        }
+    }
+
+    /// Returns the distinct treatments of the devices that are in service in `range_ms`, in which
+    /// no series record starts or ends.
+    fn list_treatments(&mut self, range_ms: &Range<u64>) -> Vec<Treatment> {
+        let mut treatments = Vec::new();
+        for (device, evaluators) in self.devices.iter().zip(&mut self.evaluators) {
+            for (span, evaluator) in device.spans.iter().zip(evaluators) {
+                let shared_ms = intersect_ranges(&span.range_ms, range_ms);
+                if measure_overlap_ms(&device.service_ms, &shared_ms) > 0 {
+                    let treatment = (evaluator.as_mut())
+                        .map(|evaluator| evaluator.get_adjustments(shared_ms.start).into())
+                        .unwrap_or_default();
+                    if !treatments.contains(&treatment) {
+                        treatments.push(treatment);
                     }
                 }
             }
-            from_ms = to_ms;
+        }
+        treatments
+    }
+
+    fn finish_device(&mut self) {
+        let index = self.device_index;
+        let current = CurrentDevice {
+            index,
+            device: &self.devices[index],
+            complete_until_ms: self.complete_until_ms[index],
+        };
+        (self.examples).end_hold(
+            self.annotated.end_hold(current, u64::MAX),
+            self.request.unit,
+        );
+        for track in [&mut self.annotated]
+            .into_iter()
+            .chain(&mut self.unannotated)
+        {
+            track.end_hold(current, u64::MAX);
+            track.finish_register(current);
         }
     }
 
-    /// Fails if two meters count at one time, unless both have [`PARALLEL_ATTRIBUTE`] then.
-    fn compute_coverage(&self) -> Result<Coverage> {
-        let own_sets_ms = (self.counted_intervals.iter().cloned()).map(collect_ranges);
-        let devices = Vec::from_iter(self.devices.iter().zip(own_sets_ms));
-        let counted_ms = collect_ranges(self.counted_intervals.concat());
-        let (mut partial_ms, mut silent_sensors) = (RangeSet::new(), Vec::new());
-        for (device, own_ms) in &devices {
-            let exclusive_ms = subtract_ranges(own_ms, &device.parallel_ms);
-            let mut silent_ms = &device.service_ms & &counted_ms;
-            for (other, other_ms) in &devices {
-                if other.meter == device.meter {
-                    silent_ms = subtract_ranges(&silent_ms, other_ms);
-                } else if let Some(shared_ms) = exclusive_ms.intersection(other_ms).next() {
-                    bail!(
-                        "sensors {:?} and {:?} both measure {:?} at site {:?} at {}, and neither \
-                         replaced the other. If their flows add up, give both the value `yes` in a \
-                         column `{PARALLEL_ATTRIBUTE}` of the sensor table; otherwise give one another \
-                         site or variable. `pastnet add --sensors-file FILE --update --correct-past` \
-                         applies that to past readings",
-                        device.name,
-                        other.name,
-                        self.request.variable,
-                        self.site,
-                        format_timestamp(shared_ms.start)
-                    );
-                }
-            }
-            silent_sensors.extend((!silent_ms.is_empty()).then(|| device.name.clone()));
-            partial_ms.extend(silent_ms);
-        }
-        Ok(Coverage {
-            counted_ms,
-            partial_ms,
-            silent_sensors,
+    fn compute_coverage(&self) -> Result<SiteCoverage> {
+        let compute_coverage = |track: &Track| {
+            (track.sums).compute_coverage(&self.devices, &self.site, &self.request.variable)
+        };
+        let annotated = compute_coverage(&self.annotated)?;
+        let covered_ms = subtract_ranges(&annotated.counted_ms, &annotated.partial_ms);
+        let excluded_ms = RangeSet::from_iter((self.devices.iter()).flat_map(|device| {
+            device
+                .service_ms
+                .intersection(&device.annotated_limits.excluded_ms)
+        }));
+        let outside_rating_ms = collect_ranges(self.annotated.outside_rating_ms.iter().cloned());
+        Ok(SiteCoverage {
+            unannotated: (self.unannotated.as_ref()).and_then(|track| compute_coverage(track).ok()),
+            outside_rating_ms: subtract_ranges(&outside_rating_ms, &(&covered_ms | &excluded_ms)),
+            excluded_ms: subtract_ranges(&excluded_ms, &covered_ms),
+            annotated,
         })
     }
 
     /// Fails if the registry does not say how the values of two devices combine.
     pub fn finish(mut self) -> Result<SiteTotals> {
-        self.end_hold(u64::MAX);
-        let coverage = self.compute_coverage()?;
-        let mut whole = PeriodSum::default();
-        for period in &self.periods {
-            whole.volume.add_volume(&period.volume);
-            for (devices, (range_ms, duration_ms)) in &period.overlaps {
-                whole.add_overlap(*devices, range_ms, *duration_ms);
-            }
-        }
-        let periods = (self
-            .periods
-            .iter()
-            .zip(self.request.boundaries_ms.windows(2)))
-        .map(|(sum, ends_ms)| self.create_total(sum, &coverage, ends_ms[0]..ends_ms[1]));
+        self.finish_device();
+        let (coverage, range_ms) = (self.compute_coverage()?, self.request.get_range_ms());
+        let segments_ms =
+            Vec::from_iter(list_intervals(&self.segment_boundaries_ms).take(MAX_SEGMENT_COUNT));
+        let segments = Vec::from_iter(segments_ms.into_iter().map(|range_ms| Segment {
+            treatments: self.list_treatments(&range_ms),
+            total: self.create_total(&coverage, range_ms),
+        }));
+        let create_total = |range_ms| self.create_total(&coverage, range_ms);
+        let unannotated = (self.unannotated.as_ref().zip(coverage.unannotated.as_ref()))
+            .map(|(track, coverage)| (&track.sums, &coverage.counted_ms));
+        let annotated = (&self.annotated.sums, &coverage.annotated.counted_ms);
+        let explanation = Explanation {
+            charts: Charts::new(
+                annotated,
+                unannotated,
+                &self.request,
+                &self.devices[0].spans[0],
+            ),
+            segments,
+            segment_count: self.segment_boundaries_ms.len() - 1,
+            counter_steps: CounterStep::list_all(&self.annotated.steps, &self.devices),
+            examples: self.examples.list_examples(),
+        };
         Ok(SiteTotals {
             site: self.site.clone(),
             variable: self.request.variable.clone(),
+            kind: self.request.kind,
             unit: self.request.unit,
-            whole: self.create_total(&whole, &coverage, self.request.get_range_ms()),
-            periods: periods.collect(),
-            complete_until_ms: self
-                .complete_until_ms
-                .iter()
-                .copied()
-                .fold(u64::MAX, u64::min),
+            whole: create_total(range_ms.clone()),
+            periods: list_intervals(&self.request.boundaries_ms)
+                .map(create_total)
+                .collect(),
+            complete_until_ms: (self.complete_until_ms.iter().copied()).fold(u64::MAX, u64::min),
             has_parallel_meters: (self.devices.iter()).any(|device| !device.parallel_ms.is_empty()),
-            silent_sensors: coverage.silent_sensors,
+            has_annotations: self.unannotated.is_some(),
+            silent_sensors: coverage.annotated.silent_sensors.clone(),
+            explanation,
             rules: self.rules,
-            volume: whole.volume,
+            volume: self.annotated.sums.compute_sum(&range_ms).volume,
+            unannotated_volume: unannotated
+                .unwrap_or(annotated)
+                .0
+                .compute_sum(&range_ms)
+                .volume,
         })
     }
 
-    fn create_total(&self, sum: &PeriodSum, coverage: &Coverage, range_ms: Range<u64>) -> Total {
+    fn create_total(&self, coverage: &SiteCoverage, range_ms: Range<u64>) -> Total {
+        let measure_ms = |set_ms| measure_overlap_ms(set_ms, &range_ms);
+        let measure_covered_ms = |coverage: &Coverage| {
+            measure_overlap_ms(&coverage.counted_ms, &range_ms)
+                - measure_overlap_ms(&coverage.partial_ms, &range_ms)
+        };
+        let format_volume = |volume: &Volume| Volume::format_sum([volume], self.request.unit);
+        let sum = self.annotated.sums.compute_sum(&range_ms);
         let overlaps =
             (sum.overlaps.iter()).map(|(&(counted, ignored), (extent_ms, duration_ms))| Overlap {
                 counted_sensor: self.devices[counted].name.clone(),
@@ -307,16 +372,26 @@ impl SiteIntegrator {
                 to_ms: extent_ms.end,
                 duration_ms: *duration_ms,
             });
-        let partial_ms = measure_overlap_ms(&coverage.partial_ms, &range_ms);
-        let covered_ms = measure_overlap_ms(&coverage.counted_ms, &range_ms) - partial_ms;
+        let covered_ms = measure_covered_ms(&coverage.annotated);
+        let total = (covered_ms > 0 || self.rules == TotalsRules::Version2)
+            .then(|| format_volume(&sum.volume));
+        let total_without_annotations = match &self.unannotated {
+            None => total.clone(),
+            Some(track) => (coverage.unannotated.as_ref())
+                .filter(|coverage| measure_covered_ms(coverage) > 0)
+                .map(|_| format_volume(&track.sums.compute_sum(&range_ms).volume)),
+        };
         Total {
             from_ms: range_ms.start,
             to_ms: range_ms.end,
-            total: (covered_ms > 0 || self.rules == TotalsRules::Version2)
-                .then(|| Volume::format_sum([&sum.volume], self.request.unit)),
+            total,
+            total_without_annotations,
             coverage: format_ratio(covered_ms.into(), (range_ms.end - range_ms.start).into()),
             covered_ms,
-            partial_ms,
+            partial_ms: measure_ms(&coverage.annotated.partial_ms),
+            excluded_ms: measure_ms(&coverage.excluded_ms),
+            outside_rating_ms: measure_ms(&coverage.outside_rating_ms),
+            decrease_count: sum.decrease_count,
             overlaps: overlaps.collect(),
         }
     }

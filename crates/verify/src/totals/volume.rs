@@ -1,12 +1,31 @@
-//! Exact sums of rates times durations, and their one rounding.
+//! Exact sums of rates times durations and of a counter's increases, and their one rounding.
+
+use std::collections::BTreeMap;
 
 use num_bigint::{BigInt, BigUint, Sign};
 use pastnet_protocol::{Decimal, MAX_SCALE};
 
+use super::counter::FIXED_SCALE;
 use super::units::{DAY_MS, VolumeUnit};
 
 /// The decimal places of a total and of a coverage.
 const DECIMAL_PLACES: u32 = 6;
+
+/// What a device contributes while it counts.
+#[derive(Clone, Copy)]
+pub(super) enum Flow {
+    /// `value` is in units of `nanolitres_per_day`.
+    Rate {
+        value: Decimal,
+        nanolitres_per_day: u128,
+    },
+    /// `increase`, in `10^-FIXED_SCALE` units of `nanolitres`, is spread evenly over `duration_ms`.
+    Step {
+        increase: i128,
+        nanolitres: u128,
+        duration_ms: u64,
+    },
+}
 
 /// An exact volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -14,20 +33,62 @@ pub(super) struct Volume {
     /// For each rate unit, in nanolitres per day, and each scale: the sum of mantissa times
     /// milliseconds. One meter's durations are below 2^48 ms in all, so 2^16 meters cannot overflow it.
     terms: Vec<((u128, u8), i128)>,
+    /// For each denominator and each counter unit, in nanolitres: the sum of the numerators.
+    fractions: BTreeMap<(u64, u128), BigInt>,
 }
 
 impl Volume {
-    /// Adds `value`, in units of `nanolitres_per_day`, held for `duration_ms`.
     #[inline]
-    pub fn add_flow(&mut self, value: Decimal, nanolitres_per_day: u128, duration_ms: u64) {
-        let product = i128::from(value.mantissa) * i128::from(duration_ms);
-        self.add_term((nanolitres_per_day, value.scale), product);
+    pub fn add_flow(&mut self, flow: &Flow, counted_ms: u64) {
+        match *flow {
+            Flow::Rate {
+                value,
+                nanolitres_per_day,
+            } => {
+                let product = i128::from(value.mantissa) * i128::from(counted_ms);
+                self.add_term((nanolitres_per_day, value.scale), product);
+            }
+            Flow::Step {
+                increase,
+                nanolitres,
+                duration_ms,
+            } if duration_ms == counted_ms => {
+                *self.fractions.entry((1, nanolitres)).or_default() += increase;
+            }
+            Flow::Step {
+                increase,
+                nanolitres,
+                duration_ms,
+            } => {
+                *self.fractions.entry((duration_ms, nanolitres)).or_default() +=
+                    BigInt::from(increase) * counted_ms;
+            }
+        }
     }
 
     pub fn add_volume(&mut self, other: &Self) {
         for &(key, product) in &other.terms {
             self.add_term(key, product);
         }
+        for (key, numerator) in &other.fractions {
+            *self.fractions.entry(*key).or_default() += numerator;
+        }
+    }
+
+    /// Returns an approximation for charts and examples, which is the same on every machine.
+    pub fn approximate_nanolitres(&self) -> f64 {
+        let get_power = |scale: u8| 10_u128.pow(scale.into()) as f64;
+        let terms = (self.terms.iter()).map(|&((rate, scale), sum)| {
+            sum as f64 / get_power(scale) * rate as f64 / DAY_MS as f64
+        });
+        let fractions = self
+            .fractions
+            .iter()
+            .map(|(&(denominator, nanolitres), numerator)| {
+                let numerator: f64 = numerator.to_string().parse().unwrap_or_default();
+                numerator / get_power(FIXED_SCALE) * nanolitres as f64 / denominator as f64
+            });
+        terms.chain(fractions).fold(0.0, |sum, term| sum + term)
     }
 
     #[inline]
@@ -41,14 +102,25 @@ impl Volume {
     /// Returns the sum of `volumes` in `unit`, rounded by [`format_ratio`].
     pub fn format_sum<'a>(volumes: impl IntoIterator<Item = &'a Self>, unit: VolumeUnit) -> String {
         let compute_power = |exponent: u8| BigUint::from(10_u8).pow(exponent.into());
-        let numerator = (volumes.into_iter().flat_map(|volume| &volume.terms))
-            .map(|&((rate, scale), sum)| {
-                BigInt::from(compute_power(MAX_SCALE - scale) * rate) * sum
-            })
-            .sum();
+        let (mut numerator, mut fractions) = (BigInt::ZERO, BTreeMap::<u64, BigInt>::new());
+        for volume in volumes {
+            for &((rate, scale), sum) in &volume.terms {
+                numerator += BigInt::from(compute_power(MAX_SCALE - scale) * rate) * sum;
+            }
+            for (&(denominator, nanolitres), sum) in &volume.fractions {
+                *fractions.entry(denominator).or_default() += sum
+                    * BigInt::from(compute_power(MAX_SCALE - FIXED_SCALE) * nanolitres * DAY_MS);
+            }
+        }
+        let mut denominator = BigInt::from(1);
+        for (other_denominator, other_numerator) in fractions {
+            numerator = numerator * other_denominator + other_numerator * &denominator;
+            denominator *= other_denominator;
+        }
+        let (_, denominator) = denominator.into_parts();
         format_ratio(
             numerator,
-            compute_power(MAX_SCALE) * DAY_MS * unit.nanolitres,
+            denominator * compute_power(MAX_SCALE) * DAY_MS * unit.nanolitres,
         )
     }
 }

@@ -1,0 +1,55 @@
+//! The ratings, shifts and annotations that concern an exhibit's rows.
+
+use std::collections::BTreeSet;
+
+use pastnet_evidence::{Registry, SeriesEffect, SeriesEntry};
+use pastnet_rows::{EffectiveEntry, SensorSeries, intersect_ranges};
+
+use crate::SensorFindings;
+
+/// Returns what `entry` is, with its site and variable. Its texts are quoted, for a terminal.
+fn describe_entry(EffectiveEntry { id, entry }: &EffectiveEntry<'_>) -> String {
+    let SeriesEntry { site, variable, effect, .. } = entry;
+    let kind = match effect {
+        SeriesEffect::Rating(_) => "rating",
+        SeriesEffect::Shift(_) => "shift",
+        SeriesEffect::Flag(_) => "flag",
+        SeriesEffect::Exclude => "exclusion",
+        SeriesEffect::Offset(_) => "offset",
+        SeriesEffect::MeterChange { .. } => "meter change",
+        SeriesEffect::Withdrawal(_) => "withdrawal",
+    };
+    format!("{kind} {:.12} of {variable:?} at site {site:?}", hex::encode(id))
+}
+
+/// Lists the entries in force whose range overlaps the time for which `sensor` is complete.
+fn list_entries<'a>(registry: &'a Registry, sensor: &SensorFindings) -> Vec<EffectiveEntry<'a>> {
+    let complete_ms = sensor.from_ms..sensor.complete_until_ms;
+    let mut entries = SensorSeries::new(registry, sensor.id).entries().to_vec();
+    entries.retain(|entry| !intersect_ranges(&entry.get_range_ms(), &complete_ms).is_empty());
+    entries
+}
+
+/// Describes how the series records of `sensors` differ between the exhibit's `registry` and `newer`.
+pub(crate) fn list_series_changes(
+    sensors: &[SensorFindings],
+    registry: &Registry,
+    newer: &Registry,
+) -> BTreeSet<String> {
+    let mut changes = BTreeSet::new();
+    for sensor in sensors {
+        let entries = [registry, newer].map(|registry| list_entries(registry, sensor));
+        let ids = (entries.each_ref()).map(|entries| BTreeSet::from_iter(entries.iter().map(|entry| entry.id)));
+        for (index, state) in [(0, "is no longer in force"), (1, "has been added")] {
+            let changed = (entries[index].iter()).filter(|entry| !ids[1 - index].contains(&entry.id));
+            changes.extend(changed.map(|entry| format!("{} {state}", describe_entry(entry))));
+        }
+        if ids[0] == ids[1] && entries[0] != entries[1] {
+            changes.insert(format!(
+                "the ratings and annotations of sensor {:?} have another stored order",
+                sensor.sensor
+            ));
+        }
+    }
+    changes
+}

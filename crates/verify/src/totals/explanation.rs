@@ -1,0 +1,252 @@
+//! What a reader needs to follow a site's total: its parts, worked examples and charts. No total
+//! depends on it, but the reports of released exhibits do.
+
+use std::ops::Range;
+
+use pastnet_evidence::{Reading, Variable};
+use pastnet_protocol::Decimal;
+use pastnet_rows::{Adjustments, Outcome, compute_discharge, explain_discharge, get_unit_sizes};
+use serde::Serialize;
+
+use super::chart::Charts;
+use super::counter::{FIXED_SCALE, Sample, Step, StepKind, convert_to_fixed};
+use super::device::{Device, ValueSpan};
+use super::volume::{Flow, Volume};
+use super::{Total, VolumeUnit};
+
+pub(super) const MAX_SEGMENT_COUNT: usize = 200;
+const MAX_EXAMPLE_COUNT: usize = 12;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Explanation {
+    pub(crate) charts: Charts,
+    /// The first of `segment_count`.
+    pub(crate) segments: Vec<Segment>,
+    pub(crate) segment_count: usize,
+    pub(crate) examples: Vec<Example>,
+    /// A counter's first positive increase and its steps of other kinds, at most 1,000, by time.
+    pub counter_steps: Vec<CounterStep>,
+}
+
+/// A part of the range in which no series record starts or ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub(crate) struct Segment {
+    pub total: Total,
+    /// The distinct ones of the devices in service.
+    pub treatments: Vec<Treatment>,
+}
+
+/// What the series records do to a reading.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub(crate) struct Treatment {
+    rating_id: Option<String>,
+    shift: Option<Decimal>,
+    stage_offsets: Vec<Decimal>,
+    offsets: Vec<Decimal>,
+    is_excluded: bool,
+}
+
+impl From<&Adjustments<'_>> for Treatment {
+    fn from(adjustments: &Adjustments<'_>) -> Self {
+        Self {
+            rating_id: adjustments.rating.map(|(id, _)| hex::encode(id)),
+            shift: adjustments.shift,
+            stage_offsets: adjustments.stage_offsets.clone(),
+            offsets: adjustments.offsets.clone(),
+            is_excluded: adjustments.is_excluded,
+        }
+    }
+}
+
+/// Returns `number` with at most nine significant digits and no exponent.
+pub(super) fn format_significant(number: f64) -> String {
+    (format!("{number:.8e}").parse()).map_or(String::new(), |rounded: f64| rounded.to_string())
+}
+
+/// Returns the value of a number from [`convert_to_fixed`], without trailing zeros.
+fn format_fixed(fixed: i128) -> String {
+    let (magnitude, divisor) = (fixed.unsigned_abs(), 10_u128.pow(FIXED_SCALE.into()));
+    let (sign, width) = (if fixed < 0 { "-" } else { "" }, usize::from(FIXED_SCALE));
+    let text = format!(
+        "{sign}{}.{:0width$}",
+        magnitude / divisor,
+        magnitude % divisor
+    );
+    text.trim_end_matches('0').trim_end_matches('.').to_owned()
+}
+
+/// How one reading became a volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub(crate) struct Example {
+    sensor: String,
+    index: u32,
+    timestamp_ms: u64,
+    /// The payload's value.
+    raw: Decimal,
+    treatment: Treatment,
+    lookup: Option<Lookup>,
+    /// The rate that counts.
+    rate: Decimal,
+    variable: Variable,
+    #[serde(skip)]
+    nanolitres_per_day: u128,
+    held_ms: u64,
+    /// In the total's unit: the volume of `rate` in `held_ms`, and that of a rate of 1 in a second.
+    volume: String,
+    unit_volume: String,
+}
+
+/// How a rating turned a stage into a discharge.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+struct Lookup {
+    stage: Variable,
+    /// With the offsets and the shift, in the stage's unit and in the rating's.
+    adjusted_stage: String,
+    converted_stage: String,
+    /// The two points that it lies between. `None` at a point, and for a formula.
+    points: Option<[(Decimal, Decimal); 2]>,
+    log_offset: Option<Decimal>,
+    discharge: Decimal,
+}
+
+fn explain_lookup(stage: &Variable, adjustments: &Adjustments<'_>, raw: Decimal) -> Option<Lookup> {
+    let ((_, rating), shift) = (adjustments.rating?, adjustments.shift);
+    let add_term = |sum: i128, term: &Decimal| sum.checked_add(convert_to_fixed(*term));
+    let corrected = (adjustments.stage_offsets.iter()).try_fold(convert_to_fixed(raw), add_term)?;
+    let adjusted_stage = format_fixed(shift.iter().try_fold(corrected, add_term)?);
+    let corrected = format_fixed(corrected).parse().ok()?;
+    let segment = explain_discharge(rating, corrected, shift, &stage.unit);
+    let (size, rating_size) = get_unit_sizes(&stage.unit, &rating.stage_unit)?;
+    Some(Lookup {
+        stage: stage.clone(),
+        converted_stage: format_significant(
+            adjusted_stage.parse::<f64>().ok()? * size as f64 / rating_size as f64,
+        ),
+        adjusted_stage,
+        points: segment.map(|segment| [segment.lower, segment.upper]),
+        log_offset: segment.and_then(|segment| segment.log_offset),
+        discharge: compute_discharge(rating, corrected, shift, &stage.unit)?,
+    })
+}
+
+/// Finds for each treatment of a site's readings the first one that adds a volume.
+#[derive(Default)]
+pub(super) struct ExampleFinder {
+    examples: Vec<Example>,
+    /// The reading that holds now, if it is a candidate, and the range of its treatment.
+    held: Option<(Box<Example>, Range<u64>)>,
+    /// The current device's treatment in this range has an example.
+    explained_ms: Range<u64>,
+}
+
+impl ExampleFinder {
+    pub fn start_device(&mut self) {
+        self.explained_ms = 0..0;
+    }
+
+    #[inline]
+    pub fn is_explained(&self, timestamp_ms: u64) -> bool {
+        self.explained_ms.contains(&timestamp_ms) || self.examples.len() == MAX_EXAMPLE_COUNT
+    }
+
+    pub fn start_hold(
+        &mut self,
+        (device, span): (&Device, &ValueSpan),
+        adjustments: &Adjustments<'_>,
+        reading: &Reading,
+        (raw, corrected): (Decimal, Outcome),
+    ) {
+        let Some(rate) = corrected.to_decimal().filter(|rate| rate.mantissa != 0) else {
+            return;
+        };
+        let treatment = Treatment::from(adjustments);
+        if (self.examples.iter()).any(|example| example.treatment == treatment) {
+            self.explained_ms = adjustments.range_ms.clone();
+            return;
+        }
+        let lookup = (span.stage.as_ref()).map(|stage| explain_lookup(stage, adjustments, raw));
+        if lookup == Some(None) {
+            return;
+        }
+        let example = Example {
+            sensor: device.name.clone(),
+            index: reading.index,
+            timestamp_ms: reading.timestamp_ms,
+            raw,
+            treatment,
+            lookup: lookup.flatten(),
+            rate,
+            variable: span.variable.clone(),
+            nanolitres_per_day: span.unit_size,
+            held_ms: 0,
+            volume: String::new(),
+            unit_volume: String::new(),
+        };
+        self.held = Some((Box::new(example), adjustments.range_ms.clone()));
+    }
+
+    /// `held_ms` is the time for which the reading of the last [`Self::start_hold`] counted.
+    #[inline]
+    pub fn end_hold(&mut self, held_ms: u64, unit: VolumeUnit) {
+        let Some((example, range_ms)) = self.held.take().filter(|_| held_ms > 0) else {
+            return;
+        };
+        let format_volume = |value, duration_ms| {
+            let (mut volume, nanolitres_per_day) = (Volume::default(), example.nanolitres_per_day);
+            volume.add_flow(
+                &Flow::Rate {
+                    value,
+                    nanolitres_per_day,
+                },
+                duration_ms,
+            );
+            format_significant(volume.approximate_nanolitres() / unit.nanolitres as f64)
+        };
+        self.explained_ms = range_ms;
+        self.examples.push(Example {
+            held_ms,
+            volume: format_volume(example.rate, held_ms),
+            unit_volume: format_volume(Decimal::new(1, 0), 1000),
+            ..*example
+        });
+    }
+
+    pub fn list_examples(&self) -> Vec<Example> {
+        let mut examples = self.examples.clone();
+        examples.sort_by_key(|example| example.timestamp_ms);
+        examples
+    }
+}
+
+/// Two consecutive readings of a counter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CounterStep {
+    pub sensor: String,
+    pub kind: StepKind,
+    pub from: Sample,
+    pub to: Sample,
+    /// In `unit`, which is the register's. `None` if the step has no volume.
+    pub increase: Option<String>,
+    pub unit: String,
+    pub modulus: Option<Decimal>,
+}
+
+impl CounterStep {
+    /// `steps` have the index of their device in `devices`.
+    pub(super) fn list_all(steps: &[(usize, Step)], devices: &[Device]) -> Vec<Self> {
+        let mut steps = Vec::from_iter(steps.iter().map(|(index, step)| {
+            let device = &devices[*index];
+            Self {
+                sensor: device.name.clone(),
+                kind: step.kind,
+                from: step.from,
+                to: step.to,
+                increase: step.increase.map(format_fixed),
+                unit: device.spans[step.to.span_index].variable.unit.clone(),
+                modulus: device.limits.register.get_modulus(step.to.timestamp_ms),
+            }
+        }));
+        steps.sort_by_key(|step| step.to.timestamp_ms);
+        steps
+    }
+}

@@ -1,0 +1,167 @@
+//! One of a site's two totals: with annotations, or without.
+
+use std::ops::Range;
+
+use pastnet_protocol::Decimal;
+use pastnet_rows::Outcome;
+
+use super::counter::{Register, Sample, Step, StepKind};
+use super::device::{Device, Limits};
+use super::sums::{FlowSums, append_range};
+use super::volume::Flow;
+
+/// Further steps of a counter are only counted.
+const MAX_LISTED_STEPS: usize = 1000;
+
+/// A rate that holds in `range_ms`, unless the device's next reading comes first.
+struct HeldRate {
+    range_ms: Range<u64>,
+    /// `None` if the stage is outside the rating.
+    flow: Option<Flow>,
+}
+
+/// The device whose readings are being added.
+#[derive(Clone, Copy)]
+pub(super) struct CurrentDevice<'a> {
+    pub index: usize,
+    pub device: &'a Device,
+    /// The end of the last period, or the earlier time from which its pages are not complete.
+    pub complete_until_ms: u64,
+}
+
+pub(super) struct Track {
+    is_annotated: bool,
+    range_ms: Range<u64>,
+    held: Option<HeldRate>,
+    register: Register,
+    pub sums: FlowSums,
+    /// When a reading would hold if its stage were inside the rating.
+    pub outside_rating_ms: Vec<Range<u64>>,
+    /// With their devices' indices: a counter's first positive increase, and its steps of other kinds.
+    pub steps: Vec<(usize, Step)>,
+    has_listed_increase: bool,
+}
+
+impl Track {
+    pub fn new(is_annotated: bool, boundaries_ms: Vec<u64>, device_count: usize) -> Self {
+        Self {
+            is_annotated,
+            range_ms: boundaries_ms[0]..boundaries_ms[boundaries_ms.len() - 1],
+            held: None,
+            register: Register::default(),
+            sums: FlowSums::new(boundaries_ms, device_count),
+            outside_rating_ms: Vec::new(),
+            steps: Vec::new(),
+            has_listed_increase: false,
+        }
+    }
+
+    fn get_limits<'a>(&self, device: &'a Device) -> &'a Limits {
+        match self.is_annotated {
+            true => &device.annotated_limits,
+            false => &device.limits,
+        }
+    }
+
+    /// Counts the held rate until `next_ms`. Returns the milliseconds that count.
+    #[inline]
+    pub fn end_hold(&mut self, current: CurrentDevice<'_>, next_ms: u64) -> u64 {
+        let Some(HeldRate { mut range_ms, flow }) = self.held.take() else {
+            return 0;
+        };
+        range_ms.end = range_ms.end.min(next_ms).min(current.complete_until_ms);
+        match flow {
+            Some(flow) => self.sums.add_flow(range_ms, &flow),
+            None => {
+                if !range_ms.is_empty() {
+                    append_range(&mut self.outside_rating_ms, range_ms);
+                }
+                0
+            }
+        }
+    }
+
+    #[inline]
+    pub fn start_hold(&mut self, device: &Device, span_index: usize, from_ms: u64, value: Outcome) {
+        let flow = match value {
+            Outcome::Number(value) => Some(Flow::Rate {
+                value,
+                nanolitres_per_day: device.spans[span_index].unit_size,
+            }),
+            Outcome::OutsideRating => None,
+            _ => return,
+        };
+        let limits_ms = &self.get_limits(device).hold_limits_ms;
+        let limit_ms = limits_ms.get(limits_ms.partition_point(|limit_ms| *limit_ms <= from_ms));
+        let end_ms = from_ms.saturating_add(device.max_hold_ms);
+        let range_ms = from_ms..limit_ms.map_or(end_ms, |limit_ms| end_ms.min(*limit_ms));
+        self.held = Some(HeldRate { range_ms, flow });
+    }
+
+    #[inline]
+    pub fn add_sample(
+        &mut self,
+        current: CurrentDevice<'_>,
+        span_index: usize,
+        timestamp_ms: u64,
+        value: Option<Decimal>,
+    ) {
+        let Some(value) = value else {
+            return;
+        };
+        let (rules, mut register) = (
+            &self.get_limits(current.device).register,
+            std::mem::take(&mut self.register),
+        );
+        let sample = Sample {
+            timestamp_ms,
+            value,
+            span_index,
+        };
+        register.add_sample(rules, sample, &mut |step| self.add_step(current, step));
+        self.register = register;
+    }
+
+    /// Counts the steps that the register of `current` has not emitted yet.
+    pub fn finish_register(&mut self, current: CurrentDevice<'_>) {
+        let rules = &self.get_limits(current.device).register;
+        std::mem::take(&mut self.register).finish(rules, &mut |step| self.add_step(current, step));
+    }
+
+    #[inline]
+    fn add_step(&mut self, current: CurrentDevice<'_>, mut step: Step) {
+        let (from_ms, to_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
+        if self
+            .get_limits(current.device)
+            .excluded_ms
+            .overlaps(&(from_ms..to_ms))
+        {
+            step.increase = None;
+        }
+        let counted_ms = step.increase.map_or(0, |increase| {
+            let flow = Flow::Step {
+                increase,
+                nanolitres: current.device.spans[step.to.span_index].unit_size,
+                duration_ms: to_ms - from_ms,
+            };
+            (self.sums).add_flow(from_ms..to_ms.min(current.complete_until_ms), &flow)
+        });
+        let is_listed = match step.kind {
+            StepKind::Increase => {
+                let is_example = !self.has_listed_increase
+                    && counted_ms == to_ms - from_ms
+                    && step.increase > Some(0);
+                self.has_listed_increase |= is_example;
+                is_example
+            }
+            kind if kind.is_fault() => {
+                self.sums.add_decrease(to_ms);
+                self.range_ms.contains(&to_ms)
+            }
+            _ => from_ms < self.range_ms.end && self.range_ms.start < to_ms,
+        };
+        if is_listed && self.steps.len() < MAX_LISTED_STEPS {
+            self.steps.push((current.index, step));
+        }
+    }
+}
