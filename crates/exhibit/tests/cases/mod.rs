@@ -88,6 +88,7 @@ impl CaseWriter<'_> {
                 0,
                 r#"from "cfs" to "gpm""#,
             ),
+            ("v3.zip", "root.txt", 0, "12 unverifiable (conflict)"),
             ("v1-replaced", "cluster-root.txt", 0, "In service until"),
             (
                 "v1-declared",
