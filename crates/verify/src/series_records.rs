@@ -2,15 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use pastnet_evidence::{Registry, SeriesEffect, SeriesEntry};
+use pastnet_evidence::{Registry, SeriesEffect};
 use pastnet_rows::{EffectiveEntry, SensorSeries, intersect_ranges};
 
 use crate::SensorFindings;
 
-/// Returns what `entry` is, with its site and variable. Its texts are quoted, for a terminal.
-fn describe_entry(EffectiveEntry { id, entry }: &EffectiveEntry<'_>) -> String {
-    let SeriesEntry { site, variable, effect, .. } = entry;
-    let kind = match effect {
+pub(crate) fn get_effect_name(effect: &SeriesEffect) -> &'static str {
+    match effect {
         SeriesEffect::Rating(_) => "rating",
         SeriesEffect::Shift(_) => "shift",
         SeriesEffect::Flag(_) => "flag",
@@ -18,8 +16,16 @@ fn describe_entry(EffectiveEntry { id, entry }: &EffectiveEntry<'_>) -> String {
         SeriesEffect::Offset(_) => "offset",
         SeriesEffect::MeterChange { .. } => "meter change",
         SeriesEffect::Withdrawal(_) => "withdrawal",
-    };
-    format!("{kind} {:.12} of {variable:?} at site {site:?}", hex::encode(id))
+    }
+}
+
+/// Returns what `entry` is, with its site and variable. Its texts are quoted, for a terminal.
+fn describe_entry(EffectiveEntry { id, entry }: &EffectiveEntry<'_>) -> String {
+    let (kind, id) = (get_effect_name(&entry.effect), hex::encode(id));
+    format!(
+        "{kind} {id:.12} of {:?} at site {:?}",
+        entry.variable, entry.site
+    )
 }
 
 /// Lists the entries in force whose range overlaps the time for which `sensor` is complete.
@@ -39,9 +45,11 @@ pub(crate) fn list_series_changes(
     let mut changes = BTreeSet::new();
     for sensor in sensors {
         let entries = [registry, newer].map(|registry| list_entries(registry, sensor));
-        let ids = (entries.each_ref()).map(|entries| BTreeSet::from_iter(entries.iter().map(|entry| entry.id)));
+        let ids = (entries.each_ref())
+            .map(|entries| BTreeSet::from_iter(entries.iter().map(|entry| entry.id)));
         for (index, state) in [(0, "is no longer in force"), (1, "has been added")] {
-            let changed = (entries[index].iter()).filter(|entry| !ids[1 - index].contains(&entry.id));
+            let changed =
+                (entries[index].iter()).filter(|entry| !ids[1 - index].contains(&entry.id));
             changes.extend(changed.map(|entry| format!("{} {state}", describe_entry(entry))));
         }
         if ids[0] == ids[1] && entries[0] != entries[1] {

@@ -11,9 +11,10 @@ use pastnet_protocol::{CellId, SensorId};
 use pastnet_rows::{ChannelSpan, intersect_ranges, list_descriptions};
 use serde::Serialize;
 
+use super::series_facts::{SeriesRecordFacts, list_series_records};
 use super::{Extent, Plot, Plots};
 use crate::findings::Incompleteness;
-use crate::totals::{SiteTotals, collect_ranges, format_sum};
+use crate::totals::{Explanation, SiteTotals, collect_ranges, format_sum, format_unannotated_sum};
 use crate::{Findings, Header, SensorFindings, Stretch};
 
 /// The coordinates of a figure's marks run from 0 to this.
@@ -50,6 +51,9 @@ pub(super) struct Facts<'a> {
     stretches: Vec<&'a Stretch>,
     sites: Vec<SiteFacts<'a>>,
     total_sum: Option<String>,
+    unannotated_total_sum: Option<String>,
+    derived_row_count: u64,
+    series_records: Vec<SeriesRecordFacts<'a>>,
     stations: Vec<StationFacts<'a>>,
 }
 
@@ -60,6 +64,7 @@ struct SiteFacts<'a> {
     omitted_device_count: usize,
     stretches: Vec<&'a Stretch>,
     totals: Option<&'a SiteTotals>,
+    explanation: Option<&'a Explanation>,
     /// The number of rows that have this site, by reason, which is empty for a verified row.
     row_counts: BTreeMap<&'static str, u64>,
     /// The parts of the period in which a device at this site has a gap.
@@ -98,9 +103,9 @@ struct AmendmentFacts<'a> {
     new_value: &'a FieldValue,
 }
 
-/// A declaration, an end of service, a withdrawal or an amendment.
+/// A declaration, an end of service, a withdrawal, an amendment or a series record.
 #[derive(Serialize)]
-struct RecordFacts<'a> {
+pub(super) struct RecordFacts<'a> {
     id: String,
     kind: &'static str,
     issued_at_ms: u64,
@@ -167,7 +172,7 @@ fn create_figure<'a>(
     })
 }
 
-fn describe_record<'a>(registry: &'a Registry, record: &'a Record) -> RecordFacts<'a> {
+pub(super) fn describe_record<'a>(registry: &'a Registry, record: &'a Record) -> RecordFacts<'a> {
     let (at_ms, withdrawn_id, reason) = match record.get_body() {
         RecordBody::Declaration(body) => (Some(body.at_ms), None, body.reason.as_str()),
         RecordBody::EndOfService(body) => (Some(body.at_ms), None, body.reason.as_str()),
@@ -282,6 +287,7 @@ fn list_sites<'a>(
             }
         }
         let gaps_ms = collect_ranges(gaps_ms);
+        let totals = findings.totals.iter().find(|totals| totals.site == *name);
         SiteFacts {
             name,
             row_counts,
@@ -290,7 +296,8 @@ fn list_sites<'a>(
             omitted_device_count: device_ids.iter().filter(is_omitted).count(),
             sensor_ids,
             stretches: included.flat_map(|sensor| &sensor.stretches).collect(),
-            totals: findings.totals.iter().find(|totals| totals.site == *name),
+            totals,
+            explanation: totals.map(|totals| &totals.explanation),
         }
     };
     names.into_iter().map(describe_site).collect()
@@ -376,6 +383,9 @@ pub(super) fn collect_facts<'a>(
         period_ms,
         sensors: sensors.iter().filter_map(describe_sensor).collect(),
         total_sum: format_sum(&findings.totals),
+        unannotated_total_sum: format_unannotated_sum(&findings.totals),
+        derived_row_count: findings.derived_row_count,
+        series_records: list_series_records(registry, &sensors),
         stations: stations.collect(),
     }
 }

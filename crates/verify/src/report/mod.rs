@@ -7,6 +7,7 @@
 
 mod buckets;
 mod facts;
+mod series_facts;
 mod text;
 
 use anyhow::Result;
