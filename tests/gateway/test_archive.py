@@ -126,9 +126,7 @@ def test_an_anchored_exhibit_comes_from_s3_with_the_cell_gone(
             "every reading is archived and anchored", lambda: count_anchored_readings() >= row_count
         )
         assert cluster.get_status()["last_anchor_ms"] is not None
-        # Version 3 of exhibits has the first 12 columns.
-        lines = cluster.run_command("query", "--sensor", "sensor-7").splitlines()
-        expected = "".join(",".join(line.split(",")[:12]) + "\n" for line in lines)
+        expected = cluster.run_command("query", "--sensor", "sensor-7")
         cluster.run_command("down")
         shutil.rmtree(tmp_path / "deployment")
         assert count_anchored_readings() >= row_count

@@ -25,12 +25,7 @@ fn exhibit_matches_query_and_verifies_without_the_cluster() {
 
     cluster.run_ok(&["exhibit", "--sensor", "sensor-0", "--output", "before"]);
     let rows = read_rows("before");
-    // Version 3 of exhibits has the first 12 columns.
-    let query_rows = |arguments: &[&str]| -> String {
-        let cut_row = |row: &str| Vec::from_iter(row.split(',').take(12)).join(",") + "\n";
-        cluster.run_ok(arguments).lines().map(cut_row).collect()
-    };
-    assert_eq!(rows, query_rows(&["query", "--sensor", "sensor-0"]));
+    assert_eq!(rows, cluster.run_ok(&["query", "--sensor", "sensor-0"]));
     let third_timestamp = rows.lines().nth(3).unwrap().split(',').nth(3).unwrap();
     let list = cluster.run_ok(&["exhibit", "--list"]);
     let exhibit_id = list.split(' ').next().unwrap();
@@ -59,7 +54,7 @@ fn exhibit_matches_query_and_verifies_without_the_cluster() {
     let mut arguments = vec!["exhibit", "--output", "after"];
     arguments.extend(sensor_options.iter().map(String::as_str));
     cluster.run_ok(&arguments);
-    assert_eq!(read_rows("after"), query_rows(&["query", "--all"]));
+    assert_eq!(read_rows("after"), cluster.run_ok(&["query", "--all"]));
     assert!(read_rows("after").contains(",tainted,after_compromise,"));
     assert!(cluster.run_failing(&arguments).contains("is not empty"));
 
