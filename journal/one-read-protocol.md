@@ -80,6 +80,9 @@ link and carried all unsealed testimony again, 700 B a range. The seeds of the t
 - An honest slot's edits take 3.8 KB a poll in the injector's cell and 3.0 KB in the other, because all seven list each injected row and drop it again.
 - On 420 updates, DEFLATE at level 9 would save 7% of the columns, and an adaptive order-2 model 16%. Neither reaches the floor, and both
   cost the stations CPU time.
+- With seed 0, of 77 B the two captured slots' polls are 17, evidence requests 5 and the honest slots' polls 55. In the injector's cell an honest slot
+  sends 78 KB of payloads and 39 KB of indices and timestamps, against 27 and 14 in the other cell. Forged payloads are random, so no
+  predictor helps, and even silent captured slots would only just reach the floor. It needs listings that are encoded against another slot's.
 - Once a listing with an injected row before its first certified reading no longer counted as enclosed, stations named the previous reading
   too. The pool had pruned its testimony, and asked all seven slots for it: 254 B per reading in `one-injector`. Keeping it gave 70.
 
@@ -90,7 +93,19 @@ In `field-hostile-cells`, 47 of the 49 late readings of seed 3 had been certifie
 The session's digest is now one SHA-256 over all listings instead of a Merkle root, since no part of it is shown alone. With 7,000 sensors a
 cell, 399 stations use 6.8 cores with a gateway and 4.1 without (one run, 60 s and 40 s). That ratio of 1.64 **misses the floor of 1.5**.
 At the basin's load, 300 stations on one machine have a ratio of 1.14, 1.16 and 1.33 in three alternating pairs of 20 s.
-A poll still lists every range again, at about 2 µs each; the change counter above is the remaining remedy.
+A poll lists every range again, at about 2 µs each.
+
+A profile of two such cells gave the polls 40% of the stations' time: 25% for reading the rows, and 5% for `memcmp` of two empty lists of seals,
+whose masked load from a dangling pointer is slow. Each poll now prefetches the rows of the next sensors, and compares the seals one by one.
+With the `dist` profile on one machine, both versions at once, in three alternating pairs of 30 s:
+
+| Version | CPU ms with a gateway | Without | Ratio |
+|---|---|---|---|
+| 21119e0 | 4,263; 4,836; 5,660 | 2,882; 2,849; 3,256 | 1.48; 1.70; 1.74 |
+| With both changes, which were not timed separately | 3,688; 4,248; 4,561 | 2,766; 3,098; 3,434 | 1.33; 1.37; 1.33 |
+
+That meets the floor and misses the target of 1.2. The change counter was not built. Testimony touches a sensor in about half of the polls (estimate),
+so it would skip less than the four fifths above, and one missed update of it would hide an acked reading.
 
 ## Ranges that never close
 

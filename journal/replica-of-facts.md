@@ -92,6 +92,42 @@ Without the feed's client the last row takes 1.9 cores. So memory meets the floo
 A day's export of 40,000 sensors first peaked at 2.1 GB, all of it from the import. An unchanged range kept the room that its evaluation had
 reserved for the 360 readings of a seal, 20 KB a sensor. Without it, and with import batches of 32 MiB, the peak is 0.9 GB.
 
+## The shipped build at 40,000 readings a second
+
+`--profile dist`, 399 stations and the sensors on three machines of 6 cores, and the gateway on a fourth of 8, with an MTU of 1,500.
+`benchmarks/gateway_load.py` is the client. One run of 12 minutes each, on different machines with the same processor model. Both include one
+seal of nearly every cell, and both saw every reading of a sample of 1% within 60 s.
+
+| Version | Mean cores | Intervals of 30 s; while archiving the seals | GB between seals; peak |
+|---|---|---|---|
+| 21119e0. A second gateway shared its machine for 155 s | 2.37 | 2.09 to 2.49; 2.90 | 1.83; 1.90 |
+| With the four changes below | 1.86 | 1.71 to 2.00; 2.48 | 1.82; 1.95 |
+
+Both floors hold, that of memory by only 2.5%, and both **targets are missed**. No run reached a second seal. Side by side on one loaded
+machine with 84,000 sensors, the two versions took 0.35 and 0.30 cores, so a part of the difference above may be the machines'.
+
+A build took 8 to 14 minutes, so the changes were not timed separately. These are their functions' shares in the two profiles, as cores:
+
+| Change | Functions | Before | After |
+|---|---|---|---|
+| The record index keeps the topics of each sensor in a tree of their own; one allocation less | `VerdictContext::new` | 0.13 | 0.08 |
+| Temporary values on the stack | The allocator's fast path | 0.20 | 0.10 |
+| Prefetching, one to four sensors ahead | `copy_listing` | 0.15 | 0.04 |
+| The three together | `evaluate_ranges` | 1.11 | 0.73 |
+| The feed skips its search in an unchanged cell | `add_cell_rows` | 0.27 | 0.23 |
+| Rejected: `postcard::to_io` into inline buffers. The second run has it, and the code does not | `Run::extend_to` | 0.12 | 0.17 |
+
+Transparent huge pages, side by side with 84,000 sensors, saved 5% of the time and cost 9% of the memory, so they stay off.
+
+**The roofline.** One core is 25 µs a reading, and the gateway takes 46. Hashing and signatures, which the protocol fixes, take 3.5 µs. Each
+poll rewrites seven mirrors of every sensor, and each reading is evaluated and stored when it is pending and again when it is verified. The
+profile is evaluation 39%, decoding updates and testimony 27%, the series 13% and the feed 13%. No prefetch removes that work: the target needs
+the two redesigns above, one listing for all slots that agree and an evaluation of only the changed readings. For memory, the registry, the catalog and
+the empty state already take 1.1 GB in the first 30 s, with few readings.
+
+**A wrong experiment.** The second gateway of the first run was to test huge pages, but started 6 minutes behind. It caught up at up to 210,000 readings/s
+on 5 cores and peaked at 3.8 GB, 0.35 of it in huge pages. A catch-up's memory at this size is therefore well above the floor.
+
 ## Mistakes
 
 - The import dropped the old rule that a sensor with uncertified rows is read from the stations, because refuted rows are omitted anyway. Those
