@@ -46,21 +46,22 @@ The quorum hides two losses, but the relay's hops hid none. Now every relay forw
 
 | | Before | After |
 |---|---|---|
-| Ack p99 on one machine; on seven, s | 6.3; 6.2 | 4.9 to 5.0; 5.0 |
+| Ack p99 on one machine; on seven, s | 6.3; 6.2 | 4.9 to 5.0; 4.8 to 5.4 |
 | `steady-satellite-acks`, five seeds, s | 7.0 to 7.9 | 5.4 to 5.9 |
 | Backhaul bytes; downlinks per reading | 376; 0.04 | 407 to 409; 0.10 |
 
 | Other option | Outcome |
 |---|---|
 | The relay decides by its average ack delay, which would also work without a slot | Built first. Congestion on narrow links looks the same, and the copies are wasted there. It now uses the shortest round trip of its own cell |
+| The same for small radios | Built first. It doubled the downlinks of `radio-airtime`, to 0.084 per reading against its limit of 0.045, so a sensor that asks for fragments keeps one relay |
 | A shorter window | Not built: at most 0.5 s, and more packets to lose |
 | An empty packet after each write, for a faster retransmission | Not built: an estimated 70 bytes per reading |
 
-**What remains.** With a member off, four of five peers must answer, and the p99 is 6 to 10 s. If the radio's replies are also 600 ms late and 2% of them
+**What remains.** With a member off, four of five peers must answer, and the p99 is 6 to 11 s. If the radio's replies are also 600 ms late and 2% of them
 lost, it is 13 to 16 s; the likely cause is a lost ack that only the origin transmits. In one simulated run three sensors waited 16 to 43 s, after slots had
 refused a challenge that TCP delivered late.
 
-**On cellular links during a catch-up, the target of 2 s is missed** by 0.1 to 0.2 s. The roofline is 1.4 s, and without a fault the p99 is 1.8 to 2.0 s.
+**On cellular links during a catch-up, the target of 2 s is missed** in most runs, by 0.1 to 0.2 s. The roofline is 1.4 s, and without a fault the p99 is 1.8 to 2.0 s.
 Only a shorter window would lower it, at the cost of the backhaul bytes, which are further from their target.
 
 ## The bytes of a catch-up
@@ -78,7 +79,8 @@ which lacks two minutes, with the content of one. A trace by kind, in KB; the sa
 | IP bytes, with live traffic | 240 | 294 to 298 | 409 to 440 |
 
 Live traffic is 4 to 5.5 KB/s, so it is a quarter to a third of the IP bytes on satellite. Against the 147 KB that a minute has, a restart receives 1.2 to 1.6
-times as much in messages, and 1.4 to 1.7 times in IP bytes without the live traffic. **The target of 1.3 is missed** in most runs. The waste is the ids,
+times as much in messages, and 1.4 to 1.7 times in IP bytes without the live traffic. That subtracts a little too much, since no live traffic arrives in the
+first seconds. On seven machines the messages were 1.1 to 1.8 times. **The target of 1.3 is missed** in most runs. The waste is the ids,
 headers and handshakes, and the testimony that is signed while the catch-up lasts. [set-reconciliation.md](set-reconciliation.md) has the attempts on the ids.
 
 ## Separate machines
