@@ -35,6 +35,18 @@ histories of seeds 0 to 299 identical, byte for byte.
 Most of the gain is fewer parameters and layers, and named intermediate values where an expression had spanned several lines. About 25 lines moved
 to `evidence::encoding`, which three crates now share.
 
+Alternating runs before and after, with 7 stations and 4,000 sensors on one 8-core virtual machine. Figures are medians, with the range.
+
+| Run | Before | After |
+|---|---|---|
+| `bench` at 4,000 readings/s, readings per CPU second, 3 runs | 12,781 (10,417 to 14,774) | 14,249 (13,764 to 14,564) |
+| The same, backhaul bytes per reading | 296.4 | 296.0 |
+| `bench --saturate`, readings per CPU second, 6 runs | 73,724 (72,189 to 78,702) | 74,983 (63,725 to 81,841) |
+| The same, backhaul bytes per reading | 112.3 | 112.8 |
+| `catch-up.toml` in the simulator, bytes received with seeds 0 to 2 | 145,120, 282,736, 146,105 | The same |
+
+The saturated runs vary more after the change, and two of six were over 5% slower than any before. The cause was not found.
+
 | Option | Outcome |
 |---|---|
 | The seal fetches certificates through `sync`'s `CertificateSet` | Rejected on paper. Both already call `collect_certificates` and `store_certificate_page`. The rest is policy: the seal sends a bundle, limits the rate and checks its proposal again on the answer. It would save under 30 lines and change the wire format |
