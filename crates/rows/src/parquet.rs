@@ -15,6 +15,7 @@ use parquet::schema::parser::parse_message_type;
 use pastnet_evidence::{Hash, Verdict};
 use pastnet_protocol::Decimal;
 
+use super::text::append_decimal;
 use super::timestamp::MAX_TIMESTAMP_MS;
 use super::{BorrowedLabels, Row, RowEncoder, convert_to_f64};
 
@@ -150,8 +151,16 @@ impl<W: Write + Send> ParquetEncoder<W> {
         group
             .write_column::<Int64Type>(|row| row.clock_error_ms.map(|error_ms| error_ms as i64))?;
         group.write_column::<DoubleType>(|row| row.claimed_value.map(convert_to_f64))?;
+        // One allocation for the column instead of one for each value.
+        let (mut digits, mut ends) = (Vec::new(), Vec::with_capacity(self.rows.len()));
+        for value in self.rows.iter().filter_map(|row| row.value) {
+            append_decimal(&mut digits, value);
+            ends.push(digits.len());
+        }
+        let (digits, mut ends, mut start) = (Bytes::from(digits), ends.into_iter(), 0);
         group.write_column::<ByteArrayType>(|row| {
-            row.value.map(|value| value.to_string().into_bytes().into())
+            let end = row.value.and_then(|_| ends.next())?;
+            Some(digits.slice(std::mem::replace(&mut start, end)..end).into())
         })?;
         group.write_column::<ByteArrayType>(|row| row.notes.as_ref()?.qualifier.clone())?;
         group.write_column::<DoubleType>(|row| row.corrected_value)?;
@@ -203,7 +212,7 @@ impl<W: Write + Send> RowGroup<'_, W> {
     /// Writes the next column of the schema. `None` is null.
     fn write_column<T: DataType>(
         &mut self,
-        get_value: impl Fn(&BufferedRow) -> Option<T::T>,
+        mut get_value: impl FnMut(&BufferedRow) -> Option<T::T>,
     ) -> ParquetResult<()> {
         let mut column = self
             .writer
@@ -213,7 +222,7 @@ impl<W: Write + Send> RowGroup<'_, W> {
         for batch in self.rows.chunks(BATCH_ROWS) {
             values.clear();
             definition_levels.clear();
-            for value in batch.iter().map(&get_value) {
+            for value in batch.iter().map(&mut get_value) {
                 definition_levels.push(i16::from(value.is_some()));
                 values.extend(value);
             }

@@ -197,7 +197,7 @@ impl<W: Write> RowEncoder for TextEncoder<W> {
 }
 
 /// Appends what `Display` writes for `value`, without the cost of a formatter.
-fn append_decimal(buffer: &mut Vec<u8>, value: Decimal) {
+pub(super) fn append_decimal(buffer: &mut Vec<u8>, value: Decimal) {
     let mut integers = itoa::Buffer::new();
     let digits = integers.format(value.mantissa.unsigned_abs()).as_bytes();
     let scale = usize::from(value.scale);
