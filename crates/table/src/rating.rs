@@ -195,7 +195,8 @@ fn remove_unit_row(table: &mut Table, columns: &mut [Column; 2]) {
                 .trim_matches(['(', ')', '[', ']']),
         )
     });
-    let is_unit_row = columns.iter().all(|column| column.unit.is_none())
+    let is_unit_row = (columns.iter().zip(&units))
+        .all(|(column, unit)| column.unit.as_ref().is_none_or(|stated| stated == unit))
         && find_unit(&units[0]).is_some()
         && units[1].starts_with(char::is_alphabetic);
     if is_unit_row {

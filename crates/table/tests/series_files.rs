@@ -182,7 +182,7 @@ fn table_takes_its_units_from_the_header_or_the_options() {
             ["m", "ML/d"],
         ),
         (
-            "Stage,Discharge\nm,m3/s\n0.1,0\n0.5,2.5\n",
+            "Stage (m),Discharge\nm,m3/s\n0.1,0\n0.5,2.5\n",
             Some("m3/s"),
             ["m", "m3/s"],
         ),
