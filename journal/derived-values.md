@@ -1,0 +1,56 @@
+# Derived and corrected values
+
+Most gauges measure stage, so the disputed discharge was computed outside the evidence. Two verifiers in two languages must now print the same digits for it,
+on any machine. `docs/series-format.md` is the result.
+
+## Arithmetic
+
+| Option | Outcome |
+|---|---|
+| `pow` and `log` of the platform | Not tried. Their last bit differs between libraries, and one differing digit rejects an exhibit. |
+| A series in IEEE doubles, with only `+ - * /` | Not built. It is deterministic unless a compiler fuses or widens operations, which a specification cannot check. |
+| Correctly rounded results | Not built. It needs adaptive precision and a proof for exact ties, in each verifier. |
+| Fixed-point `log2` (56 squarings) and `exp2` (20 terms) on integers | Chosen. The specification is 50 lines of runnable Python, and Rust needs only `i128`, with a big integer for one product. |
+
+Discharge is an integer in 10^-18 throughout, so that no logarithm of 10 appears and all three kinds of curve share one rounding step.
+
+The Python block of the specification was executed against the Rust code on 200,000 random ratings, half of them with mantissas up to the ends of `i64` and scales up
+to 38. 92,839 stages were inside their rating, and no result differed. In the 32,005 ordinary cases between points with a discharge above 10^-6, the greatest error against
+`decimal` at 80 digits was 0.5 in the ninth digit.
+
+A logarithmic segment with a discharge of 0, or a stage at or below its offset, is linear. Refusing such ratings would refuse most weir tables, which start at 0.
+
+## Speed
+
+One million readings of one channel, release build, on a machine with a load of 35 on 32 cores. Old and new alternated 15 times in one process; the figures are
+ns per reading as minimum, median and maximum.
+
+| Sensor without records | 12 columns | 15 columns |
+|---|---|---|
+| CSV | 76, 79, 82 | 60, 62, 64 |
+| JSON Lines | 83, 86, 149 | 66, 69, 118 |
+| JSON Lines, one reading per call as in the change feed | 194, 199, 240 | 201, 207, 346 |
+| Parquet | 314, 347, 527 | 313, 352, 559 |
+
+The wrong guess was that two empty columns and a copy of `value` would cost nothing in Parquet: the best of 7 runs went from 345 to 442 ns. Building `exact_value` in one buffer per
+row group, instead of one allocation per value, recovered it. The text formats gained from writing decimals with `itoa` instead of `Display`.
+
+With the 11-point USGS rating, the evaluator takes 25 ns per reading for stages in millimetres, 138 ns in tenths of a millimetre (30,000 distinct stages, more than
+its cache of 16,384), and 460 ns when no stage repeats. CSV with both rows takes 233 ns. A writer prepares its evaluators in each call, so one reading per call
+takes 2.4 µs.
+
+The evaluator indexes nothing: a timestamp outside its current range costs one pass over the variable's records. A rating is searched as stored, not compiled, because
+the change feed would compile 20,000 points for one reading.
+
+## Selection
+
+`list_channel_spans` still lists only measured spans. If it had gained the derived ones, every caller that reads `payload[span.channel]` would have shown stage
+under the name of discharge, and still compiled.
+
+## Files
+
+The `exsa` form and the keys `OFFSETn` and `BREAKPOINTn` follow the documentation of USGS's `dataRetrieval` and public readers of these files. The only real file
+tested is a base rating with one offset.
+
+Of 141 variants of two rating files and an annotation sheet (encodings, separators, titles, dirty cells), none gave a wrong number. One was refused needlessly, a row of units below a header
+that states them too, and is now read. Discharge must be monotonic, because a USGS file that ends inside `3.1100000E+04` otherwise reads as 3.11.
