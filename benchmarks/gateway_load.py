@@ -36,7 +36,7 @@ def read_process_usage(process_id: int) -> tuple[float, dict[str, int]]:
 
 
 def follow_feed(options: argparse.Namespace) -> None:
-    sampled_row = re.compile(rb'"sensor":"[^"]*%b","index"[^}]*}' % options.suffix.encode())
+    sampled_row = re.compile(rb'"sensor":"%b[^}]*}' % re.escape(options.prefix.encode()))
     cursor: dict[str, str] = {}
     counts: Counter[str] = Counter()
     start_s = reported_s = time.time()
@@ -79,7 +79,7 @@ def score_arrivals(options: argparse.Namespace) -> None:
     taken = [
         (event["timestamp_ms"] / 1000, (event["sensor"], event["index"]), event["values"][0])
         for event in events
-        if event["event"] == "taken" and event["sensor"].endswith(options.suffix)
+        if event["event"] == "taken" and event["sensor"].startswith(options.prefix)
     ]
     from_s = min(taken)[0] + options.warm_up_s
     to_s = max(seen_s for seen_s, _ in arrivals.values()) - DEADLINE_S
@@ -104,7 +104,8 @@ def score_arrivals(options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--suffix", default="00", help="sample the sensor ids that end with this")
+    # Generated sensors are assigned to stations in turn, so a suffix would select only a few cells.
+    parser.add_argument("--prefix", default="sensor-12", help="of the ids of the sampled sensors")
     commands = parser.add_subparsers(required=True)
     follow = commands.add_parser("follow")
     follow.set_defaults(run_command=follow_feed)

@@ -24,6 +24,18 @@ station, and had received 12 million rows for each against 1.2 million for a hea
 ranges again. That remains. The second run followed 49015d0, which halved the follower's work, and ce59a1a, which limits invented rows. Their
 shares of the gain were not separated, and the machines were others.
 
+## A repeat with a million sensors had a biased sample
+
+The `dist` profile after the prefetching of [replica-of-facts.md](replica-of-facts.md), with the stations and sensors on 12 machines of 8 cores, and
+each of 8 gateways on one of 3. In 270 s the sensors took 27,005,336 readings and skipped none. Each gateway used 0.5 to 1.05 cores and at most 1.2 GB.
+
+- All 197,453 scored readings were seen within 60 s, with a p99 of 27.8 s. **That does not establish the floor.** The sample was the ids that
+  end in 00, and sensor `i` lies at station `i % 1000`. It covered the surroundings of 10 stations, and three gateways had none of it.
+  `benchmarks/gateway_load.py` now samples by prefix. The run was not repeated. With 399 stations the suffix covered every station.
+- 342 sensors still lacked acks for 4,128 readings 60 s after the end, so 8 of the 12 fleets failed. The 113 of one fleet lay at 10 stations, as
+  many as inject candidates and fake acks. Two of them had acks for their later readings and none for the earlier ones. A query showed as many verified rows
+  as those 113 had taken, and 252 pending ones, probably injected. When they verified is unknown, and the cause is not traced.
+
 ## Regressions
 
 - Backhaul bytes per reading in `measure.py --outage` rose from 240, 254 and 317 to 354, 389 and 421. A window of 3 has 7.5 more bytes of
