@@ -92,3 +92,8 @@ test, which fails every disk call in turn, then found that this header can be to
 Ten years at 10 s are 31.6 million states of about 1.35 KB, or 43 GB. Erasing a sector for each is impossible, but NOR flash can program any
 bit to 0 without an erasure, which destroys the old keys at no wear. A 2 MiB ring then needs 25,000 erasures of a rated 100,000. The
 microcontroller's own 176 KiB, rated for 20,000, would last 8 months.
+
+## Simulated sensors
+
+A `sensor` process has one thread and 3 MB of private memory in a deployment of 10,000 sensors, as measured by
+`python3 experiments/sensor-processes/run.py target/release/pastnet N SECONDS`.

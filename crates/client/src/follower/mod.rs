@@ -3,7 +3,7 @@
 //! In each round it polls every slot for the difference of its summary of the open ranges. Each slot
 //! adds its own new testimony, so no single station is a source that others wait for. [`evaluation`]
 //! applies the verdict function to the ranges whose listings changed, and [`repair`] requests what a
-//! range still lacks. `docs/querying.md` describes the protocol.
+//! range still lacks. `docs/protocol.md` describes the protocol.
 
 mod driver;
 mod evaluation;

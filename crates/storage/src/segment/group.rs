@@ -1,4 +1,23 @@
 //! Conversion between canonical leaves and the compressed columns of a group of leaves.
+//!
+//! A group has three streams. The *structure* and *token* streams each start with the LEB128 varint
+//! `2 * length + is_zstd`. The *bit* stream takes the rest, least significant bit first. The numbers
+//! below are varints in the structure stream, zigzag if signed.
+//!
+//! - **Group**: the differences between its sensor ids, then each leaf.
+//! - **Leaf**: `2 * count + is_certified`, the first index, the first timestamp, the six integer
+//!   columns of `Columns`, then each channel. The first two columns have `count - 1` values.
+//! - **Column**: `2 * exceptions + follows_previous`, the expected value, then a run length and a
+//!   difference for each exception. With `follows_previous`, an exception becomes the expected value.
+//!   An empty column takes no bytes.
+//! - **Channel**: `64 * dictionary length + common scale`, a column of shapes, the dictionary as a
+//!   series, then the series of mantissas or of their ranks in the dictionary.
+//! - **Shape**: -1 if the value is missing, and otherwise its scale. With a nonzero common scale, to
+//!   which all mantissas are converted, it is the count of trailing decimal zeros as written.
+//! - **Series**: the first value. If more follow, `2 * divisor + is_second_order`, then one residual
+//!   each: the difference in units of the divisor, or in second order its change.
+//! - **Residual**: zigzag. A value below 8 is its own token. Otherwise its low `b` bits, which leave
+//!   three, go to the bit stream, and the token is `4 * b` plus those three.
 
 use std::io;
 
