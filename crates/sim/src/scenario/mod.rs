@@ -1,7 +1,7 @@
 //! The scenario file: a deployment, a workload, timed faults and expectations.
 //!
 //! The simulator and the runner of real processes read the same schema, which `docs/scenarios.md`
-//! documents.
+//! introduces.
 
 mod duration;
 mod expectations;
