@@ -63,3 +63,8 @@ readings undelivered. A station without airtime made requests fail, the sensor r
 ack. Now a LoRa sensor assumes that its blocks arrived and asks again with its next sample, so an ack covers more the scarcer acks are,
 and a newer ack replaces a queued one: 99.56%, none lost. The two changes were measured together. With the second window's 10% band every
 frame can be acked, which gives 100%.
+
+## Real processes against the simulator
+
+Over 30 minutes, in which starting and closing weigh more than in the simulated runs, real processes gave 1.022 uplinks, 0.060 downlinks and
+40.1 bytes per reading without radio loss. With 10% loss and two dead stations they gave 2.01, 0.126 and 80.
