@@ -13,7 +13,9 @@ import os
 import re
 import time
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlencode
 from urllib.request import urlopen
 
@@ -71,14 +73,18 @@ def follow_feed(options: argparse.Namespace) -> None:
                 time.sleep(max(0, now_s + POLL_INTERVAL_S - time.time()))
 
 
+def read_json_lines(paths: list[str]) -> Iterator[Any]:
+    with fileinput.input(paths) as lines:
+        yield from map(json.loads, lines)
+
+
 def score_arrivals(options: argparse.Namespace) -> None:
     arrivals: dict[tuple[str, int], tuple[float, str]] = {}
-    for sensor, index, value, seen_s in map(json.loads, fileinput.input(options.arrivals)):
+    for sensor, index, value, seen_s in read_json_lines(options.arrivals):
         arrivals.setdefault((sensor, index), (seen_s, str(value)))
-    events = map(json.loads, fileinput.input(options.histories))
     taken = [
         (event["timestamp_ms"] / 1000, (event["sensor"], event["index"]), event["values"][0])
-        for event in events
+        for event in read_json_lines(options.histories)
         if event["event"] == "taken" and event["sensor"].startswith(options.prefix)
     ]
     from_s = min(taken)[0] + options.warm_up_s
