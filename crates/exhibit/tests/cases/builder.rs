@@ -8,13 +8,14 @@ use std::path::Path;
 use pastnet_evidence::read::{Listing, Selection, SensorRange, Summary, SummaryBody};
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    Amendment, Excerpt, FieldValue, KEY_PERIOD_MS, MerkleTree, RecordBody, SensorAmendment,
-    Statement, StatementKind, get_period_start_ms, hash_leaf,
+    Amendment, Declaration, Device, EndOfService, Excerpt, FieldValue, KEY_PERIOD_MS, MerkleTree,
+    RecordBody, SensorAmendment, Statement, StatementKind, Subject, get_period_start_ms, hash_leaf,
 };
 use pastnet_exhibit::ExhibitWriter;
 use pastnet_protocol::SensorId;
 use pastnet_verify::format::EvidencePage;
 use pastnet_verify::{Findings, Header, RecordsFile, write_manifest};
+use rand::Rng;
 
 pub const DAY_MS: u64 = 86_400_000;
 /// The exhibit of [`History`] has one page for each day.
@@ -242,6 +243,32 @@ pub fn amend_sensor(
         reason: "typing error".to_owned(),
     }));
     cell.activate_record(&record, END_MS);
+}
+
+/// Declares `sensor` compromised from `at_ms` if `is_stolen`, and otherwise ends its service then.
+pub fn add_service_record(
+    cell: &mut TestCell,
+    sensor: SensorId,
+    (is_stolen, at_ms): (bool, u64),
+    random: &mut impl Rng,
+) {
+    let reason = "test".to_owned();
+    if is_stolen {
+        let subject = Subject::Sensors(vec![sensor]);
+        cell.add_operator_record(RecordBody::Declaration(Declaration {
+            subject,
+            at_ms,
+            reason,
+        }));
+    } else {
+        let device = Device::Sensor(sensor);
+        let end = cell.add_operator_record(RecordBody::EndOfService(EndOfService {
+            device,
+            at_ms,
+            reason,
+        }));
+        cell.activate_record(&end, at_ms + random.random_range(0..3) * KEY_PERIOD_MS);
+    }
 }
 
 /// Replaces the directory `path` with a ZIP file that has its files under `exhibit/`.

@@ -6,10 +6,7 @@ use std::path::Path;
 use jiff::tz::TimeZone;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
-use pastnet_evidence::{
-    Declaration, Device, EndOfService, FieldValue, RecordBody, Sensor, SensorBatch, Subject,
-    Variable,
-};
+use pastnet_evidence::{FieldValue, RecordBody, Sensor, SensorBatch, Variable};
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_verify::Header;
 use pastnet_verify::totals::TotalsRequest;
@@ -49,27 +46,9 @@ pub fn add_cases(cases: &mut CaseWriter<'_>) {
 }
 
 fn add_random_record(cell: &mut TestCell, sensor: SensorId, random: &mut impl Rng) {
-    let (at_ms, reason) = (random.random_range(START_MS..END_MS), "test".to_owned());
+    let at_ms = random.random_range(START_MS..END_MS);
     let value = match random.random_range(0..6) {
-        0 => {
-            let subject = Subject::Sensors(vec![sensor]);
-            cell.add_operator_record(RecordBody::Declaration(Declaration {
-                subject,
-                at_ms,
-                reason,
-            }));
-            return;
-        }
-        1 => {
-            let device = Device::Sensor(sensor);
-            let end = cell.add_operator_record(RecordBody::EndOfService(EndOfService {
-                device,
-                at_ms,
-                reason,
-            }));
-            cell.activate_record(&end, at_ms + random.random_range(0..3) * HOUR_MS);
-            return;
-        }
+        kind @ (0 | 1) => return add_service_record(cell, sensor, (kind == 0, at_ms), random),
         2 => FieldValue::Unit(0, UNITS.choose(random).unwrap().to_string()),
         3 => FieldValue::Variable(0, ["flow", "spill"].choose(random).unwrap().to_string()),
         _ => FieldValue::Site(["weir", "flume"].choose(random).unwrap().to_string()),
