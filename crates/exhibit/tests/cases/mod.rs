@@ -4,9 +4,11 @@
 pub mod builder;
 mod cell_records;
 mod dispute;
+mod forged_series;
 pub mod gauge;
 mod genuine;
 mod random;
+mod random_series;
 mod random_totals;
 pub mod sites;
 mod tampered;
@@ -134,6 +136,8 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     );
     random::add_cases(&mut writer);
     random_totals::add_cases(&mut writer);
+    forged_series::add_cases(&mut writer);
+    random_series::add_cases(&mut writer);
     writer.add_released_cases();
     writer.cases
 }
