@@ -1,32 +1,68 @@
 #!/usr/bin/env bash
-# Times the totals, the exhibit and its verification for 20 sites over a season, with gaps, a replacement
-# and a declaration, and compares the totals with an independent calculation.
-# Usage: benchmarks/season.sh DAYS. Needs GNU time, jq and 5 GB of disk for 183 days.
+# Times the totals, the exhibit and its verification for a season of 20 sites with plain rates, 20 with
+# stages and 20 with counters, and compares the totals with an independent calculation. Each group has
+# gaps, a replacement and a declaration. season_records.py has the ratings and annotations.
+# Usage: benchmarks/season.sh DAYS [SAMPLE_PERIOD_MS [ROUNDS]]. Needs GNU time, and 20 GB of disk for 183 days.
+# SECOND_VERIFIER is a further command that must accept each exhibit.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source benchmarks/history-environment.sh
-days=${1:?usage: season.sh DAYS}
+days=${1:?usage: season.sh DAYS [SAMPLE_PERIOD_MS [ROUNDS]]}
+sample_period_ms=${2:-10000}
+round_count=${3:-3}
+export PYTHONDONTWRITEBYTECODE=1
 
-root=$(build_history --days "$days" --full-sensors 20 --season)
+root=$(build_history --days "$days" --sample-period-ms "$sample_period_ms" --season "$directory/raw")
+python3 benchmarks/season_records.py "$directory/raw" "$days" | build_history --add-series-records
 "$pastnet" up >/dev/null 2>&1
 "$pastnet" publish >/dev/null
 compromise=$(date -u -d "-$((days / 3)) days" +%FT%TZ)
-"$pastnet" declare --sensor sensor-7 --at "$compromise" --reason stolen --yes >/dev/null 2>&1
-archive=$PASTNET_DEPLOYMENT/gateway/archive
-until [ "$(find "$archive" -name '*.checkpoint' 2>/dev/null | wc -l)" -ge $((24 * days - 3)) ]; do sleep 5; done
-
-seq -f site-%g 0 19 >"$directory/sites.txt"
-options=(--sites-file "$directory/sites.txt" --time-zone America/Denver --interval month --unit acre-ft
-    --from "$(date -u -d "-$((days - 1)) days" +%F)" --to "$(date -u -d '-1 day' +%F)")
-for source in stations archive; do
-    echo "From the $source:"
-    [ $source = stations ] || options+=(--archive "$archive")
-    measure_command total --variable discharge "${options[@]}"
-    cp "$directory/output" "$directory/totals.csv"
-    rm -rf "$directory/exhibit"
-    measure_command exhibit --total discharge "${options[@]}" --output "$directory/exhibit"
-    measure_command verify "$directory/exhibit" --root "$root"
-    cmp "$directory/totals.csv" "$directory/exhibit/totals.csv"
+for number in 7 27 47; do
+    "$pastnet" declare --sensor sensor-$number --at "$compromise" --reason stolen --yes >/dev/null 2>&1
 done
-du -h "$directory"/exhibit/{readings.csv,evidence.jsonl}
-python3 benchmarks/check_totals.py "$directory/exhibit" "$compromise"
+range=(--from "$(date -u -d "-$((days - 1)) days" +%F)" --to "$(date -u -d '-1 day' +%F)")
+
+archive=$PASTNET_DEPLOYMENT/gateway/archive
+until [ "$(find "$archive" -name '*.checkpoint' 2>/dev/null | wc -l)" -ge $((24 * days - 3)) ]; do sleep 1; done
+
+declare -A first_sites=([rate]=0 [stage]=20 [counter]=40)
+
+# Sets `variable` and `options` for the group $1.
+select_group() {
+    seq -f site-%g "${first_sites[$1]}" $((first_sites[$1] + 19)) >"$directory/sites.txt"
+    options=(--sites-file "$directory/sites.txt" --time-zone America/Denver --unit acre-ft "${range[@]}")
+    variable=discharge
+    [ "$1" != counter ] || { variable=volume; options+=(--kind counter); }
+}
+
+# Arguments: the group, then the options that select the source.
+measure_group() {
+    select_group "$1"
+    measure_command total --variable $variable "${options[@]}" --interval month "${@:2}"
+    cmp "$directory/output" "$directory/$1-month.csv"
+    measure_command exhibit --total $variable "${options[@]}" --interval month "${@:2}" --output "$directory/exhibit"
+    measure_command verify "$directory/exhibit" --root "$root"
+    cmp "$directory/exhibit/totals.csv" "$directory/$1-month.csv"
+    [ -z "${SECOND_VERIFIER:-}" ] || $SECOND_VERIFIER "$directory/exhibit" --root "$root" | tail -n 1
+    (cd "$directory/exhibit" && du -h readings.csv evidence.jsonl report.html | xargs)
+    rm -r "$directory/exhibit"
+}
+
+for group in rate stage counter; do
+    select_group $group
+    for interval in day month; do
+        "$pastnet" total --variable $variable "${options[@]}" --interval $interval >"$directory/$group-$interval.csv"
+    done
+done
+python3 benchmarks/check_totals.py "$directory/raw" "$days" "$sample_period_ms" "$compromise" "$directory"/*.csv
+
+for round in $(seq "$round_count"); do
+    for group in rate stage counter; do
+        echo "Round $round, $group, from the stations:"
+        measure_group $group
+    done
+done
+for group in rate stage counter; do
+    echo "$group, from the archive:"
+    measure_group $group --archive "$archive"
+done

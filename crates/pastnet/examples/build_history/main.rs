@@ -4,7 +4,10 @@
 //! station's real signing key evolves and signs that hour's segment, which the production encoder
 //! builds and the production store writes. The messages of the save and seal protocols are not run.
 
-use std::fs;
+mod season;
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,18 +18,18 @@ use pastnet_deployment::{
     ChangeBuilder, Deployment, DeploymentEditor, DeploymentSpec, SensorClass,
 };
 use pastnet_evidence::{
-    KEY_PERIOD_MS, LeafWriter, Registry, Sensor, Signer, Variable, get_key_period,
-    get_period_start_ms,
+    KEY_PERIOD_MS, LeafWriter, RecordBody, Registry, Sensor, SeriesEntry, SeriesRecord, Signer,
+    get_key_period, get_period_start_ms,
 };
 use pastnet_fleet::generate_value;
 use pastnet_notary::get_segment_directory;
-use pastnet_protocol::{CellId, ClockError, Payload, ReadingRef, SensorId};
+use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SensorId};
 use pastnet_storage::key_files::SIGNER_FILE;
 use pastnet_storage::{FileSystem, OsFileSystem, Segment, SegmentStore};
 use rayon::prelude::*;
+use season::{Gauge, REPLACED_SITES, SITE_COUNT};
 
 const SLOT_COUNT: usize = 7;
-const SAMPLE_PERIOD_MS: u64 = 10_000;
 /// Hours whose segments are built in parallel before they are signed in order.
 const BATCH_HOURS: usize = 256;
 
@@ -47,30 +50,67 @@ struct Arguments {
     /// Sensors with a leaf in every segment
     #[arg(long, default_value_t = 1000)]
     sensors: u32,
-    /// How many of them, from sensor-0, have a reading every 10 s; the others have one per hour
-    #[arg(long, default_value_t = 4)]
+    /// How many of them, from sensor-0, have a reading in every sample period; the others have one per hour
+    #[arg(long, default_value_t = 4, conflicts_with = "season")]
     full_sensors: u32,
+    /// The sample period, which divides an hour
+    #[arg(long, default_value_t = 10_000)]
+    sample_period_ms: u64,
     /// Further sensors without a history, which sample every 100 ms
     #[arg(long, default_value_t = 10)]
     live_sensors: usize,
-    /// Give the full sensors a discharge and outages. A further one replaces sensor-0 at site-0 in the
-    /// middle of the history, with an overlap of three hours
+    /// Make 60 full sensors with rates, stages and counters, three of which are replaced. Each one's
+    /// timestamps and mantissas are also written to this directory, as little-endian 64-bit pairs
+    #[arg(long, value_name = "DIRECTORY")]
+    season: Option<PathBuf>,
+    /// Instead add series records to the existing deployment, for `pastnet publish` to send at once. Each
+    /// line of standard input is an entry in JSON, which applies to all devices of its site
     #[arg(long)]
-    season: bool,
+    add_series_records: bool,
 }
 
 impl Arguments {
-    /// Returns the number of the sensor that replaces sensor-0.
-    fn get_successor_number(&self) -> Option<u32> {
-        (self.season).then_some(self.sensors + self.live_sensors as u32)
+    /// Returns the number of the sensor that replaces the first of [`REPLACED_SITES`].
+    fn get_first_successor(&self) -> u32 {
+        self.sensors + self.live_sensors as u32
     }
 
-    fn is_silent(&self, number: u32, hour: u32) -> bool {
-        let replacement_hour = self.days * 12;
-        self.season
-            && (number == 0 && hour >= replacement_hour + 3
-                || Some(number) == self.get_successor_number() && hour < replacement_hour
-                || (hour + 31 * number) % 499 < 2)
+    fn find_gauge(&self, number: u32) -> Option<Gauge> {
+        let successor = number.checked_sub(self.get_first_successor());
+        let site = successor.map_or(number, |index| REPLACED_SITES[index as usize]);
+        (self.season.is_some() && site < SITE_COUNT).then_some(Gauge {
+            site,
+            is_successor: successor.is_some(),
+            day_count: self.days,
+        })
+    }
+
+    /// Returns the index, timestamp and value of each reading in `hour` of `sensor`, which has
+    /// `number` in its name.
+    fn generate_readings(
+        &self,
+        (sensor, number): (SensorId, u32),
+        first_period: u32,
+        hour: u32,
+    ) -> impl Iterator<Item = (u32, u64, Decimal)> {
+        let (gauge, period_ms) = (self.find_gauge(number), self.sample_period_ms);
+        let count = match gauge {
+            Some(gauge) if gauge.is_silent(hour) => 0,
+            None if number >= self.sensors => 0,
+            None if number >= self.full_sensors => 1,
+            _ => (KEY_PERIOD_MS / period_ms) as u32,
+        };
+        (0..count).map(move |offset| {
+            let index = hour * count + offset;
+            let elapsed_ms = u64::from(hour) * KEY_PERIOD_MS
+                + sensor.get_phase_ms() % period_ms
+                + u64::from(offset) * period_ms;
+            let value = match gauge {
+                Some(gauge) => gauge.generate_value(sensor, index, elapsed_ms as i64 / 1000),
+                None => generate_value(sensor, index, 0),
+            };
+            (index, get_period_start_ms(first_period) + elapsed_ms, value)
+        })
     }
 }
 
@@ -81,30 +121,15 @@ fn build_segment(
     first_period: u32,
     hour: u32,
 ) -> Result<Segment> {
-    let start_ms = get_period_start_ms(first_period + hour);
     let mut leaves = Vec::new();
-    for &(sensor, number) in sensors {
-        let is_live =
-            number >= arguments.sensors && Some(number) != arguments.get_successor_number();
-        if is_live || arguments.is_silent(number, hour) {
+    for &sensor in sensors {
+        let mut readings = (arguments.generate_readings(sensor, first_period, hour)).peekable();
+        if readings.peek().is_none() {
             continue;
         }
-        let count = if number < arguments.full_sensors || number >= arguments.sensors {
-            (KEY_PERIOD_MS / SAMPLE_PERIOD_MS) as u32
-        } else {
-            1
-        };
-        let mut leaf = LeafWriter::new(sensor);
-        for offset in 0..count {
-            let index = hour * count + offset;
-            let timestamp_ms = start_ms
-                + sensor.get_phase_ms() % SAMPLE_PERIOD_MS
-                + u64::from(offset) * SAMPLE_PERIOD_MS;
-            let payload = Payload::encode(
-                ClockError::from_ms(4100),
-                0,
-                &[Some(generate_value(sensor, index, 0))],
-            )?;
+        let mut leaf = LeafWriter::new(sensor.0);
+        for (index, timestamp_ms, value) in readings {
+            let payload = Payload::encode(ClockError::from_ms(4100), 0, &[Some(value)])?;
             leaf.push(
                 ReadingRef {
                     index,
@@ -133,11 +158,53 @@ fn link_directory(source: &Path, target: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Replaces sensor-0 by a sensor called `name` at `at_ms`. `pastnet publish` sends that to the stations.
-fn commit_replacement(deployment: &Deployment, name: &str, at_ms: u64) -> Result<()> {
+/// Writes the raw values of those of `sensors` that belong to the season into `directory`.
+fn write_raw_values(
+    arguments: &Arguments,
+    directory: &Path,
+    sensors: &[(SensorId, u32)],
+    first_period: u32,
+) -> Result<()> {
+    fs::create_dir_all(directory)?;
+    sensors.par_iter().try_for_each(|&sensor| {
+        let Some(gauge) = arguments.find_gauge(sensor.1) else {
+            return Ok(());
+        };
+        let name = format!("site-{}.{}", gauge.site, u8::from(gauge.is_successor));
+        let mut file = BufWriter::new(File::create(directory.join(name))?);
+        for hour in 0..24 * arguments.days {
+            for (_, timestamp_ms, value) in arguments.generate_readings(sensor, first_period, hour)
+            {
+                file.write_all(&timestamp_ms.to_le_bytes())?;
+                file.write_all(&value.mantissa.to_le_bytes())?;
+            }
+        }
+        Ok(file.flush()?)
+    })
+}
+
+/// Replaces the sensors of [`REPLACED_SITES`] at `at_ms`. `pastnet publish` sends that to the stations.
+fn commit_replacements(arguments: &Arguments, deployment: &Deployment, at_ms: u64) -> Result<()> {
     let (coverage, key) = (deployment.load_coverage()?, deployment.load_root_key()?);
     let mut builder = ChangeBuilder::new(deployment.load_registry()?, coverage, key, at_ms);
-    builder.replace_sensor(SensorId::new(CellId(0), 0), name)?;
+    for (number, site) in (arguments.get_first_successor()..).zip(REPLACED_SITES) {
+        builder.replace_sensor(SensorId::new(CellId(0), site), &format!("sensor-{number}"))?;
+    }
+    DeploymentEditor::open(deployment)?.commit(&builder.finish())
+}
+
+fn commit_series_records(deployment: &Deployment) -> Result<()> {
+    let (coverage, key) = (deployment.load_coverage()?, deployment.load_root_key()?);
+    let registry = deployment.load_registry()?;
+    let mut builder = ChangeBuilder::new(registry, coverage, key, get_wall_time_ms());
+    for line in std::io::stdin().lines() {
+        let entry: SeriesEntry = serde_json::from_str(&line?)?;
+        let sensors = (builder.get_registry().list_sensors())
+            .filter_map(|(id, sensor)| (sensor.site == entry.site).then_some(id))
+            .collect();
+        let entry = Some(entry);
+        builder.add_record(RecordBody::Series(SeriesRecord { sensors, entry }))?;
+    }
     DeploymentEditor::open(deployment)?.commit(&builder.finish())
 }
 
@@ -152,6 +219,9 @@ fn write_seals(
         Some((id, sensor.name.strip_prefix("sensor-")?.parse().ok()?))
     };
     let sensors = Vec::from_iter(registry.list_cell_sensors(cell).filter_map(parse_number));
+    if let Some(directory) = &arguments.season {
+        write_raw_values(arguments, directory, &sensors, first_period)?;
+    }
     let hours = Vec::from_iter(0..24 * arguments.days);
     let mut stations = deployment.list_local_stations()?;
     stations.retain(|directory| registry.get_slot(cell, directory.station).is_some());
@@ -203,6 +273,9 @@ fn write_seals(
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    if arguments.add_series_records {
+        return commit_series_records(&Deployment::open(&arguments.directory)?);
+    }
     ensure!(
         !arguments.directory.exists(),
         "{} exists already",
@@ -213,11 +286,22 @@ fn main() -> Result<()> {
         "--days is {}; expected 1 to 7300",
         arguments.days
     );
+    ensure!(
+        KEY_PERIOD_MS.is_multiple_of(arguments.sample_period_ms),
+        "--sample-period-ms is {}; expected a divisor of {KEY_PERIOD_MS}",
+        arguments.sample_period_ms
+    );
+    ensure!(
+        arguments.season.is_none() || arguments.sensors >= SITE_COUNT,
+        "--sensors is {}; --season needs {SITE_COUNT}",
+        arguments.sensors
+    );
     let hour_count = 24 * arguments.days;
     let first_period = get_key_period(get_wall_time_ms()) - hour_count;
     let classes = [
         SensorClass {
             count: arguments.sensors as usize,
+            sample_period_ms: arguments.sample_period_ms,
             ..SensorClass::default()
         },
         SensorClass {
@@ -227,14 +311,9 @@ fn main() -> Result<()> {
         },
     ];
     let mut spec = DeploymentSpec::generate_with_classes(SLOT_COUNT * arguments.cells, &classes);
-    if arguments.season {
-        let sensors = &mut spec.sensors[..arguments.full_sensors as usize];
-        for (sensor, unit) in sensors
-            .iter_mut()
-            .zip(["cfs", "m3/s", "l/s"].iter().cycle())
-        {
-            let (name, unit) = ("discharge".to_owned(), unit.to_string());
-            sensor.variables = [Variable { name, unit }].into();
+    if arguments.season.is_some() {
+        for (site, sensor) in (0..SITE_COUNT).zip(&mut spec.sensors) {
+            season::describe_sensor(sensor, site);
         }
     }
     let (deployment, _) = Deployment::create_at(
@@ -242,9 +321,9 @@ fn main() -> Result<()> {
         &spec,
         get_period_start_ms(first_period),
     )?;
-    if let Some(number) = arguments.get_successor_number() {
+    if arguments.season.is_some() {
         let at_ms = get_period_start_ms(first_period + arguments.days * 12);
-        commit_replacement(&deployment, &format!("sensor-{number}"), at_ms)?;
+        commit_replacements(&arguments, &deployment, at_ms)?;
     }
 
     let registry = deployment.load_registry()?;
