@@ -9,6 +9,7 @@ mod keys;
 mod outbox;
 mod replacement;
 mod restore;
+mod series;
 mod session;
 mod settings;
 mod time_confirmation;

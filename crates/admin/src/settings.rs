@@ -45,13 +45,7 @@ impl Session {
     /// Ends the service of `devices` from now on, and returns the new records. A device whose
     /// service has ended gets none. Needs the operator key.
     pub fn retire_devices(&self, devices: &[Device], reason: &str) -> Result<Vec<Record>> {
-        let mut builder = self.start_change(self.deployment.load_operator_key()?)?;
-        builder.end_service(devices, reason)?;
-        let change = builder.finish();
-        let records = change.records.clone();
-        self.commit_change(change)?;
-        self.publish_changes()?;
-        Ok(records)
+        self.publish_operator_change(|builder| builder.end_service(devices, reason))
     }
 
     /// Sets the maximum delivery delay of the readings that arrive from now on and are not overdue yet.

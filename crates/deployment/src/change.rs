@@ -359,7 +359,9 @@ impl ChangeBuilder {
                 )
             });
         self.add_records(batches.map(RecordBody::Sensors).collect())?;
-        self.add_site_lists(sites.into_iter().zip(ids.iter().copied()).collect())?;
+        let devices = Vec::from_iter(sites.into_iter().zip(ids.iter().copied()));
+        self.continue_series(&devices, self.now_ms)?;
+        self.add_site_lists(devices)?;
         Ok(ids)
     }
 }

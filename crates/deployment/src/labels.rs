@@ -40,6 +40,7 @@ impl ChangeBuilder {
                 }
             }
         }
+        self.continue_series(&moved, corrected_from_ms.unwrap_or(self.now_ms))?;
         self.add_site_lists(moved)
     }
 

@@ -18,6 +18,7 @@ mod planner;
 mod provision;
 mod registry_file;
 mod safety;
+mod series;
 mod spec;
 mod station_keys;
 mod succession;

@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pastnet_evidence::{Declaration, Registry, Subject, get_key_period};
+use pastnet_evidence::{Declaration, Registry, SeriesRecord, Subject, get_key_period};
 use pastnet_protocol::SensorId;
 use pastnet_verify::{Findings, Header};
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,18 @@ impl ExhibitEntry {
                         && declaration.get_capture_period() <= get_key_period(self.created_at_ms)
                 }
             })
+    }
+
+    /// Returns whether `series` applies to a time and a sensor of this exhibit.
+    pub fn overlaps_series_record(&self, series: &SeriesRecord) -> bool {
+        let mut sensors =
+            (self.sensors.iter()).filter(|sensor| series.sensors.contains(&sensor.id));
+        series.entry.as_ref().is_some_and(|entry| {
+            sensors.any(|sensor| {
+                entry.from_ms < sensor.complete_until_ms
+                    && entry.to_ms.is_none_or(|to_ms| sensor.from_ms < to_ms)
+            })
+        })
     }
 }
 

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 pub use pastnet_deployment::time::{TypedTime, parse_duration, parse_duration_ms, parse_time_ms};
 
 use pastnet_evidence::DeliveryLimit;
+use pastnet_table::logger::DecimalSeparator;
 
 use crate::connection::Connection;
 
@@ -84,6 +85,23 @@ impl TimeRangeArguments {
         let range = from_ms.unwrap_or(0)..to_ms.unwrap_or(u64::MAX);
         ensure!(range.start <= range.end, "--from is later than --to");
         Ok(range)
+    }
+}
+
+/// The `--decimal-comma` option. Include it with `#[command(flatten)]`.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct DecimalArgument {
+    /// The file writes 12,5 for 12.5
+    #[arg(long)]
+    decimal_comma: bool,
+}
+
+impl DecimalArgument {
+    pub fn get_separator(&self) -> DecimalSeparator {
+        match self.decimal_comma {
+            true => DecimalSeparator::Comma,
+            false => DecimalSeparator::Point,
+        }
     }
 }
 

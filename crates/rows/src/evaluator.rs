@@ -5,35 +5,17 @@ use std::ops::Range;
 
 use num_bigint::BigInt;
 use num_integer::Integer;
-use pastnet_evidence::{Hash, Rating, SeriesEffect, Variable};
+use pastnet_evidence::{
+    Hash, QUALIFIER_SEPARATOR, QUALIFIER_WORDS, Rating, SeriesEffect, Variable,
+};
 use pastnet_protocol::Decimal;
 
 use crate::rating::RatingFunction;
 use crate::sensor_series::EffectiveEntry;
 use crate::series::merge_ranges;
 
-/// The words of a qualifier that are not flags, in their order.
-const QUALIFIER_WORDS: [&str; 5] = [
-    "excluded",
-    "offset",
-    "shifted",
-    "outside_rating",
-    "overflow",
-];
-const QUALIFIER_SEPARATOR: char = ';';
 /// Covers 160 ft in steps of 0.01 ft.
 const MAX_CACHED_STAGES: usize = 16_384;
-
-/// Returns an error if a qualifier with the flag `text` would be ambiguous.
-pub fn validate_flag(text: &str) -> Result<(), String> {
-    if text.is_empty() || text.contains(QUALIFIER_SEPARATOR) || QUALIFIER_WORDS.contains(&text) {
-        return Err(format!(
-            "flag is {text:?}; expected a text without {QUALIFIER_SEPARATOR:?} other than {}",
-            QUALIFIER_WORDS.join(", ")
-        ));
-    }
-    Ok(())
-}
 
 /// A number, or the reason why there is none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -21,7 +21,7 @@ use pastnet_protocol::{Decimal, Payload, SensorId};
 
 use self::text::{Layout, TextEncoder};
 pub use buckets::{Buckets, Extent};
-pub use evaluator::{Adjustments, ChannelEvaluator, Evaluation, Outcome, validate_flag};
+pub use evaluator::{Adjustments, ChannelEvaluator, Evaluation, Outcome};
 pub use interval::Interval;
 pub use rating::{
     Segment, are_stage_units_compatible, compute_discharge, explain_discharge, get_unit_sizes,

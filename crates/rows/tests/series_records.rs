@@ -9,9 +9,10 @@ use pastnet_evidence::test_support::{CELL, START_MS, TestCell, TestReading, crea
 use pastnet_evidence::{
     Amendment, Curve, FieldValue, Rating, Reading, Record, RecordBody, Registry, Sensor,
     SensorAmendment, SensorBatch, SeriesEffect, SeriesEntry, SeriesRecord, Variable, Verdict,
+    validate_flag,
 };
 use pastnet_protocol::{Decimal, SensorId};
-use pastnet_rows::{EffectiveEntry, Format, RowWriter, SensorSeries, SeriesFilter, validate_flag};
+use pastnet_rows::{EffectiveEntry, Format, RowWriter, SensorSeries, SeriesFilter};
 use proptest::prelude::*;
 
 const SENSOR: SensorId = SensorId::new(CELL, 8);

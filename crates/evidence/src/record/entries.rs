@@ -38,6 +38,18 @@ pub(super) fn decode_value<T: DeserializeOwned>(entry: &EntryText<'_>) -> Result
     entry.get_text().map(decode).transpose()
 }
 
+/// Also rejects the other JSON shapes that serde accepts, such as an absent key or a struct as an
+/// array, so that every verifier accepts the same records.
+fn decode_exact_value<T: DeserializeOwned + Serialize>(entry: &EntryText<'_>) -> Result<Option<T>> {
+    let value = decode_value::<T>(entry)?;
+    match value.as_ref().map(serde_json::to_value).transpose()? == decode_value(entry)? {
+        true => Ok(value),
+        false => Err(Error::custom(
+            "the entry lacks a key, or has a value in a non-canonical form",
+        )),
+    }
+}
+
 fn require_entry_count(entries: &[EntryText<'_>], expected: usize) -> Result<()> {
     match entries.len() {
         actual if actual == expected => Ok(()),
@@ -113,7 +125,7 @@ impl RecordBody {
             Self::AddressChange(change) => decode_fields(entries, [&mut change.addresses]),
             Self::Series(series) => {
                 require_entry_count(entries, 1)?;
-                series.entry = decode_value(&entries[0])?;
+                series.entry = decode_exact_value(&entries[0])?;
                 Ok(())
             }
             Self::Sites(list) => {

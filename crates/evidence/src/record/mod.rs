@@ -33,7 +33,10 @@ pub use endorsed::{Claim, compute_endorsement_digest};
 pub(crate) use entries::EntrySubject;
 pub use file::{decode_records, encode_records};
 pub use sensors::{MAX_BATCH_SENSORS, Sensor, SensorBatch, Variable};
-pub use series::{Curve, MAX_RATING_POINTS, Rating, SeriesEffect, SeriesEntry, SeriesRecord};
+pub use series::{
+    Curve, MAX_RATING_POINTS, QUALIFIER_SEPARATOR, QUALIFIER_WORDS, Rating, SeriesEffect,
+    SeriesEntry, SeriesRecord, validate_flag,
+};
 pub use stations::{AddressChange, MAX_BACKHAUL_ADDRESSES, Station, StationAddresses};
 pub use time_confirmation::TimeConfirmation;
 

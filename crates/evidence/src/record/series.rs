@@ -9,6 +9,16 @@ use crate::Hash;
 
 /// The most points of a rating: 0.01 ft steps over 200 ft.
 pub const MAX_RATING_POINTS: usize = 20_000;
+/// The words of a qualifier that are not flags, in their order.
+pub const QUALIFIER_WORDS: [&str; 5] = [
+    "excluded",
+    "offset",
+    "shifted",
+    "outside_rating",
+    "overflow",
+];
+/// Joins the words and flags of a qualifier.
+pub const QUALIFIER_SEPARATOR: char = ';';
 
 /// States how the readings of `sensors`, which are of one cell, are to be interpreted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +96,17 @@ pub enum Curve {
         offset: Decimal,
         max_stage: Decimal,
     },
+}
+
+/// Returns an error if a qualifier with the flag `text` would be ambiguous.
+pub fn validate_flag(text: &str) -> Result<(), String> {
+    if text.is_empty() || text.contains(QUALIFIER_SEPARATOR) || QUALIFIER_WORDS.contains(&text) {
+        return Err(format!(
+            "flag is {text:?}; expected a text without {QUALIFIER_SEPARATOR:?} other than {}",
+            QUALIFIER_WORDS.join(", ")
+        ));
+    }
+    Ok(())
 }
 
 fn require_ascending_stages(name: &str, pairs: &[(Decimal, Decimal)]) -> Result<(), String> {
@@ -167,6 +188,7 @@ impl SeriesEntry {
                 self.variable
             )),
             (SeriesEffect::Rating(rating), _) => rating.validate(),
+            (SeriesEffect::Flag(text), _) => validate_flag(text),
             _ => Ok(()),
         }
     }

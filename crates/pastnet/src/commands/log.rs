@@ -1,9 +1,10 @@
 //! `pastnet log`.
 
+use std::collections::HashSet;
 use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pastnet_client::get_station_name;
 use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::time::format_duration;
@@ -33,9 +34,12 @@ Without a quorum of every cell, the records that can be reached are printed and 
 pub struct Arguments {
     #[command(flatten)]
     deployment: DeploymentArgument,
-    /// Only the declarations, retirements and amendments of this sensor, and their withdrawals
-    #[arg(long, value_name = "ID", conflicts_with = "station")]
+    /// Only the records about this sensor, and their withdrawals
+    #[arg(long, value_name = "ID", conflicts_with_all = ["site", "station"])]
     sensor: Option<String>,
+    /// The same for every device of this site
+    #[arg(long, value_name = "ID", conflicts_with = "station")]
+    site: Option<String>,
     /// Only the declarations and retirements of this station, and their withdrawals
     #[arg(long, value_name = "ID")]
     station: Option<String>,
@@ -48,24 +52,29 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let connection = Connection::open(&arguments.deployment.directory)?;
     let refresh_result = connection.refresh_registry();
     let registry = connection.client.get_registry();
-    let selected = match (&arguments.sensor, &arguments.station) {
-        (Some(name), _) => {
-            let sensor = connection.find_sensor(name)?;
-            Some([
-                registry.list_sensor_declarations(sensor),
-                registry.list_service_end_records(Device::Sensor(sensor)),
-                registry.list_amendments(sensor),
-            ])
+    let list_sensor_records = |sensor| {
+        [
+            registry.list_sensor_declarations(sensor),
+            registry.list_service_end_records(Device::Sensor(sensor)),
+            registry.list_amendments(sensor),
+            registry.list_all_series_records(sensor),
+        ]
+    };
+    let selected = match (&arguments.sensor, &arguments.site, &arguments.station) {
+        (Some(name), ..) => Some(list_sensor_records(connection.find_sensor(name)?).to_vec()),
+        (_, Some(site), _) => {
+            let devices = registry.list_site_sensors(site);
+            ensure!(!devices.is_empty(), "site {site:?} is not in the registry");
+            Some(devices.into_iter().flat_map(list_sensor_records).collect())
         }
-        (_, Some(name)) => {
+        (.., Some(name)) => {
             let station = connection.find_station(name)?;
-            Some([
+            Some(vec![
                 registry.list_station_declarations(station),
                 registry.list_service_end_records(Device::Station(station)),
-                &[],
             ])
         }
-        (None, None) => None,
+        (None, None, None) => None,
     };
     let mut records: Vec<&Record> = match selected {
         Some(lists) => (lists.into_iter().flatten())
@@ -77,6 +86,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             .collect(),
         None => registry.list_records().collect(),
     };
+    let mut seen_ids = HashSet::new();
+    records.retain(|record| seen_ids.insert(record.id()));
     records.sort_by_key(|record| {
         (
             record.get_issued_at_ms(),
@@ -170,6 +181,7 @@ fn format_json(registry: &Registry, record: &Record) -> String {
             object["records"] = attestation.records.iter().map(hex::encode).collect();
             object["at"] = format_timestamp(attestation.at_ms).into();
         }
+        RecordBody::Series(series) => object["series"] = json!(series.entry),
         RecordBody::EndOfService(end) => object["at"] = format_timestamp(end.at_ms).into(),
         RecordBody::Withdrawal(withdrawal) => {
             object["declaration"] = hex::encode(withdrawal.declaration).into()
@@ -197,9 +209,14 @@ fn list_changes<'a>(registry: &'a Registry, record: &Record) -> Vec<(SensorId, &
 
 fn get_state(registry: &Registry, record: &Record) -> &'static str {
     let is_unattested = |cell| registry.get_stored_time_ms(record, cell).is_none();
+    let is_withdrawn_series = match record.get_body() {
+        RecordBody::Series(series) => (registry.list_series_records(series.sensors[0]).iter())
+            .any(|stored| stored.record == record && stored.withdrawal.is_some()),
+        _ => false,
+    };
     if !registry.is_record_effective(record) {
         "revoked"
-    } else if !registry.is_record_in_force(record) {
+    } else if is_withdrawn_series || !registry.is_record_in_force(record) {
         "withdrawn"
     } else if record.get_body().needs_stored_time()
         && (registry.list_affected_cells(record).into_iter()).any(is_unattested)

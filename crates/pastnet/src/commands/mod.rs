@@ -4,6 +4,7 @@
 use std::process::ExitCode;
 
 mod add;
+mod annotate;
 mod bench;
 mod completions;
 mod configure;
@@ -23,6 +24,7 @@ mod migrate;
 mod move_station;
 mod publish;
 mod query;
+mod rating;
 mod records;
 mod recover_cell;
 mod replace_sensor;
@@ -76,6 +78,8 @@ define_commands! {
     Replay => replay,
     Query => query,
     List => list,
+    Rating => rating,
+    Annotate => annotate,
     Declare => declare,
     Withdraw => withdraw,
     Log => log,

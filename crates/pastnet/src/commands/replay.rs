@@ -14,9 +14,9 @@ use pastnet_evidence::{Variable, Verdict};
 use pastnet_fleet::{Fleet, Pace, RunOptions};
 use pastnet_protocol::Decimal;
 use pastnet_table::abbreviate;
-use pastnet_table::logger::{ColumnOptions, DecimalSeparator, LoggerColumn};
+use pastnet_table::logger::{ColumnOptions, LoggerColumn};
 
-use crate::arguments::{DeploymentArgument, parse_duration};
+use crate::arguments::{DecimalArgument, DeploymentArgument, parse_duration};
 use crate::confirmation::require_confirmation;
 use crate::connection::Connection;
 use crate::replay_workload::{Replay, ReplaySource};
@@ -68,9 +68,8 @@ pub struct Arguments {
     /// The sensor's variable that receives the values, if it has several; the others are missing
     #[arg(long, value_name = "NAME")]
     variable: Option<String>,
-    /// The file writes 12,5 for 12.5
-    #[arg(long)]
-    decimal_comma: bool,
+    #[command(flatten)]
+    decimal: DecimalArgument,
     /// Print the values, one per line, and send nothing
     #[arg(long)]
     dry_run: bool,
@@ -88,14 +87,9 @@ fn parse_row_filter(text: &str) -> Result<(String, String), &'static str> {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let decimal_separator = if arguments.decimal_comma {
-        DecimalSeparator::Comma
-    } else {
-        DecimalSeparator::Point
-    };
     let options = ColumnOptions {
         column_number: arguments.column_number,
-        decimal_separator,
+        decimal_separator: arguments.decimal.get_separator(),
         missing_values: arguments.missing_values.clone(),
         literal_values: arguments.literal_values.clone(),
         row_filters: arguments.row_filters.clone(),

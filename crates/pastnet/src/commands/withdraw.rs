@@ -3,13 +3,15 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use pastnet_evidence::{Record, RecordBody, Withdrawal};
+use pastnet_evidence::{Record, RecordBody, SeriesRecord, Withdrawal};
 
 use super::log::describe_record;
 use crate::arguments::{DeploymentArgument, parse_reason};
+use crate::confirmation::require_confirmation;
 use crate::connection::Connection;
 use crate::declaration::submit_records;
 use crate::record_id::{has_id_prefix, parse_id_prefix};
+use crate::series_record::{describe_entry, open_session, print_records};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -18,7 +20,7 @@ Examples:
 
 Both records stay in the log. Other declarations of the same sensor or station stay in force.";
 
-/// Withdraw a declaration or a retirement
+/// Withdraw a declaration, a retirement, a rating, a shift or an annotation
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
@@ -50,9 +52,22 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             records.len()
         )
     };
+    if let RecordBody::Series(SeriesRecord {
+        entry: Some(entry), ..
+    }) = record.get_body()
+    {
+        let session = open_session(&connection.deployment, &[&entry.site])?;
+        eprintln!("Withdrawing {}: {:?}", describe_entry(entry), entry.reason);
+        require_confirmation("Sign and send it?", arguments.yes)?;
+        let records = session.withdraw_series_entry(entry, &arguments.reason)?;
+        print_records(&connection.deployment, &records);
+        return Ok(ExitCode::SUCCESS);
+    }
     let kind = record.get_body().get_kind();
     if !record.get_body().is_withdrawable() {
-        bail!("record {id} is of kind {kind}; expected a declaration or an end of service");
+        bail!(
+            "record {id} is of kind {kind}; expected a declaration, an end of service or a series record"
+        );
     }
     let registry = connection.client.get_registry();
     if !registry.is_record_in_force(record) {

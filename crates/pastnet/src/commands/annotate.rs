@@ -1,0 +1,124 @@
+//! `pastnet annotate`.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, anyhow, bail};
+use clap::ArgGroup;
+use pastnet_deployment::Deployment;
+use pastnet_evidence::SeriesEffect;
+use pastnet_protocol::Decimal;
+use pastnet_table::{Annotation, read_annotations};
+
+use crate::arguments::{DecimalArgument, DeploymentArgument, TypedTime};
+use crate::series_record::{SeriesArguments, open_session, submit_entries};
+
+const EXAMPLES: &str = "\
+Examples:
+  pastnet annotate --site weir --variable stage --from 2027-01-03 --to 2027-01-09 --exclude --reason 'The probe was iced'
+  pastnet annotate --site pump --variable volume --from 2027-05-02T10:30 --meter-change --last 81250 --first 0 --reason 'New register'
+  pastnet annotate --file annotations.xlsx
+
+The ids of the records are printed last. `pastnet withdraw ID` cancels one, and `pastnet log --site ID` lists all.";
+
+/// Flag, exclude or correct a range of a site's readings
+///
+/// Raw values and verdicts do not change. Rows gain a qualifier and a corrected value, and totals
+/// are given with and without annotations.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+#[command(group(ArgGroup::new("effect").required(true)))]
+#[command(mut_args = |argument| match argument.is_required_set() {
+    true => argument.required(false).required_unless_present("file").conflicts_with("file"),
+    false => argument,
+})]
+pub struct Arguments {
+    #[command(flatten)]
+    deployment: DeploymentArgument,
+    #[command(flatten)]
+    series: Option<SeriesArguments>,
+    /// Add this text to the rows' qualifier
+    #[arg(long, value_name = "TEXT", group = "effect", requires = "to")]
+    flag: Option<String>,
+    /// Leave the range out of totals, as a gap
+    #[arg(long, group = "effect", requires = "to")]
+    exclude: bool,
+    /// Add this to the corrected value, in the variable's unit
+    #[arg(
+        long,
+        value_name = "NUMBER",
+        group = "effect",
+        requires = "to",
+        allow_hyphen_values = true
+    )]
+    offset: Option<Decimal>,
+    /// State that a counter's register was exchanged or reset at --from
+    #[arg(long, group = "effect", conflicts_with = "to")]
+    meter_change: bool,
+    /// The old register's last value
+    #[arg(long, value_name = "NUMBER", requires = "first", conflicts_with_all = ["flag", "exclude", "offset", "file"])]
+    last: Option<Decimal>,
+    /// The new register's first value
+    #[arg(long, value_name = "NUMBER", requires = "last")]
+    first: Option<Decimal>,
+    /// A table with the columns site, variable, from, to and reason, and flag, exclude or offset
+    #[arg(long, value_name = "FILE", group = "effect", conflicts_with = "to")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    decimal: DecimalArgument,
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+}
+
+/// An annotation, with the prefix of its error messages.
+type Request = (String, SeriesArguments, SeriesEffect);
+
+fn read_requests(path: &Path, decimal: &DecimalArgument) -> Result<Vec<Request>> {
+    let create_request = |row: Annotation| {
+        let origin = format!("{}: line {}", path.display(), row.line);
+        let parse_time = |name, text: &str| {
+            (text.parse::<TypedTime>()).map_err(|error| anyhow!("{origin}: {name}: {error}"))
+        };
+        let series = SeriesArguments {
+            from: parse_time("from", &row.from)?,
+            to: Some(parse_time("to", &row.to)?),
+            site: row.site,
+            variable: row.variable,
+            reason: row.reason,
+        };
+        Ok((origin, series, row.effect))
+    };
+    let rows = read_annotations(path, decimal.get_separator())
+        .with_context(|| path.display().to_string())?;
+    rows.into_iter().map(create_request).collect()
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let effect = match (arguments.flag, arguments.offset, arguments.exclude) {
+        (Some(text), ..) => SeriesEffect::Flag(text),
+        (_, Some(offset), _) => SeriesEffect::Offset(offset),
+        (.., true) => SeriesEffect::Exclude,
+        _ => SeriesEffect::MeterChange {
+            last: arguments.last,
+            first: arguments.first,
+        },
+    };
+    let requests = match (&arguments.file, arguments.series) {
+        (Some(path), _) => read_requests(path, &arguments.decimal)?,
+        (None, Some(series)) => vec![("the annotation".to_owned(), series, effect)],
+        (None, None) => bail!("expected --site or --file"),
+    };
+    let deployment = Deployment::open(&arguments.deployment.directory)?;
+    let sites = Vec::from_iter(requests.iter().map(|(_, series, _)| series.site.as_str()));
+    let session = open_session(&deployment, &sites)?;
+    let registry = session.get_registry();
+    let create_entry =
+        |(origin, series, effect): Request| series.create_entry(&registry, effect).context(origin);
+    let entries = requests
+        .into_iter()
+        .map(create_entry)
+        .collect::<Result<Vec<_>>>()?;
+    submit_entries(&deployment, &session, &entries, arguments.yes)?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,156 @@
+//! Ratings, shifts and annotations, through the commands and on real processes.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use common::{Cluster, parse_json_lines};
+
+const RANGE: &str = "--from 2020-01-01T00:00:00Z --to 2099-01-01T00:00:00Z";
+
+fn split_words(command: &str) -> Vec<&str> {
+    command.split(' ').collect()
+}
+
+fn start_cluster() -> Cluster {
+    let cluster = Cluster::create_empty();
+    for (name, text) in [
+        (
+            "sensors.csv",
+            "id,site,variables,units,sample period,audible stations\na,weir,stage,ft,200ms,station-0",
+        ),
+        ("stage.csv", "stage\n1.0\n2.0\n9.0\n"),
+        ("rating.csv", "Stage,Discharge\n0,0\n4,40\n"),
+    ] {
+        fs::write(cluster.get_path(name), text).unwrap();
+    }
+    cluster.run_ok(&split_words(
+        "init --stations 7 --sensors-file sensors.csv --testimony-interval 500ms",
+    ));
+    cluster.start_stations();
+    cluster.run_ok(&split_words("replay stage.csv --sensor a --column stage"));
+    cluster
+}
+
+/// Signs the record of `command`, and returns its id.
+fn sign_record(cluster: &Cluster, command: &str) -> String {
+    let output = cluster.run_ok(&split_words(&format!("{command} --reason survey --yes")));
+    output.lines().last().unwrap_or_default().to_owned()
+}
+
+/// Returns `value,qualifier,corrected_value` of each row of `variable`.
+fn query_values(cluster: &Cluster, variable: &str) -> Vec<String> {
+    let output = cluster.run_ok(&["query", "--site", "weir", "--variable", variable]);
+    let select_columns = |line: &str| {
+        let cells = Vec::from_iter(line.split(','));
+        assert_eq!(cells[7], "verified");
+        [cells[5], cells[12], cells[13]].join(",")
+    };
+    output.lines().skip(1).map(select_columns).collect()
+}
+
+#[test]
+fn records_change_derived_and_corrected_values_until_they_are_withdrawn() {
+    let cluster = start_cluster();
+    let stage = format!("--site weir --variable stage {RANGE}");
+    let rating = sign_record(
+        &cluster,
+        &format!("rating add {stage} --file rating.csv --unit cfs"),
+    );
+    assert_eq!(
+        query_values(&cluster, "discharge"),
+        ["10,,10", "20,,20", ",outside_rating,"]
+    );
+
+    let shift = sign_record(&cluster, &format!("rating shift {stage} --shift -0.5"));
+    let table = "Site,Variable,From,To,Offset,Flag,Reason\n\
+                 weir,stage,2020-01-01T00:00:00Z,2099-01-01T00:00:00Z,1,drift,survey";
+    fs::write(cluster.get_path("annotations.csv"), table).unwrap();
+    let annotate = split_words("annotate --file annotations.csv --yes");
+    assert_eq!(cluster.run_ok(&annotate).lines().count(), 2);
+    assert_eq!(
+        cluster.run_ok(&annotate),
+        "",
+        "a repeated offset must not add up"
+    );
+    assert_eq!(query_values(&cluster, "stage")[0], "1.0,offset;drift,2.0");
+    assert_eq!(
+        query_values(&cluster, "discharge")[0],
+        "5,offset;shifted;drift,15"
+    );
+
+    // A new device continues with the site's records, and a withdrawal reaches both devices.
+    cluster.run_ok(&split_words("replace-sensor --id a --new-id b"));
+    cluster.run_ok(&split_words("replay stage.csv --sensor b --column stage"));
+    assert_eq!(
+        query_values(&cluster, "discharge")[3],
+        "5,offset;shifted;drift,15"
+    );
+    sign_record(&cluster, &format!("withdraw {shift}"));
+    let values = query_values(&cluster, "discharge");
+    assert_eq!([&values[0], &values[3]], ["10,offset;drift,20"; 2]);
+    let withdraw = format!("withdraw {shift} --reason again --yes");
+    assert!(
+        cluster
+            .run_failing(&split_words(&withdraw))
+            .contains("not in force")
+    );
+
+    let log = cluster.run_ok(&split_words("log --site weir --json"));
+    let mut records = parse_json_lines(log.as_bytes());
+    records.retain(|record| record["state"] == "withdrawn");
+    let effects = records
+        .iter()
+        .map(|record| record["series"]["effect"].to_string());
+    assert_eq!(Vec::from_iter(effects), [r#"{"shift":"-0.5"}"#; 2]);
+    let (rows, _) = cluster.query_rows(&split_words("--sensor a --variable discharge"));
+    let ids = BTreeSet::from_iter(rows.iter().map(|row| row["rating"].as_str().unwrap()));
+    assert_eq!(ids, BTreeSet::from([rating.as_str()]));
+
+    sign_record(&cluster, &format!("annotate {stage} --exclude"));
+    assert_eq!(
+        query_values(&cluster, "stage")[0],
+        "1.0,excluded;offset;drift,"
+    );
+}
+
+#[test]
+fn unusable_record_is_refused_with_its_cause() {
+    let cluster = start_cluster();
+    let stage = format!("--site weir --variable stage {RANGE}");
+    let formula = "--coefficient 4 --exponent 1.522 --unit cfs --max-stage";
+    for (command, expected) in [
+        (
+            format!("annotate --site wier --variable stage {RANGE} --exclude"),
+            "not in the registry",
+        ),
+        (
+            format!("annotate --site weir --variable level {RANGE} --exclude"),
+            "it has {\"stage\"}",
+        ),
+        (
+            "annotate --site weir --variable stage --from now --exclude".to_owned(),
+            "--to",
+        ),
+        (format!("annotate {stage} --flag excluded"), "excluded"),
+        (
+            format!("rating shift {stage} --shift 1"),
+            "add the rating first",
+        ),
+        (format!("rating add {stage} --file rating.csv"), "unit"),
+        (format!("rating add {stage} {formula} 0"), "max_stage is 0"),
+        (
+            format!("rating add {stage} {formula} 2 --stage-unit psi"),
+            "does not convert",
+        ),
+        (
+            format!("rating add {stage} {formula} 2 --derived-variable stage"),
+            "--derived-variable",
+        ),
+    ] {
+        let error = cluster.run_failing(&split_words(&format!("{command} --reason survey --yes")));
+        assert!(error.contains(expected), "{command}: {error}");
+    }
+    assert_eq!(cluster.run_ok(&split_words("log --site weir")), "");
+}
