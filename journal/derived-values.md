@@ -54,3 +54,15 @@ tested is a base rating with one offset.
 
 Of 141 variants of two rating files and an annotation sheet (encodings, separators, titles, dirty cells), none gave a wrong number. One was refused needlessly, a row of units below a header
 that states them too, and is now read. Discharge must be monotonic, because a USGS file that ends inside `3.1100000E+04` otherwise reads as 3.11.
+
+## Records
+
+A series record names sensors of one cell, not only a site. Summaries, disclosure and attested stored times already work per sensor, so the stations
+needed no new mechanism. The cost is that a device which joins a site needs its own copies, which the command that adds it signs.
+
+An independent review found two faults in the first version of the commands, and both now have tests:
+
+- Those copies let a stolen key's offset survive `key revoke`, under an honest signer. The revocation now withdraws them with the root key.
+- A repeated record is skipped, so that a resubmitted spreadsheet does not double its offsets. That also skipped rating A after A and B with one start, and left B in force.
+
+Writing the second verifier showed that serde accepts several shapes for one entry. An entry must now equal its own serialization.

@@ -117,6 +117,7 @@ impl Session {
         );
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
         builder.revoke_key(key.public_key, is_retained, reason)?;
+        builder.withdraw_voided_series(&self.get_registry(), reason)?;
         self.commit_change(builder.finish())?;
         self.publish_changes().map(drop)
     }

@@ -1,6 +1,7 @@
 //! Builds the records of ratings, shifts and annotations, and keeps them on all devices of a site.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 
 use anyhow::{Result, ensure};
 use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SeriesEntry, SeriesRecord};
@@ -23,6 +24,15 @@ fn list_site_records<'a>(registry: &'a Registry, site: &str) -> Vec<(&'a Record,
     });
     records.dedup_by_key(|stored| stored.record.id());
     Vec::from_iter(records.iter().map(|stored| (stored.record, stored.entry)))
+}
+
+/// Returns whether the later of two entries can replace the earlier one.
+fn are_competing(left: &SeriesEntry, right: &SeriesEntry) -> bool {
+    matches!(
+        left.effect,
+        SeriesEffect::Rating(_) | SeriesEffect::Shift(_)
+    ) && discriminant(&left.effect) == discriminant(&right.effect)
+        && (&left.site, left.from_ms) == (&right.site, right.from_ms)
 }
 
 impl ChangeBuilder {
@@ -69,6 +79,26 @@ impl ChangeBuilder {
         self.add_records(bodies)
     }
 
+    /// Withdraws the copies, made by [`Self::continue_series`], of the entries whose records were
+    /// effective in `previous` and are now void.
+    pub fn withdraw_voided_series(&mut self, previous: &Registry, reason: &str) -> Result<()> {
+        let mut entries = Vec::new();
+        for record in previous.list_records() {
+            if let RecordBody::Series(SeriesRecord {
+                entry: Some(entry), ..
+            }) = record.get_body()
+                && previous.is_record_effective(record)
+                && !self.change.registry.is_record_effective(record)
+                && !entries.contains(&entry)
+                && (list_site_records(&self.change.registry, &entry.site).iter())
+                    .any(|(_, other)| *other == entry)
+            {
+                entries.push(entry);
+            }
+        }
+        (entries.into_iter()).try_for_each(|entry| self.withdraw_series_entry(entry, reason))
+    }
+
     /// Repeats, for `devices` that join their sites at `since_ms`, the entries that last beyond it.
     pub(crate) fn continue_series(
         &mut self,
@@ -109,11 +139,16 @@ impl ChangeBuilder {
                 (stored.iter()).any(|other| other.record == record && other.withdrawal.is_some())
             };
             // A record that awaits its attestation counts too.
-            !registry.list_all_series_records(*sensor).iter().any(|record| {
-                matches!(record.get_body(), RecordBody::Series(series) if series.entry.as_ref() == Some(entry))
-                    && registry.is_record_effective(record)
-                    && !is_withdrawn(record)
-            })
+            let mut records = registry.list_all_series_records(*sensor).iter().rev();
+            let latest = records.find_map(|record| {
+                let RecordBody::Series(series) = record.get_body() else {
+                    return None;
+                };
+                (series.entry.as_ref())
+                    .filter(|other| *other == entry || are_competing(other, entry))
+                    .filter(|_| registry.is_record_effective(record) && !is_withdrawn(record))
+            });
+            latest != Some(entry)
         });
         sensors.sort_unstable();
         let cells = sensors.chunk_by(|left, right| left.cell() == right.cell());

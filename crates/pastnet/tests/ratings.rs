@@ -116,6 +116,49 @@ fn records_change_derived_and_corrected_values_until_they_are_withdrawn() {
 }
 
 #[test]
+fn superseded_rating_can_be_added_again() {
+    let cluster = start_cluster();
+    let formula = "--exponent 1 --max-stage 9 --unit cfs --coefficient";
+    for coefficient in [2, 3, 2] {
+        let command =
+            format!("rating add --site weir --variable stage {RANGE} {formula} {coefficient}");
+        sign_record(&cluster, &command);
+        assert_eq!(
+            query_values(&cluster, "discharge")[0],
+            format!("{coefficient},,{coefficient}")
+        );
+    }
+}
+
+#[test]
+fn voided_record_does_not_survive_on_a_replacement_device() {
+    let cluster = start_cluster();
+    cluster.run_ok(&split_words(
+        "key issue --role operator --name stolen --output stolen.key",
+    ));
+    let annotate =
+        format!("annotate --site weir --variable stage {RANGE} --offset 1 --reason drift --yes");
+    let mut command = cluster.build_command(&split_words(&annotate));
+    assert!(
+        command
+            .env("PASTNET_OPERATOR_KEY", "stolen.key")
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.run_ok(&split_words("replace-sensor --id a --new-id b"));
+    cluster.run_ok(&split_words("replay stage.csv --sensor b --column stage"));
+    assert_eq!(query_values(&cluster, "stage")[3], "1.0,offset,2.0");
+
+    sign_record(
+        &cluster,
+        "key revoke --name stolen --void-from 2020-01-01T00:00:00Z",
+    );
+    let values = query_values(&cluster, "stage");
+    assert_eq!([&values[0], &values[3]], ["1.0,,1.0"; 2]);
+}
+
+#[test]
 fn unusable_record_is_refused_with_its_cause() {
     let cluster = start_cluster();
     let stage = format!("--site weir --variable stage {RANGE}");

@@ -6,11 +6,12 @@ use std::process::ExitCode;
 use anstream::println;
 use pastnet_admin::{KeyRole, Session, list_keys};
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{Record, Scope};
+use pastnet_evidence::{Record, RecordBody, Scope, SeriesRecord};
 
 use crate::arguments::{DeploymentArgument, TypedTime, parse_reason};
 use crate::confirmation::require_confirmation;
 use crate::record_id::{format_short_id, has_id_prefix, parse_id_prefix};
+use crate::series_record::describe_entry;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -121,11 +122,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             for record in records {
                 let outcome = if is_retained(record) { "stays" } else { "void" };
                 let date = pastnet_client::rows::format_timestamp(record.get_issued_at_ms());
-                eprintln!(
-                    "  {outcome:<5} {} {date} {}",
-                    format_short_id(&record.id()),
-                    record.get_body().get_kind()
-                );
+                let description = match record.get_body() {
+                    RecordBody::Series(SeriesRecord {
+                        entry: Some(entry), ..
+                    }) => describe_entry(entry),
+                    body => body.get_kind().to_owned(),
+                };
+                let id = format_short_id(&record.id());
+                eprintln!("  {outcome:<5} {id} {date} {description}");
             }
             require_confirmation(&format!("Revoke the key {name} permanently?"), yes)?;
             session.revoke_key(&key, is_retained, &reason)?;
