@@ -252,7 +252,7 @@ def test_plot_has_the_whole_range_and_distinct_ticks(
     def scale_values(route: Route) -> None:
         plot = route.fetch().json()
         for index, point in enumerate(plot["points"]):
-            point["value"] = ["0.0009", "0.0015"][index % 2]
+            point["value"] = point["corrected_value"] = ["0.0009", "0.0015"][index % 2]
         route.fulfill(body=json.dumps(plot))
 
     last_time = datetime.fromisoformat(rows[-1]["timestamp"])
@@ -374,6 +374,43 @@ def test_amended_sensor_keeps_its_old_unit_name_and_site(cluster: Cluster, url: 
         expect(page.locator(".plot .legend")).to_contain_text(f"{len(rows)} verified")
         page.get_by_role("link", name="new weir").click()
         expect(page.locator(".plot .legend")).to_contain_text(re.compile("^0 verified"))
+
+
+def test_derived_variable_and_qualifiers_are_marked(cluster: Cluster, url: str) -> None:
+    rows = cluster.query_rows("--sensor", "gauge-80", "--variable", "stage")
+
+    def sign_record(from_index: int, to_index: int, *arguments: str) -> str:
+        options = ["--site=reach-80", "--variable=stage", "--reason=Survey", "--yes"]
+        options += ["--from", rows[from_index]["timestamp"], "--to", rows[to_index]["timestamp"]]
+        return cluster.run_command(*arguments, *options).split()[-1]
+
+    formula = ["--coefficient=4", "--exponent=1.522", "--max-stage=400", "--unit=cfs"]
+    rating = sign_record(0, -1, "rating", "add", *formula)
+    sign_record(5, 10, "annotate", "--exclude")
+    sign_record(-21, -1, "annotate", "--offset=0.1")
+    sign_record(-21, -1, "annotate", "--flag", MARKUP_REASON)
+    row = cluster.query_rows("--sensor", "gauge-80", "--variable", "discharge")[-1]
+    with open_dashboard(url, format_fragment(rows, site="reach-80")) as page:
+        page.get_by_label("Variable").select_option(label="discharge (derived)")
+        adjustments = page.locator(".adjustments")
+        expect(adjustments).to_contain_text(f"Derived from stage with 1 rating: {rating}")
+        expect(adjustments).to_contain_text(
+            f"excluded (5 readings), offset; {MARKUP_REASON} (20 readings)"
+        )
+        page.get_by_label("Unit of the totals").select_option("m3")
+        expect(page.locator("#totals")).to_contain_text(
+            re.compile(r"m3 without annotations.* s excluded")
+        )
+        page.get_by_text("Latest readings in this range").click()
+        page.get_by_role("group", name="Latest readings").get_by_role("link").first.click()
+        expect(page.locator("#reading")).to_contain_text(
+            f"{row['value']} cfs, corrected to {row['corrected_value']} cfs "
+            f"(offset; {MARKUP_REASON}), derived with the rating {rating}"
+        )
+        assert page.locator("#panel img").count() == 0
+        check_view(page, "derived")
+        page.get_by_label("Kind of the totals").select_option("counter")
+        expect(page.get_by_role("alert")).to_contain_text("cfs")
 
 
 def test_cloned_sensor_has_a_link_a_warning_and_a_remedy(cluster: Cluster, url: str) -> None:

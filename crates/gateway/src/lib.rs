@@ -11,6 +11,7 @@ mod attestation;
 mod catalog;
 mod config;
 mod error;
+mod evaluation;
 mod limits;
 mod metrics;
 mod parameters;

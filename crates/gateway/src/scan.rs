@@ -87,7 +87,7 @@ impl LimitedScan<'_> {
         &self,
         replica: &Arc<Replica>,
         attestation: &mut Attestation,
-        is_selected: impl Fn(&Reading) -> bool,
+        mut is_selected: impl FnMut(&Reading) -> bool,
     ) -> ApiResult<Vec<Reading>> {
         let mut readings: Vec<Reading> = Vec::new();
         let first_length_ms = self
@@ -116,7 +116,7 @@ impl LimitedScan<'_> {
                     page.series
                         .into_iter()
                         .flat_map(|series| series.readings)
-                        .filter(&is_selected),
+                        .filter(&mut is_selected),
                 );
                 readings.sort_by(|left, right| {
                     let order =

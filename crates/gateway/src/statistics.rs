@@ -1,10 +1,11 @@
 //! Statistics of one channel's readings, which can be computed in parts and appended in time order.
 
-use pastnet_client::rows::convert_to_f64;
+use pastnet_client::rows::{Outcome, convert_to_f64};
 use pastnet_evidence::Reading;
 use pastnet_protocol::{Decimal, Payload};
 use serde::{Deserialize, Serialize};
 
+use crate::evaluation::SpanEvaluator;
 use crate::parameters::{VerdictSet, get_verdict_index};
 
 /// The least weight, so that the readings of one millisecond have a mean.
@@ -23,7 +24,13 @@ pub struct Statistics {
     last: Option<LastValue>,
     first_ms: u64,
     pub missing_count: u64,
-    /// Of the values that are not missing, in the order of `Verdict::NAMES`.
+    /// Rollups are of raw values, so they store neither this nor `offset_count`.
+    #[serde(skip)]
+    pub excluded_count: u64,
+    /// The number of certified values that offsets have changed.
+    #[serde(skip)]
+    pub offset_count: u64,
+    /// Of the values that are neither missing nor excluded, in the order of `Verdict::NAMES`.
     pub verdict_counts: [u64; 4],
 }
 
@@ -68,6 +75,35 @@ impl Statistics {
             }
         }
         channels
+    }
+
+    /// Returns the statistics of the corrected values in the span of `evaluator`, or `None` if it has
+    /// no row of `readings`, which ascend in time.
+    pub fn compute_corrected(
+        readings: &[Reading],
+        evaluator: &mut SpanEvaluator<'_>,
+        verdicts: VerdictSet,
+        sample_period_ms: u64,
+    ) -> Option<Self> {
+        let convert_outcome = |outcome: Outcome| outcome.to_decimal().map(convert_to_f64);
+        let mut total = None;
+        for reading in readings.iter().filter(|reading| !reading.is_omitted) {
+            let statistics = match evaluator.evaluate_numbers(reading) {
+                None => continue,
+                Some(row) if row.corrected == Outcome::Excluded => Self {
+                    excluded_count: 1,
+                    ..Self::default()
+                },
+                Some(row) => Self {
+                    offset_count: (convert_outcome(row.corrected) != convert_outcome(row.value)
+                        && reading.is_certified())
+                    .into(),
+                    ..Self::from_value(reading, row.corrected.to_decimal(), verdicts)
+                },
+            };
+            (total.get_or_insert_with(Self::default)).append(&statistics, sample_period_ms);
+        }
+        total
     }
 
     fn from_value(reading: &Reading, value: Option<Decimal>, verdicts: VerdictSet) -> Self {
@@ -129,6 +165,8 @@ impl Statistics {
     pub fn add_totals(&mut self, other: &Self) {
         self.count += other.count;
         self.missing_count += other.missing_count;
+        self.excluded_count += other.excluded_count;
+        self.offset_count += other.offset_count;
         self.integral.weighted_sum += other.integral.weighted_sum;
         self.integral.weight_ms += other.integral.weight_ms;
         (self.verdict_counts.iter_mut().zip(other.verdict_counts))

@@ -29,9 +29,13 @@ export interface Total {
   to: string;
   /** An exact decimal, or `null` without any coverage. */
   total: string | null;
+  total_without_annotations: string | null;
   unit: string;
   coverage: number;
   overlaps: string;
+  excluded_ms: number;
+  outside_rating_ms: number;
+  decreases: number;
 }
 
 /** An array repeats its parameter, and `undefined` omits it. */
@@ -69,7 +73,7 @@ export async function fetchTotals(parameters: QueryParameters, signal: AbortSign
   const lines = (await response.text()).split("\n").filter(Boolean);
   // A total keeps its digits, which a JavaScript number would round.
   const keepDigits = (key: string, value: unknown, context?: { source: string }) =>
-    key === "total" && value !== null ? (context?.source ?? String(value)) : value;
+    key.startsWith("total") && value !== null ? (context?.source ?? String(value)) : value;
   return lines.map((line) => JSON.parse(line, keepDigits));
 }
 

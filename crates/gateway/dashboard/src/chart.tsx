@@ -6,7 +6,7 @@ import "uplot/dist/uPlot.min.css";
 import { VERDICTS, type Plot, type Point, type Sensor } from "./api";
 import { getColor } from "./color";
 import { Badge, Time } from "./components";
-import { formatValue } from "./evidence";
+import { formatRow } from "./evidence";
 import { selectRange, type Range } from "./range";
 import { changeRoute, type Route } from "./route";
 import { formatTime, Zone } from "./time";
@@ -103,9 +103,12 @@ function drawSelection(chart: uPlot, { vertices, route }: Content): void {
   const point = vertices.find(
     ({ trace, point }) => trace.sensor.id === device && String(point?.index) === route.index,
   )?.point;
-  if (!point || point.value === null) return;
+  if (!point || point.corrected_value === null) return;
   const { ctx: context } = chart;
-  const [x, y] = [chart.valToPos(point.timestamp_ms, "x", true), chart.valToPos(Number(point.value), "y", true)];
+  const [x, y] = [
+    chart.valToPos(point.timestamp_ms, "x", true),
+    chart.valToPos(Number(point.corrected_value), "y", true),
+  ];
   context.save();
   context.strokeStyle = getColor("text");
   context.lineWidth = 2 * devicePixelRatio;
@@ -248,7 +251,11 @@ export function Chart({ traces, allTraces, range, route }: ChartProperties) {
     const columns = traces.flatMap((trace) =>
       VERDICTS.map((verdict) =>
         vertices.map(({ trace: owner, point }) =>
-          owner !== trace ? undefined : point?.verdict === verdict && point.value !== null ? Number(point.value) : null,
+          owner !== trace
+            ? undefined
+            : point?.verdict === verdict && point.corrected_value !== null
+              ? Number(point.corrected_value)
+              : null,
         ),
       ),
     );
@@ -264,7 +271,7 @@ export function Chart({ traces, allTraces, range, route }: ChartProperties) {
       <p class="readout">
         {hovered?.point
           ? [
-              <strong>{formatValue(hovered.point.value, null, unit)}</strong>,
+              <strong>{formatRow(hovered.point)}</strong>,
               " at ",
               <Time time={hovered.time} />,
               " ",

@@ -1,5 +1,6 @@
 // The evidence for one reading, and the terms that it uses.
 
+import type { ComponentChildren } from "preact";
 import { fetchJson, type Reading, type Evidence } from "./api";
 import { Badge, DeviceLink, Facts, Loaded, PanelHeading, Table, Time } from "./components";
 import { useResource } from "./resource";
@@ -17,6 +18,8 @@ const TERMS = [
   ["Testimony", "A notary's signed statement that a witness was valid, with the time at which the reading arrived."],
   ["Seal", "A signed, compact copy of many readings, which replaces their testimony."],
   ["Key period", "The hour of a notary's signing key. The key is erased afterwards."],
+  ["Rating", "A signed table or formula that derives a variable, such as discharge, from the measured stage."],
+  ["Qualifier", "What signed annotations and ratings say about a value. They never change a measurement or a verdict."],
   ["Clock bound", "How far the sensor's clock could have been from the stations' when it took the reading."],
 ];
 
@@ -30,9 +33,22 @@ export function Glossary() {
   return <dl>{TERMS.map(([term, meaning]) => [<dt>{term}</dt>, <dd>{meaning}</dd>])}</dl>;
 }
 
-export function formatValue(value: string | null, claimedValue: string | null, unit: string): string {
-  if (value !== null) return `${value} ${unit}`.trim();
-  return claimedValue === null ? "missing" : `${claimedValue} ${unit} (claimed, not proved)`;
+type Row = Reading["values"][number];
+
+export function formatValue({ value, claimed_value: claimed, corrected_value: corrected, unit }: Row): string {
+  if (claimed !== null) return `${claimed} ${unit} (claimed, not proved)`;
+  const formatNumber = (number: string | null) => (number === null ? "missing" : `${number} ${unit}`.trim());
+  return (
+    formatNumber(value) + (corrected === null || corrected === value ? "" : `, corrected to ${formatNumber(corrected)}`)
+  );
+}
+
+export function formatQualifier({ qualifier }: Row): string {
+  return qualifier?.replaceAll(";", "; ") ?? "";
+}
+
+export function formatRow(row: Row): string {
+  return formatValue(row) + (row.qualifier === null ? "" : ` (${formatQualifier(row)})`);
 }
 
 function Details({ reading, evidence }: { reading: Reading; evidence: Evidence }) {
@@ -44,9 +60,9 @@ function Details({ reading, evidence }: { reading: Reading; evidence: Evidence }
       </p>
       <Facts
         facts={[
-          ...reading.values.map((item): [string, string] => [
+          ...reading.values.map((item): [string, ComponentChildren] => [
             item.variable,
-            formatValue(item.value, item.claimed_value, item.unit),
+            [formatRow(item), item.rating && [", derived with the rating ", <code>{item.rating}</code>]],
           ]),
           ["Taken", <Time time={reading.timestamp} />],
           ["Clock bound", reading.clock_error_ms === null ? null : `± ${formatDuration(reading.clock_error_ms)}`],

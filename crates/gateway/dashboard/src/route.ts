@@ -21,7 +21,8 @@ export interface Route {
   device?: string;
   index?: string;
   timestamp?: string;
-  /** The unit and the period of the totals. */
+  /** The kind, the unit and the period of the totals. */
+  kind?: string;
   unit?: string;
   interval?: string;
   zone?: string;

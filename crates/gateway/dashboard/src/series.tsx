@@ -16,7 +16,7 @@ import {
   Table,
   Time,
 } from "./components";
-import { EvidencePanel, formatValue } from "./evidence";
+import { EvidencePanel, formatQualifier, formatValue } from "./evidence";
 import { formatRange, getRange, RangeControls, useRangeDraft, type Range } from "./range";
 import { useResource } from "./resource";
 import { changeRoute, formatChange, formatLink, getRoute, type Route } from "./route";
@@ -46,6 +46,38 @@ function DeviceLine({ sensor, route }: { sensor: Sensor; route: Route }) {
   );
 }
 
+/** Says how the plotted values differ from what the sensors measured. */
+function Adjustments({ traces }: { traces: Trace[] }) {
+  const ratings = [...new Set(traces.flatMap(({ plot }) => plot.ratings))];
+  const spans = traces
+    .flatMap(({ sensor }) => sensor.spans)
+    .filter((span) => span.ratings.some((id) => ratings.includes(id)));
+  const counts = Map.groupBy(
+    traces.flatMap(({ plot }) => Object.entries(plot.qualifier_counts)),
+    ([text]) => text,
+  );
+  const formatEntry = ([text, entries]: [string, [string, number][]]) =>
+    `${text.replaceAll(";", "; ")} (${formatCount(
+      entries.reduce((sum, [, count]) => sum + count, 0),
+      "reading",
+    )})`;
+  return (
+    <div class="adjustments">
+      {ratings.length > 0 && (
+        <p>
+          Derived from {[...new Set(spans.map((span) => span.derived_from))].join(", ")} with{" "}
+          {formatCount(ratings.length, "rating")}: <InlineList items={ratings} render={(id) => <code>{id}</code>} />
+        </p>
+      )}
+      {counts.size > 0 && (
+        <p class="notice">
+          The plot shows corrected values. Qualifiers: <InlineList items={[...counts]} render={formatEntry} />
+        </p>
+      )}
+    </div>
+  );
+}
+
 function PlotSummary({ traces }: { traces: Trace[] }) {
   const sumPlots = (getCount: (plot: Plot) => number) => traces.reduce((sum, { plot }) => sum + getCount(plot), 0);
   const latest = traces.flatMap(({ sensor, plot }) => plot.latest.map((point) => ({ sensor, point })));
@@ -69,14 +101,15 @@ function PlotSummary({ traces }: { traces: Trace[] }) {
         <summary>Latest readings in this range</summary>
         <Table
           label="Latest readings"
-          columns={["Taken", "Sensor", "Value", "Verdict"]}
+          columns={["Taken", "Sensor", "Value", "Verdict", "Qualifier"]}
           rows={latest.map(({ sensor, point }) => [
             <a href={formatChange(selectReading(sensor.id, point))}>
               <Time time={point.timestamp_ms} />
             </a>,
             sensor.id,
-            formatValue(point.value, point.claimed_value, point.unit),
+            <span class="wrap">{formatValue(point)}</span>,
             <Badge style={point.verdict} />,
+            <span class="wrap">{formatQualifier(point)}</span>,
           ])}
         />
       </details>
@@ -157,6 +190,7 @@ function DevicePlot({ site, sensors, variable, route, getPresentRange }: PlotPro
           {charts.map((group) => (
             <Chart traces={group} allTraces={traces} range={range} route={route} />
           ))}
+          <Adjustments traces={traces} />
           <PlotSummary traces={traces} />
         </div>
       )}
@@ -186,7 +220,8 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
       const selection = { sensor: route.sensor, site: route.site, from, to, ...parameters };
       return [selection, `${name.replace(/[^\p{L}\p{N}_+.-]+/gu, "")}.${extension}`];
     };
-  const totalOptions = route.site && route.unit ? { total: variable, unit: route.unit, interval: route.interval } : {};
+  const totalOptions =
+    route.site && route.unit ? { total: variable, kind: route.kind, unit: route.unit, interval: route.interval } : {};
   return (
     <>
       <div class="toolbar">
@@ -196,7 +231,10 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
           onChange={(event) => changeRoute({ variable: event.currentTarget.value })}
         >
           {[...new Set([...variables, variable])].map((name) => (
-            <option>{name}</option>
+            <option value={name}>
+              {name}
+              {spans.some((span) => span.variable === name && span.derived_from !== null) && " (derived)"}
+            </option>
           ))}
         </select>
         <Download label="Download CSV" path="readings" describe={describeFile(variable, "csv", { variable })} />

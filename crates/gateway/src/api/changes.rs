@@ -17,7 +17,7 @@ use axum::response::IntoResponse;
 use futures::future::{join_all, select_ok};
 use futures::stream;
 use pastnet_client::rows::{Format, RowWriter, format_timestamp};
-use pastnet_evidence::{Reading, Verdict};
+use pastnet_evidence::{Reading, Record, RecordBody, SeriesEffect, Verdict};
 use pastnet_protocol::{CellId, SensorId};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -29,6 +29,7 @@ use super::documentation::Row;
 use super::readings::{AllRowsParameter, RowOptions};
 use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::Attestation;
+use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{
     Parameters, Parsed, Time, VerdictParameters, VerdictSet, decode_cursor, encode_cursor,
@@ -70,7 +71,8 @@ struct Changes {
     declarations: Vec<Declaration>,
     /// The rows that `all_rows` would add.
     omitted_row_count: u64,
-    /// Delete the rows in these ranges before you apply `rows`.
+    /// Delete the rows in these ranges before you apply `rows`. Those that still exist are sent again,
+    /// unlike the derived rows of a withdrawn rating.
     removed: Vec<RemovedRange>,
     /// Rows may repeat. Apply them in order, as upserts on (sensor, index, timestamp, variable, value
     /// or else claimed_value).
@@ -145,6 +147,11 @@ fn digest_selection(sensors: &[SensorId], next_number: u32) -> Option<[u8; 6]> {
     blake3::hash(&bytes).as_bytes().first_chunk().copied()
 }
 
+fn is_rating(record: &Record) -> bool {
+    matches!(record.get_body(), RecordBody::Series(series)
+        if series.entry.as_ref().is_some_and(|entry| matches!(entry.effect, SeriesEffect::Rating(_))))
+}
+
 /// Turns JSON Lines into the elements of a JSON array, each followed by a comma. It keeps the chunks
 /// apart, because growing and copying one buffer of many megabytes causes page faults.
 #[derive(Default)]
@@ -207,15 +214,19 @@ impl Feed<'_> {
         if is_resumed && !has_same_sensors(&version) {
             version.selection_digest = None;
         }
-        // Only an amendment moves a sensor into a selection or out of it.
+        // Only an amendment or a rating moves a sensor into a selection or out of it.
         let mut moved_sensors = BTreeSet::new();
         if cursor
             .copied
             .is_some_and(|copied| !has_same_sensors(&copied))
         {
             let all_sensors = registry.list_cell_sensors(cell).map(|(sensor, _)| sensor);
-            moved_sensors
-                .extend(all_sensors.filter(|sensor| !registry.list_amendments(*sensor).is_empty()));
+            let has_variable = !self.selection.series.variables.is_empty();
+            moved_sensors.extend(all_sensors.filter(|sensor| {
+                !registry.list_amendments(*sensor).is_empty()
+                    || has_variable
+                        && (registry.list_all_series_records(*sensor).iter()).any(is_rating)
+            }));
         }
         let mut candidates = match &cursor.copied {
             Some(copied) => {
@@ -365,8 +376,9 @@ async fn select_sensors(
     filter: &SensorFilter,
     cursor: &Cursor,
 ) -> ApiResult<(RowSelection, Vec<Arc<Cell>>)> {
-    let (catalog, mut sensors) =
-        (gateway.find_in_catalog(|catalog| filter.find_sensors(catalog))).await?;
+    // A copy must lose its rows when the last sensor with the variable leaves the selection.
+    let find_sensors = |catalog: &Catalog| filter.select_sensors(catalog, cursor.cells.is_empty());
+    let (catalog, mut sensors) = gateway.find_in_catalog(find_sensors).await?;
     if !filter.has_names() && filter.cell.is_none() {
         sensors.retain(|sensor| gateway.replica.is_served(sensor.cell()));
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use pastnet_client::get_station_name;
-use pastnet_client::rows::{ChannelLabels, format_timestamp};
+use pastnet_client::rows::{ChannelLabels, SensorSeries, format_timestamp};
 use pastnet_client::{ClientError, Page, Query};
 use pastnet_evidence::{Reading, Registry, StatementKind, Verdict, get_period_start_ms};
 use pastnet_protocol::{Payload, SensorId, get_clock_error_ms};
@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::selection::{SensorParameter, resolve_one_sensor};
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
+use crate::evaluation::{RowValues, SpanEvaluator};
 use crate::parameters::{Parameters, Parsed, Time, VerdictName};
 use crate::scan::split_claimed_value;
 use crate::state::Gateway;
@@ -59,6 +60,24 @@ struct ChannelValue {
     value: Option<String>,
     claimed_value: Option<String>,
     unit: String,
+    qualifier: Option<String>,
+    corrected_value: Option<String>,
+    /// The id of the rating, if the variable is derived.
+    rating: Option<String>,
+}
+
+impl ChannelValue {
+    fn new(variable: String, unit: String, row: RowValues) -> Self {
+        Self {
+            variable,
+            value: row.value.map(|value| value.to_string()),
+            claimed_value: row.claimed_value.map(|value| value.to_string()),
+            unit,
+            qualifier: row.qualifier,
+            corrected_value: row.corrected_value.map(|value| value.to_string()),
+            rating: row.rating.map(hex::encode),
+        }
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -140,22 +159,35 @@ fn describe_reading(
     sensor: SensorId,
     reading: &Reading,
 ) -> ApiResult<ReadingEvidence> {
-    let mut values = Vec::new();
+    let (mut values, mut derived_values) = (Vec::new(), Vec::new());
+    for mut evaluator in SpanEvaluator::list_all(&SensorSeries::new(&page.registry, sensor)) {
+        if let Some(row) = evaluator.evaluate_row(reading) {
+            let variable = evaluator.span.variable.into_owned();
+            let value = ChannelValue::new(variable.name, variable.unit, row);
+            match evaluator.span.stage {
+                None => values.push(value),
+                Some(_) => derived_values.push(value),
+            }
+        }
+    }
+    // No span has the channels beyond the description.
     for (channel, value) in Payload::decode(&reading.payload)
         .iter()
         .flat_map(Payload::values)
         .enumerate()
+        .skip(values.len())
     {
         let labels = ChannelLabels::at_time(&page.registry, sensor, channel, reading.timestamp_ms)?;
-        let (value, claimed_value) =
-            split_claimed_value(reading, value.map(|value| value.to_string()));
-        values.push(ChannelValue {
-            variable: labels.variable,
+        let (value, claimed_value) = split_claimed_value(reading, value);
+        let row = RowValues {
             value,
             claimed_value,
-            unit: labels.unit,
-        });
+            corrected_value: value,
+            ..RowValues::default()
+        };
+        values.push(ChannelValue::new(labels.variable, labels.unit, row));
     }
+    values.append(&mut derived_values);
     let vouches = page
         .list_vouches(sensor, reading)
         .into_iter()

@@ -18,7 +18,7 @@ use pastnet_exhibit::{
     export_records, resolve_time_zone,
 };
 use pastnet_verify::Header;
-use pastnet_verify::totals::{Interval, VolumeUnit};
+use pastnet_verify::totals::{Interval, TotalKind, VolumeUnit};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zip::write::SimpleFileOptions;
@@ -46,6 +46,9 @@ pub(super) struct TotalsParameters {
     /// One total for each such calendar interval.
     #[param(value_type = Option<String>)]
     interval: Option<Parsed<Interval>>,
+    /// `rate`, which is the default, or `counter` for a cumulative register.
+    #[param(value_type = Option<String>)]
+    kind: Option<Parsed<TotalKind>>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -94,15 +97,19 @@ pub(super) fn take_time_zone(
     .map_err(reject_request)
 }
 
-/// Takes `unit` and `interval`.
+/// Takes `unit`, `interval` and `kind`.
 pub(super) fn take_totals_options(
     parameters: &mut Parameters,
     variable: String,
 ) -> ApiResult<TotalsOptions> {
-    let TotalsParameters { unit, interval } = parameters.take_fields()?;
+    let TotalsParameters {
+        unit,
+        interval,
+        kind,
+    } = parameters.take_fields()?;
     Ok(TotalsOptions {
         variable,
-        kind: Default::default(),
+        kind: kind.unwrap_or_default().0,
         unit: unit.unwrap_or_default().0,
         interval: interval.map(|interval| interval.0),
     })

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use pastnet_client::get_station_name;
-use pastnet_client::rows::{format_timestamp, list_channel_spans};
+use pastnet_client::rows::format_timestamp;
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -104,7 +104,8 @@ impl From<&pastnet_evidence::Variable> for Variable {
     }
 }
 
-/// The time in which one channel of a device has one site, variable and unit.
+/// The time in which one channel of a device has one site, variable and unit, or in which ratings
+/// derive one variable from it.
 #[derive(Serialize, ToSchema)]
 pub struct ChannelSpan {
     pub sensor: String,
@@ -115,6 +116,10 @@ pub struct ChannelSpan {
     pub from_ms: Option<u64>,
     /// Null for a channel's present span.
     pub to_ms: Option<u64>,
+    /// The stage's variable if `variable` is derived, and null if it is measured.
+    derived_from: Option<String>,
+    /// The ids of a derived variable's ratings, in the order of their first use.
+    pub ratings: Vec<String>,
 }
 
 impl ChannelSpan {
@@ -126,6 +131,8 @@ impl ChannelSpan {
             unit: span.variable.unit.clone(),
             from_ms: Some(span.range_ms.start).filter(|from_ms| *from_ms > 0),
             to_ms: Some(span.range_ms.end).filter(|to_ms| *to_ms < u64::MAX),
+            derived_from: span.stage.map(|stage| stage.name.clone()),
+            ratings: catalog.list_rating_ids(span, &span.range_ms),
         }
     }
 }
@@ -135,8 +142,9 @@ pub struct Sensor {
     id: String,
     site: String,
     coordinates: Option<Coordinates>,
+    /// The present channels of the payload.
     variables: Vec<Variable>,
-    /// The past and present sites, variables and units, by channel and time.
+    /// The past and present sites, variables and units, by channel and time, and then the derived ones.
     spans: Vec<ChannelSpan>,
     /// The further columns of the sensor table.
     attributes: BTreeMap<String, String>,
@@ -172,7 +180,12 @@ pub async fn list_sensors(
     let (catalog, selected, _) = filter.resolve(&gateway).await?;
     let matching = catalog.sensors.iter().filter(|id| {
         let sensor = catalog.get_sensor(**id);
-        let texts = sensor.variables.iter().map(|variable| &variable.name);
+        let derived = (catalog.list_derived_spans(**id).iter()).map(|span| &span.variable);
+        let texts = sensor
+            .variables
+            .iter()
+            .chain(derived)
+            .map(|variable| &variable.name);
         selected.binary_search(id).is_ok()
             && request.matches(&sensor.name, texts.chain([&sensor.site]))
     });
@@ -238,7 +251,7 @@ fn describe_sensor(catalog: &Catalog, id: SensorId) -> Sensor {
         site: sensor.site.clone(),
         coordinates: sensor.coordinates.map(Into::into),
         variables: sensor.variables.iter().map(Into::into).collect(),
-        spans: (list_channel_spans(registry, id).iter())
+        spans: (catalog.list_spans(id).iter())
             .map(|span| ChannelSpan::new(catalog, span))
             .collect(),
         attributes: sensor.attributes.clone(),

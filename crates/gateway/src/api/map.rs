@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::health::refresh_health;
+use crate::catalog::Catalog;
 use crate::error::ApiResult;
 use crate::parameters::Parameters;
 use crate::state::Gateway;
@@ -101,7 +102,8 @@ pub async fn get_map(State(gateway): State<Arc<Gateway>>, mut parameters: Parame
     let MapParameters { known_layout } = parameters.take_fields()?;
     parameters.reject_unknown()?;
     let health = refresh_health(&gateway).await;
-    let registry = gateway.client.get_registry();
+    let catalog = gateway.get_catalog();
+    let registry = &catalog.registry;
     let root_fingerprint = registry.fingerprint().to_string();
     // The assessment may be older than the registry, and so have other stations.
     let mut hasher = DefaultHasher::new();
@@ -128,8 +130,8 @@ pub async fn get_map(State(gateway): State<Arc<Gateway>>, mut parameters: Parame
         station_health: &health.stations,
         cell_declarations: &health.cell_declarations,
         silent_sensor_count: health.list_unreported_sensors().count(),
-        stations: build_station_layer(&registry, &health, needs_layout),
-        sensors: build_sensor_layer(&registry, &health, needs_layout),
+        stations: build_station_layer(registry, &health, needs_layout),
+        sensors: build_sensor_layer(&catalog, &health, needs_layout),
     };
     Ok(Json(map).into_response())
 }
@@ -163,11 +165,11 @@ fn build_station_layer<'a>(
 }
 
 fn build_sensor_layer<'a>(
-    registry: &'a Registry,
+    catalog: &'a Catalog,
     health: &Health,
     needs_layout: bool,
 ) -> MapLayer<'a> {
-    let mut layer = MapLayer::default();
+    let (mut layer, registry) = (MapLayer::default(), &catalog.registry);
     let unreported: HashMap<_, _> = health.list_unreported_sensors().collect();
     let available_cells: HashSet<u16> = (health.cells.iter())
         .filter(|cell| cell.serving_count >= cell.quorum_size)
@@ -191,10 +193,9 @@ fn build_sensor_layer<'a>(
                     .map(|(name, value)| format!("{name}: {value}"))
                     .collect(),
             );
+            let derived = (catalog.list_derived_spans(id).iter()).map(|span| &span.variable);
             layer.variables.push(
-                sensor
-                    .variables
-                    .iter()
+                (sensor.variables.iter().chain(derived))
                     .map(|variable| &*variable.name)
                     .collect(),
             );

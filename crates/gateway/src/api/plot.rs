@@ -1,12 +1,12 @@
 //! Reduces any number of readings to a few thousand points without hiding a peak or a verdict.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use pastnet_client::rows::{self, Buckets, Extent, SeriesFilter, intersect_ranges};
-use pastnet_evidence::{Reading, Verdict};
+use pastnet_client::rows::{Buckets, Extent, SensorSeries, SeriesFilter, intersect_ranges};
+use pastnet_evidence::{Hash, Reading, Verdict};
 use pastnet_protocol::Decimal;
 use pastnet_verify::totals::get_max_hold_ms;
 use serde::{Deserialize, Serialize};
@@ -16,10 +16,11 @@ use utoipa::{IntoParams, ToSchema};
 use super::listings::Variable;
 use super::selection::{SensorParameter, resolve_one_sensor};
 use crate::error::{ApiError, ApiResult};
+use crate::evaluation::SpanEvaluator;
 use crate::limits;
 use crate::parameters::{Parameters, RangeParameters, VerdictName, get_verdict_index};
 use crate::replica::Detail;
-use crate::scan::{count_expected_readings, get_channel_value, split_claimed_value};
+use crate::scan::count_expected_readings;
 use crate::state::Gateway;
 
 const MAX_BUCKET_COUNT: usize = 1024;
@@ -29,18 +30,24 @@ const LATEST_POINT_COUNT: usize = 10;
 struct Point {
     timestamp_ms: u64,
     index: u32,
-    /// The index in [`Plot::spans`].
+    /// The index in [`Plot::evaluators`].
     span_index: usize,
     value: Option<Decimal>,
     claimed_value: Option<Decimal>,
+    corrected_value: Option<Decimal>,
+    /// The index in [`Plot::qualifiers`].
+    qualifier_index: Option<usize>,
+    rating: Option<Hash>,
     verdict: Verdict,
 }
 
 #[derive(Default)]
 struct Plot<'a> {
-    spans: Vec<rows::ChannelSpan<'a>>,
-    /// By span, so that values in different units are never compared, and by verdict index. Missing
-    /// values have no verdict index.
+    evaluators: Vec<SpanEvaluator<'a>>,
+    /// Each distinct qualifier with its number of rows.
+    qualifiers: Vec<(String, u64)>,
+    /// By span, so that values in different units are never compared, and by verdict index. Rows
+    /// without a corrected value have no verdict index.
     buckets: Buckets<(usize, Option<usize>), Point, MAX_BUCKET_COUNT>,
     verdict_counts: [u64; 4],
     missing_count: u64,
@@ -51,17 +58,19 @@ struct Plot<'a> {
 impl Plot<'_> {
     fn add_reading(&mut self, reading: &Reading) -> Option<()> {
         let timestamp_ms = reading.timestamp_ms;
-        let span_index =
-            (self.spans.iter()).position(|span| span.range_ms.contains(&timestamp_ms))?;
-        let value = get_channel_value(reading, self.spans[span_index].channel)
-            .filter(|_| !reading.is_omitted)?;
-        let (value, claimed_value) = split_claimed_value(reading, value);
+        let span_index = (self.evaluators.iter())
+            .position(|evaluator| evaluator.span.range_ms.contains(&timestamp_ms))?;
+        let row =
+            (self.evaluators[span_index].evaluate_row(reading)).filter(|_| !reading.is_omitted)?;
         let point = Point {
             timestamp_ms,
             index: reading.index,
             span_index,
-            value,
-            claimed_value,
+            value: row.value,
+            claimed_value: row.claimed_value,
+            corrected_value: row.corrected_value,
+            qualifier_index: row.qualifier.map(|text| self.count_qualifier(text)),
+            rating: row.rating,
             verdict: reading.verdict,
         };
         let verdict_index = get_verdict_index(point.verdict);
@@ -70,10 +79,26 @@ impl Plot<'_> {
         self.latest.push_front(point);
         // An uncertified reading must neither set the scale nor close a gap.
         reading.is_certified().then(|| {
-            self.missing_count += u64::from(value.is_none());
+            self.missing_count += u64::from(point.value.is_none());
+            let value = point.corrected_value;
             let extent = Extent::new(timestamp_ms, value.map_or(f64::NAN, Decimal::to_f64), point);
             (self.buckets).add_extent((span_index, value.map(|_| verdict_index)), extent);
         })
+    }
+
+    /// Counts one row with the qualifier `text`, and returns its index in `qualifiers`.
+    fn count_qualifier(&mut self, text: String) -> usize {
+        // Readings ascend in time, so the last ones are the likeliest.
+        let index = (self
+            .qualifiers
+            .iter()
+            .rposition(|(known, _)| *known == text))
+        .unwrap_or_else(|| {
+            self.qualifiers.push((text, 0));
+            self.qualifiers.len() - 1
+        });
+        self.qualifiers[index].1 += 1;
+        index
     }
 
     /// Returns the extreme points, ascending, and the intervals above `max_interval_ms` between
@@ -115,7 +140,11 @@ struct PlotBody {
     compromised_at_ms: Option<u64>,
     verdict_counts: BTreeMap<&'static str, u64>,
     missing_count: u64,
-    /// The extreme certified readings of each verdict in each time bucket.
+    /// The number of rows that have each qualifier.
+    qualifier_counts: BTreeMap<String, u64>,
+    /// The ids of the ratings that derive the variable in the range.
+    ratings: Vec<String>,
+    /// By `corrected_value`, the extreme certified readings of each verdict in each time bucket.
     points: Vec<PlotPoint>,
     /// The last readings, latest first.
     latest: Vec<PlotPoint>,
@@ -130,10 +159,13 @@ struct PlotPoint {
     value: Option<String>,
     claimed_value: Option<String>,
     verdict: VerdictName,
-    /// These three are as in the reading's row.
+    /// These six are as in the reading's row.
     site: String,
     variable: String,
     unit: String,
+    qualifier: Option<String>,
+    corrected_value: Option<String>,
+    rating: Option<String>,
 }
 
 #[derive(Debug, PartialEq, Serialize, ToSchema)]
@@ -162,12 +194,17 @@ pub async fn get_plot(
         variables: variable.iter().cloned().collect(),
         ..Default::default()
     };
-    let mut plot = Plot {
-        spans: series.list_spans(&catalog.registry, sensor),
-        ..Default::default()
-    };
-    (plot.spans).retain(|span| variable.is_some() || span.channel == 0);
-    let last_span = (plot.spans.iter()).max_by_key(|span| {
+    let sensor_series = SensorSeries::new(&catalog.registry, sensor);
+    let mut spans = series.select_spans(&sensor_series);
+    spans.retain(|span| variable.is_some() || span.channel == 0 && span.stage.is_none());
+    let mut ratings = Vec::from_iter(
+        spans
+            .iter()
+            .flat_map(|span| catalog.list_rating_ids(span, &range_ms)),
+    );
+    let mut seen_ids = BTreeSet::new();
+    ratings.retain(|id| seen_ids.insert(id.clone()));
+    let last_span = (spans.iter()).max_by_key(|span| {
         let is_in_range = !intersect_ranges(&span.range_ms, &range_ms).is_empty();
         (is_in_range, span.range_ms.start)
     });
@@ -180,6 +217,14 @@ pub async fn get_plot(
             .unwrap_or_default();
         ApiError::not_found(format!("the sensor does not measure {variable}{site}"))
     })?;
+    let mut plot = Plot {
+        evaluators: Vec::from_iter(
+            spans
+                .into_iter()
+                .map(|span| SpanEvaluator::new(&sensor_series, span)),
+        ),
+        ..Default::default()
+    };
     let definition = catalog.get_sensor(sensor);
     let is_bulk = count_expected_readings([definition], &range_ms) > limits::BULK_READING_COUNT;
     let _permit = gateway.acquire_permit(is_bulk).await?;
@@ -194,7 +239,7 @@ pub async fn get_plot(
     }
 
     let describe_point = |point: &Point| {
-        let span = &plot.spans[point.span_index];
+        let span = &plot.evaluators[point.span_index].span;
         PlotPoint {
             index: point.index,
             timestamp_ms: point.timestamp_ms,
@@ -204,6 +249,9 @@ pub async fn get_plot(
             site: span.site.to_owned(),
             variable: span.variable.name.clone(),
             unit: span.variable.unit.clone(),
+            qualifier: (point.qualifier_index).map(|index| plot.qualifiers[index].0.clone()),
+            corrected_value: point.corrected_value.map(|value| value.to_string()),
+            rating: point.rating.map(hex::encode),
         }
     };
     let (points, gaps) = plot.list_points_and_gaps(get_max_hold_ms(definition));
@@ -216,6 +264,8 @@ pub async fn get_plot(
             .zip(plot.verdict_counts)
             .collect(),
         missing_count: plot.missing_count,
+        qualifier_counts: plot.qualifiers.iter().cloned().collect(),
+        ratings,
         points: points.iter().map(describe_point).collect(),
         latest: plot.latest.iter().map(describe_point).collect(),
         gaps,
@@ -244,7 +294,7 @@ mod tests {
         let invented =
             create_test_reading(30_500, 305_000_000, Some("999"), Verdict::AwaitingWitnesses);
         readings.insert(30_000, invented);
-        let span = rows::ChannelSpan {
+        let span = pastnet_client::rows::ChannelSpan {
             sensor: pastnet_protocol::SensorId(0),
             channel: 0,
             range_ms: 0..u64::MAX,
@@ -255,8 +305,10 @@ mod tests {
             }),
             stage: None,
         };
+        let cell = pastnet_evidence::test_support::TestCell::new(1);
+        let series = SensorSeries::new(&cell.registry, span.sensor);
         let mut plot = Plot {
-            spans: vec![span],
+            evaluators: vec![SpanEvaluator::new(&series, span)],
             ..Default::default()
         };
         for reading in &readings {

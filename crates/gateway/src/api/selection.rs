@@ -31,7 +31,7 @@ pub struct SensorFilter {
     /// Site ids. Selects the rows that any device took while it was at the site.
     #[param(required = false)]
     pub site: Vec<String>,
-    /// Only this variable, and the sensors that measure it.
+    /// Only this variable, and the sensors that measure it or have a rating that derives it.
     pub variable: Option<String>,
     /// Only sensors with this attribute, as `NAME:VALUE`. One value of each name must match.
     #[param(value_type = Vec<String>, required = false)]
@@ -142,6 +142,15 @@ impl SensorFilter {
 
     /// Returns the selected sensors, ascending. A name that nothing has is an error, as a typo would be.
     pub fn find_sensors(&self, catalog: &Catalog) -> ApiResult<Vec<SensorId>> {
+        self.select_sensors(catalog, true)
+    }
+
+    /// As [`Self::find_sensors`], but a variable that no sensor has is an error only if `requires_variable`.
+    pub fn select_sensors(
+        &self,
+        catalog: &Catalog,
+        requires_variable: bool,
+    ) -> ApiResult<Vec<SensorId>> {
         let series = self.create_series_filter(catalog)?;
         let mut sensors = series.sensors.clone();
         for name in &self.site {
@@ -155,8 +164,10 @@ impl SensorFilter {
             false => catalog.sensors_by_id.clone(),
         };
         if let Some(variable) = &self.variable {
-            sensors.retain(|id| !series.list_spans(&catalog.registry, *id).is_empty());
-            if sensors.is_empty() {
+            sensors.retain(|id| !catalog.select_spans(&series, *id).is_empty());
+            if sensors.is_empty() && !requires_variable {
+                return Ok(sensors);
+            } else if sensors.is_empty() {
                 return Err(ApiError::not_found(format!(
                     "no selected sensor measures the variable {variable:?}"
                 )));

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use pastnet_client::rows::{Format, escape_csv, list_channel_spans};
+use pastnet_client::rows::{Format, escape_csv};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
@@ -46,7 +46,7 @@ pub struct Site {
     /// The devices that are or were here, in order of their arrival.
     sensors: Vec<String>,
     variables: BTreeSet<String>,
-    /// When each device measured which variable here, in which unit.
+    /// When each device had which measured or derived variable here, in which unit.
     spans: Vec<ChannelSpan>,
     /// Of each name, the value of the latest device that has it.
     attributes: BTreeMap<String, String>,
@@ -54,11 +54,9 @@ pub struct Site {
 
 impl Site {
     fn new(catalog: &Catalog, site: &catalog::Site) -> Self {
-        let (registry, sensors) = (&catalog.registry, site.sensors.iter());
-        let spans = (sensors
-            .clone()
-            .flat_map(|id| list_channel_spans(registry, *id)))
-        .filter(|span| span.site == site.name);
+        let sensors = site.sensors.iter();
+        let spans = (sensors.clone().flat_map(|id| catalog.list_spans(*id)))
+            .filter(|span| span.site == site.name);
         let spans = Vec::from_iter(spans.map(|span| ChannelSpan::new(catalog, &span)));
         Self {
             id: site.name.clone(),
@@ -70,6 +68,22 @@ impl Site {
             spans,
             attributes: catalog.collect_attributes(site),
         }
+    }
+
+    /// Adds the attributes `derived_variables` and `ratings` if the site has any, for a format without `spans`.
+    fn flatten_spans(mut self) -> Self {
+        let derived = (self.spans.iter()).filter(|span| !span.ratings.is_empty());
+        let variables = BTreeSet::from_iter(derived.clone().map(|span| span.variable.as_str()));
+        let ratings = derived
+            .flat_map(|span| &span.ratings)
+            .map(String::as_str)
+            .collect();
+        for (name, values) in [("derived_variables", variables), ("ratings", ratings)] {
+            if !values.is_empty() {
+                (self.attributes).insert(name.to_owned(), Vec::from_iter(values).join(";"));
+            }
+        }
+        self
     }
 
     /// Returns a feature of RFC 7946. Its properties are flat, so that a GIS shows each as a column.
@@ -151,8 +165,7 @@ pub async fn list_sites(
         let mut sensors = (site.sensors.iter()).filter(|id| selected.binary_search(id).is_ok());
         request.matches(&site.name, [])
             && sensors.any(|id| {
-                (series.list_spans(&catalog.registry, *id).iter())
-                    .any(|span| span.site == site.name)
+                (catalog.select_spans(&series, *id).iter()).any(|span| span.site == site.name)
             })
     };
     let sites = catalog
@@ -165,11 +178,19 @@ pub async fn list_sites(
         SiteFormat::Json => request.build_page(sites, |site| &site.id).into_response(),
         SiteFormat::Csv => (
             get_content_type(Format::Csv),
-            format_csv(&sites.take(limit).collect::<Vec<_>>()),
+            format_csv(
+                &sites
+                    .take(limit)
+                    .map(Site::flatten_spans)
+                    .collect::<Vec<_>>(),
+            ),
         )
             .into_response(),
         SiteFormat::GeoJson => {
-            let features: Value = sites.take(limit).map(Site::into_feature).collect();
+            let features: Value = sites
+                .take(limit)
+                .map(|site| site.flatten_spans().into_feature())
+                .collect();
             let collection = Json(json!({ "type": "FeatureCollection", "features": features }));
             ([(header::CONTENT_TYPE, "application/geo+json")], collection).into_response()
         }

@@ -6,15 +6,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::request::Parts;
+use axum::http::request;
 use axum::response::IntoResponse;
 use jiff::tz::TimeZone;
 use pastnet_client::rows::{
-    ChannelLabels, Format, Interval, escape_csv, format_timestamp, intersect_ranges,
+    ChannelLabels, Format, Interval, SensorSeries, escape_csv, format_timestamp, intersect_ranges,
     list_descriptions,
 };
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Reading, SeriesEffect};
 use pastnet_protocol::SensorId;
 use rangemap::RangeSet;
 use serde::Deserialize;
@@ -27,14 +28,15 @@ use super::readings::{FormatParameter, get_content_type};
 use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
+use crate::evaluation::SpanEvaluator;
 use crate::parameters::{Parameters, Parsed, RangeParameters, VerdictParameters, VerdictSet};
 use crate::replica::{Detail, HOUR_MS, ROLLUP_LENGTHS_MS};
 use crate::state::Gateway;
 use crate::statistics::Statistics;
 use crate::streaming::stream_body;
 
-/// The first [`TEXT_COLUMN_COUNT`] are text and the rest are numbers.
-const COLUMN_NAMES: [&str; 15] = [
+/// The first [`TEXT_COLUMN_COUNT`] and the last are text, and the rest are numbers.
+const COLUMN_NAMES: [&str; 18] = [
     "site",
     "sensor",
     "variable",
@@ -50,6 +52,9 @@ const COLUMN_NAMES: [&str; 15] = [
     "tainted_count",
     "unverifiable_count",
     "pending_count",
+    "excluded_count",
+    "offset_count",
+    "rating",
 ];
 const TEXT_COLUMN_COUNT: usize = 6;
 /// The sensors of one batch are expected to have this many intervals, and may have ten times as many.
@@ -78,6 +83,13 @@ struct SummaryParameters {
 
 /// The statistics of each channel in consecutive parts of a sensor's readings, by the parts' start.
 type TimedStatistics = Vec<(u64, Vec<Statistics>)>;
+
+/// By sensor and index in [`crate::catalog::Catalog::list_derived_spans`], the parts of a derived span,
+/// which have one channel. The index `None` has the measured channels.
+type Parts = BTreeMap<(SensorId, Option<usize>), TimedStatistics>;
+
+/// By the start of each interval, its statistics and the ids of its ratings.
+type Rows = BTreeMap<u64, (Statistics, Vec<String>)>;
 
 #[derive(Clone)]
 struct Summarizer {
@@ -125,29 +137,52 @@ impl Summarizer {
             })
     }
 
+    /// Returns the times at which a selected row of `series` may be derived or corrected.
+    fn list_adjusted_ranges(&self, series: &SensorSeries<'_>) -> RangeSet<u64> {
+        let corrections = (series.entries().iter()).filter(|item| {
+            matches!(
+                item.entry.effect,
+                SeriesEffect::Exclude | SeriesEffect::Offset(_)
+            )
+        });
+        let mut spans = series.list_derived_spans();
+        spans.retain(|span| {
+            (self.selection.series).matches(span.sensor, span.site, &span.variable.name)
+        });
+        let ranges_ms = (corrections.map(|item| item.get_range_ms()))
+            .chain(spans.into_iter().map(|span| span.range_ms));
+        ranges_ms.filter(|range_ms| !range_ms.is_empty()).collect()
+    }
+
     /// Returns the statistics of each interval of `sensors`, which ascend and are of one cell. Whole
-    /// days and hours come from the rollups, and the rest from the readings.
-    async fn summarize_cell(
-        mut self,
-        sensors: Vec<SensorId>,
-    ) -> ApiResult<(BTreeMap<SensorId, TimedStatistics>, Attestation)> {
+    /// days and hours of raw values come from the rollups, and the rest from the readings.
+    async fn summarize_cell(mut self, sensors: Vec<SensorId>) -> ApiResult<(Parts, Attestation)> {
         let cell = self.gateway.replica.get_cell(sensors[0].cell())?;
         let (mut attestation, range_ms) = (Attestation::default(), self.selection.range_ms.clone());
         let snapshot = cell.take_snapshot(&mut attestation).await;
-        let (mut parts, mut ranges) = (BTreeMap::<SensorId, TimedStatistics>::new(), Vec::new());
+        let (mut parts, mut ranges) = (Parts::new(), Vec::new());
         let lengths_ms: Vec<u64> = (ROLLUP_LENGTHS_MS.into_iter())
             .filter(|length_ms| {
                 self.verdicts == VerdictSet::VERIFIED
                     && *length_ms <= self.interval.get_nominal_length_ms()
             })
             .collect();
+        let (catalog, mut evaluators) = (self.selection.catalog.clone(), BTreeMap::new());
         block_in_place(|| {
             for &sensor in &sensors {
-                let (parts, period_ms) =
-                    (parts.entry(sensor).or_default(), self.get_period_ms(sensor));
+                let series = SensorSeries::new(&catalog.registry, sensor);
+                let adjusted_ms = self.list_adjusted_ranges(&series);
+                if adjusted_ms.overlaps(&range_ms) {
+                    evaluators.insert(sensor, SpanEvaluator::list_all(&series));
+                }
+                let (parts, period_ms) = (
+                    parts.entry((sensor, None)).or_default(),
+                    self.get_period_ms(sensor),
+                );
                 let (mut covered_ms, mut end_ms) = (RangeSet::new(), None);
                 for &length_ms in &lengths_ms {
-                    for gap_ms in covered_ms.gaps(&range_ms).collect::<Vec<_>>() {
+                    let gaps_ms = Vec::from_iter(covered_ms.gaps(&range_ms));
+                    for gap_ms in gaps_ms.iter().flat_map(|gap_ms| adjusted_ms.gaps(gap_ms)) {
                         snapshot.visit_rollups(
                             sensor,
                             &gap_ms,
@@ -183,27 +218,16 @@ impl Summarizer {
         while let Some(page) = pages.read_page(&mut attestation).await? {
             for mut series in page.series {
                 series.readings.sort_by_key(|reading| reading.timestamp_ms);
-                let (mut remaining, period_ms) = (
-                    series.readings.as_slice(),
-                    self.get_period_ms(series.sensor),
-                );
+                let mut remaining = series.readings.as_slice();
+                let evaluators =
+                    (evaluators.get_mut(&series.sensor)).map_or(&mut [][..], Vec::as_mut_slice);
                 while let Some(first) = remaining.first() {
-                    let (start_ms, end_ms) = (
-                        first.timestamp_ms,
-                        self.find_bucket(series.sensor, first.timestamp_ms).end,
-                    );
+                    let end_ms = self.find_bucket(series.sensor, first.timestamp_ms).end;
                     let count = remaining
                         .partition_point(|reading| reading.timestamp_ms < end_ms)
                         .max(1);
-                    let statistics = Statistics::compute(
-                        remaining.split_off(..count).unwrap_or_default(),
-                        self.verdicts,
-                        period_ms,
-                    );
-                    parts
-                        .entry(series.sensor)
-                        .or_default()
-                        .push((start_ms, statistics));
+                    let readings = remaining.split_off(..count).unwrap_or_default();
+                    self.add_readings(&mut parts, series.sensor, readings, evaluators);
                     part_count += 1;
                 }
             }
@@ -214,10 +238,38 @@ impl Summarizer {
                 )));
             }
         }
-        for (sensor, parts) in &mut parts {
+        for ((sensor, _), parts) in &mut parts {
             *parts = self.combine_parts(*sensor, std::mem::take(parts));
         }
         Ok((parts, attestation))
+    }
+
+    /// Adds the parts of `readings`, which are of one bucket and not empty. `evaluators` are those of
+    /// all spans of `sensor`, or none if no series record affects it.
+    fn add_readings(
+        &self,
+        parts: &mut Parts,
+        sensor: SensorId,
+        readings: &[Reading],
+        evaluators: &mut [SpanEvaluator<'_>],
+    ) {
+        let (start_ms, period_ms) = (readings[0].timestamp_ms, self.get_period_ms(sensor));
+        let bounds_ms = start_ms..readings[readings.len() - 1].timestamp_ms.saturating_add(1);
+        let mut channels = Statistics::compute(readings, self.verdicts, period_ms);
+        let measured_count = evaluators.partition_point(|evaluator| evaluator.span.stage.is_none());
+        for (index, evaluator) in evaluators.iter_mut().enumerate() {
+            if !intersect_ranges(&evaluator.span.range_ms, &bounds_ms).is_empty()
+                && let Some(statistics) =
+                    Statistics::compute_corrected(readings, evaluator, self.verdicts, period_ms)
+            {
+                match index.checked_sub(measured_count) {
+                    None => channels[evaluator.span.channel] = statistics,
+                    derived_index => (parts.entry((sensor, derived_index)).or_default())
+                        .push((start_ms, vec![statistics])),
+                }
+            }
+        }
+        (parts.entry((sensor, None)).or_default()).push((start_ms, channels));
     }
 
     /// Returns one finished part for each bucket. Its time stays that of its first part.
@@ -240,7 +292,7 @@ impl Summarizer {
         &self,
         groups: &[Group],
         attestation: &mut Attestation,
-    ) -> ApiResult<BTreeMap<SensorId, TimedStatistics>> {
+    ) -> ApiResult<Parts> {
         let mut sensors = Vec::from_iter(
             groups
                 .iter()
@@ -283,19 +335,22 @@ impl Summarizer {
         output: &mut impl Write,
         format: Format,
         group: &Group,
-        parts: &BTreeMap<SensorId, TimedStatistics>,
+        parts: &Parts,
     ) -> ApiResult<()> {
         // Devices that have the same labels share a row. An amendment can change them over time.
-        let mut channels: Vec<(ChannelLabels, BTreeMap<u64, Statistics>)> = Vec::new();
-        for &sensor in &group.sensors {
-            for &(time_ms, ref statistics) in parts.get(&sensor).into_iter().flatten() {
+        let mut channels: Vec<(ChannelLabels, Rows)> = Vec::new();
+        let catalog = self.selection.catalog.clone();
+        let list_parts = |&sensor| parts.range((sensor, None)..=(sensor, Some(usize::MAX)));
+        for (&(sensor, derived_index), parts) in group.sensors.iter().flat_map(list_parts) {
+            let derived = derived_index.map(|index| &catalog.list_derived_spans(sensor)[index]);
+            for &(time_ms, ref statistics) in parts {
                 for (channel, statistics) in statistics.iter().enumerate() {
-                    let mut labels = ChannelLabels::at_time(
-                        &self.selection.catalog.registry,
-                        sensor,
-                        channel,
-                        time_ms,
-                    )?;
+                    let mut labels =
+                        ChannelLabels::at_time(&catalog.registry, sensor, channel, time_ms)?;
+                    if let Some(span) = derived {
+                        labels.variable.clone_from(&span.variable.name);
+                        labels.unit.clone_from(&span.variable.unit);
+                    }
                     if !(self.selection.series).matches(sensor, &labels.site, &labels.variable)
                         || group.site.as_ref().is_some_and(|site| *site != labels.site)
                     {
@@ -308,11 +363,17 @@ impl Summarizer {
                             channels.push((labels, BTreeMap::new()));
                             channels.len() - 1
                         });
-                    channels[index]
-                        .1
-                        .entry(self.find_interval(time_ms).start)
-                        .or_default()
-                        .add_totals(statistics);
+                    let interval_ms = self.find_interval(time_ms);
+                    let (total, ratings) = channels[index].1.entry(interval_ms.start).or_default();
+                    total.add_totals(statistics);
+                    if let Some(span) = derived {
+                        let mut ids = span.list_rating_ids(&intersect_ranges(
+                            &interval_ms,
+                            &self.selection.range_ms,
+                        ));
+                        ids.retain(|id| !ratings.contains(id));
+                        ratings.append(&mut ids);
+                    }
                 }
             }
         }
@@ -323,7 +384,7 @@ impl Summarizer {
         for (labels, rows) in channels {
             let labels = [labels.site, labels.sensor, labels.variable, labels.unit]
                 .map(|text| escape_text(&text));
-            for (start_ms, statistics) in rows {
+            for (start_ms, (statistics, ratings)) in rows {
                 let quote = if format == Format::Csv { "" } else { "\"" };
                 let times = [start_ms, self.find_interval(start_ms).end]
                     .map(|time_ms| format!("{quote}{}{quote}", format_timestamp(time_ms)));
@@ -333,26 +394,29 @@ impl Summarizer {
                         .unwrap_or_else(|| &times[index - labels.len()])
                         .as_str()
                 });
-                write_row(output, format, texts, &statistics)?;
+                let rating = (!ratings.is_empty()).then(|| escape_text(&ratings.join(";")));
+                write_row(output, format, texts, &statistics, rating)?;
             }
         }
         Ok(())
     }
 }
 
-/// Writes one row, of which `texts` are already escaped.
+/// Writes one row, of which `texts` and `rating` are already escaped.
 fn write_row(
     output: &mut impl Write,
     format: Format,
     texts: [&str; TEXT_COLUMN_COUNT],
     statistics: &Statistics,
+    rating: Option<String>,
 ) -> std::io::Result<()> {
     let [min, max] = statistics.get_extremes().map_or([None, None], |extremes| {
         extremes.map(|value| Some(value.to_string()))
     });
     let counts = [statistics.missing_count]
         .into_iter()
-        .chain(statistics.verdict_counts);
+        .chain(statistics.verdict_counts)
+        .chain([statistics.excluded_count, statistics.offset_count]);
     let numbers: Vec<Option<String>> = [
         Some(statistics.count.to_string()),
         min,
@@ -361,6 +425,7 @@ fn write_row(
     ]
     .into_iter()
     .chain(counts.map(|count| Some(count.to_string())))
+    .chain([rating])
     .collect();
     let values = texts
         .map(Some)
@@ -384,8 +449,10 @@ fn write_row(
 /// Statistics per sensor or site, variable and interval
 ///
 /// The format is `csv` or `jsonl`, with the columns site, sensor, variable, unit, start, end, count, min,
-/// mean, max, missing_count, verified_count, tainted_count, unverifiable_count and pending_count. The
-/// statistics are of the verified values unless `verdict` is given, and the mean is weighted by time.
+/// mean, max, missing_count, verified_count, tainted_count, unverifiable_count, pending_count,
+/// excluded_count, offset_count and rating. The statistics are of the corrected values, of verified readings
+/// unless `verdict` is given, and the mean is weighted by time. `rating` has the ids of a derived variable's
+/// ratings, joined by semicolons.
 #[utoipa::path(
     get,
     path = "/api/v1/summaries",
@@ -402,7 +469,7 @@ fn write_row(
 pub async fn get_summaries(
     State(gateway): State<Arc<Gateway>>,
     mut parameters: Parameters,
-    request: Parts,
+    request: request::Parts,
 ) -> ApiResult {
     let format = parameters.take_fields::<FormatParameter>()?.format.0;
     if format == Format::Parquet {
@@ -472,7 +539,7 @@ fn group_sensors(selection: &RowSelection, grouping: Grouping) -> Vec<Group> {
             });
             continue;
         }
-        let spans = (selection.series).list_spans(&selection.catalog.registry, sensor);
+        let spans = selection.catalog.select_spans(&selection.series, sensor);
         for site in BTreeSet::from_iter(spans.iter().map(|span| span.site)) {
             let index = *site_indices.entry(site).or_insert_with(|| {
                 groups.push(Group {

@@ -110,7 +110,18 @@ impl Basis {
                 basis.add_term(change.from_ms, change.record.id());
             }
         }
-        for record in registry.list_amendments(sensor) {
+        for stored in registry.list_series_records(sensor) {
+            // `stored_ms` orders the records, and a later attestation can change it.
+            let withdrawal = stored.withdrawal.map(|(record, _)| record.id());
+            let term = (stored.record.id(), stored.stored_ms, withdrawal);
+            basis.add_term(stored.entry.from_ms, term);
+        }
+        let series_records = registry.list_all_series_records(sensor);
+        for record in registry
+            .list_amendments(sensor)
+            .iter()
+            .chain(series_records)
+        {
             if !registry.is_record_effective(record) {
                 basis.add_term(0, record.id());
             }

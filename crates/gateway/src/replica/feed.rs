@@ -29,7 +29,7 @@ pub struct Mark {
 }
 
 impl Snapshot<'_> {
-    /// Returns the present state. Its `as_of_ms` is 0 while the follower has yet to deliver some rows of
+    /// Returns the snapshot's state. Its `as_of_ms` is 0 while the follower has yet to deliver some rows of
     /// `sensors`, which ascend, from `from_ms` on.
     pub fn create_mark(&self, sensors: &[SensorId], from_ms: u64) -> Mark {
         let state = self.cell.lock_state();
@@ -52,7 +52,7 @@ impl Snapshot<'_> {
         }
         Mark {
             process_id: *PROCESS_ID,
-            logged_until_ms: state.logged_until_ms,
+            logged_until_ms: self.logged_until_ms,
             as_of_ms,
         }
     }

@@ -28,8 +28,8 @@ pub struct Snapshot<'a> {
     pub registry: Arc<Registry>,
     /// Without one, every verdict is `pending`.
     pub(super) proof: Option<Proof>,
-    /// The time of the last change before the snapshot.
-    logged_until_ms: u64,
+    /// The time of the last change before the snapshot. `registry` has every record logged by then.
+    pub(super) logged_until_ms: u64,
 }
 
 /// What the replica has of a range.
@@ -58,12 +58,18 @@ impl Cell {
     }
 
     pub fn create_snapshot(&self, proof: Option<Proof>) -> Snapshot<'_> {
-        let registry = self.apply_records();
-        Snapshot {
-            cell: self,
-            registry,
-            proof,
-            logged_until_ms: self.lock_state().logged_until_ms,
+        loop {
+            let registry = self.apply_records();
+            let state = self.lock_state();
+            // Another thread may have logged the effects of records that `registry` lacks.
+            if state.registry_length <= registry.len() {
+                return Snapshot {
+                    cell: self,
+                    registry,
+                    proof,
+                    logged_until_ms: state.logged_until_ms,
+                };
+            }
         }
     }
 }

@@ -119,7 +119,7 @@ impl PropertyPath {
     fn get_value(&self, catalog: &Catalog, entity: Entity<'_>) -> Scalar {
         let convert_time = |time_ms: u64| Scalar::Time(i128::from(time_ms) * NANOSECONDS_PER_MS);
         // These apply to millions of readings, so they bypass the JSON form.
-        if let Entity::Observation(datastream, reading) = entity {
+        if let Entity::Observation(_, reading, row) = entity {
             match self.property.as_str() {
                 "phenomenonTime" | "resultTime" => return convert_time(reading.timestamp_ms),
                 "parameters/verdict" => return Scalar::Text(reading.verdict.name().into()),
@@ -129,7 +129,8 @@ impl PropertyPath {
                     });
                 }
                 "result" => {
-                    return (datastream.get_values(reading).0)
+                    return row
+                        .value
                         .map(convert_to_f64)
                         .map_or(Scalar::Null, Scalar::Number);
                 }

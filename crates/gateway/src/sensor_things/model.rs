@@ -1,19 +1,21 @@
 //! The mapping of the registry and readings to SensorThings entities.
 //!
 //! A site is a Thing, a Location and a FeatureOfInterest. A device is a Sensor, a variable name is an
-//! ObservedProperty, one span of a device's channel is a Datastream, and one row is an Observation.
+//! ObservedProperty, one span of a device's channel or derived variable is a Datastream, and one row is an
+//! Observation.
 
 use std::ops::Range;
 
-use pastnet_client::rows::{format_timestamp, intersect_ranges, list_channel_spans};
+use pastnet_client::rows::{SensorSeries, format_timestamp, intersect_ranges, list_channel_spans};
 use pastnet_evidence::{Reading, Sensor, Variable};
 use pastnet_protocol::{Decimal, SensorId, get_clock_error_ms};
 use serde_json::{Value, json};
 
 use super::options::Segment;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, DerivedSpan};
 use crate::error::{ApiError, ApiResult};
-use crate::scan::{ReadingKey, get_channel_value, split_claimed_value};
+use crate::evaluation::{RowValues, SpanEvaluator};
+use crate::scan::ReadingKey;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -145,7 +147,13 @@ impl Kind {
                 "observationType",
                 "properties",
             ],
-            Self::Observation => &["phenomenonTime", "resultTime", "result", "parameters"],
+            Self::Observation => &[
+                "phenomenonTime",
+                "resultTime",
+                "result",
+                "resultQuality",
+                "parameters",
+            ],
         }
     }
 
@@ -160,6 +168,7 @@ impl Kind {
                 Some(ValueType::Time)
             }
             "result"
+            | "resultQuality/corrected_value"
             | "parameters/claimed_value"
             | "parameters/index"
             | "parameters/clock_error_ms" => Some(ValueType::Number),
@@ -170,7 +179,8 @@ impl Kind {
             // A location may also be a GeoJSON feature, so clients test both members.
             "location/geometry/type" | "feature/geometry/type" => Some(ValueType::Text),
             "unitOfMeasurement/name" | "unitOfMeasurement/symbol" => Some(ValueType::Text),
-            "parameters" | "properties" | "unitOfMeasurement" => None,
+            "resultQuality/qualifier" | "resultQuality/rating" => Some(ValueType::Text),
+            "resultQuality" | "parameters" | "properties" | "unitOfMeasurement" => None,
             _ => (path == property || property == "properties").then_some(ValueType::Text),
         }
     }
@@ -182,6 +192,8 @@ impl Kind {
 pub struct Datastream {
     pub sensor: SensorId,
     pub channel: usize,
+    /// [`DerivedSpan::name_digest`] of a derived variable. `channel` is then that of the stage.
+    derived_digest: Option<[u8; 8]>,
     /// An amendment of the site, the variable or the unit starts another datastream. These are its times.
     from_ms: u64,
     to_ms: u64,
@@ -196,11 +208,12 @@ pub enum Entity<'a> {
     Sensor(SensorId),
     ObservedProperty(usize),
     Datastream(Datastream),
-    Observation(Datastream, &'a Reading),
+    Observation(Datastream, &'a Reading, &'a RowValues),
 }
 
 impl Datastream {
-    /// Parses `SENSOR:CHANNEL`, or `SENSOR:CHANNEL@END_MS` for a datastream that an amendment has ended.
+    /// Parses `SENSOR:CHANNEL`, or `SENSOR:CHANNEL@END_MS` for a datastream that has an end.
+    /// `CHANNEL` is `derived-VARIABLE` for a derived variable.
     fn find(catalog: &Catalog, id: &str) -> Option<Self> {
         let sensors = [catalog.registry.find_sensor(id.rsplit_once(':')?.0)?];
         Self::list_all(catalog, &sensors)
@@ -212,10 +225,44 @@ impl Datastream {
         intersect_ranges(&range_ms, &(self.from_ms..self.to_ms))
     }
 
-    /// Returns whether `reading` has a row in this datastream.
-    pub fn has_row(self, reading: &Reading) -> bool {
-        (self.from_ms..self.to_ms).contains(&reading.timestamp_ms)
-            && get_channel_value(reading, self.channel).is_some()
+    /// Returns the evaluator of this datastream, which must come from `catalog`.
+    pub fn create_evaluator(self, catalog: &Catalog) -> SpanEvaluator<'_> {
+        let series = SensorSeries::new(&catalog.registry, self.sensor);
+        let span = series.list_spans().into_iter().find(|span| {
+            (span.channel, span.range_ms.start) == (self.channel, self.from_ms)
+                && *span.variable == *self.get_variable(catalog)
+        });
+        SpanEvaluator::new(
+            &series,
+            span.expect("each datastream of a catalog is one of its spans"),
+        )
+    }
+
+    fn get_derived_span(self, catalog: &Catalog) -> Option<&DerivedSpan> {
+        let key = (self.derived_digest?, self.from_ms);
+        (catalog.list_derived_spans(self.sensor).iter())
+            .find(|span| (span.name_digest, span.range_ms.start) == key)
+    }
+
+    /// Returns whether the row that `earlier` had at `timestamp_ms` is now in this datastream.
+    pub fn has_row_of(self, earlier: Self, timestamp_ms: u64) -> bool {
+        let get_key = |datastream: Self| {
+            (
+                datastream.sensor,
+                datastream.channel,
+                datastream.derived_digest,
+            )
+        };
+        get_key(self) == get_key(earlier) && (self.from_ms..self.to_ms).contains(&timestamp_ms)
+    }
+
+    /// Returns the name of the stage's variable, if this datastream is derived.
+    fn get_stage_name(self, catalog: &Catalog) -> Option<&str> {
+        (self.derived_digest).map(|_| {
+            self.get_description(catalog).variables[self.channel]
+                .name
+                .as_str()
+        })
     }
 
     /// Returns the device's last description in this datastream.
@@ -225,12 +272,10 @@ impl Datastream {
     }
 
     fn get_variable(self, catalog: &Catalog) -> &Variable {
-        &self.get_description(catalog).variables[self.channel]
-    }
-
-    /// Returns the `value` and the `claimed_value` of `reading` on this channel.
-    pub fn get_values(self, reading: &Reading) -> (Option<Decimal>, Option<Decimal>) {
-        split_claimed_value(reading, get_channel_value(reading, self.channel).flatten())
+        match self.get_derived_span(catalog) {
+            Some(span) => &span.variable,
+            None => &self.get_description(catalog).variables[self.channel],
+        }
     }
 
     /// Returns the index in [`Catalog::sites`].
@@ -249,13 +294,20 @@ impl Datastream {
         catalog: &'a Catalog,
         sensors: &'a [SensorId],
     ) -> impl Iterator<Item = Self> + 'a {
-        let spans =
-            (sensors.iter()).flat_map(|sensor| list_channel_spans(&catalog.registry, *sensor));
-        spans.map(|span| Self {
-            sensor: span.sensor,
-            channel: span.channel,
-            from_ms: span.range_ms.start,
-            to_ms: span.range_ms.end,
+        sensors.iter().flat_map(|&sensor| {
+            let measured = (list_channel_spans(&catalog.registry, sensor).into_iter())
+                .map(|span| (span.channel, span.range_ms, None));
+            let derived = (catalog.list_derived_spans(sensor).iter())
+                .map(|span| (span.channel, span.range_ms.clone(), Some(span.name_digest)));
+            measured
+                .chain(derived)
+                .map(move |(channel, range_ms, derived_digest)| Self {
+                    sensor,
+                    channel,
+                    from_ms: range_ms.start,
+                    to_ms: range_ms.end,
+                    derived_digest,
+                })
         })
     }
 }
@@ -344,16 +396,20 @@ impl Entity<'_> {
             }
             Self::Sensor(sensor) => catalog.get_sensor(sensor).name.clone(),
             Self::ObservedProperty(variable) => catalog.variables[variable].clone(),
-            Self::Datastream(Datastream {
-                sensor,
-                channel,
-                to_ms,
-                ..
-            }) => match &catalog.get_sensor(sensor).name {
-                name if to_ms == u64::MAX => format!("{name}:{channel}"),
-                name => format!("{name}:{channel}@{to_ms}"),
-            },
-            Self::Observation(datastream, reading) => {
+            Self::Datastream(datastream) => {
+                let name = &catalog.get_sensor(datastream.sensor).name;
+                let mut id = match datastream.get_derived_span(catalog) {
+                    // The last colon ends the sensor's name.
+                    Some(span) => format!(
+                        "{name}:derived-{}",
+                        encode_url_text(&span.variable.name).replace(':', "%3A")
+                    ),
+                    None => format!("{name}:{}", datastream.channel),
+                };
+                id.extend((datastream.to_ms < u64::MAX).then(|| format!("@{}", datastream.to_ms)));
+                id
+            }
+            Self::Observation(datastream, reading, _) => {
                 let ReadingKey {
                     timestamp_ms,
                     index,
@@ -401,12 +457,12 @@ impl Entity<'_> {
                 .into_iter()
                 .map(Entity::ObservedProperty)
                 .collect(),
-            (Self::Observation(datastream, _), Kind::Datastream) => {
+            (Self::Observation(datastream, ..), Kind::Datastream) => {
                 vec![Entity::Datastream(datastream)]
             }
             // The datastream stands for all its observations when a filter is applied before they are read.
             (
-                Self::Observation(datastream, _) | Self::Datastream(datastream),
+                Self::Observation(datastream, ..) | Self::Datastream(datastream),
                 Kind::FeatureOfInterest,
             ) => datastream
                 .get_site(catalog)
@@ -423,14 +479,21 @@ impl Entity<'_> {
     /// Returns the value of `id` or of one of [`Kind::list_properties`].
     pub fn get_property(self, catalog: &Catalog, name: &str) -> Value {
         match (self, name) {
-            (Self::Observation(_, reading), "phenomenonTime" | "resultTime") => {
+            (Self::Observation(_, reading, _), "phenomenonTime" | "resultTime") => {
                 format_timestamp(reading.timestamp_ms).into()
             }
-            (Self::Observation(datastream, reading), "result") => {
-                convert_to_json(datastream.get_values(reading).0)
+            (Self::Observation(.., row), "result") => convert_to_json(row.value),
+            (Self::Observation(.., row), "resultQuality")
+                if row.qualifier.is_some() || row.rating.is_some() =>
+            {
+                json!({
+                    "qualifier": row.qualifier,
+                    "corrected_value": convert_to_json(row.corrected_value),
+                    "rating": row.rating.map(hex::encode),
+                })
             }
-            (Self::Observation(datastream, reading), "parameters") => json!({
-                "claimed_value": convert_to_json(datastream.get_values(reading).1),
+            (Self::Observation(_, reading, row), "parameters") => json!({
+                "claimed_value": convert_to_json(row.claimed_value),
                 "verdict": reading.verdict.name(),
                 "reason": reading.verdict.reason(),
                 "index": reading.index,
@@ -439,9 +502,12 @@ impl Entity<'_> {
             }),
             (Self::Datastream(datastream), "name" | "description") => {
                 let sensor = datastream.get_description(catalog);
+                let derivation = (datastream.get_stage_name(catalog))
+                    .map(|stage| format!(", derived from {stage},"));
                 format!(
-                    "{} at {} ({})",
+                    "{}{} at {} ({})",
                     datastream.get_variable(catalog).name,
+                    derivation.unwrap_or_default(),
                     sensor.site,
                     sensor.name
                 )
@@ -484,7 +550,12 @@ impl Entity<'_> {
             }
             (Self::Sensor(sensor), "properties") => json!(catalog.get_sensor(sensor).attributes),
             (Self::Datastream(datastream), "properties") => {
-                json!(datastream.get_description(catalog).attributes)
+                let mut properties = json!(datastream.get_description(catalog).attributes);
+                if let Some(span) = datastream.get_derived_span(catalog) {
+                    properties["derived_from"] = datastream.get_stage_name(catalog).into();
+                    properties["rating"] = span.list_rating_ids(&span.range_ms).join(";").into();
+                }
+                properties
             }
             (_, "properties") => json!({}),
             (_, "id" | "name" | "description") => self.format_id(catalog).into(),

@@ -12,6 +12,7 @@ use super::options::Options;
 use super::resolver::Resolver;
 use crate::api::selection::attest_sites;
 use crate::error::{ApiError, ApiResult};
+use crate::evaluation::{RowValues, SpanEvaluator};
 use crate::limits;
 use crate::parameters::Parameters;
 use crate::replica::Detail;
@@ -21,7 +22,7 @@ use crate::scan::{LimitedScan, ReadingKey, count_expected_readings};
 const MAX_DATASTREAM_READS: usize = 1000;
 
 pub struct ObservationPage {
-    pub observations: Vec<(Datastream, Reading)>,
+    pub observations: Vec<(Datastream, Reading, RowValues)>,
     pub has_more: bool,
     pub total_count: Option<u64>,
 }
@@ -78,7 +79,13 @@ impl Resolver<'_> {
         };
         let get_sort_key =
             |datastream: Datastream, key: ReadingKey| (key.timestamp_ms, datastream, key);
-        if let Some((last, _)) = options.skip_token.filter(|_| !is_time_ordered) {
+        // An amendment or a rating may have changed the datastream's times since the previous page.
+        let skip_token = options.skip_token.map(|(last, key)| {
+            let is_current =
+                |datastream: &&Datastream| datastream.has_row_of(last, key.timestamp_ms);
+            (*datastreams.iter().find(is_current).unwrap_or(&last), key)
+        });
+        if let Some((last, _)) = skip_token.filter(|_| !is_time_ordered) {
             // A client can alter a token, so `last` need not be in the catalog.
             let last_rank = catalog
                 .registry
@@ -92,7 +99,7 @@ impl Resolver<'_> {
         let mut observations = Vec::new();
         for datastream in datastreams {
             let mut range_ms = datastream.narrow_range(filter.compute_time_bounds_ms());
-            let previous = (options.skip_token)
+            let previous = skip_token
                 .filter(|(last, _)| is_time_ordered || *last == datastream)
                 .map(|(last, key)| get_sort_key(last, key));
             match previous {
@@ -104,8 +111,9 @@ impl Resolver<'_> {
                 Some((time_ms, ..)) => range_ms.start = time_ms.clamp(range_ms.start, range_ms.end),
                 None => {}
             }
+            let mut evaluator = datastream.create_evaluator(catalog);
             let is_selected = |reading: &Reading| {
-                is_match(catalog, &filter, datastream, reading)
+                is_match(catalog, &filter, (datastream, &mut evaluator), reading)
                     && previous.is_none_or(|previous| {
                         let sort_key = get_sort_key(datastream, ReadingKey::new(reading));
                         if is_descending {
@@ -129,9 +137,12 @@ impl Resolver<'_> {
             let readings = scan
                 .collect_readings(&self.gateway.replica, &mut self.attestation, is_selected)
                 .await?;
-            observations.extend(readings.into_iter().map(|reading| (datastream, reading)));
+            observations.extend(readings.into_iter().filter_map(|reading| {
+                let row = evaluator.evaluate_row(&reading)?;
+                Some((datastream, reading, row))
+            }));
             if is_time_ordered {
-                observations.sort_by_cached_key(|(datastream, reading)| {
+                observations.sort_by_cached_key(|(datastream, reading, _)| {
                     get_sort_key(*datastream, ReadingKey::new(reading))
                 });
                 if is_descending {
@@ -169,7 +180,7 @@ impl Resolver<'_> {
                 .await?;
             times.extend(
                 (page.observations.iter())
-                    .map(|(_, reading)| format_timestamp(reading.timestamp_ms)),
+                    .map(|(_, reading, _)| format_timestamp(reading.timestamp_ms)),
             );
         }
         Ok((times.len() == 2).then(|| times.join("/")).into())
@@ -205,10 +216,13 @@ impl Resolver<'_> {
                     .iter()
                     .filter(|datastream| datastream.sensor == series.sensor)
                 {
+                    let mut evaluator = datastream.create_evaluator(catalog);
                     count += series
                         .readings
                         .iter()
-                        .filter(|reading| is_match(catalog, filter, *datastream, reading))
+                        .filter(|reading| {
+                            is_match(catalog, filter, (*datastream, &mut evaluator), reading)
+                        })
                         .count() as u64;
                 }
             }
@@ -216,12 +230,12 @@ impl Resolver<'_> {
         Ok(count)
     }
 
-    /// Returns the reading with `key`, if it has a row for `datastream`.
+    /// Returns the reading with `key` and its row for `datastream`, if it has one.
     pub async fn find_observation(
         &mut self,
         datastream: Datastream,
         key: ReadingKey,
-    ) -> ApiResult<Option<Reading>> {
+    ) -> ApiResult<Option<(Reading, RowValues)>> {
         let (definition, range_ms) = (
             self.catalog.get_sensor(datastream.sensor),
             key.timestamp_ms..key.timestamp_ms.saturating_add(1),
@@ -234,13 +248,16 @@ impl Resolver<'_> {
             count: 1,
             detail: Detail::DefaultRows,
         };
-        let is_selected =
-            |reading: &Reading| ReadingKey::new(reading) == key && datastream.has_row(reading);
+        let is_selected = |reading: &Reading| ReadingKey::new(reading) == key;
         let _permit = self.gateway.acquire_permit(false).await?;
         Ok(scan
             .collect_readings(&self.gateway.replica, &mut self.attestation, is_selected)
             .await?
-            .pop())
+            .pop()
+            .and_then(|reading| {
+                let row = (datastream.create_evaluator(self.catalog)).evaluate_row(&reading)?;
+                Some((reading, row))
+            }))
     }
 }
 
@@ -256,12 +273,13 @@ fn get_detail(filter: &Filter) -> Detail {
 fn is_match(
     catalog: &crate::catalog::Catalog,
     filter: &Filter,
-    datastream: Datastream,
+    (datastream, evaluator): (Datastream, &mut SpanEvaluator<'_>),
     reading: &Reading,
 ) -> bool {
     (reading.verdict == Verdict::Verified || !reading.is_omitted && filter.has_verdict_term())
-        && datastream.has_row(reading)
-        && filter.matches(catalog, Entity::Observation(datastream, reading))
+        && (evaluator.evaluate_row(reading)).is_some_and(|row| {
+            filter.matches(catalog, Entity::Observation(datastream, reading, &row))
+        })
 }
 
 fn report_too_many_reads() -> ApiError {

@@ -13,6 +13,7 @@ use super::options::{MAX_TOP, Options, Segment, SortKey};
 use crate::attestation::Attestation;
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
+use crate::evaluation::RowValues;
 use crate::parameters::{Parameters, encode_cursor};
 use crate::scan::ReadingKey;
 use crate::state::Gateway;
@@ -45,14 +46,16 @@ pub struct Resolver<'a> {
 /// An entity that owns its reading.
 enum OwnedEntity {
     Listed(Entity<'static>),
-    Observation(Datastream, Reading),
+    Observation(Datastream, Reading, RowValues),
 }
 
 impl OwnedEntity {
     fn as_entity(&self) -> Entity<'_> {
         match self {
             Self::Listed(entity) => *entity,
-            Self::Observation(datastream, reading) => Entity::Observation(*datastream, reading),
+            Self::Observation(datastream, reading, row) => {
+                Entity::Observation(*datastream, reading, row)
+            }
         }
     }
 }
@@ -181,7 +184,7 @@ impl<'a> Resolver<'a> {
                 {
                     self.find_observation(datastream, key)
                         .await?
-                        .map(|reading| OwnedEntity::Observation(datastream, reading))
+                        .map(|(reading, row)| OwnedEntity::Observation(datastream, reading, row))
                 }
                 _ => None,
             }
@@ -221,8 +224,9 @@ impl<'a> Resolver<'a> {
                     .read_observations(datastreams, options, is_of_sites)
                     .await?;
                 let entities = page.observations.into_iter();
-                let entities = entities
-                    .map(|(datastream, reading)| OwnedEntity::Observation(datastream, reading));
+                let entities = entities.map(|(datastream, reading, row)| {
+                    OwnedEntity::Observation(datastream, reading, row)
+                });
                 (entities.collect(), page.total_count, page.has_more)
             } else {
                 let entities = self.list_entities(parent, kind, options)?;
@@ -252,10 +256,11 @@ impl<'a> Resolver<'a> {
                 .map(|last| match last {
                     OwnedEntity::Listed(_) => next_parameters
                         .encode_with("$skip", &(options.skip + values.len()).to_string()),
-                    OwnedEntity::Observation(datastream, reading) => next_parameters.encode_with(
-                        "$skiptoken",
-                        &encode_cursor(&(datastream, ReadingKey::new(reading))),
-                    ),
+                    OwnedEntity::Observation(datastream, reading, _) => next_parameters
+                        .encode_with(
+                            "$skiptoken",
+                            &encode_cursor(&(datastream, ReadingKey::new(reading))),
+                        ),
                 });
         if options.is_data_array {
             values = self.build_data_arrays(&entities[..values.len()], options);
@@ -282,7 +287,7 @@ impl<'a> Resolver<'a> {
         });
         let mut arrays = BTreeMap::<Datastream, Vec<Value>>::new();
         for entity in observations.iter().map(OwnedEntity::as_entity) {
-            if let Entity::Observation(datastream, _) = entity {
+            if let Entity::Observation(datastream, ..) = entity {
                 let values = components
                     .iter()
                     .map(|name| entity.get_property(self.catalog, name));

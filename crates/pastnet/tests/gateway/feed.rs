@@ -15,11 +15,11 @@ pub struct FeedCopy {
     parameters: &'static str,
     cursor: String,
     rows: BTreeMap<RowKey, Value>,
-    received_row_count: usize,
+    pub received_row_count: usize,
 }
 
 impl FeedCopy {
-    fn new(parameters: &'static str) -> Self {
+    pub fn new(parameters: &'static str) -> Self {
         Self {
             parameters,
             ..Self::default()
@@ -71,7 +71,7 @@ impl FeedCopy {
         Ok(changes)
     }
 
-    fn update_from(&mut self, address: SocketAddr) -> Result<Vec<Value>, String> {
+    pub fn update_from(&mut self, address: SocketAddr) -> Result<Vec<Value>, String> {
         while self.apply_response(address)?["has_more"] == true {}
         Ok(self.rows.values().cloned().collect())
     }

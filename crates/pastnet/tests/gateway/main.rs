@@ -7,6 +7,7 @@ mod common;
 mod feed;
 mod replica;
 mod sensor_things;
+mod series_records;
 mod totals;
 
 use std::io::{Read, Write};
@@ -28,6 +29,7 @@ struct Response {
     status: u16,
     headers: String,
     body: String,
+    body_bytes: Vec<u8>,
 }
 
 impl Response {
@@ -103,6 +105,7 @@ fn send_request_to(address: SocketAddr, target: &str) -> Response {
         status: headers.split(' ').nth(1).unwrap().parse().unwrap(),
         headers: headers.into(),
         body: body.into(),
+        body_bytes: bytes[headers.len() + "\r\n\r\n".len()..].into(),
     }
 }
 
