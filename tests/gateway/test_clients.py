@@ -83,7 +83,8 @@ def assert_same_rows(actual: pandas.DataFrame, expected: pandas.DataFrame) -> No
             for name in ["timestamp", "received_at"]
         }
         texts = {
-            name: frame[name].astype(object).fillna("").astype(str) for name in ["unit", "reason"]
+            name: frame[name].astype(object).fillna("").astype(str)
+            for name in ["unit", "reason", "qualifier", "rating"]
         }
         frame = frame.assign(**times, **texts).drop(columns="exact_value", errors="ignore")
         return frame.astype({"value": float, "claimed_value": float}).reset_index(drop=True)
@@ -152,6 +153,10 @@ def test_frost_client_pages_through_all_observations(basin: Basin) -> None:
             "timestamp": observation.phenomenon_time,
             "value": observation.result,
             **observation.parameters,
+            "qualifier": float("nan"),
+            "corrected_value": observation.result,
+            "rating": float("nan"),
+            **(observation.result_quality or {}),
         }
         for observation in observations
     )
