@@ -1,7 +1,8 @@
 """Compares every output with `pastnet query` after a random history of records and gateway crashes.
 
 HISTORY_SEEDS, such as `1,2,3`, selects the histories, and HISTORY_ROUNDS their length. A round does
-each kind of step once, in random order, while the sensors run.
+each kind of step once, in random order, while the sensors run. Each history runs twice: without and
+with ratings, shifts and annotations between its steps.
 """
 
 import csv
@@ -18,7 +19,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -36,6 +37,9 @@ UNITS = ["cfs", "l/s", "gpm", "m3 s-1"]
 SETTLING_TIME_S = 11
 # The replica may keep a later `received_at` than `query`, so that column is left out.
 COLUMNS = ["site", "sensor", "index", "timestamp", "variable", "value", "unit", "verdict", "reason"]
+SERIES_COLUMNS = ["qualifier", "corrected_value", "rating"]
+COLUMNS += SERIES_COLUMNS
+FLAG = 'ice, "thin"'
 
 
 def format_time(time_s: float) -> str:
@@ -52,13 +56,21 @@ def normalize_rows(rows: Iterable[Row], columns: list[str] = COLUMNS) -> list[tu
     def normalize_field(name: str, value: Any) -> str:  # noqa: ANN401
         if value is None or value == "":
             return ""
-        return str(float(value)) if name == "value" else str(value)
+        return str(float(value)) if name in ("value", "corrected_value") else str(value)
 
     return sorted(tuple(normalize_field(name, row[name]) for name in columns) for row in rows)
 
 
 def select_rows(rows: Iterable[Row], selection: Row) -> list[Row]:
     return [row for row in rows if all(row[name] == value for name, value in selection.items())]
+
+
+def get_summary_key(row: Row, time_column: str) -> tuple[str, ...]:
+    return row["site"], row["variable"], row["unit"], row[time_column][:16]
+
+
+def list_qualifier_words(row: Row) -> list[str]:
+    return row["qualifier"].split(";") if row["qualifier"] else []
 
 
 def parse_csv(text: str) -> list[Row]:
@@ -129,6 +141,8 @@ class FeedCopy:
 
 class History:
     """Changes a running deployment at random."""
+
+    variables: Sequence[str] = VARIABLES
 
     def __init__(self, cluster: Cluster, table: dict[str, Row], seed: int) -> None:
         self.cluster, self.table, self.random = cluster, table, random.Random(seed)
@@ -214,7 +228,7 @@ class History:
             for copy in self.copies:
                 copy.apply_changes(self.gateway)
 
-    def run_round(self) -> None:
+    def draw_steps(self) -> list[Callable[[], None]]:
         steps: list[Callable[[], None]] = [
             self.amend_sensors,
             self.correct_sensors,
@@ -227,14 +241,85 @@ class History:
             self.crash_gateway,
         ]
         self.random.shuffle(steps)
+        return steps
+
+    def run_round(self) -> None:
         self.start_fleet()
         try:
-            for step in steps:
+            for step in self.draw_steps():
                 time.sleep(self.random.uniform(1, 3))
                 self.update_copies()
                 step()
         finally:
             self.stop_fleet()
+
+
+class SeriesHistory(History):
+    """Also adds and withdraws ratings, shifts and annotations."""
+
+    variables = (*VARIABLES, "discharge")
+
+    def __init__(self, cluster: Cluster, table: dict[str, Row], seed: int) -> None:
+        super().__init__(cluster, table, seed)
+        self.record_ids: list[str] = []
+
+    def draw_row(self, *variables: str) -> Row | None:
+        rows = [row for row in self.cluster.query_rows("--all") if row["variable"] in variables]
+        # The number of rows depends on timing, and must not change the later random numbers.
+        fraction = self.random.random()
+        return rows[int(fraction * len(rows))] if rows else None
+
+    def sign_record(self, row: Row, *arguments: str, has_end: bool = True) -> None:
+        """Signs a record that applies from `row` on."""
+        options = [f"--{name}={row[name]}" for name in ("site", "variable")]
+        end_s = parse_time_ms(row["timestamp"]) / 1000 + self.random.uniform(1, 8)
+        options += [f"--from={row['timestamp']}", *[f"--to={format_time(end_s)}"] * has_end]
+        self.record_ids += self.run_signed(*arguments, *options).split()[-1:]
+
+    def add_rating(self) -> None:
+        row = self.draw_row("stage")
+        assert row
+        # The noise of later readings exceeds the first of these limits.
+        max_stage = self.random.choice([row["value"] or row["claimed_value"], 2000])
+        options = [f"--coefficient={self.random.uniform(0.1, 4):.3f}", "--exponent=1.522"]
+        options += [f"--max-stage={max_stage}", f"--stage-unit={row['unit']}"]
+        options += [f"--unit={self.random.choice(UNITS[:2])}"]
+        self.sign_record(row, "rating", "add", *options, has_end=self.random.random() < 0.3)
+
+    def add_shift(self) -> None:
+        shift = f"--shift={self.random.uniform(-1, 0.2):.2f}"
+        if row := self.draw_row("discharge"):
+            self.sign_record(row | {"variable": "stage"}, "rating", "shift", shift)
+
+    def add_annotations(self) -> None:
+        for effect in ["--exclude", f"--offset={self.random.uniform(-1, 1):.3f}", f"--flag={FLAG}"]:
+            row = self.draw_row("stage", "discharge", self.random.choice(VARIABLES))
+            assert row
+            self.sign_record(row, "annotate", effect)
+
+    def withdraw_record(self) -> None:
+        if self.record_ids:
+            self.random.shuffle(self.record_ids)
+            self.run_signed("withdraw", self.record_ids.pop())
+
+    def start_derived_copy(self) -> None:
+        selection = {"variable": "discharge"}
+        wait_until(
+            "a stage has a row", lambda: bool(self.cluster.query_rows("--all", "--variable=stage"))
+        )
+        self.add_rating()
+        wait_until(
+            "the gateway has the rating",
+            lambda: self.gateway.fetch_path("/api/v1/changes", selection)[0] == 200,
+        )
+        self.copies.append(FeedCopy(selection))
+
+    def draw_steps(self) -> list[Callable[[], None]]:
+        additions = [self.add_rating, self.add_shift, self.add_annotations]
+        steps = [*super().draw_steps(), *additions, *additions, *[self.withdraw_record] * 4]
+        self.random.shuffle(steps)
+        # The last additions leave a record of each kind in force.
+        return [self.start_derived_copy, *steps, *additions]
 
 
 def write_table(directory: Path, table: dict[str, Row]) -> None:
@@ -262,27 +347,27 @@ def compare_selected_rows(
 
     values = defaultdict(list)
     for row in verified:
-        values[row["site"], row["variable"], row["unit"], row["timestamp"][:16]].append(
-            row["value"]
-        )
+        if row["corrected_value"] is not None:
+            values[get_summary_key(row, "timestamp")].append(row["corrected_value"])
     summaries = gateway.fetch_rows("summaries", selection | {"group": "site", "interval": "minute"})
     assert sorted(
-        (
-            row["site"],
-            row["variable"],
-            row["unit"],
-            row["start"][:16],
-            int(row["count"]),
-            float(row["max"]),
-        )
+        (*get_summary_key(row, "start"), int(row["count"]), float(row["max"]))
         for row in summaries
         if row["max"]
     ) == sorted((*key, len(items), max(items)) for key, items in values.items())
+    for summary in summaries:
+        key = get_summary_key(summary, "start")
+        members = [row for row in selected if get_summary_key(row, "timestamp") == key]
+        kept = [row for row in members if "excluded" not in list_qualifier_words(row)]
+        assert int(summary["excluded_count"]) == len(members) - len(kept)
+        offset_count = sum(row["value"] != row["corrected_value"] for row in kept)
+        assert int(summary["offset_count"]) == offset_count
+        assert {row["rating"] or "" for row in members} <= set(summary["rating"].split(";"))
 
 
 def compare_plots(gateway: Gateway, rows: list[Row]) -> None:
     """Each point is a row, and the plots of the sites' spans count every row."""
-    columns = ["site", "variable", "unit", "index", "value", "verdict"]
+    columns = ["site", "variable", "unit", "index", "value", "verdict", *SERIES_COLUMNS]
     sites = gateway.fetch_json("/api/v1/sites", {})["items"]
     spans = [span for site in sites for span in site["spans"]]
     row_count = 0
@@ -295,8 +380,13 @@ def compare_plots(gateway: Gateway, rows: list[Row]) -> None:
         points = normalize_rows(plot["points"] + plot["latest"], columns)
         assert set(points) <= set(normalize_rows(selected, columns))
         assert {point["unit"] for point in plot["points"]} == {
-            row["unit"] for row in selected if row["value"] is not None
+            row["unit"] for row in selected if row["received_at"]
         }
+        qualifiers = Counter(row["qualifier"] for row in selected if row["qualifier"])
+        assert plot["qualifier_counts"] == qualifiers
+        ratings = {rating for span in select_rows(spans, selection) for rating in span["ratings"]}
+        assert set(plot["ratings"]) == ratings
+        assert {row["rating"] for row in selected} <= (ratings or {None})
         row_count += len(selected)
     assert row_count == len(rows)
 
@@ -312,6 +402,8 @@ def compare_observations(gateway: Gateway, rows: list[Row], site: str) -> None:
             "timestamp": observation["phenomenonTime"],
         }
         | {"unit": datastream["unitOfMeasurement"]["symbol"]}
+        | {"qualifier": None, "corrected_value": observation["result"], "rating": None}
+        | (observation.get("resultQuality") or {})
         for datastream in datastreams["value"]
         for observation in datastream["Observations"]
     ]
@@ -358,7 +450,8 @@ def compare_totals(
     return any(row["total"] for row in parse_csv(total.stdout))
 
 
-def compare_outputs(history: History) -> None:
+def compare_outputs(history: History) -> list[Row]:
+    """Returns the rows of `query`."""
     cluster, gateway = history.cluster, history.gateway
     wait_until("no row is pending", lambda: not cluster.query_rows("--all", "--verdict", "pending"))
     time.sleep(SETTLING_TIME_S)
@@ -383,7 +476,7 @@ def compare_outputs(history: History) -> None:
     for site in sites:
         compare_selected_rows(cluster, gateway, rows, {"site": site})
         compare_observations(gateway, rows, site)
-        for selection in ({"site": site, "variable": variable} for variable in VARIABLES):
+        for selection in ({"site": site, "variable": variable} for variable in history.variables):
             compare_selected_rows(cluster, gateway, rows, selection)
             total_count += compare_totals(cluster, gateway, rows, selection, to)
     compare_plots(gateway, rows)
@@ -395,10 +488,14 @@ def compare_outputs(history: History) -> None:
         len(rows), "rows and", total_count, "totals agree:", Counter(row["verdict"] for row in rows)
     )
     assert total_count > 0
+    return rows
 
 
 @pytest.mark.parametrize("seed", os.environ.get("HISTORY_SEEDS", "1").split(","))
-def test_every_output_agrees_with_query(tmp_path: Path, seed: str) -> None:
+@pytest.mark.parametrize("history_class", [History, SeriesHistory])
+def test_every_output_agrees_with_query(
+    tmp_path: Path, history_class: type[History], seed: str
+) -> None:
     columns = ["id", "site", "variables", "units", "parallel meter"]
     devices = [
         ["keeper", "north", "flow", "cfs", "yes"],
@@ -412,7 +509,12 @@ def test_every_output_agrees_with_query(tmp_path: Path, seed: str) -> None:
     options = ["--sensors-file", "sensors.csv", "--sample-period", "500ms", "--seal-interval", "4s"]
     with create_cluster(tmp_path, "--stations", "7", *options) as cluster:
         cluster.run_command("up", "--timeout", "120s")
-        history = History(cluster, table, int(seed))
+        history = history_class(cluster, table, int(seed))
         for _ in range(int(os.environ.get("HISTORY_ROUNDS", "1"))):
             history.run_round()
-            compare_outputs(history)
+            rows = compare_outputs(history)
+            words = {word for row in rows for word in list_qualifier_words(row)}
+            if history_class is SeriesHistory:
+                assert words >= {"excluded", "offset", "shifted", FLAG}
+            else:
+                assert not words and all(row["corrected_value"] == row["value"] for row in rows)
