@@ -52,3 +52,9 @@ copy, but the archive had no other.
 | Merge the other copies' signatures before the seal's checkpoint | Built. It runs once per seal, and only without a spare. With two stations down, each other one sends every seal once more |
 
 The archive stops at `q + 1` signatures, so after more than `k + 1` declarations a station's copy can still prove more.
+
+## Why an expired index stays closed
+
+Captured slots may hold a certificate of any reading for which `k + 1` slots testified, so no notary may vouch for another reading at that index,
+even after it expires. Each sensor's last such reading keeps its testimony in the log. An empty disk copies it, and the order of timestamps then
+closes every lower index too.

@@ -74,3 +74,18 @@ protocols. Each segment has 1,000 leaves, of which four have 360 readings and th
 
 A kept certificate can become later than the seal when a signer is replaced or declared, and a notary with a damaged segment can accept a
 later one. No peer would sign either, so a proposer first drops every certificate that is no earlier than a stored seal.
+
+## What a captured slot can try
+
+| Attempt | Result |
+|---|---|
+| Propose an uncertified reading or an earlier time | No honest notary signs |
+| Propose later times | Refused unless half of the times are exact. The earlier certificates are kept and sealed next |
+| Propose a small part | Refused unless it has 3/4 of the signer's readings that are past the selection delay, and 1/4 of all that the signer would select. A proposal near a size limit, or with 150,000 readings of a backlog, is exempt |
+| Propose out of turn, or after the interval's seal | Not decoded, unless the signer holds 300,000 unsealed readings |
+| Pad the file or forge its index | Each notary stores its own encoding of the leaves |
+| Never propose or sign | The next slot proposes after the timeout; `q` honest slots suffice |
+| Give signatures to one notary only | That notary announces the seal, and the others fetch it |
+| Send heartbeats but no testimony | Readings are sealed after the selection delay |
+| Mark a sensor as forked | Refused unless the signer has seen the fork, or `k + 1` slots have signed |
+| List or announce segments that do not exist | Only that peer's queue waits |
