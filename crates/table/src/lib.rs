@@ -11,7 +11,10 @@ mod rating;
 mod series_file;
 mod split;
 mod text;
+#[cfg_attr(not(feature = "spreadsheets"), path = "plain_text.rs")]
+mod unicode;
 mod usgs_rating;
+#[cfg(feature = "spreadsheets")]
 mod workbook;
 
 use std::fs::File;
@@ -22,7 +25,10 @@ pub use annotations::{Annotation, read_annotations};
 use limits::{MAX_FILE_BYTES, check_limit};
 pub use rating::{Interpolation, RatingOptions, read_rating};
 pub use series_file::SeriesFileError;
-pub use text::{abbreviate, fold_identifier, is_invisible, normalize_name};
+pub use text::{abbreviate, normalize_name};
+#[cfg(feature = "spreadsheets")]
+pub use unicode::{fold_identifier, is_invisible};
+#[cfg(feature = "spreadsheets")]
 use workbook::Workbook;
 
 /// The normalized labels of a row that sums up a table.
@@ -183,10 +189,14 @@ impl Table {
         check_limit(bytes.len(), MAX_FILE_BYTES, "bytes", || "the file".into())?;
         let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
         if extension == "xlsx" || extension == "xlsm" {
-            Self::read_workbook(Workbook::open(&bytes)?, is_header)
-        } else {
-            Self::parse(&text::decode_text(&bytes), is_header)
+            #[cfg(feature = "spreadsheets")]
+            return Self::read_workbook(Workbook::open(&bytes)?, is_header);
+            #[cfg(not(feature = "spreadsheets"))]
+            return Err(TableError::InvalidWorkbook(
+                "this program reads only text; save it as \"CSV UTF-8\"".to_owned(),
+            ));
         }
+        Self::parse(&unicode::decode_text(&bytes), is_header)
     }
 
     /// Reads a list of identifiers: a table with a header that `is_header` accepts, or else rows
@@ -218,6 +228,7 @@ impl Table {
         Ok(table)
     }
 
+    #[cfg(feature = "spreadsheets")]
     fn read_workbook(
         mut workbook: Workbook<'_>,
         is_header: impl Fn(&Row) -> bool,

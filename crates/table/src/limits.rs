@@ -5,8 +5,10 @@ use crate::{Row, TableError};
 /// The largest file, and the most text in its cells.
 pub const MAX_FILE_BYTES: usize = 64 << 20;
 /// The largest total size of a workbook's parts after decompression.
+#[cfg(feature = "spreadsheets")]
 pub const MAX_WORKBOOK_BYTES: usize = 256 << 20;
 /// The largest size of a workbook's style sheet, which takes far more memory than its text.
+#[cfg(feature = "spreadsheets")]
 pub const MAX_STYLES_BYTES: usize = 8 << 20;
 pub const MAX_LINE_BYTES: usize = 256 << 10;
 /// As in Excel.
@@ -62,7 +64,7 @@ impl RowCollector {
         if cells.len() <= column_index {
             cells.resize(column_index + 1, String::new());
         }
-        cells[column_index] = crate::text::clean_cell(text);
+        cells[column_index] = crate::unicode::clean_cell(text);
         check_table_size(row_count, self.cell_count)?;
         check_limit(self.text_bytes, MAX_FILE_BYTES, "bytes of text", || {
             "the table".into()
