@@ -7,7 +7,7 @@ pumps was dropped, also at full coverage. A moved sensor's history was plotted a
 Six places each decided which readings belong to a site, and most looked at the sensor's present description.
 
 `crates/rows/src/series.rs` now decides: a row has the labels of its timestamp. A `ChannelSpan` is a time in which one channel has one site,
-variable and unit. A derived variable can be one more kind of span, and a counter another way to integrate the same spans.
+variable and unit. A derived variable is one more kind of span, and a counter another way to integrate the same spans.
 
 | Option | Why not |
 |---|---|
@@ -31,6 +31,37 @@ time, and a verified reading between the two still counts. A backdated `at_ms` t
 
 An operator key can still register a silent device with an early installation time, which takes a site's past coverage to 0. That is a visible
 refusal and no wrong number. Closing it needs attested times for definitions.
+
+## Counters
+
+A counter's step is a rate of `increase / duration` that holds between two readings, so overlaps, parallel meters and coverage are the code of rates.
+Only a step that a boundary cuts becomes a fraction.
+
+The hard part was a register that reads 0 for a while and returns. Taken step by step, the return counts the register's whole value, and with a modulus the fall is a rollover too.
+
+| Option | Why not |
+|---|---|
+| After a decrease, count nothing until the old value is passed | A real reset loses the rest of the season, and the result depends on where the range starts |
+| Remember the old value, and count only the part of a step above it | A register that was reset loses a step, silently, when it passes that value. It also cannot undo a rollover |
+| Ignore readings of exactly 0 | Misses a jitter of one digit, and loses the first step after a real reset |
+| **Hold back a descent until the next increase, and drop it if that recovers more than half** | Chosen. Its cost is memory for a register that stands still after a decrease |
+
+The first specification had two faults, which the second verifier's author found from the text. It used whatever readings the exhibit had, so a maker could
+start the range inside a dropout; the readings are now a fixed day before the range. And one reading of 999,999 counted in full, as a silent rollover
+if that was the modulus; a single high reading is now removed first. A high value that lasts, and a dropout that counts on from 0, are still taken for flow.
+
+An exclusion is a gap for a counter too, although the difference across it is known. Bridging suits a bad reading, but would make it impossible to exclude real flow,
+and the two rules above already bridge most bad readings.
+
+## With and without annotations
+
+Both totals come from one pass and one evaluation of the rating. A meter change counts as an annotation, because its `last` and `first` can add any volume.
+Shifts do not, since a derived `value` includes them; the report gives each shift's part of the total, and `verify --rating` drops them.
+
+The sums are kept between the union of the periods, the records' starts and ends, and 250 chart columns. The report's parts and charts therefore cost nothing for each
+reading, and the parts are exact. The price is a hydrograph of means; each device's own figure has the extremes.
+
+`verify --rating` reuses the rating reader. That crate would have added 46 packages to the verifier's 119, for workbooks and encodings, so those are behind a feature.
 
 ## Earlier exhibits
 

@@ -7,13 +7,14 @@ use std::path::Path;
 
 use cases::GOLDEN_DIRECTORY;
 use cases::builder::*;
-use cases::gauge::Gauge;
+use cases::gauge::{Gauge, create_points, create_rating};
 use cases::sites::{HOUR_MS, NEW_SENSOR, OLD_SENSOR, Season};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    Amendment, DeliveryLimit, Device, EndOfService, FieldValue, RecordBody, Registry,
-    RootFingerprint, SensorAmendment, UNCERTIFIED, decode_records, encode_records,
+    Amendment, Curve, DeliveryLimit, Device, EndOfService, FieldValue, Rating, RecordBody,
+    Registry, RootFingerprint, SensorAmendment, SeriesEffect, UNCERTIFIED, decode_records,
+    encode_records,
 };
 use pastnet_exhibit::{ExhibitWriter, UnmigratedRegistry};
 use pastnet_verify::command::get_exit_code;
@@ -42,11 +43,11 @@ fn every_case_gets_its_expected_result() {
             .and_then(|records_files| {
                 let options = VerifyOptions {
                     records_files,
-                    timestamp_roots: None,
                     requirements: Requirements {
                         sites: Vec::from_iter(case.site.map(str::to_owned)),
                         ..Requirements::default()
                     },
+                    ..VerifyOptions::default()
                 };
                 verify_exhibit(&directory.join(&case.directory), case.root, options)
             });
@@ -243,6 +244,75 @@ fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
         write_gauge_totals(&gauge),
         ["10.000000,m3,1.000000,3600000,0,0,,0,10.000000,0,0,1"]
     );
+}
+
+#[test]
+fn other_rating_replaces_the_ratings_and_shifts_but_not_the_annotations() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = Gauge::with_ratings(History::new(1))
+        .write(directory.path())
+        .root_fingerprint;
+    let verify_with_rating = |directory: &Path| {
+        let points = create_points(&[("0", "0"), ("10", "10")]);
+        let rating = Rating {
+            unit: String::new(),
+            ..create_rating(Curve::Linear { points })
+        };
+        let options = VerifyOptions {
+            other_rating: Some(rating),
+            ..VerifyOptions::default()
+        };
+        verify_exhibit(directory, root, options).unwrap()
+    };
+    // The discharge equals the stage: 5 for an hour, 2 for six, and 1.5 for the other 61.5 that count.
+    let findings = verify_with_rating(directory.path());
+    let expected = "393300.000000 m3 (coverage 0.951389), or 401400.000000 m3 without annotations";
+    assert!(
+        findings.is_conclusive() && findings.to_string().contains(expected),
+        "{findings}"
+    );
+    assert_eq!(
+        findings.totals[0].whole.total.as_deref(),
+        Some("9499500.000000")
+    );
+
+    let unrated = tempfile::tempdir().unwrap();
+    Season::new(History::new(1)).write(unrated.path()).unwrap();
+    assert!(
+        verify_with_rating(unrated.path()).list_objections()[0]
+            .contains("--rating was not applied")
+    );
+}
+
+#[test]
+fn report_shows_how_stage_became_volume_and_every_record() {
+    let (directory, mut gauge) = (
+        tempfile::tempdir().unwrap(),
+        Gauge::with_ratings(History::new(1)),
+    );
+    gauge.sign_record(0.0..72.0, SeriesEffect::Flag("never stored".to_owned()));
+    let findings = gauge.write(directory.path());
+    assert_eq!(
+        findings.count_rows(),
+        read_text(directory.path(), "readings.csv").lines().count() as u64 - 1
+    );
+    let report = read_text(directory.path(), "report.html");
+    for expected in [
+        "<q>weir</q> totals <b class=\"whole\">9,693,000.000000 m3</b>",
+        "In force are 2 ratings, 1 shift and 3 annotations, of which <b>6 were made after",
+        "1.50 + 0.5 (offset) + 1 (shift) = 3 ft",
+        "0 + (10 − 0) × (1.5 − 0) / (2 − 0)",
+        "adds 90 × 3,600 × 1 = <b class=\"whole\">324,000 m3</b>",
+        "<b>Withdrawn:</b> <b>Exclusion</b>",
+        "<b>after all the readings that it concerns</b>",
+        "<b>without effect</b>",
+        "<div>4 → 160</div>",
+        "<b>Outside the rating:</b>",
+        "Hydrograph of <q>weir</q>",
+        "Cumulative volume of <q>weir</q>",
+    ] {
+        assert!(report.contains(expected), "{expected}");
+    }
 }
 
 /// The total and the covered hours of each day.

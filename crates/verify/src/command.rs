@@ -9,6 +9,7 @@ use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::RootFingerprint;
 
 use crate::files::read_outside_file;
+use crate::other_rating::RatingArguments;
 use crate::report::shorten_list;
 use crate::{Findings, RecordsFile, Requirements, Unreadable, VerifyOptions, verify_exhibit};
 
@@ -24,6 +25,7 @@ Examples:
   {name} exhibit.zip --root FINGERPRINT
   {name} january --root FINGERPRINT --site weir --from 2027-01-01T00:00:00Z --to 2027-02-01T00:00:00Z
   {name} january --root FINGERPRINT --records records.json
+  {name} january --root FINGERPRINT --site weir --rating own-rating.csv --unit cfs
   {name} january --root FINGERPRINT --timestamp-roots authority.pem --json
 
 Exit codes:
@@ -66,6 +68,8 @@ pub struct Arguments {
     /// verified reading
     #[arg(long, value_name = "PEM")]
     timestamp_roots: Option<PathBuf>,
+    #[command(flatten)]
+    rating: RatingArguments,
     /// Print the findings as JSON
     #[arg(long)]
     json: bool,
@@ -96,6 +100,7 @@ fn verify(arguments: Arguments) -> Result<Findings> {
     let options = VerifyOptions {
         records_files: records_files.collect::<Result<_>>()?,
         timestamp_roots: timestamp_roots.transpose()?,
+        other_rating: arguments.rating.read_rating()?,
         requirements: Requirements {
             sensors: arguments.sensors,
             sites: arguments.sites,

@@ -6,7 +6,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_anchor::TrustedRoots;
-use pastnet_evidence::{Record, RecordBody, Registry, RootFingerprint, decode_records};
+use pastnet_evidence::{
+    Rating, Record, RecordBody, Registry, RootFingerprint, SeriesEntry, decode_records,
+};
 use pastnet_rows::format_timestamp;
 use sha2::{Digest, Sha256};
 
@@ -17,6 +19,7 @@ use crate::findings::{ChangeCause, Findings, FindingsBuilder, SensorFindings};
 use crate::format::*;
 use crate::frozen_rules::Rules;
 use crate::manifest::check_manifest;
+use crate::other_rating::{self, OtherRatingIntegrator};
 use crate::page_check::PageChecker;
 use crate::records_file::{RecordsFile, find_as_of_ms};
 use crate::report::{self, Plots};
@@ -33,6 +36,9 @@ pub struct VerifyOptions {
     pub records_files: Vec<RecordsFile>,
     /// Without these, timestamp tokens are only counted.
     pub timestamp_roots: Option<TrustedRoots>,
+    /// A rating under which the totals of the required sites, or of all, are computed a second time.
+    /// An empty unit stands for that of a site's own rating.
+    pub other_rating: Option<Rating>,
     pub requirements: Requirements,
 }
 
@@ -144,11 +150,28 @@ impl Exhibit {
         Ok(integrators)
     }
 
+    /// Returns an entry with `rating` for each site with totals that a rating derives, among
+    /// `selected_sites` unless that is empty.
+    fn list_other_ratings(&self, rating: &Rating, selected_sites: &[String]) -> Vec<SeriesEntry> {
+        let sites = (self.header.sites.iter())
+            .filter(|site| selected_sites.is_empty() || selected_sites.contains(site));
+        let create_entry = |site: &String| {
+            other_rating::create_entry(
+                &self.registry,
+                site,
+                &self.header.totals.as_ref()?.variable,
+                rating,
+            )
+        };
+        sites.filter_map(create_entry).collect()
+    }
+
     /// Checks every page and writes its rows to `output`.
     fn derive_rows(
         &self,
         newer_registry: Option<&Registry>,
         timestamp_roots: Option<&TrustedRoots>,
+        other_ratings: &[SeriesEntry],
         output: impl Write,
     ) -> Result<Derived<'_>> {
         let (registry, header) = (&self.registry, &self.header);
@@ -164,6 +187,13 @@ impl Exhibit {
         };
         let mut findings = FindingsBuilder::new(registry, header)?;
         let mut integrators = self.create_integrators(newer_registry)?;
+        let mut other_integrators = Vec::from_iter(other_ratings.iter().filter_map(|entry| {
+            Some(OtherRatingIntegrator::new(
+                registry,
+                entry,
+                header.totals.as_ref()?,
+            ))
+        }));
         let mut plots = Plots::default();
         let mut version1_report = (header.version == 1).then(version1::Report::default);
         let row_count = check_pages(&self.files, checker, header, output, |page| {
@@ -180,6 +210,9 @@ impl Exhibit {
                 integrator.add_page(page.range, page.as_of_ms, &page.readings)?;
                 recalculation.add_page(page);
             }
+            for integrator in &mut other_integrators {
+                integrator.add_page(page);
+            }
             Ok(())
         })?;
         let mut findings = findings.finish(self.compute_id()?);
@@ -189,6 +222,10 @@ impl Exhibit {
             (findings.total_changes).extend(recalculation.list_changes(&totals));
             findings.totals.push(totals);
         }
+        findings.other_rating_totals = (other_integrators
+            .into_iter()
+            .map(OtherRatingIntegrator::finish))
+        .collect();
         let newer_registry = newer_registry.unwrap_or(registry);
         findings.unattested_activations = (newer_registry.list_unattested_activations())
             .map(|record| hex::encode(record.id()))
@@ -272,7 +309,7 @@ impl Exhibit {
 pub fn write_derived_files(directory: &Path, fingerprint: RootFingerprint) -> Result<Findings> {
     let exhibit = Exhibit::open(directory, fingerprint)?;
     let mut rows = BufWriter::with_capacity(1 << 20, File::create(directory.join(READINGS_FILE))?);
-    let derived = exhibit.derive_rows(None, None, &mut rows)?;
+    let derived = exhibit.derive_rows(None, None, &[], &mut rows)?;
     rows.flush()?;
     let write_file =
         |name: &str, text: &str| -> io::Result<()> { fs::write(directory.join(name), text) };
@@ -318,10 +355,18 @@ pub fn verify_exhibit(
     let (newer_registry, records_as_of_ms) =
         add_records().context("the newer records are invalid")?;
 
+    let other_ratings = (options.other_rating.as_ref()).map_or(Vec::new(), |rating| {
+        exhibit.list_other_ratings(rating, &options.requirements.sites)
+    });
     let derived = exhibit.compare_file(READINGS_FILE, |output| {
         let newer_registry =
             Some(&newer_registry).filter(|_| newer_registry.len() > exhibit.registry.len());
-        exhibit.derive_rows(newer_registry, options.timestamp_roots.as_ref(), output)
+        exhibit.derive_rows(
+            newer_registry,
+            options.timestamp_roots.as_ref(),
+            &other_ratings,
+            output,
+        )
     })?;
     let report_warning = exhibit.check_summary_files(&derived)?;
     check_manifest(&exhibit.files, &exhibit.header)?;
@@ -335,6 +380,10 @@ pub fn verify_exhibit(
         .check(&newer_registry, ranges, &findings)?;
     let warnings = [
         report_warning,
+        (options.other_rating.is_some() && other_ratings.is_empty()).then(|| {
+            "--rating was not applied, because no rating derives the totals of a selected site"
+                .to_owned()
+        }),
         describe_stale_records(&findings).filter(|_| has_records),
         describe_missing_tokens(&findings).filter(|_| options.timestamp_roots.is_some()),
         (exhibit.header.version == 1 && !options.requirements.sites.is_empty()).then(|| {

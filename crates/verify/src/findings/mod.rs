@@ -16,7 +16,7 @@ pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
 use crate::anchors::Anchors;
 use crate::page_check::CheckedPage;
 use crate::totals::SiteTotals;
-use crate::{Header, LabelChange, TotalChange};
+use crate::{Header, LabelChange, OtherRatingTotals, TotalChange};
 
 /// Why an omission cannot be excluded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -74,6 +74,7 @@ pub struct Findings {
     pub sensors: Vec<SensorFindings>,
     pub totals: Vec<SiteTotals>,
     pub total_changes: Vec<TotalChange>,
+    pub other_rating_totals: Vec<OtherRatingTotals>,
     /// The ids of the activations whose time no cell attests and no migration lists.
     pub unattested_activations: Vec<String>,
     /// The causes of `completeness_warnings` that hold without newer records.
@@ -173,6 +174,7 @@ impl<'a> FindingsBuilder<'a> {
             derived_row_count: 0,
             totals: Vec::new(),
             total_changes: Vec::new(),
+            other_rating_totals: Vec::new(),
             unattested_activations: Vec::new(),
             incompleteness: BTreeSet::new(),
         };

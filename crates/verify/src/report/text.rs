@@ -178,6 +178,15 @@ impl fmt::Display for Findings {
         for change in &self.total_changes {
             writeln!(output, "  {:<20} {change}", get_label(change.cause))?;
         }
+        if !self.other_rating_totals.is_empty() {
+            writeln!(
+                output,
+                "\nTotals with --rating instead of the exhibit's ratings and shifts"
+            )?;
+        }
+        for totals in &self.other_rating_totals {
+            writeln!(output, "  {:<20} {totals}", format!("{:?}", totals.site))?;
+        }
         Ok(())
     }
 }
