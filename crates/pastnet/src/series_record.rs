@@ -168,7 +168,7 @@ pub fn submit_entries(
 ) -> Result<()> {
     entries
         .iter()
-        .for_each(|entry| eprintln!("Adding {}.", describe_entry(entry)));
+        .for_each(|entry| eprintln!("Requested: {}.", describe_entry(entry)));
     require_confirmation("Sign and send it?", is_confirmed)?;
     let records = session.add_series_entries(entries)?;
     if records.len() < entries.len() {
