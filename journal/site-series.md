@@ -80,3 +80,9 @@ made a whole archive unusable after a replacement in a cell's last hour, so only
 after a correction. A difference between `total` and the API that looked like the new as-of limit was the replica keeping an `unverifiable`
 verdict that the stations had since raised.
 With the new replica and feed, 12 seeds and 20 rounds of 700 to 1,600 rows showed no difference.
+
+## Records that no summary names
+
+Summaries force a record into an exhibit, but its maker can add any subset of later records, attestations and revocations. Rejecting those would reject an honest export that
+races with a new record, and ignoring them would make `total` and `exhibit` differ. They are reported instead. A test of the stored time alone would miss a revocation, so the test is whether `k + 1`
+summaries of a page name the record: any two quorums share that many slots, and `k` captured stations cannot supply them.

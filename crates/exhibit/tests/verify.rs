@@ -315,6 +315,67 @@ fn report_shows_how_stage_became_volume_and_every_record() {
     }
 }
 
+#[test]
+fn records_without_effect_are_printed_with_their_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut gauge = Gauge::with_ratings(History::new(1));
+    let retained = Vec::from_iter(
+        (gauge.cell.registry.list_series_records(SENSOR).iter())
+            .map(|stored| stored.record.clone()),
+    );
+    gauge.sign_record(0.0..72.0, SeriesEffect::Flag("never stored".to_owned()));
+    let text = gauge.write(&directory.path().join("before")).to_string();
+    assert_eq!(text.matches("Without effect").count(), 2, "{text}");
+    assert!(text.contains("it was withdrawn by record") && text.contains("has not attested"));
+
+    // The revocation voids the flag, and the withdrawal of an exclusion.
+    gauge.cell.revoke_operator(&Vec::from_iter(&retained));
+    let path = directory.path().join("after");
+    let text = gauge.write(&path).to_string();
+    assert_eq!(text.matches("its key was revoked").count(), 2, "{text}");
+    let report = read_text(&path, "report.html");
+    assert!(report.contains("has voided 2 of its") && report.contains("Withdrawal without effect"));
+    assert_eq!(report.matches("revoked that key in record").count(), 2);
+}
+
+#[test]
+fn records_that_the_summaries_do_not_name_are_reported() {
+    let mut gauge = Gauge::with_ratings(History::new(1));
+    let unattested = gauge.sign_record(0.0..1.0, SeriesEffect::Exclude);
+    let range = pastnet_evidence::read::SensorRange {
+        sensor: SENSOR,
+        from_ms: START_MS,
+        to_ms: END_MS,
+    };
+    let create_page = |gauge: &Gauge| {
+        create_sensor_page(&gauge.cell, range, END_MS, &create_day_readings(0), &[])
+    };
+    let is_reported = |later: &Gauge, later_summary_count: usize| {
+        let mut page = create_page(&gauge);
+        page.summaries[..later_summary_count]
+            .clone_from_slice(&create_page(later).summaries[..later_summary_count]);
+        let directory = tempfile::tempdir().unwrap();
+        let findings = write_exhibit(directory.path(), &later.cell, vec![page]);
+        let is_reported = findings.describe_unlisted_records().is_some();
+        assert_eq!(
+            read_text(directory.path(), "report.html").contains("Unconfirmed records"),
+            is_reported
+        );
+        is_reported
+    };
+    let [mut added, mut attested, mut revoked] = [(); 3].map(|()| gauge.clone());
+    added.add_record(1.0..9.0, SeriesEffect::Exclude);
+    attested.cell.attest_record(&unattested, END_MS);
+    revoked.cell.revoke_operator(&[]);
+    let k = usize::from(gauge.cell.registry.parameters().quorum.k);
+    for later in [added, attested, revoked] {
+        assert_eq!(
+            [0, k, k + 1].map(|count| is_reported(&later, count)),
+            [true, true, false]
+        );
+    }
+}
+
 /// The total and the covered hours of each day.
 type DayTotals = Vec<(Option<f64>, f64)>;
 

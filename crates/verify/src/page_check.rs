@@ -1,12 +1,13 @@
 //! Checks one page of evidence and computes its verdicts.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
 use pastnet_evidence::{
-    Reading, Registry, SignatureVerifier, SlotListing, VerifiedExcerpt, evaluate_sensor,
+    Hash, Reading, Registry, SignatureVerifier, SlotListing, VerifiedExcerpt, evaluate_sensor,
     reevaluate_sensor, verify_excerpts,
 };
 
@@ -39,6 +40,8 @@ pub(crate) struct CheckedPage {
     pub has_trusted_summaries: bool,
     /// The same under the newer registry.
     pub still_has_trusted_summaries: bool,
+    /// The records that `k + 1` of the summaries name, if the sensor has series records.
+    pub listed_record_ids: Vec<Hash>,
     pub key_periods: Option<RangeInclusive<u32>>,
     pub anchors: Anchors,
 }
@@ -136,6 +139,10 @@ impl PageChecker<'_> {
                 range,
                 &page.summaries,
             ),
+            listed_record_ids: match registry.list_all_series_records(range.sensor) {
+                [] => Vec::new(),
+                _ => list_common_record_ids(&page.summaries, usize::from(quorum.k) + 1),
+            },
             key_periods: periods
                 .clone()
                 .min()
@@ -151,6 +158,19 @@ impl PageChecker<'_> {
             readings: evaluation.readings,
         })
     }
+}
+
+/// Returns the record ids that at least `min_count` of `summaries` name.
+fn list_common_record_ids(summaries: &[SummaryExcerpt], min_count: usize) -> Vec<Hash> {
+    let mut ids = Vec::from_iter(
+        (summaries.iter()).flat_map(|summary| BTreeSet::from_iter(&summary.record_ids)),
+    );
+    ids.sort_unstable();
+    let groups = ids.chunk_by(|first, second| first == second);
+    groups
+        .filter(|group| group.len() >= min_count)
+        .map(|group| *group[0])
+        .collect()
 }
 
 /// Returns whether `k + 1` of `summaries` were signed with keys that no declaration or retirement

@@ -1,11 +1,34 @@
 //! The ratings, shifts and annotations that concern an exhibit's rows.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use pastnet_evidence::{Registry, SeriesEffect};
+use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SeriesEntry};
 use pastnet_rows::{EffectiveEntry, SensorSeries, intersect_ranges};
 
 use crate::SensorFindings;
+
+pub(crate) fn get_entry(record: &Record) -> Option<&SeriesEntry> {
+    match record.get_body() {
+        RecordBody::Series(series) => series.entry.as_ref(),
+        _ => None,
+    }
+}
+
+/// Returns the part of the range of `sensor` to which `entry` applies, or `None` if that is empty.
+pub(crate) fn get_applied_range_ms(
+    entry: &SeriesEntry,
+    sensor: &SensorFindings,
+) -> Option<Range<u64>> {
+    let end_ms = match entry.effect {
+        SeriesEffect::Withdrawal(_) => return None,
+        SeriesEffect::MeterChange { .. } => entry.from_ms.saturating_add(1),
+        _ => entry.to_ms.unwrap_or(u64::MAX),
+    };
+    // A registered installation time does not keep a record from applying to earlier readings.
+    let range_ms = intersect_ranges(&(entry.from_ms..end_ms), &(sensor.from_ms..sensor.to_ms));
+    Some(range_ms).filter(|range_ms| !range_ms.is_empty())
+}
 
 pub(crate) fn get_effect_name(effect: &SeriesEffect) -> &'static str {
     match effect {

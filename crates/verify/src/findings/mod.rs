@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
-use pastnet_evidence::{Reading, Registry, RootFingerprint, get_period_start_ms};
+use pastnet_evidence::{Hash, Reading, Registry, RootFingerprint, get_period_start_ms};
 use pastnet_protocol::{CellId, Payload, ReadingRef, SensorId};
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
@@ -15,6 +15,7 @@ use self::sensor::SensorAccumulator;
 pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
 use crate::anchors::Anchors;
 use crate::page_check::CheckedPage;
+use crate::record_status::{RecordStatus, list_record_statuses};
 use crate::totals::SiteTotals;
 use crate::{Header, LabelChange, OtherRatingTotals, TotalChange};
 
@@ -69,6 +70,8 @@ pub struct Findings {
     pub amendments: Vec<LabelChange>,
     /// How the newer records change the ratings, shifts and annotations of the rows.
     pub series_changes: BTreeSet<String>,
+    /// The exhibit's series records that are inactive or unlisted.
+    pub record_statuses: BTreeSet<RecordStatus>,
     /// The rows that ratings derive. The other row counts do not include them.
     pub derived_row_count: u64,
     pub sensors: Vec<SensorFindings>,
@@ -121,6 +124,20 @@ impl Findings {
         objections
     }
 
+    /// Returns a notice if the exhibit's maker was free to choose some of its series records. That is no
+    /// objection, because a record that is stored during an export, or a captured station, causes it too.
+    pub fn describe_unlisted_records(&self) -> Option<String> {
+        let unlisted = self
+            .record_statuses
+            .iter()
+            .filter(|status| status.is_unlisted);
+        let count = BTreeSet::from_iter(unlisted.map(|status| &status.id)).len();
+        (count > 0).then(|| format!(
+            "the stations' summaries do not confirm {count} of the ratings and annotations, so the exhibit's \
+             maker may have left out others that change a total; check with --records, or ask for a new exhibit"
+        ))
+    }
+
     pub fn is_conclusive(&self) -> bool {
         self.list_objections().is_empty()
     }
@@ -151,6 +168,7 @@ pub(crate) struct FindingsBuilder<'a> {
     version: u32,
     sensors: Vec<SensorAccumulator<'a>>,
     sensor_indices: BTreeMap<SensorId, usize>,
+    listed_record_ids: BTreeSet<(SensorId, Hash)>,
     findings: Findings,
 }
 
@@ -171,6 +189,7 @@ impl<'a> FindingsBuilder<'a> {
             sensors: Vec::new(),
             amendments: Vec::new(),
             series_changes: BTreeSet::new(),
+            record_statuses: BTreeSet::new(),
             derived_row_count: 0,
             totals: Vec::new(),
             total_changes: Vec::new(),
@@ -186,6 +205,7 @@ impl<'a> FindingsBuilder<'a> {
             version: header.version,
             sensors: sensors.collect::<Result<_>>()?,
             sensor_indices: ranges.iter().map(|range| range.sensor).zip(0..).collect(),
+            listed_record_ids: BTreeSet::new(),
             findings,
         })
     }
@@ -215,15 +235,23 @@ impl<'a> FindingsBuilder<'a> {
                 findings.completeness_warnings.insert(recovery.to_string());
             }
         }
+        (self.listed_record_ids).extend(
+            page.listed_record_ids
+                .iter()
+                .map(|id| (page.range.sensor, *id)),
+        );
         self.sensors[self.sensor_indices[&page.range.sensor]].add_page(page);
     }
 
     pub fn finish(self, exhibit_id: String) -> Findings {
         let as_of_times_ms = self.sensors.iter().map(|sensor| sensor.latest_as_of_ms);
+        let declarations_as_of_ms = as_of_times_ms.min().unwrap_or(0);
+        let sensors = sensor::finish_sensors(self.sensors, self.version);
         Findings {
             exhibit_id,
-            declarations_as_of_ms: as_of_times_ms.min().unwrap_or(0),
-            sensors: sensor::finish_sensors(self.sensors, self.version),
+            declarations_as_of_ms,
+            record_statuses: list_record_statuses(self.registry, &sensors, &self.listed_record_ids),
+            sensors,
             ..self.findings
         }
     }

@@ -15,7 +15,7 @@ use super::series_facts::{SeriesRecordFacts, list_series_records};
 use super::{Extent, Plot, Plots};
 use crate::findings::Incompleteness;
 use crate::totals::{Explanation, SiteTotals, collect_ranges, format_sum, format_unannotated_sum};
-use crate::{Findings, Header, SensorFindings, Stretch};
+use crate::{Findings, Header, RecordStatus, SensorFindings, Stretch};
 
 /// The coordinates of a figure's marks run from 0 to this.
 const FIGURE_SIZE: u64 = 1000;
@@ -54,6 +54,7 @@ pub(super) struct Facts<'a> {
     unannotated_total_sum: Option<String>,
     derived_row_count: u64,
     series_records: Vec<SeriesRecordFacts<'a>>,
+    record_statuses: &'a BTreeSet<RecordStatus>,
     stations: Vec<StationFacts<'a>>,
 }
 
@@ -386,6 +387,7 @@ pub(super) fn collect_facts<'a>(
         unannotated_total_sum: format_unannotated_sum(&findings.totals),
         derived_row_count: findings.derived_row_count,
         series_records: list_series_records(registry, &sensors),
+        record_statuses: &findings.record_statuses,
         stations: stations.collect(),
     }
 }

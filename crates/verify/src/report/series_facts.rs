@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SeriesEntry};
+use pastnet_evidence::{Registry, SeriesEntry};
 use pastnet_rows::intersect_ranges;
 use serde::Serialize;
 
 use super::facts::{RecordFacts, describe_record};
 use crate::SensorFindings;
-use crate::series_records::get_effect_name;
+use crate::series_records::{get_applied_range_ms, get_effect_name, get_entry};
 
 /// A rating, a shift or an annotation, in force or not.
 #[derive(Serialize)]
@@ -33,13 +33,6 @@ struct WithdrawalFacts<'a> {
     stored_ms: u64,
 }
 
-fn get_entry(record: &Record) -> Option<&SeriesEntry> {
-    match record.get_body() {
-        RecordBody::Series(series) => series.entry.as_ref(),
-        _ => None,
-    }
-}
-
 /// Lists the series records whose range overlaps the time for which the exhibit covers one of their
 /// `sensors`, by site and then by their start.
 pub(super) fn list_series_records<'a>(
@@ -56,17 +49,9 @@ pub(super) fn list_series_records<'a>(
             let Some(entry) = get_entry(record) else {
                 continue;
             };
-            let end_ms = match entry.effect {
-                SeriesEffect::Withdrawal(_) => continue,
-                SeriesEffect::MeterChange { .. } => entry.from_ms.saturating_add(1),
-                _ => entry.to_ms.unwrap_or(u64::MAX),
-            };
-            // A registered installation time does not keep a record from applying to earlier readings.
-            let applied_ms =
-                intersect_ranges(&(entry.from_ms..end_ms), &(sensor.from_ms..sensor.to_ms));
-            if applied_ms.is_empty() {
+            let Some(applied_ms) = get_applied_range_ms(entry, sensor) else {
                 continue;
-            }
+            };
             let concerned_ms = Some(intersect_ranges(&applied_ms, &covered_ms))
                 .filter(|range_ms| !range_ms.is_empty())
                 .unwrap_or(applied_ms);

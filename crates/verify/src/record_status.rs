@@ -1,0 +1,174 @@
+//! The series records that have no effect, or that an exhibit's maker was free to leave out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use pastnet_evidence::{Hash, Record, RecordBody, Registry, SeriesEffect};
+use pastnet_protocol::SensorId;
+use pastnet_rows::format_timestamp;
+use serde::Serialize;
+
+use crate::SensorFindings;
+use crate::series_records::{get_applied_range_ms, get_effect_name, get_entry};
+
+/// Why a series record has no effect.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum InactiveCause {
+    /// `issued_at_ms` is the date that the root key gave the revocation.
+    Revoked {
+        id: String,
+        issued_at_ms: u64,
+    },
+    Unattested,
+    Withdrawn {
+        id: String,
+        stored_ms: u64,
+    },
+}
+
+impl fmt::Display for InactiveCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Revoked { id, issued_at_ms } => {
+                let time = format_timestamp(*issued_at_ms);
+                write!(
+                    formatter,
+                    "its key was revoked by record {id:.12}, dated {time}"
+                )
+            }
+            Self::Unattested => write!(formatter, "the cell has not attested its stored time"),
+            Self::Withdrawn { id, stored_ms } => {
+                let time = format_timestamp(*stored_ms);
+                write!(
+                    formatter,
+                    "it was withdrawn by record {id:.12}, stored at {time}"
+                )
+            }
+        }
+    }
+}
+
+/// A series record that is inactive, unlisted or both.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct RecordStatus {
+    pub site: String,
+    pub issued_at_ms: u64,
+    pub id: String,
+    pub kind: &'static str,
+    pub variable: String,
+    pub signer: Option<String>,
+    pub reason: String,
+    pub stored_ms: Option<u64>,
+    /// The record that a withdrawal names.
+    pub withdrawn_id: Option<String>,
+    pub inactive_cause: Option<InactiveCause>,
+    /// No page of its sensor has `k + 1` summaries that name it. Also true if that holds for all its
+    /// attestations, or for the revocation of its signer.
+    pub is_unlisted: bool,
+}
+
+impl fmt::Display for RecordStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            kind,
+            id,
+            variable,
+            site,
+            ..
+        } = self;
+        let signer = self.signer.as_deref().unwrap_or_default();
+        write!(
+            formatter,
+            "{kind} {id:.12} of {variable:?} at site {site:?}, signed by {signer:?}"
+        )
+    }
+}
+
+/// Returns the latest revocation of each revoked key.
+fn collect_revocations(registry: &Registry) -> BTreeMap<[u8; 32], &Record> {
+    let mut revocations =
+        Vec::from_iter(
+            registry
+                .list_records()
+                .filter_map(|record| match record.get_body() {
+                    RecordBody::Revocation(revocation) => Some((revocation.key, record)),
+                    _ => None,
+                }),
+        );
+    revocations.sort_by_key(|(_, record)| (record.get_issued_at_ms(), record.id()));
+    revocations.into_iter().collect()
+}
+
+/// Lists the inactive or unlisted series records that concern the ranges of `sensors`. `listed_ids` has,
+/// for each sensor, the records that `k + 1` summaries of one page name.
+pub(crate) fn list_record_statuses(
+    registry: &Registry,
+    sensors: &[SensorFindings],
+    listed_ids: &BTreeSet<(SensorId, Hash)>,
+) -> BTreeSet<RecordStatus> {
+    let revocations = collect_revocations(registry);
+    let mut statuses = BTreeSet::new();
+    for sensor in sensors {
+        let cell = sensor.id.cell();
+        let is_listed = |record: &Record| listed_ids.contains(&(sensor.id, record.id()));
+        let stored_records = registry.list_series_records(sensor.id).into_iter();
+        let withdrawals = BTreeMap::from_iter(
+            stored_records.filter_map(|stored| Some((stored.record.id(), stored.withdrawal?))),
+        );
+        let get_status = |record: &Record| {
+            let entry = get_entry(record)?;
+            let withdrawn_id = match entry.effect {
+                SeriesEffect::Withdrawal(id) => Some(id),
+                _ => None,
+            };
+            // A withdrawal applies whatever site, variable and range it states.
+            let subject =
+                withdrawn_id.map_or(Some(entry), |id| get_entry(registry.get_record(&id)?))?;
+            get_applied_range_ms(subject, sensor)?;
+            let stored_ms = registry.get_stored_time_ms(record, cell);
+            let revocation = revocations.get(record.get_signer()).copied();
+            let inactive_cause = match revocation.filter(|_| !registry.is_record_effective(record))
+            {
+                Some(revocation) => Some(InactiveCause::Revoked {
+                    id: hex::encode(revocation.id()),
+                    issued_at_ms: revocation.get_issued_at_ms(),
+                }),
+                None if stored_ms.is_none() => Some(InactiveCause::Unattested),
+                None => withdrawals
+                    .get(&record.id())
+                    .map(|&(withdrawal, stored_ms)| InactiveCause::Withdrawn {
+                        id: hex::encode(withdrawal.id()),
+                        stored_ms,
+                    }),
+            };
+            let has_listed_time = (registry.list_stored_times(&record.id(), cell))
+                .any(|(attestation, _)| is_listed(attestation));
+            let is_unlisted = !(is_listed(record)
+                && (has_listed_time || stored_ms.is_none())
+                && revocation.is_none_or(is_listed));
+            (is_unlisted || inactive_cause.is_some()).then(|| RecordStatus {
+                site: subject.site.clone(),
+                issued_at_ms: record.get_issued_at_ms(),
+                id: hex::encode(record.id()),
+                kind: get_effect_name(&entry.effect),
+                variable: subject.variable.clone(),
+                signer: registry
+                    .get_signer_name(record.get_signer())
+                    .map(str::to_owned),
+                reason: entry.reason.clone(),
+                stored_ms,
+                withdrawn_id: withdrawn_id.map(hex::encode),
+                inactive_cause,
+                is_unlisted,
+            })
+        };
+        statuses.extend(
+            registry
+                .list_all_series_records(sensor.id)
+                .iter()
+                .filter_map(get_status),
+        );
+    }
+    statuses
+}
