@@ -102,6 +102,7 @@ proptest! {
         prop_assert_eq!(extract(usize::MAX), Vec::from_iter(leaves.iter().step_by(3).cloned()));
         prop_assert_eq!(extract(leaves[0].len()), &leaves[..1]);
         prop_assert_eq!(reader.extract_leaves(&[0, 0], usize::MAX), None);
+        prop_assert_eq!(reader.extract_leaves(&[0, u32::MAX, 1], usize::MAX), reader.extract_leaves(&[0], usize::MAX));
         for (index, leaf) in leaves.iter().enumerate() {
             let sensor = LeafRef::parse(leaf).unwrap().sensor();
             let excerpt = reader.read_excerpt(sensor).unwrap().unwrap();

@@ -81,7 +81,7 @@ impl Segment {
 
     /// Like [`Self::build`], with only one group of `leaves` in memory at a time.
     pub fn collect(cell: CellId, leaves: impl Iterator<Item: AsRef<[u8]>>) -> io::Result<Self> {
-        let mut leaves = leaves.peekable();
+        let mut leaves = leaves.fuse().peekable();
         if leaves.peek().is_none() {
             return Err(create_data_error("segment has no leaves"));
         }
