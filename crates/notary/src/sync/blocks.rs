@@ -8,6 +8,7 @@ use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
+use self::BlockClass::{Recent, Volatile, Witnessed};
 use super::reconciler::*;
 use crate::Result;
 use crate::context::SlotIo;
@@ -278,9 +279,10 @@ fn get_block_id(mut block: Block<'_>) -> BlockId {
 }
 
 impl BlockSet {
-    /// Returns the first and last timestamp of the recent blocks, and the age of a copy that began
-    /// at the monotonic `started_ms`. The blocks that a peer has stored since are not needed.
-    pub fn create_filter(io: &SlotIo<'_>, started_ms: u64) -> (u64, u64, u64) {
+    /// Returns the first and last timestamp of the recent blocks, the age of a copy that began at the
+    /// monotonic `started_ms`, and `from_ms`. Only what a peer stored between those two is needed. An intact
+    /// disk holds all that it acknowledged, and each earlier forgery would lengthen every peer's list.
+    pub fn create_filter(io: &SlotIo<'_>, started_ms: u64) -> [u64; 4] {
         let (context, wall_ms) = (io.context, io.context.now.wall_ms);
         // The backfill of `ReadingSet` has brought the witnesses from `recent_ms` on.
         let recent_ms =
@@ -288,7 +290,11 @@ impl BlockSet {
         let age_ms = context.now.monotonic_ms - started_ms;
         // Blocks after `cutoff_ms` may be in flight, so that their digests would differ.
         let cutoff_ms = wall_ms.saturating_sub(age_ms + context.get_transit_ms());
-        (recent_ms.min(cutoff_ms), cutoff_ms, age_ms)
+        let vouched_ms = io.store.ledger().get_last_vouched_ms() * u64::from(!io.store.is_stale());
+        let margin_ms = context.parameters().clock_tolerance_ms + context.get_transit_ms();
+        let from_ms = vouched_ms.saturating_sub(margin_ms).min(cutoff_ms);
+        let recent_ms = recent_ms.clamp(from_ms, cutoff_ms);
+        [recent_ms, cutoff_ms, age_ms, from_ms]
     }
 }
 
@@ -302,37 +308,34 @@ impl ItemSet for BlockSet {
 
     fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
         let (context, ledger) = (io.context, io.store.ledger());
-        let (recent_ms, cutoff_ms, age_ms): (u64, u64, u64) =
+        let [recent_ms, cutoff_ms, age_ms, from_ms] =
             decode_value(&query.filter).unwrap_or_default();
         let latest_ms = context.now.wall_ms + context.parameters().clock_tolerance_ms;
         let started_s = match context.is_clock_confirmed {
             true => latest_ms.saturating_sub(age_ms) / 1000,
             false => u64::MAX,
         };
+        let is_new = |row: &&Row| !(1..from_ms / 1000).contains(&row.stored_s.into());
         // Variants can have equal ids, which must count only once towards `PAGE_IDS`.
         let mut ids = BTreeSet::new();
-        for class in [
-            BlockClass::Recent,
-            BlockClass::Witnessed,
-            BlockClass::Volatile,
-        ] {
+        for class in [Recent, Witnessed, Volatile] {
             for series in ledger.list_series() {
                 let base_key = (class as u64) << 62 | u64::from(series.sensor().number()) << 32;
                 if ids.len() > PAGE_IDS || base_key | u64::from(u32::MAX) < query.from_key {
                     continue;
                 }
-                let is_recent = class == BlockClass::Recent;
+                let is_recent = class == Recent;
                 let view = is_recent.then(|| series.view_timestamps(recent_ms, cutoff_ms));
                 let unsettled = (!is_recent).then(|| ledger.list_unsettled_rows(series));
                 let rows = view.iter().flat_map(|view| view.rows());
-                for row in rows.chain(unsettled.into_iter().flatten()) {
+                for row in rows.chain(unsettled.into_iter().flatten().filter(is_new)) {
                     let block = Block::offer_row(series.sensor(), row, ledger.rules());
                     let is_listed = if (recent_ms..cutoff_ms).contains(&row.timestamp_ms) {
                         is_recent && !row.is_unsupported_testimony()
                     } else if row.timestamp_ms < cutoff_ms && block.witnesses.is_some() {
-                        class == BlockClass::Witnessed
+                        class == Witnessed
                     } else {
-                        class == BlockClass::Volatile && u64::from(row.stored_s) <= started_s
+                        class == Volatile && u64::from(row.stored_s) <= started_s
                     };
                     let key = base_key | u64::from(row.index);
                     if is_listed && key >= query.from_key {

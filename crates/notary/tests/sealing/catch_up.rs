@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::captured::SENSOR;
 use crate::cell::{CELL, STATION_COUNT, TestCell};
+use crate::conflicts::{count_listed_forgeries, save_forged_blocks};
 use crate::{INTERVAL_MS, assert_all_sealed, find_chunk_request, has_items, start_cell};
 
 /// Makes the filter record what `select` returns for each message, and deliver the message.
@@ -117,6 +118,24 @@ fn restart_that_missed_nothing_receives_only_digests() {
     assert!(cell.get_status(6).is_caught_up);
     // The ids of the 2,100 testimonies would take 23 KB from each peer.
     assert!(cell.copied_bytes[6] < 6000, "{}", cell.copied_bytes[6]);
+}
+
+#[test]
+fn only_a_stale_disk_copies_the_blocks_from_before_its_last_vouch() {
+    let mut cell = start_unsealed_cell();
+    let (restarted, peer) = (cell.find_holder(0), cell.find_holder(1));
+    cell.run_for(30_000);
+    save_forged_blocks(&mut cell, peer, 0..10);
+    cell.run_for(20_000);
+    cell.stations[restarted].node = None;
+    save_forged_blocks(&mut cell, peer, 10..13);
+    cell.run_for(10_000);
+    for expected_count in [3, 13] {
+        cell.restart(restarted);
+        cell.run_for(5000);
+        assert_eq!(count_listed_forgeries(&mut cell, restarted), expected_count);
+        cell.stations[restarted].data.erase();
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use pastnet_protocol::{MAX_WINDOW_LENGTH, SensorId};
 use serde::{Deserialize, Serialize};
 
 use super::{OpenWindow, Series, group_by_index};
-use crate::ledger::row::{Row, Source};
+use crate::ledger::row::{Row, Source, flag};
 use crate::ledger::{CellState, Ledger, Rules};
 
 /// How late a sensor's next block may be before a notary suspects that only its peers received it.
@@ -132,6 +132,13 @@ impl Ledger {
         (series.rows.iter()).filter(move |row| {
             !row.is_unsupported_testimony() && !series.is_row_redundant(row, quorum)
         })
+    }
+
+    /// Returns the latest storage time of an unpacked reading that this notary vouched for, or 0.
+    pub fn get_last_vouched_ms(&self) -> u64 {
+        let rows = self.series.iter().flat_map(|series| &series.rows);
+        let vouched = rows.filter(|row| row.has(flag::VOUCHED));
+        u64::from(vouched.map(|row| row.stored_s).max().unwrap_or(0)) * 1000
     }
 
     /// Returns the last `limit` index ranges after the closed ones that have no row, both ends included.
