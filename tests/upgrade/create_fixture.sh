@@ -51,7 +51,9 @@ if [ "$("$binary" --version)" != 'pastnet 0.1.0' ]; then
     sleep 12
     "$binary" retire --sensor stolen --reason cloned --yes
     "$binary" exhibit --site site-2 --total flow --unit m3 --from "$amendment_time" --to now --output exhibit-total
-    "$binary" init --deployment radio --stations 7 --sensors 1 --sample-period 5m --radio lora-sf7
+    radio_options=(--radio lora-sf7)
+    [ "$("$binary" --version)" = 'pastnet 0.2.0' ] || radio_options+=(--radio-region US915)
+    "$binary" init --deployment radio --stations 7 --sensors 1 --sample-period 5m "${radio_options[@]}"
     rm -r clone ./*.csv radio/stations/station-[1-6]
 fi
 
