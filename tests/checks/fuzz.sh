@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs each fuzz target for $FUZZ_SECONDS, starting from the golden files. Arguments select targets.
+# Runs each fuzz target for $FUZZ_SECONDS, starting from the golden files and fuzz/seeds. Arguments select targets.
 set -euo pipefail
 renice --priority 19 $$ > /dev/null
 cd "$(dirname "$0")/../.."
@@ -10,6 +10,7 @@ command -v cargo-fuzz > /dev/null ||
 
 cargo fmt --manifest-path fuzz/Cargo.toml --check
 mkdir -p fuzz/corpus/{exhibit,secret_state}
+cp -r fuzz/seeds/* fuzz/corpus
 cp crates/exhibit/tests/golden/v1/{evidence.jsonl,registry.txt} fuzz/corpus/exhibit
 cp crates/evidence/tests/golden/signer-v1.bin crates/sensor/tests/state_machine/state-v1.bin \
     fuzz/corpus/secret_state
