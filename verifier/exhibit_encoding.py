@@ -44,8 +44,14 @@ def create_object(members: list[tuple[str, Any]]) -> Json:
     return dict(members)
 
 
+def parse_integer(text: str) -> int | float:
+    """Negative zero exists only as a float."""
+    return -0.0 if text == "-0" else int(text)
+
+
 def parse_json(text: bytes) -> Json:
-    return cast(Json, json.loads(text.decode(), object_pairs_hook=create_object))
+    value = json.loads(text.decode(), object_pairs_hook=create_object, parse_int=parse_integer)
+    return cast(Json, value)
 
 
 def get_integer(value: object) -> int:

@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import NamedTuple
 
 from exhibit_encoding import (
@@ -29,6 +29,7 @@ LENGTHS = {
     ("in", "inch", "inches"): 254,
 }
 ANNOTATIONS = "flag", "exclude", "offset"
+QUALIFIER_WORDS = "excluded", "offset", "shifted", "outside_rating", "overflow"
 
 
 def parse_number(text: str) -> Number:
@@ -36,6 +37,7 @@ def parse_number(text: str) -> Number:
     whole, _, places = text.partition(".")
     number = Number(int(whole + places), len(places))
     require(number.mantissa in MANTISSAS, f"the digits of {text!r} exceed 64 bits")
+    require(str(number) == text, f"the decimal {text!r} is not canonical, expected {number}")
     return number
 
 
@@ -204,13 +206,16 @@ class SeriesEntry:
             case "shift" | "offset":
                 return parse_number(content)
             case "flag":
-                return get_text(content)
+                flag = get_text(content)
+                is_ambiguous = flag in ("", *QUALIFIER_WORDS) or ";" in flag
+                require(not is_ambiguous, f"the flag {flag!r} would make a qualifier ambiguous")
+                return flag
             case "meter_change":
                 members = get_members(content, "last", "first")
                 return [None if item is None else parse_number(item) for item in members]
             case "withdrawal":
-                require(re.fullmatch("[0-9a-fA-F]{64}", content), f"{content!r} is not a record id")
-                return content.lower()
+                require(re.fullmatch("[0-9a-f]{64}", content), f"{content!r} is not a record id")
+                return content
         raise ValueError(f"the effect {self.kind!r} is unknown")
 
 
@@ -257,14 +262,9 @@ class Channel:
                 corrected = add_numbers([derived, *self.offsets])
             is_outside = bool(stage and not derived)
             has_overflow = not corrected and not is_outside
-        words = {
-            "excluded": self.is_excluded,
-            "offset": self.has_offset,
-            "shifted": self.shift,
-            "outside_rating": is_outside or (measured and not number),
-            "overflow": has_overflow,
-        }
-        qualifier = ";".join([*(word for word, holds in words.items() if holds), *self.flags])
+        is_either_outside = is_outside or (measured and not number)
+        conditions = self.is_excluded, self.has_offset, self.shift, is_either_outside, has_overflow
+        qualifier = ";".join([*compress(QUALIFIER_WORDS, conditions), *self.flags])
         return RowValues(number, corrected, qualifier, is_outside)
 
     def derive_number(self, measured: Number | None) -> Number | None:

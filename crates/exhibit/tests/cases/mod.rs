@@ -7,6 +7,7 @@ mod dispute;
 mod forged_series;
 pub mod gauge;
 mod genuine;
+mod malformed_series;
 mod random;
 mod random_series;
 mod random_totals;
@@ -137,6 +138,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     random::add_cases(&mut writer);
     random_totals::add_cases(&mut writer);
     forged_series::add_cases(&mut writer);
+    malformed_series::add_cases(&mut writer);
     random_series::add_cases(&mut writer);
     writer.add_released_cases();
     writer.cases
