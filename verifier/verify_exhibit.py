@@ -299,6 +299,7 @@ def list_verified(
 def list_warnings(
     exhibit: Exhibit, page: Page, verified: list[Reading], newer: Registry
 ) -> Iterator[str]:
+    name = exhibit.registry.find_sensor(page.sensor).name
     if not page.is_trusted(newer):
         yield "completeness is unproven: at most k summaries have a trusted signature"
     for recovery in exhibit.registry.list_values("recovery"):
@@ -312,14 +313,14 @@ def list_warnings(
         for reading in verified:
             is_verified = reading in verdicts and verdicts[reading].verdict == "verified"
             if parse_values(reading.payload) and not is_verified:
-                yield f"under {cause}, a row of sensor {page.sensor} is no longer verified"
+                yield f"under {cause}, a row of sensor {name!r} is no longer verified"
     registries = exhibit.registry, newer
     for from_ms, _ in (item for source in registries for item in source.list_versions(page.sensor)):
         time_ms = max(from_ms, page.range.start)
         old, new = (source.find_sensor(page.sensor, time_ms) for source in registries)
         is_changed = (old.site, old.name, old.variables) != (new.site, new.name, new.variables)
         if is_changed and time_ms < min(page.range.stop, page.as_of_ms):
-            yield f"the newer records amend the labels of sensor {page.sensor}"
+            yield f"the newer records amend the labels of sensor {name!r}"
 
 
 def list_series_ids(registry: Registry, sensor: int, from_ms: int, to_ms: int) -> list[str]:
@@ -363,7 +364,8 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     for sensor, until_ms in complete_times.items():
         scope = sensor, exhibit.ranges[sensor].start, until_ms
         if list_series_ids(exhibit.registry, *scope) != list_series_ids(newer, *scope):
-            warnings.add(f"the newer records change the ratings or annotations of sensor {sensor}")
+            name = exhibit.registry.find_sensor(sensor).name
+            warnings.add(f"the newer records change the ratings or annotations of sensor {name!r}")
     for recalculation in recalculations:
         for cause, change in recalculation.list_changes():
             if causes[cause] is exhibit.registry:
