@@ -14,7 +14,14 @@ pub(crate) struct Comparer<R> {
 }
 
 fn count_lines(bytes: &[u8]) -> usize {
-    bytes.iter().filter(|byte| **byte == b'\n').count()
+    // A sum of `u8` uses every SIMD lane, and cannot overflow in 128 bytes.
+    let count_chunk = |chunk: &[u8]| {
+        chunk
+            .iter()
+            .map(|byte| u8::from(*byte == b'\n'))
+            .sum::<u8>()
+    };
+    bytes.chunks(128).map(count_chunk).map(usize::from).sum()
 }
 
 fn quote_line(bytes: &[u8]) -> String {

@@ -48,7 +48,7 @@ pub(crate) fn check_pages(
     checker: PageChecker<'_>,
     header: &Header,
     mut output: impl Write,
-    mut consume_page: impl FnMut(&CheckedPage) -> Result<()>,
+    mut consume_page: impl FnMut(&CheckedPage) -> Result<()> + Send,
 ) -> Result<u64> {
     let mut tiling = Tiling {
         remaining: &header.ranges,
@@ -58,7 +58,7 @@ pub(crate) fn check_pages(
     let (column_names, _) = encode_rows(checker.registry, header.version, None)?;
     output.write_all(&column_names)?;
     thread::scope(|scope| {
-        let (sender, batches) = mpsc::sync_channel(0);
+        let (sender, batches) = mpsc::sync_channel::<Vec<(EncodedRows, CheckedPage)>>(0);
         let reader = scope.spawn(move || {
             files.stream_file(EVIDENCE_FILE, |input| {
                 check_batches(input, checker, header.version, |batch| {
@@ -66,12 +66,25 @@ pub(crate) fn check_pages(
                 })
             })
         });
-        for ((rows, page_row_count), page) in batches.into_iter().flatten() {
-            tiling.advance(page.range)?;
-            check_index_order(&page, &mut last_verified)?;
-            consume_page(&page)?;
-            output.write_all(&rows[column_names.len()..])?;
-            row_count += page_row_count;
+        for batch in batches {
+            let mut consumer_result = Ok(());
+            // Hashing the rows and integrating the totals are both sequential, and take similar times.
+            let output_result = rayon::in_place_scope(|scope| {
+                scope.spawn(|_| {
+                    consumer_result = batch.iter().try_for_each(|(_, page)| {
+                        tiling.advance(page.range)?;
+                        check_index_order(page, &mut last_verified)?;
+                        consume_page(page)
+                    });
+                });
+                batch.iter().try_for_each(|((rows, page_row_count), _)| {
+                    row_count += page_row_count;
+                    output.write_all(&rows[column_names.len()..])
+                })
+            });
+            // A missing page also causes a row mismatch, so its error takes precedence.
+            consumer_result?;
+            output_result?;
         }
         reader
             .join()
