@@ -59,3 +59,36 @@ All three runs passed, with the scenario unchanged and no violation, on 32 cores
 
 The third lost two unacked readings. Memory and descriptors still rise by 7 to 18% from the first third to the last. The median station went from 34 MB after 15 minutes to
 39 MB at the end. An hour cannot tell whether that ends; descriptors are bounded by the number of peers.
+
+## On the field's links
+
+With the three link profiles the soak failed: 1,918 final queries had no quorum, and the largest station grew from 80,000 to 316,000
+unsealed readings. The first guess was two captured members and an empty disk in one cell. That was wrong: no cell has more than one
+captured member. In a second real run, a cell with one injecting member and no lost disk had sealed nothing for 1,000 s, while three honest
+members were catching up after plain restarts. `experiments/soak-cell/cell-9.toml` reproduced that for another cell: two restarts took 1,488 and
+1,553 s and 65 MB each, with 78 violations.
+
+### First cause, fixed: lists of forged blocks
+
+A catch-up compared all uncertified blocks with each peer. The injector gives each peer other forgeries, so every bucket differs, and
+the lists were most of the bytes. They grow until the next seal, which needs the members that are catching up.
+
+An intact disk holds all that it acked, so it now compares only the blocks stored since its last vouch. Skipping the comparison
+altogether would not repair an undetected rollback. A station of an earlier release cannot decode the longer filter, and lists everything.
+Three simultaneous restarts took 91, 137 and over 50 s (the third crashed again) before, and 8, 11 and 9 s after. Five simulated hours of three such cells had
+no violation.
+
+### Second cause, open: excerpts
+
+After a partition, each member's stored excerpts rise from about 100 to several thousand within 30 s, and later up to 50,000. They
+probably come from readers' write-backs and signers' requests for certificates; I did not count them by source. Peers list and fetch
+each one, 32 to a request, and a catch-up waits for queues of 10,000. Seals then come minutes late, and the mean of cell 9's
+rows in five minutes rises from about 40,000 to 80,000 or 100,000.
+
+| Option, cumulative | Cell 9's two restarts at minute 56, by seed | Outcome |
+|---|---|---|
+| The first fix | 113 and 116 s; 281 and 591 s | Kept |
+| Remember pruned testimony, and skip its excerpts | 398 and 531 s; 536 and 541 s; 117 and 391 s | No gain. Seed 1 had 40 final queries without a quorum |
+| Fetch whole testimony before excerpts (`excerpts-last.patch` has both) | 100 and over 230 s; 120 and 142 s; 84 and 97 s | Perhaps faster, but the rows still about double. Not kept |
+
+Not tried: letting an intact disk fetch other signers' excerpts after its catch-up, and writing back whole testimony instead of excerpts.
