@@ -31,7 +31,7 @@ class Clients:
         self.gateway = GatewayClient(cluster, gateway_url)
         self.root_fingerprint = root_fingerprint
         self.sensors_by_exhibit: dict[Path, list[str]] = {}
-        # The subjects of the declarations and retirements that were attempted.
+        # The subjects of the declarations, retirements and series records that were attempted.
         self.declared_names: set[str] = set()
         self.retirement_ids: dict[str, str] = {}
         # `retire` and `replace-station` refuse to run at the same time.
@@ -197,9 +197,9 @@ class Clients:
         self.cluster.record_violation("liveness", f"cannot replace {retired}")
         return False
 
-    def withdraw_declaration(self, event_id: str, record_id: str) -> None:
+    def withdraw_declaration(self, event_id: str, record_id: str, *flags: str) -> None:
         self.cluster.record_event("withdrawing", id=event_id)
-        result = self.cluster.run_command("withdraw", record_id, "--reason=test", "--yes")
+        result = self.cluster.run_command("withdraw", record_id, "--reason=test", "--yes", *flags)
         if result.returncode == 0:
             self.cluster.record_event("withdrawn", id=event_id)
 

@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from history import PROOF_AGE_MS, parse_time_ms
+from history import DERIVED_VARIABLE, PROOF_AGE_MS, parse_time_ms
 from recorded_cluster import COMMAND_TIMEOUT_S, Cluster, get_time_ms
 
 HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -136,6 +136,7 @@ class GatewayClient:
                 continue
             counts: Counter[tuple[str, str]] = Counter()
             for row in csv.DictReader(response.body.decode().splitlines()):
-                counts[row["sensor"], row["variable"]] += int(row["verified_count"])
+                if row["variable"] != DERIVED_VARIABLE:
+                    counts[row["sensor"], row["variable"]] += int(row["verified_count"])
             verified_counts = dict.fromkeys(sensors, 0) | {k[0]: n for k, n in counts.items()}
             self.cluster.record_event("summarized", verified_counts=verified_counts)

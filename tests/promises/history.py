@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
+from decimal import Decimal
 from functools import cache
 from itertools import groupby
 from pathlib import Path
@@ -24,6 +25,10 @@ PROOF_AGE_MS = 5_000
 # A cell's declaration can exist this long before its time, and must apply this long after it.
 CELL_DECLARATION_LEAD_MS = 15_000
 CELL_DECLARATION_DELAY_MS = 60_000
+# The recorder's ratings are straight lines from this stage, which is below every synthetic value.
+ZERO_FLOW_STAGE = -1000
+STAGE_VARIABLE = "stage"
+DERIVED_VARIABLE = "flow"
 Event = dict[str, Any]
 
 
@@ -35,6 +40,15 @@ class Reading(NamedTuple):
     values: tuple[str, ...]
 
 
+class Correction(NamedTuple):
+    """A CSV line that is derived or has a qualifier, or whose corrected value is not its value."""
+
+    variable: str
+    number: Decimal | None
+    qualifier: frozenset[str]
+    corrected_value: Decimal | None
+
+
 class Row(NamedTuple):
     reading: Reading
     verdict: str
@@ -44,6 +58,7 @@ class Row(NamedTuple):
     # Whether the `value` column is filled, and whether the default output has the row, if known.
     has_value: bool = False
     is_in_default_output: bool | None = None
+    corrections: tuple[Correction, ...] = ()
 
 
 @dataclass
@@ -94,6 +109,16 @@ class Declaration:
         return self.acknowledged_ms < known_until_ms and answer.end_ms < self.withdrawing_ms
 
 
+class SeriesRecord(NamedTuple):
+    """A rating, shift or annotation. `value` is the slope, the addend or the flag's text."""
+
+    kind: str
+    value: str
+    from_ms: int
+    to_ms: float
+    lifetime: Declaration
+
+
 @dataclass
 class SensorHistory:
     """`taken`, `forged` and `acked` map a reading to the time of that event."""
@@ -109,6 +134,7 @@ class SensorHistory:
     window_length: int = 1
     declarations: list[Declaration] = field(default_factory=list)
     service_ends: list[Declaration] = field(default_factory=list)
+    series_records: list[SeriesRecord] = field(default_factory=list)
     # The names of the stations of the sensor's cell, if known.
     stations: list[str] = field(default_factory=list)
     # After a recovery of the cell, windows that began until then lack a quorum of notaries: the
@@ -221,6 +247,11 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
             else:
                 station = event["subject"]["station"]
                 history.station_declarations.setdefault(station, []).append(record)
+        elif kind == "annotating":
+            record = declarations[event["id"]] = Declaration(event["from_ms"], at_ms)
+            bounds_ms = event["from_ms"], event["to_ms"] or math.inf
+            series_record = SeriesRecord(event["kind"], event["value"], *bounds_ms, record)
+            history.sensors[event["sensor"]].series_records.append(series_record)
         elif kind == "activated":
             record = declarations[event["id"]]
             record.compromise_ms, record.stored_ms = event["end_ms"], event["stored_ms"]
@@ -253,6 +284,16 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
                     rekeyed_sensors.discard(name)
 
 
+def parse_corrections(line: list[str]) -> tuple[Correction, ...]:
+    """Returns the correction in `line`, if any. Exhibits before version 4 lack its columns."""
+    if line[12:] in ([], ["", line[5], ""]):
+        return ()
+    number, corrected = (
+        Decimal(text) if text else None for text in (line[5] or line[11], line[13])
+    )
+    return (Correction(line[4], number, frozenset(filter(None, line[12].split(";"))), corrected),)
+
+
 def read_rows(path: Path, is_default_output: bool) -> Iterator[tuple[str, list[Row]]]:
     """Yields each sensor's rows from a CSV response, with a reading's variables merged."""
     with path.open(newline="") as lines:
@@ -262,17 +303,29 @@ def read_rows(path: Path, is_default_output: bool) -> Iterator[tuple[str, list[R
         for sensor, sensor_lines in groupby(reader, key=lambda line: line[1]):
             rows: list[Row] = []
             first_variable = None
+            measured_line: list[str] = []
             for line in sensor_lines:
+                corrections = parse_corrections(line)
+                # A derived line that differs from its reading in these columns counts as a
+                # further measured value, which no sensor took.
+                is_derived = any(line[14:]) and line[2:4] == measured_line[2:4]
+                if is_derived and line[7:11] == measured_line[7:11]:
+                    rows[-1] = rows[-1]._replace(corrections=rows[-1].corrections + corrections)
+                    continue
+                measured_line = line
                 index, timestamp, variable, value, _, verdict, reason, received, error = line[2:11]
                 # A version 1 exhibit has no `claimed_value`.
                 has_value = bool(value and line[11:12])
                 value = value or "".join(line[11:12])
                 first_variable = first_variable or variable
+                if variable != first_variable:
+                    corrections = rows[-1].corrections + corrections
                 previous_values = () if variable == first_variable else rows.pop().reading.values
                 reading = Reading(int(index), parse_time_ms(timestamp), (*previous_values, value))
                 received_at_ms = parse_time_ms(received) if received else None
                 clock_error_ms = int(error) if error else None
                 row = Row(reading, verdict, reason, received_at_ms, clock_error_ms, has_value)
+                row = row._replace(corrections=corrections) if corrections else row
                 rows.append(row._replace(is_in_default_output=True) if is_default_output else row)
             yield sensor, rows
 

@@ -13,8 +13,10 @@ from history import (
     Reading,
     Row,
     SensorHistory,
+    SeriesRecord,
 )
 from rules import KEY_PERIOD_MS, check_history
+from series_rule import compute_corrections
 
 # A mutation alters one intact sensor's history and its final answer, whose rows are all verified.
 Mutation = Callable[[SensorHistory, Answer], object]
@@ -134,7 +136,41 @@ def declare_after_receipt(sensor: SensorHistory, answer: Answer, verdict: str) -
     replace_first_row(answer, verdict=verdict, reason=reason, received_at_ms=compromise_ms)
 
 
+def ignore_series_record(sensor: SensorHistory, answer: Answer, kind: str) -> None:
+    lifetime = Declaration(0, answer.start_ms - 4, answer.start_ms - 3)
+    sensor.series_records.append(SeriesRecord(kind, "2", 0, answer.end_ms, lifetime))
+
+
+def apply_series_record(sensor: SensorHistory, answer: Answer, kind: str) -> None:
+    ignore_series_record(sensor, answer, kind)
+    records = sensor.series_records
+    answer.rows[:] = [r._replace(corrections=compute_corrections(r, records)) for r in answer.rows]
+
+
+def ignore_shift(sensor: SensorHistory, answer: Answer) -> None:
+    apply_series_record(sensor, answer, "rating")
+    ignore_series_record(sensor, answer, "shift")
+
+
+def ignore_series_withdrawal(sensor: SensorHistory, answer: Answer) -> None:
+    apply_series_record(sensor, answer, "exclude")
+    lifetime = sensor.series_records[0].lifetime
+    lifetime.withdrawing_ms, lifetime.withdrawn_ms = answer.start_ms - 2, answer.start_ms - 1
+
+
+def invent_offset(sensor: SensorHistory, answer: Answer) -> None:
+    apply_series_record(sensor, answer, "offset")
+    sensor.series_records.clear()
+
+
 MUTATIONS: list[tuple[str, str, Mutation]] = [
+    ("series", "ignore a rating", partial(ignore_series_record, kind="rating")),
+    ("series", "ignore an offset", partial(ignore_series_record, kind="offset")),
+    ("series", "ignore an exclusion", partial(ignore_series_record, kind="exclude")),
+    ("series", "ignore a flag", partial(ignore_series_record, kind="flag")),
+    ("series", "ignore a shift", ignore_shift),
+    ("series", "apply a withdrawn exclusion", ignore_series_withdrawal),
+    ("series", "apply an offset without a record", invent_offset),
     ("durability", "omit an acked reading", lambda _, a: a.rows.pop(0)),
     ("durability", "omit an acked fork", omit_acked_fork),
     ("durability", "omit a declared sensor's fork by default", omit_declared_fork),

@@ -12,16 +12,19 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from clients import Clients
 from faults import FaultInjector
 from recorded_cluster import YEAR_S, Cluster, get_time_ms
+from series_operator import SeriesOperator
 
 FIRST_PORT = 10_000
 FAST_PERIOD_MS = 1_000
 SETTLE_TIMEOUT_S = 90
 FINAL_RANGE_COUNT = 8
+SERIES_OPERATOR_COUNT = 12
 MAX_DELIVERY_DELAY_MS = 60_000
 INTERFACE_WEIGHTS = {"query": 3, "gateway": 16, "replica": 16, "exhibit": 1, "old_registry": 1}
 
@@ -120,6 +123,11 @@ class Workload:
         self.feed_sensors = (
             self.stolen_sensors[:2] + self.declared_sensors[:2] + self.retired_sensors[:1]
         )
+        # Some are in the feed, and some are declared or retired.
+        rated_sensors = self.feed_sensors[2:] + fast_sensors[2 * share + share // 2 : 3 * share]
+        self.series_operators = [
+            SeriesOperator(self.clients, sensor) for sensor in rated_sensors[:SERIES_OPERATOR_COUNT]
+        ]
         self.injector = FaultInjector(cluster, self.sensors_by_cell)
         cluster.record_event("cells", stations=self.injector.cells, sensors=self.sensors_by_cell)
         self.start_s = time.monotonic()
@@ -195,6 +203,10 @@ class Workload:
         while not self.is_stopping.wait(2):
             self.clients.declare_sensor(random.choice(self.declared_sensors))
 
+    def run_series_operator(self, operator: SeriesOperator) -> None:
+        while not self.is_stopping.wait(2):
+            operator.change_series()
+
     def run_thief(self) -> None:
         for number, progress in enumerate((0.1, 0.4, 0.75)):
             if self.wait_for_progress(progress):
@@ -240,6 +252,7 @@ class Workload:
         activities = [self.run_fleet, self.run_cell_reader, self.run_operator, self.run_thief]
         activities += [self.run_feed_reader, self.run_retirements]
         activities += [self.run_reader] * self.arguments.readers
+        activities += [partial(self.run_series_operator, item) for item in self.series_operators]
         is_external = bool(self.arguments.external)
         if is_external:
             activities += [self.run_remote_replacements, self.run_replica_faults]
@@ -250,6 +263,8 @@ class Workload:
                 list(executor.map(self.run_activity, activities))
             finally:
                 self.is_stopping.set()
+        if not any(operator.acknowledged_count for operator in self.series_operators):
+            self.cluster.record_violation("liveness", "no rating was acknowledged")
         self.injector.check_processes()
         time.sleep(self.arguments.final_delay)
         self.wait_for_verdicts()

@@ -17,6 +17,7 @@ from history import (
     Row,
     SensorHistory,
 )
+from series_rule import find_series_violation, list_required_records
 
 CLOCK_TOLERANCE_MS = 2_000
 KEY_PERIOD_MS = 10_000
@@ -130,6 +131,7 @@ class Checker:
         self.report.counts["rows"] += len(answer.rows)
         self.check_shape(answer, sensor)
         self.check_quorum(answer, sensor)
+        self.check_series(answer, sensor)
         compromise_ms = self.check_taint(answer, sensor)
         for row in answer.rows:
             self.check_invention(answer, sensor, row)
@@ -161,6 +163,13 @@ class Checker:
                     safe_ms = min(safe_ms, reports[-1].safe_ms)
                 if not reports or (received_at_ms, safe_ms) != reports[-1][1:]:
                     reports.append(Verification(answer.end_ms, received_at_ms, safe_ms))
+
+    def check_series(self, answer: Answer, sensor: SensorHistory) -> None:
+        records, counts = sensor.series_records, self.report.counts
+        counts["series records looked up"] += len(list_required_records(answer, records))
+        counts["rated or annotated rows"] += sum(bool(row.corrections) for row in answer.rows)
+        if detail := find_series_violation(answer, records):
+            self.add_violation("series", answer, detail)
 
     def check_freshness(self, answer: Answer) -> None:
         """The replica answers only under a recent proof."""
@@ -492,6 +501,7 @@ class Checker:
                     violations["quorum"].append(f"{name}: {reading} was acked without a quorum")
         if sensor.taken and name not in self.finished_sensors:
             violations["liveness"].append(f"{name} has no final answer")
+        lifetimes = [record.lifetime for record in sensor.series_records]
         forged = sensor.forged.keys() - sensor.taken.keys()
         self.report.counts.update(
             {
@@ -501,6 +511,8 @@ class Checker:
                 "forged": len(forged),
                 "forged and ever verified": len(forged & verified.keys()),
                 "sensor declarations": len(sensor.declarations),
+                "series records acknowledged": sum(r.acknowledged_ms < math.inf for r in lifetimes),
+                "series records withdrawn": sum(r.withdrawn_ms < math.inf for r in lifetimes),
             }
         )
 
