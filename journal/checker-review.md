@@ -230,3 +230,14 @@ A model instance that wrote none of them compared every test with 15bd3ae. No ex
 | An exhibit relabelled as version 2 was judged by rules that ignore `keeps_overdue`. `pastnet-verify` accepted 24 `late` rows as `verified`, and the Python verifier did not | Both reject a version below 3 with such a limit or a migration. Whenever a record tightens a rule, the frozen rules must refuse it |
 | The same limit under `--records` still made `pastnet-verify` report 24 such rows as changed to `verified` | The frozen rules apply `keeps_overdue`, which no released record has. Two further tests show that version 2 can neither omit a migration that its summaries list, nor hide a backdated amendment from migrated records |
 | The mutation `drop-uncertified-seal` still matched, but no longer compiled | Repaired |
+
+## Changes with the ratings
+
+Another model instance that wrote none of them read these.
+
+| Change | Verdict |
+|---|---|
+| A read that outlasts its partition counts as cut off (0b4d729) | Accepted. Every query that counted before still counts, and both checkers demand `pending` of more answers. `min_cut_off_queries` is easier to meet, but only with reads that began in the partition and heard fewer than `q` stations |
+| Rows have columns after `claimed_value` (3c0a52c) | Accepted. The twelve columns are parsed as before. It left the three new ones unchecked; the rule `series` now checks `qualifier` and `corrected_value` |
+| All outputs are compared after random ratings and annotations (2c36a5f) | Accepted. The first history draws the same random numbers. Its summaries are compared with `corrected_value`, which it requires to equal `value`. The plots' units are still an exact set, which now includes certified rows without a number |
+| The rule `series`, written by this instance and read by the author of the records | Accepted. It only adds checks. The `summary` rule leaves out the derived variable |

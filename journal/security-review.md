@@ -107,3 +107,28 @@ Both tests failed before their fixes. Checked without a finding:
   with the new one. `query --all` gave the same 7,800 rows, byte for byte, its exhibit verified, and new readings verified.
 
 A captured signer can still displace its own retained statements by signing more. It is then one of the `k`.
+
+## Third review: series records, streamed seals and the allocator
+
+Another model instance that wrote none of them read the code, and reproduced S1, S2 and R1 on seven real stations.
+
+| | Finding | Outcome |
+|---|---|---|
+| S1 | `replace-sensor` signed a thief's offset again for the new device, so it survived `key revoke --void-from` under an honest signer | The revocation withdraws such copies |
+| S2 | Shift A, then B with the same start, then A again: the command reported success and B stayed in force | A superseded rating or shift is signed again |
+| S3 | Void records stay in summaries, so about 500,000 records by a stolen operator key leave a sensor `pending` for good. Computed from the message limit, not run | Stated in the threat model |
+| S4 | An operator's rating supersedes one by the root key, which that operator cannot withdraw | Stated in the threat model |
+| R1 | A revocation voided a withdrawal, and the report showed the shift as never withdrawn. The observatory could store two ratings early and choose later | See [the trial](exhibits.md#a-rated-gauge-read-by-the-other-side) |
+| S5 | `Segment::collect` polls its iterator again after `None`, and two callers pass one that is not fused. That can build a short group inside a segment. A proposal then fails the comparison of `leaf_count`, so no such seal is signed | Reported to the author |
+
+Checked without a finding:
+
+- No verdict reads a series record. A summary lists all of a sensor's series records with their attestations, the command returns once a quorum
+  holds the attestation, and an exhibit below version 4 may not contain such a record.
+- A stored time needs `q` endorsements of a time still to come, and an activation cannot name a series record. `k` members can reveal a second
+  attestation and so change the stored order; `verify --records` reports that.
+- Until its command returns, a record can apply in one answer and not in the next, because readers do not write attestations back.
+- A streamed seal is still compared with its statement and, leaf by leaf, with the ledger before it is signed. A group that cannot be decoded is refused.
+- The allocator asks mimalloc's page map who owns a block. That lookup accepts any address, and mimalloc removes a page from the map before it
+  frees the memory. The relaxed mode flag is sound: it is stored before any system block exists, and never returns to its first value.
+- The all-zero `LinkKey` comes only from `Series::default`, whose one caller, `Series::new`, replaces it. Nothing but review keeps a later caller from using it.
