@@ -87,6 +87,13 @@ class Quorum:
         for reading in parse_leaf(unsealed, self.sensor):
             require(parse_values(reading.payload) is not None, "a listed payload is invalid")
 
+    def list_common_record_ids(self, min_count: int) -> set[str]:
+        """Returns the record ids that at least min_count summaries name."""
+        counts: Counter[bytes] = Counter()
+        for summary in self.summaries:
+            counts.update(set(split_digests(decode_base64(summary["record_ids"]))))
+        return {record_id.hex() for record_id, count in counts.items() if count >= min_count}
+
     def is_trusted(self, registry: Registry) -> bool:
         """Returns whether k + 1 summaries have keys that no declaration or retirement exposes."""
         tenures = registry.compute_tenures(self.sensor >> 20)

@@ -331,6 +331,27 @@ def list_series_ids(registry: Registry, sensor: int, from_ms: int, to_ms: int) -
     ]
 
 
+def list_unconfirmed_ids(exhibit: Exhibit, sensor: int, listed_ids: set[str]) -> Iterator[str]:
+    """Yields the series records of sensor whose effect the exhibit's maker was free to choose."""
+    registry, times_ms = exhibit.registry, exhibit.ranges[sensor]
+    attestation_ids: dict[str, set[str]] = defaultdict(set)
+    for item in registry.list_records("attestation"):
+        for record_id in item.value["records"] if item.value["cell"] == sensor >> 20 else []:
+            attestation_ids[record_id].add(item.id)
+    revocations = sorted(registry.list_records("revocation"))
+    revocation_ids = {item.value["key"]: {item.id} for item in revocations}
+    for record_id, entry in registry.series_entries.items():
+        record = registry.records[record_id]
+        subject = registry.series_entries.get(entry.effect) if entry.kind == "withdrawal" else entry
+        if subject is None or sensor not in record.value["sensors"]:
+            continue
+        to_ms = subject.from_ms + 1 if subject.kind == "meter_change" else subject.to_ms
+        is_in_range = max(subject.from_ms, times_ms.start) < min(to_ms, times_ms.stop)
+        groups = {record_id}, attestation_ids[record_id], revocation_ids.get(record.signer)
+        if is_in_range and any(ids and ids.isdisjoint(listed_ids) for ids in groups):
+            yield record_id
+
+
 def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     """Prints the findings and returns the warnings. Raises an exception to reject the exhibit."""
     files = [read_records_file(path) for path in arguments.records]
@@ -345,7 +366,9 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     if newer.records.keys() != exhibit.registry.records.keys():
         causes["the newer records"] = newer
     recalculations = [Recalculation(totals, causes) for totals in exhibit.totals]
+    listed_ids: dict[int, set[str]] = defaultdict(set)
     for page, verified in exhibit.verify_rows():
+        listed_ids[page.sensor] |= page.list_common_record_ids(exhibit.registry.k + 1)
         warnings.update(list_warnings(exhibit, page, verified, newer))
         as_of_times[page.sensor].append(page.as_of_ms)
         if page.as_of_ms < page.range.stop:
@@ -362,6 +385,11 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
                 recalculation.add_page(page.sensor, page.range, page.as_of_ms, readings)
     exhibit.verify_totals()
     for sensor, until_ms in complete_times.items():
+        for record_id in list_unconfirmed_ids(exhibit, sensor, listed_ids[sensor]):
+            print(
+                f"Notice: the stations' summaries do not confirm series record {record_id[:12]}, "
+                "so others that change a total may be left out; check with --records"
+            )
         scope = sensor, exhibit.ranges[sensor].start, until_ms
         if list_series_ids(exhibit.registry, *scope) != list_series_ids(newer, *scope):
             name = exhibit.registry.find_sensor(sensor).name

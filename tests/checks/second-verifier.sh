@@ -41,6 +41,9 @@ for case in json.load(open("cases.json")):
 PYTHON
 [ -s cases.txt ]
 while read -r -a arguments; do check_exit_codes "${arguments[@]}"; done < cases.txt
+read -r -a arguments < <(grep unconfirmed-rating cases.txt)
+check_exit_codes "${arguments[@]}"
+[ "$(grep -c "summaries do not confirm" output.txt)" = 2 ]
 
 # The first run of the fleet is sealed before the second, so the exhibit has both kinds of proof.
 echo id,site,variable,unit,sample_period > sensors.csv

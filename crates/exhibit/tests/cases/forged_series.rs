@@ -147,6 +147,11 @@ impl Gauge {
 }
 
 fn write_gauge_exhibit(directory: &Path, cell: &TestCell) {
+    write_exhibit_with_records(directory, cell, cell);
+}
+
+/// Writes the evidence of `cell` with the records of `enclosed`.
+fn write_exhibit_with_records(directory: &Path, cell: &TestCell, enclosed: &TestCell) {
     let readings = (0..DAY_COUNT)
         .flat_map(create_day_readings)
         .map(|reading| reading.with_values(&[Some(Decimal::new(100, 2))]));
@@ -157,7 +162,7 @@ fn write_gauge_exhibit(directory: &Path, cell: &TestCell) {
     };
     let page = create_sensor_page(cell, range, END_MS, &Vec::from_iter(readings), &[]);
     let header = create_totals_header(SITE, ("discharge", "rate"), &[START_MS, END_MS]);
-    try_write_exhibit(directory, cell, header, vec![page]).unwrap();
+    try_write_exhibit(directory, enclosed, header, vec![page]).unwrap();
 }
 
 fn format_record(record: &Record) -> String {
@@ -184,6 +189,17 @@ pub fn add_cases(cases: &mut CaseWriter<'_>) {
         write_gauge_exhibit(directory, &Gauge::new(history.cell).cell);
         None
     });
+    cases.add_case(
+        "unconfirmed-rating",
+        (0, "Unconfirmed record"),
+        |directory, history| {
+            let gauge = Gauge::new(history.cell);
+            let mut later = gauge.cell.clone();
+            store_record(&mut later, create_rating_body("6"));
+            write_exhibit_with_records(directory, &gauge.cell, &later);
+            None
+        },
+    );
     add_changed_rating_cases(cases);
     add_dropped_record_cases(cases, "annotation", |gauge| &gauge.exclusion);
     add_dropped_record_cases(cases, "withdrawal", |gauge| &gauge.withdrawal);
