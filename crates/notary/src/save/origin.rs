@@ -496,9 +496,12 @@ impl Origin {
                 && context.now.monotonic_ms - batch.sent_ms
                     > context.parameters().clock_tolerance_ms
                 && (shares.iter()).any(|(slot, _)| *slot == context.membership.slot.0);
+            // If a slot lacks the range and a share is invalid, the sensor would repeat a backlog's request forever.
+            let needs_blocks = is_backlog && frame.requests_individual_shares();
+            let has_gap = gap_index.is_some() && shares.len() < batch.responses.len();
             let mut buffer = [0; MAX_REPLY_BYTES];
             let reply = match gap_index {
-                _ if shares.len() >= quorum_size => {
+                _ if shares.len() >= quorum_size && !(needs_blocks && has_gap) => {
                     actions.status.acked_frames += 1;
                     let length = encode_ack(&frame, batch.stated_time_ms, &shares, &mut buffer);
                     &buffer[..length]

@@ -2,7 +2,9 @@
 
 use pastnet_deployment::{DeploymentSpec, SensorClass, provision};
 use pastnet_evidence::SlotId;
-use pastnet_protocol::{Decimal, Frame, MAX_FRAME_BYTES, SHARE_BYTES, SensorId, StationId};
+use pastnet_protocol::{
+    Decimal, Frame, MAX_FRAME_BYTES, Reply, ReplyBody, SHARE_BYTES, SensorId, StationId,
+};
 use pastnet_sensor::Sensor;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -68,6 +70,43 @@ impl TestSlot {
             frame: buffer[..length].to_vec(),
             relay: StationId(0),
         }
+    }
+
+    /// Replaces the frame with a request that holds block 1 and has block 0 as its range.
+    fn set_range_request(&mut self, requests_individual_shares: bool) {
+        use pastnet_protocol::{
+            AckRequest, BlockRange, BlockRef, FrameHeader, FrameMode, FrameWriter, ReadingRef,
+        };
+
+        let header = *Frame::parse(&self.frame).unwrap().header();
+        let series = self.store.ledger().get_series(header.sensor).unwrap();
+        let range = Some(BlockRange {
+            block_count: 1,
+            selector: [0; 4],
+        });
+        let mode = FrameMode::Request(AckRequest {
+            range,
+            ..AckRequest::default()
+        });
+        let mut buffer = [0; MAX_FRAME_BYTES];
+        let mut writer = FrameWriter::new(
+            &mut buffer,
+            FrameHeader {
+                mode,
+                requests_individual_shares,
+                ..header
+            },
+        );
+        assert!(writer.push(BlockRef {
+            reading: ReadingRef {
+                index: 1,
+                timestamp_ms: START_MS,
+                payload: &[0x5c]
+            },
+            witnesses: &[1; 24][..series.layout().get_witness_bytes(1)],
+        }));
+        let length = writer.finish(series.link_key()).length;
+        self.frame = buffer[..length].to_vec();
     }
 
     /// Has the saver store the frame, in a batch that states `stated_ms` after the start.
@@ -348,45 +387,19 @@ fn frequent_gaps_get_intact_frames_a_report_until_their_sensor_repeats_or_the_lo
 
 #[test]
 fn challenge_that_slots_refuse_late_gets_a_negative_ack_and_keeps_its_range() {
-    use pastnet_protocol::{
-        AckRequest, BlockRange, BlockRef, FrameHeader, FrameMode, FrameWriter, ReadingRef, Reply,
-        ReplyBody,
-    };
-
     for (delay_ms, has_own_share, expects_gap_report) in [
         (2_500, true, false),
         (1_500, true, true),
         (2_500, false, true),
     ] {
         let mut slot = TestSlot::new(true);
-        let header = *Frame::parse(&slot.frame).unwrap().header();
-        let series = slot.store.ledger().get_series(header.sensor).unwrap();
-        let range = Some(BlockRange {
-            block_count: 1,
-            selector: [0; 4],
-        });
-        let mode = FrameMode::Request(AckRequest {
-            range,
-            ..AckRequest::default()
-        });
-        let mut buffer = [0; MAX_FRAME_BYTES];
-        let mut writer = FrameWriter::new(&mut buffer, FrameHeader { mode, ..header });
-        assert!(writer.push(BlockRef {
-            reading: ReadingRef {
-                index: 1,
-                timestamp_ms: START_MS,
-                payload: &[0x5c]
-            },
-            witnesses: &[1; 24][..series.layout().get_witness_bytes(1)],
-        }));
-        let length = writer.finish(series.link_key()).length;
-        slot.frame = buffer[..length].to_vec();
+        slot.set_range_request(false);
         slot.forward_frames(0, 1);
         let answer_ms = slot.flush_batch() + delay_ms;
         let context = &slot.environment.create_context(answer_ms);
         for responder in 0..7 {
             let (refused, shares): (&[u16], &[u8]) =
-                match has_own_share && responder == header.origin {
+                match has_own_share && responder == slot.environment.membership.slot.0 {
                     true => (&[], &[0; SHARE_BYTES]),
                     false => (&[0], &[]),
                 };
@@ -408,6 +421,43 @@ fn challenge_that_slots_refuse_late_gets_a_negative_ack_and_keeps_its_range() {
             ReplyBody::Ack(ack) => assert!(ack.is_negative() && !expects_gap_report),
             _ => panic!("unexpected reply {ack:?}"),
         }
+    }
+}
+
+#[test]
+fn backlog_range_that_a_slot_refuses_gets_a_gap_report_after_an_invalid_ack() {
+    for (requests_individual_shares, refusal_count, expects_gap_report) in [
+        (true, 0, false),
+        (true, 1, true),
+        (true, 2, true),
+        (false, 2, false),
+    ] {
+        let mut slot = TestSlot::new(false);
+        slot.origin = Origin::new(1);
+        slot.set_range_request(requests_individual_shares);
+        slot.forward_frames(0, 1);
+        let context = &slot.environment.create_context(1000);
+        slot.origin.handle_timeout(context, &mut slot.actions);
+        for responder in 0..7 {
+            let (refused, shares): (&[u16], &[u8]) = match responder < refusal_count {
+                true => (&[0], &[]),
+                false => (&[], &[0; SHARE_BYTES]),
+            };
+            let actions = &mut slot.actions;
+            (slot.origin).handle_shares(context, actions, SlotId(responder), 1, refused, shares);
+        }
+        let is_gap_report = |(_, bytes): &(_, Vec<u8>)| match PeerMessage::decode(bytes)? {
+            PeerMessage::Saved { ack, .. } => Some(matches!(
+                Reply::parse(ack).ok()?.body,
+                ReplyBody::GapReport(0)
+            )),
+            _ => None,
+        };
+        assert_eq!(
+            slot.actions.messages.iter().find_map(is_gap_report),
+            Some(expects_gap_report),
+            "requests_individual_shares {requests_individual_shares}, refusal_count {refusal_count}"
+        );
     }
 }
 
