@@ -48,6 +48,19 @@ fn create_sample_segment() -> Segment {
     create_signed_segment(&leaves)
 }
 
+#[test]
+fn cached_and_decoded_groups_yield_the_same_leaves_and_file() {
+    // Every second group spans 90 ms and is cached. The others span 15 minutes.
+    let leaves = Vec::from_iter((0..18).map(|number| {
+        let step_ms = [1, 10_000][number as usize / 4 % 2];
+        create_leaf(number, (0..90).map(|index| index * step_ms))
+    }));
+    let segment = Segment::collect(CELL, leaves.iter()).unwrap();
+    assert_eq!(Vec::from_iter(segment.list_leaves()), leaves);
+    let expected_bytes = Segment::build(CELL, &leaves).unwrap().to_bytes();
+    assert_eq!(segment.to_bytes(), expected_bytes);
+}
+
 fn generate_leaf(number: u32) -> impl Strategy<Value = Vec<u8>> {
     let mantissa = prop_oneof![4 => -30i64..30, 4 => (-5i64..5).prop_map(|x| x * 100), 1 => any::<i64>(), 1 => Just(i64::MIN)];
     let scale = prop_oneof![20 => 0u8..3, 1 => 0u8..=38];

@@ -8,6 +8,7 @@ mod header;
 mod reader;
 mod streams;
 
+use std::collections::BTreeMap;
 use std::io;
 
 use pastnet_evidence::read::SegmentId;
@@ -37,6 +38,13 @@ pub const MAX_SEGMENT_BYTES: usize = MAX_BODY_BYTES + header::MAX_HEADER_BYTES;
 const MAX_GROUP_STREAM_BYTES: usize = 16 << 20;
 /// Leaves per group. A power of two, so that each group is a subtree of the Merkle tree.
 const GROUP_LEAF_COUNT: usize = 4;
+/// The longest time range of a group whose leaves [`Segment::collect`] caches. A saturated cell seals
+/// every few seconds, and an hourly seal must not cost more memory. See `journal/notary-speed.md`.
+const MAX_CACHED_SPAN_MS: u64 = 60_000;
+/// The largest canonical size of a cached group. Its streams stay far below `MAX_GROUP_STREAM_BYTES`.
+const MAX_CACHED_GROUP_BYTES: usize = 256 << 10;
+/// The total canonical size after which no further group is cached.
+const MAX_CACHED_BYTES: usize = 6 << 20;
 
 /// Canonical leaves in ascending order of sensor. They are produced on demand, because those of an
 /// hour would be a fifth of a station's heap.
@@ -70,17 +78,28 @@ pub struct Segment {
     testimony: Vec<u8>,
     /// The lowest `received_s` of any reading.
     first_received_s: u32,
+    /// The canonical leaves of the groups that need no decoding, by group index.
+    cached_groups: BTreeMap<usize, Vec<Vec<u8>>>,
 }
 
 impl Segment {
     /// Compresses canonical `leaves`, which must be non-empty and have strictly ascending
     /// sensors of `cell`. Fails with `FileTooLarge` if a size limit is exceeded.
     pub fn build(cell: CellId, leaves: &[impl AsRef<[u8]>]) -> io::Result<Self> {
-        Self::collect(cell, leaves.iter())
+        Self::compress_leaves(cell, leaves.iter(), 0)
     }
 
-    /// Like [`Self::build`], with only one group of `leaves` in memory at a time.
+    /// Like [`Self::build`], but reads one group of `leaves` at a time, and caches the groups with a
+    /// short time range for [`Self::list_leaves`].
     pub fn collect(cell: CellId, leaves: impl Iterator<Item: AsRef<[u8]>>) -> io::Result<Self> {
+        Self::compress_leaves(cell, leaves, MAX_CACHED_BYTES)
+    }
+
+    fn compress_leaves(
+        cell: CellId,
+        leaves: impl Iterator<Item: AsRef<[u8]>>,
+        max_cached_bytes: usize,
+    ) -> io::Result<Self> {
         let mut leaves = leaves.fuse().peekable();
         if leaves.peek().is_none() {
             return Err(create_data_error("segment has no leaves"));
@@ -88,7 +107,7 @@ impl Segment {
         let (mut leaf_count, mut total_bytes, mut first_received_s) = (0, 0, u32::MAX);
         let (mut body, mut groups, mut previous_sensor) = (Vec::new(), Vec::new(), None);
         let (mut first_ms, mut last_ms, mut reading_count) = (u64::MAX, 0, 0);
-        let mut is_uncertified = true;
+        let (mut is_uncertified, mut cached_groups) = (true, BTreeMap::new());
         while leaves.peek().is_some() {
             let group = &Vec::from_iter(leaves.by_ref().take(GROUP_LEAF_COUNT));
             let mut parsed_leaves = Vec::with_capacity(GROUP_LEAF_COUNT);
@@ -117,6 +136,14 @@ impl Segment {
             let range = group::encode_group(&parsed_leaves, &mut body, &mut first_received_s)?;
             check_limit("compressed size", body.len(), MAX_BODY_BYTES)?;
             (first_ms, last_ms) = (first_ms.min(range.0), last_ms.max(range.1));
+            let group_bytes: usize = group.iter().map(|leaf| leaf.as_ref().len()).sum();
+            if range.1 - range.0 <= MAX_CACHED_SPAN_MS
+                && group_bytes <= MAX_CACHED_GROUP_BYTES
+                && total_bytes <= max_cached_bytes
+            {
+                let copies = group.iter().map(|leaf| leaf.as_ref().to_vec());
+                cached_groups.insert(groups.len(), copies.collect());
+            }
             groups.push(GroupEntry {
                 first_sensor: parsed_leaves[0].sensor(),
                 end_offset: body.len() as u32,
@@ -141,6 +168,7 @@ impl Segment {
             body,
             testimony: Vec::new(),
             first_received_s,
+            cached_groups,
         })
     }
 
@@ -148,6 +176,9 @@ impl Segment {
     /// the decoder's limits yields one empty, invalid leaf.
     pub fn list_leaves(&self) -> impl Leaves {
         let decode_group = |index| {
+            if let Some(leaves) = self.cached_groups.get(&index) {
+                return leaves.clone();
+            }
             let (range, leaf_count) = self.header.locate_group(index);
             let first_sensor = self.header.groups[index].first_sensor;
             let leaves = Group::decompress(&self.body[range], first_sensor, leaf_count)
