@@ -97,3 +97,42 @@ two rows' builds cost the same within 1%. The ratio is probably about 0.9, and *
 With both `--blocks-per-frame 100` and `--max-unacked 100000`, one run fell to 23 against 102, with an ack p99 of 16 s. That is not traced.
 On the shared 32-core machine that load gave 70, and 50 for 21119e0. With both releases running at once there, under other work, the ratio
 was 0.82 to 0.93 in four runs with 100 per frame, and 0.79 to 0.88 in three with one.
+
+## Cached leaves of short seals
+
+The aim was 20% less CPU per reading, so that the floor would hold beyond the noise. **That is missed:** the one change that was kept gains
+about 7% with 100 readings per frame. The stations' profile under load is flat:
+
+| Share of the profile before, without LTO | 100 per frame | One per frame |
+|---|---|---|
+| Seven testimonies: finding the rows, encoding the leaves, attesting | 15% | 8% |
+| SHA-256; BLAKE3 in lanes | 4.4%; 3.3% | 3.2%; 2.5% |
+| `Group::decode_leaves`, without its callees | 2.9% | 1.4% |
+
+A signer compressed its leaves into a segment, and then decoded that to compare it and again to prune. `Segment::collect` now keeps the
+leaves of each group that spans at most 60 s, up to 6 MB. The groups of an hourly seal span more, and are still streamed.
+
+Three LTO builds shared one cell and rotated through its stations in three runs with 100 readings per frame. The figures are `perf`
+samples at 999 Hz, of seven station-runs each. One reading per frame was not timed in this way.
+
+| Build | All | `decode_leaves` | `push_leaf` | `rebuild_leaves` | `encode_group` |
+|---|---|---|---|---|---|
+| Before | 43,447 | 1,868 | 2,581 | 1,782 | 1,384 |
+| The cache, and no `memcpy` for a short payload after long fields | 40,440 | 50 | 2,464 | 1,733 | 1,223 |
+| The cache, and the last three changes below | 40,691 | 30 | 2,902 | 1,408 | 1,159 |
+
+No change had a build of its own, so each gain is estimated from the function that it touches.
+
+| Change | Gain | Kept |
+|---|---|---|
+| The cache | 6.7% | Yes |
+| No `memcpy` for a short payload after long fields | 0.3%, within the noise | No |
+| Prefetching the next leaf's rows while one is encoded | 0.8% in `rebuild_leaves` | No |
+| A short payload copied without a branch on its length | With the prefetching, `push_leaf` loses 1.1% | No |
+| `read_channel` inlined | 0.2%, within the noise | No |
+
+The simulator's histories of seeds 1 to 8 are identical with and without the cache. With it, `tests/field/accelerate.sh` with 933 sensors
+for three hours at 40 times the speed peaked at 29,760 to 31,152 KiB, in one run.
+
+**Wrong guesses.** 2% of the time waits for the first read of a row in `rebuild_leaves`, and prefetching during the encoding was expected
+to hide that; the total did not fall. A profile of the whole `bench` command overstates decoding, because it includes the final reads.
