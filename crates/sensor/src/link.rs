@@ -12,7 +12,7 @@ use crate::route::Router;
 const MAX_IN_FLIGHT: usize = 4;
 /// The other attempts are kept for fresh blocks.
 const MAX_BACKLOG_IN_FLIGHT: usize = 2;
-/// The timeout of a backlog frame doubles within this range. A custody receipt can set it to the end.
+/// The timeout of a backlog frame doubles within this range. A custody receipt sets it to the end.
 const BACKLOG_TIMEOUTS_MS: Range<u32> = 6_000..48_000;
 /// A backlog frame that is acked within this time has met no congestion.
 const MAX_PROMPT_ROUND_TRIP_MS: u64 = 3_000;
@@ -128,8 +128,6 @@ pub(crate) struct Link {
     failure_count: u8,
     /// The timeouts of backlog frames since the last ack of one.
     backlog_failure_count: u8,
-    /// The origins of those frames, without the ones that an unauthenticated reply failed.
-    failed_backlog_slots: u16,
     pub requests_individual_shares: bool,
 }
 
@@ -144,7 +142,6 @@ impl Link {
             exclusion_s: 0,
             failure_count: 0,
             backlog_failure_count: 0,
-            failed_backlog_slots: 0,
             requests_individual_shares: false,
         }
     }
@@ -248,26 +245,18 @@ impl Link {
             }
         }
         for attempt_index in 0..MAX_IN_FLIGHT {
-            let attempt = &self.attempts[attempt_index];
-            if attempt.deadline() <= now {
-                self.failed_backlog_slots |=
-                    u16::from(attempt.is_active_backlog()) << attempt.origin;
+            if self.attempts[attempt_index].deadline() <= now {
                 self.fail_attempt(attempt_index);
             }
         }
     }
 
     /// Chooses the origin of the next frame.
-    pub fn choose_origin(&mut self, wall_ms: u64, is_backlog: bool, config: &SensorConfig) -> u8 {
-        // The timeouts of `q` origins indicate congestion, not faulty origins.
-        if self.failed_backlog_slots.count_ones() as usize >= config.quorum.size() {
-            self.failed_backlog_slots = 0;
-        }
-        let failed_slots = self.failed_backlog_slots * u16::from(is_backlog);
+    pub fn choose_origin(&mut self, wall_ms: u64, config: &SensorConfig) -> u8 {
         // Otherwise one failed origin would get both backlog frames during its turn.
         let avoided_slots = (self.attempts.iter())
             .filter(|attempt| attempt.is_active_backlog() && config.has_small_radio())
-            .fold(self.excluded_slots | failed_slots, |slots, attempt| {
+            .fold(self.excluded_slots, |slots, attempt| {
                 slots | 1 << attempt.origin
             });
         (self.router).choose_origin(wall_ms, self.failure_count, avoided_slots, config)
@@ -352,13 +341,12 @@ impl Link {
         }
     }
 
-    /// Records the custody receipt of an attempt. A receipt is unauthenticated, so it extends the
-    /// timeout only if `is_backlog_long`, when retransmissions would add to the stations' congestion.
-    pub fn record_custody(&mut self, attempt_index: usize, is_backlog_long: bool) {
+    /// Records the custody receipt of an attempt.
+    pub fn record_custody(&mut self, attempt_index: usize) {
         let attempt = &mut self.attempts[attempt_index];
         if attempt.state == AttemptState::InFlight {
             attempt.state = AttemptState::InCustody;
-            if attempt.kind == AttemptKind::Backlog && is_backlog_long {
+            if attempt.kind == AttemptKind::Backlog {
                 attempt.timeout = (BACKLOG_TIMEOUTS_MS.end / TIMEOUT_UNIT_MS) as u16
                     + 2 * u16::from(attempt.link_tag[0]);
             }
@@ -396,7 +384,7 @@ impl Link {
     /// On a small radio a backlog takes about a hundred frames, possibly with no fresh one between
     /// them, so their acks must reveal losses and the round trip. See `journal/backlog.md`.
     fn record_backlog_ack(&mut self, acked: &Attempt, round_trip_ms: u64, config: &SensorConfig) {
-        (self.backlog_failure_count, self.failed_backlog_slots) = (0, 0);
+        self.backlog_failure_count = 0;
         let is_prompt = round_trip_ms < MAX_PROMPT_ROUND_TRIP_MS;
         if !config.has_small_radio() || !(is_prompt || acked.state == AttemptState::InFlight) {
             return;

@@ -2,8 +2,7 @@
 
 use pastnet_protocol::chain::advance_chains;
 use pastnet_protocol::{
-    Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, Reply,
-    ReplyBody,
+    Ack, Fragment, LinkTag, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, Reply, ReplyBody,
 };
 
 use crate::Sensor;
@@ -189,9 +188,7 @@ impl Sensor {
         if attempt.range_count > 0 {
             return None;
         }
-        // A gap report alone can turn a whole range into a backlog.
-        let is_backlog_long = self.buffer.block_count() > MAX_RANGE_BLOCKS.into();
-        self.link.record_custody(attempt_index, is_backlog_long);
+        self.link.record_custody(attempt_index);
         let layout = self.config.layout();
         let buffer = self.memory.split_mut(&layout).buffer;
         self.buffer.set_flag(

@@ -237,15 +237,15 @@ impl Sensor {
 
     /// Chooses the origin of the next frame. All sensors may start, close, recover or see an event
     /// at once, which would be too much for one origin's uplink, so `is_burst` spreads them.
-    fn choose_origin(&mut self, now: u64, is_burst: bool, is_backlog: bool) -> u8 {
+    fn choose_origin(&mut self, now: u64, is_burst: bool) -> u8 {
         let turn_count = u64::from(is_burst) * u64::from(self.config.sensor.number());
         let time_ms = self.clock.get_estimate_ms(now) + turn_count * ORIGIN_TURN_MS;
-        self.link.choose_origin(time_ms, is_backlog, &self.config)
+        self.link.choose_origin(time_ms, &self.config)
     }
 
     fn stream_blocks(&mut self, now: u64, output: &mut [u8; MAX_FRAME_BYTES]) -> Transmission {
         let indices = self.unsent_index..self.next_index();
-        let origin = self.choose_origin(now, indices.len() > 1, false);
+        let origin = self.choose_origin(now, indices.len() > 1);
         let frame = self.encode_streamed_frame(indices.clone(), origin, output);
         let factor = 1 + u32::from(self.config.emulates_release_0_2);
         let delay_ms = (self.charge_airtime(now, &output[..frame.length]))
@@ -347,7 +347,7 @@ impl Sensor {
                 && self.can_stream_bursts())
             || (first_index < self.unsent_index
                 && self.next_index() - first_index > MAX_REGULAR_BLOCKS);
-        let origin = self.choose_origin(now, is_burst, selection.is_backlog);
+        let origin = self.choose_origin(now, is_burst);
         // A frame that starts with an unsent block is unique without a counter.
         let is_retransmission = selection.max_block_count == 0 || first_index < self.unsent_index;
         // A challenge that queues for longer than the clock tolerance gets no shares, and a sensor that
