@@ -260,6 +260,7 @@ def find_undetected_mutations(history: History) -> list[str]:
         if not history.sensors[name].theft
         and not history.sensors[name].declarations
         and not history.sensors[name].service_ends
+        and not history.sensors[name].series_records
         and all(row.verdict == "verified" for row in answers[-1].rows)
         and len(answers[-1].rows) > 1
         and any(a.rows[:1] == answers[-1].rows[:1] for a in answers[:-1])
