@@ -165,3 +165,11 @@ a restart of 500 sensors. The 30 model checks passed, with 19.7 million states f
 
 **One seed can stand for a whole scenario.** The schedule of 93326 failed under all of 24 other seeds, so the cause was a rate and no race. Running a failed
 seed's file with `--count` tells those apart in a minute, and shows the margin that a fix leaves.
+
+## Repeat at 943ff35
+
+Of seeds 0 to 100,007, only 54033 failed. A reading had been `unverifiable,expired` in the sweeps, and the final query, 2 s after the last sweep, showed it
+`pending` with a proof. The guess is that the run ended early because `expired` counted as its verdict; that is not confirmed. It is a named expected failure.
+
+The same build drained `backhaul-outage-45m` in 612 s, over its limit, because the sensor avoided origins that had failed a backlog frame. That change
+was reverted after the seed run, and 54033 fails without it too.
