@@ -31,10 +31,10 @@ each of 8 gateways on one of 3. In 270 s the sensors took 27,005,336 readings an
 
 - All 197,453 scored readings were seen within 60 s, with a p99 of 27.8 s. **That does not establish the floor.** The sample was the ids that
   end in 00, and sensor `i` lies at station `i % 1000`. It covered the surroundings of 10 stations, and three gateways had none of it.
-  `benchmarks/gateway_load.py` now samples by prefix. The run was not repeated. With 399 stations the suffix covered every station.
+  `benchmarks/gateway_load.py` now samples by prefix, which covers all 1,000 stations, 142 cells and 8 gateways. The run was not repeated. With 399 stations the suffix covered every station.
 - 342 sensors still lacked acks for 4,128 readings 60 s after the end, so 8 of the 12 fleets failed. The 113 of one fleet lay at 10 stations, as
   many as inject candidates and fake acks. Two of them had acks for their later readings and none for the earlier ones. A query showed as many verified rows
-  as those 113 had taken, and 252 pending ones, probably injected. When they verified is unknown, and the cause is not traced.
+  as those 113 had taken, and 252 pending ones, probably injected. When they verified is unknown. [unacked-ranges.md](unacked-ranges.md) has two causes.
 
 ## Regressions
 
