@@ -98,4 +98,4 @@ ran side by side. The earlier 8.3 s and 99.8% were measured with the network's o
 Of seeds 0 to 19, three missed 99% before these changes, with 88.4, 97.9 and 98.5%, and one does now, with 97.3%. The others have at least 99.4%. In
 a run near the limit the readings were certified in time and the follower was late. The cause is not traced.
 
-Seed 7 gives 100.0% at c942f42 and 100% at acfe902. No change between them was aimed at it, and seeds 0 to 19 were not run again.
+Seed 7, which had the 97.3%, gives 99.99% at c942f42 and 100% at acfe902. Why is unknown, and seeds 0 to 19 were not run again, so another may miss.
