@@ -241,3 +241,4 @@ Another model instance that wrote none of them read these.
 | Rows have columns after `claimed_value` (3c0a52c) | Accepted. The twelve columns are parsed as before. It left the three new ones unchecked; the rule `series` now checks `qualifier` and `corrected_value` |
 | All outputs are compared after random ratings and annotations (2c36a5f) | Accepted. The first history draws the same random numbers. Its summaries are compared with `corrected_value`, which it requires to equal `value`. The plots' units are still an exact set, which now includes certified rows without a number |
 | The rule `series`, written by this instance and read by the author of the records | Accepted. It only adds checks. The `summary` rule leaves out the derived variable |
+| The soak runs on the link profiles (eb53a15) | Accepted. Every profile delays more than the 50 ms that it replaces, and the limits are unchanged |

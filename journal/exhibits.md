@@ -102,3 +102,19 @@ That is 31 million rows in 3.3 GB, with 0.9 GB of evidence from the stations or 
 
 Memory grows with the number of gaps, not of readings. Sites in different cells share
 no signatures, and cost more.
+
+## A rated gauge, read by the other side
+
+A model instance that wrote none of the code made two exhibits on seven real stations, and read their reports as an opposing expert. No person took part.
+One had 14 stages with a USGS rating, a change of rating, a shift, an offset, an exclusion and a stage below the rating. The other had a counter with a
+rollover, a meter change, missing values and a dropout. The rules in the reports, applied to the raw values, gave the printed totals: 27,549.5493 ft3,
+33,682.9564 ft3 without annotations, and 1,350 gal. The exhibits were made again after the fixes.
+
+| Finding | State |
+|---|---|
+| A withdrawal that a revocation had voided was not printed, so the observatory could revive a rating or a shift unseen | Fixed. Each void record is printed with its stored time and the revocation's date |
+| A rating that was stored at the time of the first reading was called "made after readings" | Reworded to "the time that it concerns". It is still counted, because that time starts 1.5 sample periods before the period |
+| A row without annotations differed from its total without annotations, with no explanation | Fixed |
+| The first page counted an "unexplained decrease" that the table called a dropout | Fixed |
+| A counter's total cannot be recomputed without `readings.csv`: the report has no last register value | Open |
+| For a counter, the example command's `--to` and the table of gaps extend beyond the period | Open |

@@ -356,6 +356,44 @@ All come from reading the code, and none was reproduced. None gives a wrong `ver
 | A reopened range that did not fit in a session stayed `pending` in the API | Fixed in `655f16a` |
 | Certified `unverifiable` readings never close their range, so a follower's memory grows with them | Open; [replica.md](../docs/replica.md) states the cost |
 
+## Repeat for release 0.4.0
+
+A model instance that wrote none of the system listed the promises again. One was new: an acknowledged rating, shift or annotation applies in every later
+complete answer and exhibit until it is withdrawn, and changes no raw value or verdict. Twelve operators now sign and withdraw such records during the faults.
+The rule `series` computes each row's derived value, qualifier and corrected value itself. There are 54 mutations. In a rehearsal the change feed kept stale
+derived rows and a withdrawn flag; the gateway's support for these records had not been merged yet.
+
+All runs had 300 real stations and 40,000 sensors for 240 s, on one shared machine. The first two ran at the same time, at a load average above 70.
+The hostile runs are `basin-everything.toml` with the profiles `cellular`, `narrow` and `satellite`. `record.py` had unlimited links, 378 faults in cells,
+2 blackouts, 2 replacements and 4 faults of the replica.
+
+| Promise | Evidence | `record.py`, `2bc6351` | Hostile, `2bc6351` | Hostile, `14d61da` |
+|---|---|---|---|---|
+| An acked reading survives | Readings acked; lookups | 878,188; 5,027,978 | 945,768; 2,860,941 | 955,126; 2,944,456 |
+| A verified reading is authentic, and in order | Rows | 5,153,322 | 6,482,421 | 6,744,572 |
+| Stolen keys rewrite nothing | Forged readings; verified while undeclared | 1,271; 22 | 6,811; 4,177 | 6,847; 4,347 |
+| A declaration taints from T on | Declarations; tainted rows | 103; 103,301 | 113; 41,956 | 114; 52,355 |
+| A verified reading stays verified | Lookups | 4,010,087 | 1,837,922 | 1,933,188 |
+| A cell declares a clone, and no other sensor | Declarations by a cell | 48 | 7 | 8 |
+| No verdict without a quorum | Answers without one | 4,314 | 339 | 344 |
+| Deadlines apply | Finally `late`; `retired` | 769; 625 | none | none |
+| Ratings and annotations apply | Records; withdrawn; rows that they affect | 191; 53; 108,981 | none | none |
+| The replica and the feed miss nothing | Current copies of the feed; summaries | 29; 40,000 | none | none |
+| An exhibit verifies, and not without a row | Accepted; altered and rejected | 181; 155 | none | none |
+| | Violations | 0, and all mutations detected | **About 1,050 `liveness`** | 0 |
+
+**The first hostile run failed.** After the power loss of all stations, one cell needed 264 s until five members had caught up, with 3 to 4 MB for each honest one,
+so the final query of its 969 sensors had no quorum. The other reports are pending or unacked readings of nine sensors in a cell that needed 244 s. The first cell had a captured
+member that injects candidates, which `3ec6cc0` had just addressed for the soak. The run was repeated once with that fix, and passed both checkers. Four cells
+still needed 137 to 163 s and the median 16 s. The repeat did not share the machine with `record.py`, so the gain is not the fix's alone.
+
+In the repeat, 81.8% of honest readings were seen within 60 s, jams and outages included, and 42 unacked ones were lost. The longest time from a declaration to an
+answer with a tainted row was 60.2 s. That includes waiting for a reading to taint, and a third of the sensors take one a minute; the case was not inspected.
+
+**Not checked.** The run on separate machines did not take place: its files were not copied to the machines, and their budget ran out while they idled. So this
+release has no promise check with real partitions or power cuts. Three later changes to the save path and to seals (`0d80b31`, `7e54338`, `1855709`) are in
+none of these runs. Nor are series records with captured stations, meter changes, totals, the summaries of derived variables and the ids in the `rating` column.
+
 ## As a new user
 
 From a fresh clone, with a prebuilt binary: the demo, the README's commands, spreadsheets, and some 45 typical mistakes. These

@@ -119,7 +119,7 @@ Another model instance that wrote none of them read the code, and reproduced S1,
 | S3 | Void records stay in summaries, so about 500,000 records by a stolen operator key leave a sensor `pending` for good. Computed from the message limit, not run | Stated in the threat model |
 | S4 | An operator's rating supersedes one by the root key, which that operator cannot withdraw | Stated in the threat model |
 | R1 | A revocation voided a withdrawal, and the report showed the shift as never withdrawn. The observatory could store two ratings early and choose later | See [the trial](exhibits.md#a-rated-gauge-read-by-the-other-side) |
-| S5 | `Segment::collect` polls its iterator again after `None`, and two callers pass one that is not fused. That can build a short group inside a segment. A proposal then fails the comparison of `leaf_count`, so no such seal is signed | Reported to the author |
+| S5 | `Segment::collect` polls its iterator again after `None`, and two callers pass one that is not fused. That can build a short group inside a segment. A proposal then fails the comparison of `leaf_count`, so no such seal is signed | It fuses the iterator |
 
 Checked without a finding:
 
