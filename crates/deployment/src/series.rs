@@ -84,9 +84,7 @@ impl ChangeBuilder {
     pub fn withdraw_voided_series(&mut self, previous: &Registry, reason: &str) -> Result<()> {
         let mut entries = Vec::new();
         for record in previous.list_records() {
-            if let RecordBody::Series(SeriesRecord {
-                entry: Some(entry), ..
-            }) = record.get_body()
+            if let Some(entry) = record.get_series_entry()
                 && previous.is_record_effective(record)
                 && !self.change.registry.is_record_effective(record)
                 && !entries.contains(&entry)
@@ -141,10 +139,8 @@ impl ChangeBuilder {
             // A record that awaits its attestation counts too.
             let mut records = registry.list_all_series_records(*sensor).iter().rev();
             let latest = records.find_map(|record| {
-                let RecordBody::Series(series) = record.get_body() else {
-                    return None;
-                };
-                (series.entry.as_ref())
+                record
+                    .get_series_entry()
                     .filter(|other| *other == entry || are_competing(other, entry))
                     .filter(|_| registry.is_record_effective(record) && !is_withdrawn(record))
             });

@@ -9,7 +9,7 @@ use pastnet_rows::format_timestamp;
 use serde::Serialize;
 
 use crate::SensorFindings;
-use crate::series_records::{get_applied_range_ms, get_effect_name, get_entry};
+use crate::series_records::{get_applied_range_ms, get_effect_name};
 
 /// Why a series record has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -117,14 +117,15 @@ pub(crate) fn list_record_statuses(
             stored_records.filter_map(|stored| Some((stored.record.id(), stored.withdrawal?))),
         );
         let get_status = |record: &Record| {
-            let entry = get_entry(record)?;
+            let entry = record.get_series_entry()?;
             let withdrawn_id = match entry.effect {
                 SeriesEffect::Withdrawal(id) => Some(id),
                 _ => None,
             };
             // A withdrawal applies whatever site, variable and range it states.
-            let subject =
-                withdrawn_id.map_or(Some(entry), |id| get_entry(registry.get_record(&id)?))?;
+            let subject = withdrawn_id.map_or(Some(entry), |id| {
+                registry.get_record(&id)?.get_series_entry()
+            })?;
             get_applied_range_ms(subject, sensor)?;
             let stored_ms = registry.get_stored_time_ms(record, cell);
             let revocation = revocations.get(record.get_signer()).copied();

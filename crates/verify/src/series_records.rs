@@ -3,17 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SeriesEntry};
+use pastnet_evidence::{Registry, SeriesEffect, SeriesEntry};
 use pastnet_rows::{EffectiveEntry, SensorSeries, intersect_ranges};
 
 use crate::SensorFindings;
-
-pub(crate) fn get_entry(record: &Record) -> Option<&SeriesEntry> {
-    match record.get_body() {
-        RecordBody::Series(series) => series.entry.as_ref(),
-        _ => None,
-    }
-}
 
 /// Returns the part of the range of `sensor` to which `entry` applies, or `None` if that is empty.
 pub(crate) fn get_applied_range_ms(

@@ -131,6 +131,14 @@ impl Record {
         &self.0.content.body
     }
 
+    /// Returns the entry of a series record, unless it is withheld.
+    pub fn get_series_entry(&self) -> Option<&SeriesEntry> {
+        match self.get_body() {
+            RecordBody::Series(series) => series.entry.as_ref(),
+            _ => None,
+        }
+    }
+
     /// Returns the time of signing, as the signer states it.
     pub fn get_issued_at_ms(&self) -> u64 {
         self.0.content.issued_at_ms

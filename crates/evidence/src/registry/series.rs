@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use pastnet_protocol::SensorId;
 
 use super::Registry;
-use crate::{Record, RecordBody, SeriesEffect, SeriesEntry};
+use crate::{Record, SeriesEffect, SeriesEntry};
 
 /// An effective series record that its cell has attested.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,12 +24,9 @@ pub(super) fn resolve_records<'a>(
     records: &'a [Record],
 ) -> Vec<StoredSeriesRecord<'a>> {
     let resolve_record = |record: &'a Record| {
-        let RecordBody::Series(series) = record.get_body() else {
-            return None;
-        };
         Some(StoredSeriesRecord {
             record,
-            entry: series.entry.as_ref()?,
+            entry: record.get_series_entry()?,
             stored_ms: registry.get_stored_time_ms(record, sensor.cell())?,
             withdrawal: None,
         })

@@ -17,7 +17,7 @@ use axum::response::IntoResponse;
 use futures::future::{join_all, select_ok};
 use futures::stream;
 use pastnet_client::rows::{Format, RowWriter, format_timestamp};
-use pastnet_evidence::{Reading, Record, RecordBody, SeriesEffect, Verdict};
+use pastnet_evidence::{Reading, Record, SeriesEffect, Verdict};
 use pastnet_protocol::{CellId, SensorId};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -148,8 +148,7 @@ fn digest_selection(sensors: &[SensorId], next_number: u32) -> Option<[u8; 6]> {
 }
 
 fn is_rating(record: &Record) -> bool {
-    matches!(record.get_body(), RecordBody::Series(series)
-        if series.entry.as_ref().is_some_and(|entry| matches!(entry.effect, SeriesEffect::Rating(_))))
+    (record.get_series_entry()).is_some_and(|entry| matches!(entry.effect, SeriesEffect::Rating(_)))
 }
 
 /// Turns JSON Lines into the elements of a JSON array, each followed by a comma. It keeps the chunks

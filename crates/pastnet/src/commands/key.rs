@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anstream::println;
 use pastnet_admin::{KeyRole, Session, list_keys};
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{Record, RecordBody, Scope, SeriesRecord};
+use pastnet_evidence::{Record, Scope};
 
 use crate::arguments::{DeploymentArgument, TypedTime, parse_reason};
 use crate::confirmation::require_confirmation;
@@ -122,11 +122,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             for record in records {
                 let outcome = if is_retained(record) { "stays" } else { "void" };
                 let date = pastnet_client::rows::format_timestamp(record.get_issued_at_ms());
-                let description = match record.get_body() {
-                    RecordBody::Series(SeriesRecord {
-                        entry: Some(entry), ..
-                    }) => describe_entry(entry),
-                    body => body.get_kind().to_owned(),
+                let description = match record.get_series_entry() {
+                    Some(entry) => describe_entry(entry),
+                    None => record.get_body().get_kind().to_owned(),
                 };
                 let id = format_short_id(&record.id());
                 eprintln!("  {outcome:<5} {id} {date} {description}");

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use pastnet_evidence::{Record, RecordBody, SeriesRecord, Withdrawal};
+use pastnet_evidence::{Record, RecordBody, Withdrawal};
 
 use super::log::describe_record;
 use crate::arguments::{DeploymentArgument, parse_reason};
@@ -52,10 +52,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             records.len()
         )
     };
-    if let RecordBody::Series(SeriesRecord {
-        entry: Some(entry), ..
-    }) = record.get_body()
-    {
+    if let Some(entry) = record.get_series_entry() {
         let session = open_session(&connection.deployment, &[&entry.site])?;
         eprintln!("Withdrawing {}: {:?}", describe_entry(entry), entry.reason);
         require_confirmation("Sign and send it?", arguments.yes)?;

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::facts::{RecordFacts, describe_record};
 use crate::SensorFindings;
-use crate::series_records::{get_applied_range_ms, get_effect_name, get_entry};
+use crate::series_records::{get_applied_range_ms, get_effect_name};
 
 /// A rating, a shift or an annotation, in force or not.
 #[derive(Serialize)]
@@ -46,7 +46,7 @@ pub(super) fn list_series_records<'a>(
         let stored_records =
             BTreeMap::from_iter(stored_records.map(|stored| (stored.record.id(), stored)));
         for record in registry.list_all_series_records(sensor.id) {
-            let Some(entry) = get_entry(record) else {
+            let Some(entry) = record.get_series_entry() else {
                 continue;
             };
             let Some(applied_ms) = get_applied_range_ms(entry, sensor) else {
@@ -58,7 +58,7 @@ pub(super) fn list_series_records<'a>(
             let stored = stored_records.get(&record.id());
             let describe_withdrawal = |(record, stored_ms)| WithdrawalFacts {
                 record: describe_record(registry, record),
-                reason: get_entry(record).map_or("", |entry| &entry.reason),
+                reason: record.get_series_entry().map_or("", |entry| &entry.reason),
                 stored_ms,
             };
             let key = (
