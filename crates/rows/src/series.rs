@@ -130,13 +130,6 @@ impl SeriesFilter {
             && (self.variables.is_empty() || self.variables.contains(variable))
     }
 
-    /// Returns the selected ones of [`list_channel_spans`].
-    pub fn list_spans<'a>(&self, registry: &'a Registry, sensor: SensorId) -> Vec<ChannelSpan<'a>> {
-        let mut spans = list_channel_spans(registry, sensor);
-        spans.retain(|span| self.matches(sensor, span.site, &span.variable.name));
-        spans
-    }
-
     /// Returns the selected ones of [`SensorSeries::list_spans`], which includes derived variables.
     pub fn select_spans<'a>(&self, series: &SensorSeries<'a>) -> Vec<ChannelSpan<'a>> {
         let mut spans = series.list_spans();
