@@ -65,7 +65,7 @@ impl Session {
         self.run_refresh(self.client.refresh_registry(scopes))
     }
 
-    fn run_refresh<T>(
+    pub(crate) fn run_refresh<T>(
         &self,
         refresh: impl Future<Output = Result<T, pastnet_client::ClientError>>,
     ) -> Result<()> {
@@ -117,6 +117,20 @@ impl Session {
         self.editor.commit(&change)?;
         self.client.merge_registry(&Arc::new(change.registry));
         Ok(())
+    }
+
+    /// Publishes the records that `build` signs with the operator key, and returns them.
+    pub(crate) fn publish_operator_change(
+        &self,
+        build: impl FnOnce(&mut ChangeBuilder) -> Result<()>,
+    ) -> Result<Vec<Record>> {
+        let mut builder = self.start_change(self.deployment.load_operator_key()?)?;
+        build(&mut builder)?;
+        let change = builder.finish();
+        let records = change.records.clone();
+        self.commit_change(change)?;
+        self.publish_changes()?;
+        Ok(records)
     }
 
     /// Completes every committed change, and returns how many there were: stops and retires the

@@ -1,5 +1,6 @@
 //! The asynchronous handle that commands and the gateway use.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -113,6 +114,26 @@ impl Client {
             .poll_result()
             .expect("the operation has ended")?;
         Ok(self.get_registry())
+    }
+
+    /// Returns the registry with the current records of every cell that has a device of one of `sites`.
+    /// Such a cell lists all devices of the site, but only a device's own cell knows when it was there.
+    pub async fn refresh_sites(
+        &self,
+        sites: &[impl AsRef<str>],
+    ) -> Result<Arc<Registry>, ClientError> {
+        let mut refreshed_cells = BTreeSet::new();
+        loop {
+            let registry = self.get_registry();
+            let devices = (sites.iter()).flat_map(|site| registry.list_site_devices(site.as_ref()));
+            let cells = (devices.map(|id| id.cell())).filter(|cell| refreshed_cells.insert(*cell));
+            let mut scopes = Vec::from_iter(cells.map(Scope::Cell));
+            if scopes.is_empty() {
+                return Ok(registry);
+            }
+            scopes.push(Scope::Global);
+            self.refresh_registry(&scopes).await?;
+        }
     }
 
     /// Like [`Self::refresh_registry`] for the global records and those of every cell, including

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use pastnet_client::Client;
-use pastnet_evidence::{Registry, Scope};
+use pastnet_evidence::Registry;
 use pastnet_protocol::SensorId;
 use pastnet_verify::totals::{Interval, SiteIntegrator, TotalKind, TotalsRequest, VolumeUnit};
 use pastnet_verify::{Header, UtcOffsets, list_devices};
@@ -32,24 +32,10 @@ pub fn resolve_time_zone(registry: &Registry, name: Option<&str>) -> Result<Time
     })
 }
 
-/// Returns the registry with the current records of every cell that has a device of one of `sites`.
-/// Such a cell lists all devices of the site, but only a device's own cell knows when it was there.
+/// Calls [`Client::refresh_sites`], with an error message for totals and exhibits.
 pub async fn refresh_sites(client: &Client, sites: &[String]) -> Result<Arc<Registry>> {
-    let mut refreshed_cells = BTreeSet::new();
-    loop {
-        let registry = client.get_registry();
-        let devices = sites
-            .iter()
-            .flat_map(|site| registry.list_site_devices(site));
-        let cells = (devices.map(|id| id.cell())).filter(|cell| refreshed_cells.insert(*cell));
-        let mut scopes = Vec::from_iter(cells.map(Scope::Cell));
-        if scopes.is_empty() {
-            return Ok(registry);
-        }
-        scopes.push(Scope::Global);
-        (client.refresh_registry(&scopes).await)
-            .context("cannot read the records of every device of the sites")?;
-    }
+    (client.refresh_sites(sites).await)
+        .context("cannot read the records of every device of the sites")
 }
 
 /// Which totals a user asks for.
