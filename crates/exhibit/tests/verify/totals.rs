@@ -1,0 +1,368 @@
+//! Totals, series records and the labels of a site.
+
+use super::*;
+
+/// The expected values are worked out by hand in the description of [`Season`].
+#[test]
+fn totals_count_verified_readings_of_the_newer_device() {
+    let directory = tempfile::tempdir().unwrap();
+    let findings = Season::new(History::new(1))
+        .write(directory.path())
+        .unwrap();
+    let expected = "\
+site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps,partial_ms,total_without_annotations,excluded_ms,outside_rating_ms,decreases
+weir,discharge,2027-01-15T01:30:00.000-07:00,2027-01-16T00:00:00.000-07:00,136800.000000,m3,0.844444,68400000,12600000,0,,0,136800.000000,0,0,0
+weir,discharge,2027-01-16T00:00:00.000-07:00,2027-01-17T00:00:00.000-07:00,104400.000000,m3,1.000000,86400000,0,16200000,new counts instead of old from 2027-01-16T05:00:00.000-07:00 to 2027-01-16T09:30:00.000-07:00,0,104400.000000,0,0,0
+weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200.000000,m3,0.500000,43200000,43200000,0,,0,43200.000000,0,0,0
+";
+    assert_eq!(read_text(directory.path(), "totals.csv"), expected);
+    assert_eq!(
+        findings.totals[0].whole.total.as_deref(),
+        Some("284400.000000")
+    );
+    let gap_counts: Vec<_> = (findings.sensors.iter())
+        .map(|sensor| (sensor.sensor.as_str(), sensor.gap_count))
+        .collect();
+    assert_eq!(
+        gap_counts,
+        [("new", 0), ("old", 1)],
+        "the replacement is no gap"
+    );
+}
+
+/// Returns the columns from `total` on of the exhibit of `gauge`, without the header.
+fn write_gauge_totals(gauge: &Gauge) -> Vec<String> {
+    let directory = tempfile::tempdir().unwrap();
+    gauge.write(directory.path());
+    let text = read_text(directory.path(), "totals.csv");
+    (text
+        .lines()
+        .skip(1)
+        .map(|row| row.splitn(5, ',').last().unwrap().to_owned()))
+    .collect()
+}
+
+/// The expected values are worked out by hand from the description of [`Gauge::with_ratings`].
+#[test]
+fn totals_apply_ratings_shifts_and_annotations() {
+    let expected = [
+        "621000.000000,m3,0.958333,82800000,3600000,0,,0,621000.000000,0,3600000,0",
+        "3672000.000000,m3,1.000000,86400000,0,0,,0,3672000.000000,0,0,0",
+        "5206500.000000,m3,0.854167,73800000,12600000,0,,0,5400000.000000,12600000,0,0",
+    ];
+    assert_eq!(
+        write_gauge_totals(&Gauge::with_ratings(History::new(1))),
+        expected
+    );
+}
+
+/// The same for [`Gauge::with_counter`]. Without the meter change, its step is an increase of 405.
+#[test]
+fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
+    let mut gauge = Gauge::with_counter(History::new(1));
+    let expected = [
+        "240.000000,m3,1.000000,86400000,0,0,,0,240.000000,0,0,0",
+        "240.000000,m3,1.000000,86400000,0,0,,0,635.000000,0,0,1",
+        "190.000000,m3,0.791667,68400000,18000000,0,,0,220.000000,7200000,0,1",
+    ];
+    assert_eq!(write_gauge_totals(&gauge), expected);
+
+    // The readings before and after the range bridge it, and thirds are rounded only at the end.
+    gauge.totals.boundaries_ms = [0, 20, 40]
+        .map(|minute| START_MS + 23 * HOUR_MS + minute * 60_000)
+        .into();
+    assert_eq!(
+        write_gauge_totals(&gauge),
+        ["3.333333,m3,1.000000,1200000,0,0,,0,3.333333,0,0,0"; 2]
+    );
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(
+        gauge.write(directory.path()).totals[0]
+            .whole
+            .total
+            .as_deref(),
+        Some("6.666667")
+    );
+
+    // A range that starts in a dropout does not count the register's return.
+    gauge.totals.boundaries_ms = vec![START_MS + 33 * HOUR_MS, START_MS + 34 * HOUR_MS];
+    assert_eq!(
+        write_gauge_totals(&gauge),
+        ["10.000000,m3,1.000000,3600000,0,0,,0,10.000000,0,0,1"]
+    );
+}
+
+#[test]
+fn other_rating_replaces_the_ratings_and_shifts_but_not_the_annotations() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = Gauge::with_ratings(History::new(1))
+        .write(directory.path())
+        .root_fingerprint;
+    let verify_with_rating = |directory: &Path| {
+        let points = create_points(&[("0", "0"), ("10", "10")]);
+        let rating = Rating {
+            unit: String::new(),
+            ..create_rating(Curve::Linear { points })
+        };
+        let options = VerifyOptions {
+            other_rating: Some(rating),
+            ..VerifyOptions::default()
+        };
+        verify_exhibit(directory, root, options).unwrap()
+    };
+    // The discharge equals the stage: 5 for an hour, 2 for six, and 1.5 for the other 61.5 that count.
+    let findings = verify_with_rating(directory.path());
+    let expected = "393300.000000 m3 (coverage 0.951389), or 401400.000000 m3 without annotations";
+    assert!(
+        findings.is_conclusive() && findings.to_string().contains(expected),
+        "{findings}"
+    );
+    assert_eq!(
+        findings.totals[0].whole.total.as_deref(),
+        Some("9499500.000000")
+    );
+
+    let unrated = tempfile::tempdir().unwrap();
+    Season::new(History::new(1)).write(unrated.path()).unwrap();
+    assert!(
+        verify_with_rating(unrated.path()).list_objections()[0]
+            .contains("--rating was not applied")
+    );
+}
+
+#[test]
+fn report_shows_how_stage_became_volume_and_every_record() {
+    let (directory, mut gauge) = (
+        tempfile::tempdir().unwrap(),
+        Gauge::with_ratings(History::new(1)),
+    );
+    gauge.sign_record(0.0..72.0, SeriesEffect::Flag("never stored".to_owned()));
+    let findings = gauge.write(directory.path());
+    assert_eq!(
+        findings.count_rows(),
+        read_text(directory.path(), "readings.csv").lines().count() as u64 - 1
+    );
+    let report = read_text(directory.path(), "report.html");
+    for expected in [
+        "<q>weir</q> totals <b class=\"whole\">9,693,000.000000 m3</b>",
+        "In force are 2 ratings, 1 shift and 3 annotations, of which <b>6 were made after",
+        "1.50 + 0.5 (offset) + 1 (shift) = 3 ft",
+        "0 + (10 − 0) × (1.5 − 0) / (2 − 0)",
+        "adds 90 × 3,600 × 1 = <b class=\"whole\">324,000 m3</b>",
+        "<b>Withdrawn:</b> <b>Exclusion</b>",
+        "<b>after all the readings that it concerns</b>",
+        "<b>without effect</b>",
+        "<div>4 → 160</div>",
+        "<b>Outside the rating:</b>",
+        "Hydrograph of <q>weir</q>",
+        "Cumulative volume of <q>weir</q>",
+    ] {
+        assert!(report.contains(expected), "{expected}");
+    }
+}
+
+#[test]
+fn records_without_effect_are_printed_with_their_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut gauge = Gauge::with_ratings(History::new(1));
+    let retained = Vec::from_iter(
+        (gauge.cell.registry.list_series_records(SENSOR).iter())
+            .map(|stored| stored.record.clone()),
+    );
+    gauge.sign_record(0.0..72.0, SeriesEffect::Flag("never stored".to_owned()));
+    let text = gauge.write(&directory.path().join("before")).to_string();
+    assert_eq!(text.matches("Without effect").count(), 2, "{text}");
+    assert!(text.contains("it was withdrawn by record") && text.contains("has not attested"));
+
+    // The revocation voids the flag, and the withdrawal of an exclusion.
+    gauge.cell.revoke_operator(&Vec::from_iter(&retained));
+    let path = directory.path().join("after");
+    let text = gauge.write(&path).to_string();
+    assert_eq!(text.matches("its key was revoked").count(), 2, "{text}");
+    let report = read_text(&path, "report.html");
+    assert!(report.contains("has voided 2 of its") && report.contains("Withdrawal without effect"));
+    assert_eq!(report.matches("revoked that key in record").count(), 2);
+}
+
+#[test]
+fn records_that_the_summaries_do_not_name_are_reported() {
+    let mut gauge = Gauge::with_ratings(History::new(1));
+    let unattested = gauge.sign_record(0.0..1.0, SeriesEffect::Exclude);
+    let range = pastnet_evidence::read::SensorRange {
+        sensor: SENSOR,
+        from_ms: START_MS,
+        to_ms: END_MS,
+    };
+    let create_page = |gauge: &Gauge| {
+        create_sensor_page(&gauge.cell, range, END_MS, &create_day_readings(0), &[])
+    };
+    let is_reported = |later: &Gauge, later_summary_count: usize| {
+        let mut page = create_page(&gauge);
+        page.summaries[..later_summary_count]
+            .clone_from_slice(&create_page(later).summaries[..later_summary_count]);
+        let directory = tempfile::tempdir().unwrap();
+        let findings = write_exhibit(directory.path(), &later.cell, vec![page]);
+        let is_reported = findings.describe_unlisted_records().is_some();
+        assert_eq!(
+            read_text(directory.path(), "report.html").contains("Unconfirmed records"),
+            is_reported
+        );
+        is_reported
+    };
+    let [mut added, mut attested, mut revoked] = [(); 3].map(|()| gauge.clone());
+    added.add_record(1.0..9.0, SeriesEffect::Exclude);
+    attested.cell.attest_record(&unattested, END_MS);
+    revoked.cell.revoke_operator(&[]);
+    let k = usize::from(gauge.cell.registry.parameters().quorum.k);
+    for later in [added, attested, revoked] {
+        assert_eq!(
+            [0, k, k + 1].map(|count| is_reported(&later, count)),
+            [true, true, false]
+        );
+    }
+}
+
+/// The total and the covered hours of each day.
+type DayTotals = Vec<(Option<f64>, f64)>;
+
+/// Writes the exhibit of [`Season`] after `change`, and returns its totals and its report.
+fn write_season(change: impl FnOnce(&mut Season)) -> anyhow::Result<(DayTotals, String)> {
+    let (directory, mut season) = (tempfile::tempdir()?, Season::new(History::new(1)));
+    change(&mut season);
+    let findings = season.write(directory.path())?;
+    let days = findings.totals[0].periods.iter().map(|day| {
+        let total = day.total.as_ref().map(|total| total.parse().unwrap());
+        (total, day.covered_ms as f64 / HOUR_MS as f64)
+    });
+    Ok((days.collect(), read_text(directory.path(), "report.html")))
+}
+
+#[test]
+fn hold_ends_at_the_as_of_time_the_end_of_service_and_a_move() {
+    const CUT_MS: u64 = START_MS + 47 * HOUR_MS + HOUR_MS / 4;
+    let changes: [fn(&mut Season); 3] = [
+        |season| {
+            let reading = TestReading::at_time(47, START_MS + 47 * HOUR_MS)
+                .with_values(&["1000".parse().ok()]);
+            season.pages[0] =
+                create_sensor_page(&season.cell, season.pages[0].range, CUT_MS, &[reading], &[]);
+        },
+        |season| {
+            let end = season
+                .cell
+                .add_operator_record(RecordBody::EndOfService(EndOfService {
+                    device: Device::Sensor(NEW_SENSOR),
+                    at_ms: CUT_MS,
+                    reason: "removed".to_owned(),
+                }));
+            season.cell.activate_record(&end, CUT_MS + 10_000);
+        },
+        |season| {
+            amend_sensor(
+                &mut season.cell,
+                NEW_SENSOR,
+                Some(CUT_MS),
+                FieldValue::Site("flume".to_owned()),
+            )
+        },
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        assert_eq!(
+            write_season(change).unwrap().0[2],
+            (Some(900.0), 0.25),
+            "change {index}"
+        );
+    }
+}
+
+#[test]
+fn period_without_coverage_has_no_total() {
+    let (days, report) = write_season(|season| {
+        season.header.totals.as_mut().unwrap().boundaries_ms =
+            vec![START_MS + 60 * HOUR_MS, START_MS + 70 * HOUR_MS];
+    })
+    .unwrap();
+    assert_eq!(days, [(None, 0.0)]);
+    assert!(report.contains("has <b>no total</b>"));
+}
+
+#[test]
+fn two_meters_add_up_only_if_both_are_parallel() {
+    let write_with_parallel = |sensors: &[_]| {
+        write_season(|season| {
+            let second_meter = pastnet_evidence::Sensor {
+                installed_at_ms: START_MS,
+                predecessor: None,
+                ..season.cell.registry.get_sensor(NEW_SENSOR).unwrap().clone()
+            };
+            redefine_sensor(&mut season.cell, second_meter);
+            for sensor in sensors {
+                let value = FieldValue::Attribute("parallel meter".to_owned(), "yes".to_owned());
+                amend_sensor(&mut season.cell, *sensor, Some(0), value);
+            }
+        })
+    };
+    for sensors in [&[][..], &[OLD_SENSOR], &[NEW_SENSOR]] {
+        let error = write_with_parallel(sensors).unwrap_err().to_string();
+        assert!(
+            error.contains("neither replaced the other") && error.contains("`parallel meter`"),
+            "{error}"
+        );
+    }
+    let (days, report) = write_with_parallel(&[OLD_SENSOR, NEW_SENSOR]).unwrap();
+    // On the second day `old` has 9.5 hours of 2 m3/s, `new` has 19 of 1 m3/s, and they share 4.5.
+    assert_eq!(days, [(None, 0.0), (Some(38.0 * 3600.0), 4.5), (None, 0.0)]);
+    // The gaps of `new` and `old` add up to 71.5 hours, and lie within 67.5 hours of the period.
+    assert!(report.contains(">2.9 days</span> in all"), "{report}");
+}
+
+#[test]
+fn report_counts_and_draws_rows_under_the_labels_of_their_time() {
+    let (_, report) = write_season(|season| {
+        let from_ms = Some(START_MS + 50 * HOUR_MS);
+        amend_sensor(
+            &mut season.cell,
+            NEW_SENSOR,
+            from_ms,
+            FieldValue::Site("flume".to_owned()),
+        );
+        amend_sensor(
+            &mut season.cell,
+            NEW_SENSOR,
+            from_ms,
+            FieldValue::Unit(0, "cfs".to_owned()),
+        );
+    })
+    .unwrap();
+    for expected in [
+        "<q>new</q> at <q>weir</q>: discharge, in L&#x2f;s.",
+        "<q>new</q> at <q>flume</q>: discharge, in cfs.",
+        r#"<tr><td>flume</td><td class="number">1 of 1</td><td></td><td></td><td class="number">9</td>"#,
+    ] {
+        assert!(report.contains(expected), "{expected} in {report}");
+    }
+}
+
+#[test]
+fn report_names_readings_that_are_off_schedule_or_waiting() {
+    let (_, regular_report) = write_season(|_| {}).unwrap();
+    assert!(!regular_report.contains("Off schedule"));
+    let (_, report) = write_season(|season| {
+        let readings =
+            Vec::from_iter((0..31).map(|index| {
+                TestReading::at_time(index, START_MS + 30 * HOUR_MS + u64::from(index))
+            }));
+        let waiting = [readings[30].clone().with_received_s(UNCERTIFIED)];
+        season.pages[0] = create_sensor_page(
+            &season.cell,
+            season.pages[0].range,
+            END_MS,
+            &readings[..30],
+            &waiting,
+        );
+    })
+    .unwrap();
+    assert!(report.contains("<b>Off schedule:</b> 29 verified readings"));
+    let (_, waiting) = report.split_once("<b>Waiting:</b>\n1 reading").unwrap();
+    assert!(!waiting.split_once("</li>").unwrap().0.contains("forged"));
+}
