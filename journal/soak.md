@@ -92,3 +92,11 @@ rows in five minutes rises from about 40,000 to 80,000 or 100,000.
 | Fetch whole testimony before excerpts (`excerpts-last.patch` has both) | 100 and over 230 s; 120 and 142 s; 84 and 97 s | Perhaps faster, but the rows still about double. Not kept |
 
 Not tried: letting an intact disk fetch other signers' excerpts after its catch-up, and writing back whole testimony instead of excerpts.
+
+### An hour on real processes after the first fix
+
+eb53a15 with a sensor change that was later reverted, on a shared machine: no violation, 96.7% of 14,373,151 readings seen within 60 s, and 10 unacked
+readings lost. It still missed `max_usage_growth`. By thirds, the largest station had 45, 52 and 57 MB resident, 100, 127 and 152 descriptors,
+54,000, 84,000 and 87,000 unsealed readings, and 13, 23 and 27 MB of log. The descriptors' growth is not traced.
+
+That run lacked the scenario's `max_extra_delay`, which adds to a profile's delay and is now restored.
