@@ -169,7 +169,10 @@ seed's file with `--count` tells those apart in a minute, and shows the margin t
 ## Repeat at 943ff35
 
 Of seeds 0 to 100,007, only 54033 failed. A reading had been `unverifiable,expired` in the sweeps, and the final query, 2 s after the last sweep, showed it
-`pending` with a proof. The guess is that the run ended early because `expired` counted as its verdict; that is not confirmed. It is a named expected failure.
+`pending` with a proof. The guess that the run had ended too early was wrong. A captured station delivered the certificate 5 ms after the page's first
+quorum, and the reader wrote back only those that it had at that quorum, so that a live range ends. It now also writes back later certificates
+that are over 90 s old, without making its quorum depend on them. That alone did not pass: the second round waited 2.5 s, longer than a page waits for
+stragglers. New certificates now start a round at once.
 
 The same build drained `backhaul-outage-45m` in 612 s, over its limit, because the sensor avoided origins that had failed a backlog frame. That change
 was reverted after the seed run, and 54033 fails without it too.

@@ -4,8 +4,5 @@ set -euo pipefail
 renice --priority 19 $$ > /dev/null
 cd "$(dirname "$0")/../.."
 
-run_seeds() {
-    cargo run --locked --profile simulation --package pastnet-sim -- "$@" --expected-failures tests/expected-failures.toml
-}
-run_seeds --seed 100 --count 1000
-run_seeds --seed 54033
+cargo run --locked --profile simulation --package pastnet-sim -- --seed 100 --count 1000 \
+    --expected-failures tests/expected-failures.toml

@@ -244,6 +244,11 @@ impl Slot {
         }
     }
 
+    /// Makes the next write-back due at once, because it has certificates that the slot has not had.
+    pub(super) fn reset_write_back_rounds(&mut self) {
+        self.write_back_round_count = 0;
+    }
+
     fn finish_write_back(&mut self) {
         self.write_back_round_count += 1;
         self.has_written_records = false;

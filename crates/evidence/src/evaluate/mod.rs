@@ -104,6 +104,8 @@ pub struct UnstableReading {
     /// Whether the certificate is so new that no slot lists any, and the reading is pending without
     /// it. Otherwise a captured slot may have given its testimony to this reader alone.
     pub is_new: bool,
+    /// Whether the certificate is so old that only a write-back will make the slots list it.
+    pub is_overdue: bool,
 }
 
 /// The result of [`evaluate_sensor`].
@@ -237,13 +239,14 @@ impl<'a> Evaluator<'a> {
             } else if let Some(proven_s) = claims.get_proven_s(group)
                 && let Some(listing_slots) = self.find_listing_slots(group, &facts, reading.verdict)
             {
+                let is_overdue = context.is_expired(facts.timestamp_ms)
+                    || evaluation.as_of_ms > u64::from(proven_s) * 1000 + MAX_LISTING_DELAY_MS;
                 evaluation.unstable_readings.push(UnstableReading {
                     reading_index: evaluation.readings.len(),
                     listing_slots,
-                    is_new: evaluation.as_of_ms
-                        <= u64::from(proven_s) * 1000 + MAX_LISTING_DELAY_MS
-                        && !context.is_expired(facts.timestamp_ms)
+                    is_new: !is_overdue
                         && (facts.listed_s.is_none() && self.list_times(group).next().is_none()),
+                    is_overdue,
                 });
                 write_back.extend(claims.list_testimony_indices(group));
             }

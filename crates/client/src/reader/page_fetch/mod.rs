@@ -23,7 +23,7 @@ use crate::{ClientError, Page, PageEvidence, Series};
 const STRAGGLER_HEDGE_DELAYS: u64 = 8;
 
 /// The certificates that too few slots listed when the page first had a quorum. They include all
-/// that an earlier reader saw as verified, so later ones need not be awaited.
+/// that an earlier reader saw as verified, so the page keeps its quorum without later ones.
 struct WriteBack {
     started_at_ms: u64,
     /// Ascending. Includes the readings that `q` slots listed, because a captured slot can omit one
@@ -42,6 +42,20 @@ impl WriteBack {
             excerpts: Vec::new(),
             sent_readings: BTreeSet::new(),
         }
+    }
+
+    fn is_required(&self, key: &ReadingKey) -> bool {
+        self.readings.binary_search(key).is_ok()
+    }
+
+    /// Iterates over the unstable readings that are written back: the required ones, and overdue
+    /// ones from later evidence. Later recent ones never end on a live range, and slots list them unasked.
+    fn list_awaited_readings<'a>(
+        &'a self,
+        evaluation: &'a PageEvaluation,
+    ) -> impl Iterator<Item = (&'a ReadingKey, &'a UnstableReading)> {
+        (evaluation.unstable_readings.iter())
+            .filter(|(key, unstable)| unstable.is_overdue || self.is_required(key))
     }
 
     /// Adds the certificates of the unstable readings of `evaluation`.
@@ -383,11 +397,13 @@ impl PageFetch {
             let write_back = (self.write_back).get_or_insert_with(|| {
                 WriteBack::new(&evaluation, &self.selection, session.now_ms)
             });
-            let is_awaited = |key| write_back.readings.binary_search(key).is_ok();
-            if (evaluation.unstable_readings.keys())
-                .any(|key| is_awaited(key) && !write_back.sent_readings.contains(key))
+            if (write_back.list_awaited_readings(&evaluation))
+                .any(|(key, _)| !write_back.sent_readings.contains(key))
             {
                 write_back.add_excerpts(&evaluation, &self.selection, &self.pool);
+                self.slots
+                    .iter_mut()
+                    .for_each(Slot::reset_write_back_rounds);
             }
         }
         self.evaluation = Some(evaluation);
@@ -396,22 +412,13 @@ impl PageFetch {
     /// Returns the bitmap of the slots that do not list some reading or declaration which fewer than
     /// `q` slots list, and which an earlier reader may have counted.
     fn get_lagging_slots(&self) -> u16 {
-        let unaware_slots = self
-            .evaluation
-            .as_ref()
-            .map_or(0, |evaluation| evaluation.unaware_slots);
-        self.list_awaited_readings()
-            .fold(unaware_slots, |slots, (_, unstable)| {
+        let (Some(evaluation), Some(write_back)) = (&self.evaluation, &self.write_back) else {
+            return 0;
+        };
+        (write_back.list_awaited_readings(evaluation))
+            .fold(evaluation.unaware_slots, |slots, (_, unstable)| {
                 slots | !unstable.listing_slots
             })
-    }
-
-    fn list_awaited_readings(&self) -> impl Iterator<Item = (&ReadingKey, &UnstableReading)> {
-        let inputs = self.evaluation.iter().zip(&self.write_back);
-        inputs.flat_map(|(evaluation, write_back)| {
-            (evaluation.unstable_readings.iter())
-                .filter(|(key, _)| write_back.readings.binary_search(key).is_ok())
-        })
     }
 
     fn has_short_summary(&self) -> bool {
@@ -426,8 +433,12 @@ impl PageFetch {
     /// Returns whether the page has no quorum unless its write-back succeeds. Slots may refuse a
     /// certificate that none of them lists, if one of its signers is revoked.
     fn is_write_back_required(&self) -> bool {
-        (self.evaluation.as_ref()).is_some_and(|evaluation| evaluation.unaware_slots != 0)
-            || (self.list_awaited_readings()).any(|(_, unstable)| unstable.listing_slots != 0)
+        let (Some(evaluation), Some(write_back)) = (&self.evaluation, &self.write_back) else {
+            return false;
+        };
+        evaluation.unaware_slots != 0
+            || (evaluation.unstable_readings.iter())
+                .any(|(key, unstable)| unstable.listing_slots != 0 && write_back.is_required(key))
     }
 
     /// Returns whether there is a quorum and no further response could improve a verdict.
