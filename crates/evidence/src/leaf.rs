@@ -4,7 +4,7 @@
 //! integers `index delta`, `zigzag(timestamp delta of delta)`, `zigzag(received_s delta)` and
 //! `payload length`, and then the payload.
 
-use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
+use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_varint, encode_zigzag};
 use pastnet_protocol::{MAX_PAYLOAD_BYTES, ReadingRef, SensorId};
 
 use crate::{Error, Result};
@@ -288,10 +288,6 @@ impl<'a> Iterator for LeafIterator<'a> {
 
 /// Appends `value` as an unsigned LEB128 varint.
 #[inline]
-pub fn push_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
+pub fn push_varint(output: &mut Vec<u8>, value: u64) {
+    encode_varint(value, |byte| output.push(byte));
 }

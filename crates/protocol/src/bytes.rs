@@ -20,6 +20,16 @@ pub const fn get_varint_length(value: u64) -> usize {
     (u64::BITS - (value | 1).leading_zeros()).div_ceil(7) as usize
 }
 
+/// Passes each byte of the varint of `value` to `write_byte`.
+#[inline]
+pub fn encode_varint(mut value: u64, mut write_byte: impl FnMut(u8)) {
+    while value >= 0x80 {
+        write_byte(value as u8 | 0x80);
+        value >>= 7;
+    }
+    write_byte(value as u8);
+}
+
 /// Reads from the front of a byte slice. No method panics.
 #[derive(Clone, Copy)]
 pub struct ByteReader<'a> {
@@ -129,11 +139,7 @@ impl<'a> ByteWriter<'a> {
     }
 
     #[inline]
-    pub fn write_varint(&mut self, mut value: u64) {
-        while value >= 0x80 {
-            self.write_u8(value as u8 | 0x80);
-            value >>= 7;
-        }
-        self.write_u8(value as u8);
+    pub fn write_varint(&mut self, value: u64) {
+        encode_varint(value, |byte| self.write_u8(byte));
     }
 }
