@@ -9,6 +9,7 @@ use pastnet_evidence::{
 };
 use pastnet_protocol::{CellId, SlotSecret};
 use pastnet_storage::FileSystem;
+use pastnet_storage::config_files::decode_key;
 use pastnet_storage::key_files::{
     REGISTRY_FILE, SIGNER_FILE, get_slot_file_name, read_confirmed_time,
 };
@@ -23,15 +24,8 @@ use crate::{FatalError, Now, Result};
 const MAX_FORWARD_STEP_MS: u64 = 7 * 86_400_000 + KEY_PERIOD_MS;
 /// How far a plausible wall clock may be behind.
 const MAX_BACKWARD_STEP_MS: u64 = KEY_PERIOD_MS;
-const SLOT_SECRET_VERSION: u8 = 1;
 /// An operator's confirmation applies only to a wall clock within this distance of it.
 pub const MAX_CONFIRMATION_OFFSET_MS: u64 = 600_000;
-
-/// Parses a slot secret file: the version byte, then the secret.
-pub fn decode_slot_secret(bytes: &[u8]) -> Option<SlotSecret> {
-    let secret = bytes.strip_prefix(&[SLOT_SECRET_VERSION])?;
-    secret.try_into().ok().map(SlotSecret)
-}
 
 pub(crate) struct KeyStore {
     file_system: Arc<dyn FileSystem>,
@@ -72,7 +66,7 @@ impl KeyStore {
         let Some(bytes) = self.file_system.read_file(&name)?.map(Zeroizing::new) else {
             return Ok(None);
         };
-        let secret = decode_slot_secret(&bytes).map(Some);
+        let secret = decode_key(&bytes).map(|key| Some(SlotSecret(*key)));
         secret.ok_or_else(|| create_key_file_error(&name, "expected version 1 and 32 bytes"))
     }
 

@@ -35,11 +35,9 @@ mod testimony;
 mod tuning;
 
 pub use clock::MAX_CLOCK_OFFSET_MS;
-pub use keys::decode_slot_secret;
 pub use logic::{FORWARDER_IP, FatalError, Input, Now, Output, StationLogic};
 pub use node::{Node, NodeConfig};
 pub use pastnet_evidence::read::{PeerStatus, RelayStatus, SlotStatus, Status};
-pub use pastnet_storage::get_segment_directory;
 pub use tuning::Tuning;
 
 /// The result of an operation that can stop the station.

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use common::{Cluster, History, wait_for, wait_until};
 use pastnet_archive::Archive;
 use pastnet_evidence::read::SegmentId;
-use pastnet_notary::get_segment_directory;
 use pastnet_protocol::CellId;
-use pastnet_storage::{OsFileSystem, SegmentStore};
+use pastnet_storage::{OsFileSystem, SegmentStore, get_segment_directory};
 
 const CELL: CellId = CellId(0);
 const PARAMETERS: [&str; 8] = [

@@ -28,6 +28,11 @@ pub fn encode_key(seed: &[u8; 32]) -> Zeroizing<Vec<u8>> {
     Zeroizing::new([[KEY_FILE_VERSION].as_slice(), seed].concat())
 }
 
+/// Reverses [`encode_key`]. Returns `None` if `bytes` have another version or length.
+pub fn decode_key(bytes: &[u8]) -> Option<&[u8; 32]> {
+    bytes.strip_prefix(&[KEY_FILE_VERSION])?.try_into().ok()
+}
+
 pub fn read_file(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
@@ -35,14 +40,11 @@ pub fn read_file(path: &Path) -> Result<Vec<u8>> {
 /// Reads a key file: a version byte and a 32-byte secret.
 pub fn read_key_file(path: &Path) -> Result<Seed> {
     let bytes = Zeroizing::new(read_file(path)?);
-    let mut seed = Seed::default();
-    ensure!(
-        bytes.len() == 1 + seed.len() && bytes[0] == KEY_FILE_VERSION,
-        "{} is not a key file of version {KEY_FILE_VERSION}",
-        path.display()
-    );
-    seed.copy_from_slice(&bytes[1..]);
-    Ok(seed)
+    let seed = decode_key(&bytes).with_context(|| {
+        let path = path.display();
+        format!("{path} is not a key file of version {KEY_FILE_VERSION}")
+    })?;
+    Ok(Seed::new(*seed))
 }
 
 /// Durably writes a key file with mode 0600. Fails if `path` exists.

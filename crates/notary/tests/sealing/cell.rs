@@ -13,13 +13,11 @@ use pastnet_evidence::{
 use pastnet_notary::message::{
     CellMessage, EvidenceId, Heartbeat, PeerMessage, SealMessage, SetKind, SyncBody, SyncMessage,
 };
-use pastnet_notary::{
-    Input, Node, NodeConfig, Now, Output, SlotStatus, StationLogic, Tuning, get_segment_directory,
-};
+use pastnet_notary::{Input, Node, NodeConfig, Now, Output, SlotStatus, StationLogic, Tuning};
 use pastnet_protocol::{CellId, Decimal, MAX_FRAME_BYTES, SensorId, StationId};
 use pastnet_sensor::Sensor;
 use pastnet_storage::key_files::SIGNER_FILE;
-use pastnet_storage::{FileSystem, MemoryFileSystem, SegmentStore};
+use pastnet_storage::{FileSystem, MemoryFileSystem, SegmentStore, get_segment_directory};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

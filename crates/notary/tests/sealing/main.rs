@@ -24,12 +24,11 @@ use std::ops::Range;
 use pastnet_deployment::{Change, ChangeBuilder, SigningHistory, StationSpec, Succession};
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{LeafRef, LeafWriter, Parameters, RecordKey};
-use pastnet_notary::get_segment_directory;
 use pastnet_notary::message::{
     CellMessage, SealMessage, SetKind, SyncBody, SyncMessage, decode_value, encode_value,
 };
 use pastnet_protocol::{ReadingRef, StationId};
-use pastnet_storage::{FileSystem, PowerLoss, Segment};
+use pastnet_storage::{FileSystem, PowerLoss, Segment, get_segment_directory};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

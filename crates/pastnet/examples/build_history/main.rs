@@ -22,10 +22,9 @@ use pastnet_evidence::{
     get_key_period, get_period_start_ms,
 };
 use pastnet_fleet::generate_value;
-use pastnet_notary::get_segment_directory;
 use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SensorId};
 use pastnet_storage::key_files::SIGNER_FILE;
-use pastnet_storage::{FileSystem, OsFileSystem, Segment, SegmentStore};
+use pastnet_storage::{FileSystem, OsFileSystem, Segment, SegmentStore, get_segment_directory};
 use rayon::prelude::*;
 use season::{Gauge, REPLACED_SITES, SITE_COUNT};
 

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use pastnet_evidence::read::Request;
 use pastnet_evidence::{Hash, Registry, Signature, Signer, get_key_period};
 use pastnet_notary::message::{CellMessage, PeerMessage};
-use pastnet_notary::{Input, Output, decode_slot_secret};
-use pastnet_protocol::{CellId, LinkKey, SensorId, StationId};
+use pastnet_notary::{Input, Output};
+use pastnet_protocol::{CellId, LinkKey, SensorId, SlotSecret, StationId};
 use pastnet_storage::FileSystem;
+use pastnet_storage::config_files::decode_key;
 use pastnet_storage::key_files::{SIGNER_FILE, get_slot_file_name};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -217,7 +218,7 @@ impl Adversary {
     pub fn derive_link_key(&self, registry: &Registry, sensor: SensorId) -> Option<(u8, LinkKey)> {
         let tenure = registry.get_tenure(sensor.cell(), self.station)?;
         let name = get_slot_file_name(sensor.cell(), tenure.slot, tenure.generation);
-        let secret = decode_slot_secret(&self.keys.read_file(&name).ok()??)?;
+        let secret = SlotSecret(*decode_key(&self.keys.read_file(&name).ok()??)?);
         Some((tenure.slot.0, secret.derive_link_key(sensor)))
     }
 }
