@@ -5,7 +5,10 @@ mod mock;
 use mock::{Behavior, FAULTY_BEHAVIORS, LATENCY_MS, MockCell, READINGS_PER_SEAL, ReadResult};
 use pastnet_client::{ClientError, Operation, Query, ReaderOptions, VerdictChanges};
 use pastnet_evidence::test_support::{CELL, SENSOR, TestReading, create_readings};
-use pastnet_evidence::{RecordBody, Revocation, StatementKind, UNCERTIFIED, Verdict};
+use pastnet_evidence::{
+    RecordBody, Revocation, SeriesEffect, SeriesEntry, SeriesRecord, StatementKind, UNCERTIFIED,
+    Verdict,
+};
 use pastnet_protocol::{SensorId, StationId};
 
 const SEAL_COUNT: u32 = 10;
@@ -498,6 +501,30 @@ fn declaration_by_the_cell_counts_only_once_a_quorum_names_it() {
             .list_readings()
             .all(|reading| reading.verdict.is_pending())
     );
+}
+
+#[test]
+fn annotation_counts_only_once_a_quorum_names_its_attestation() {
+    let mut template = MockCell::new(SEAL_COUNT);
+    let exclusion = (template.keys).add_operator_record(RecordBody::Series(SeriesRecord {
+        sensors: vec![SENSOR],
+        entry: Some(SeriesEntry {
+            site: "weir".to_owned(),
+            variable: "stage".to_owned(),
+            from_ms: 0,
+            to_ms: None,
+            effect: SeriesEffect::Exclude,
+            reason: "ice".to_owned(),
+        }),
+    }));
+    let attestation = (template.keys).attest_record(&exclusion, TestReading::new(5).timestamp_ms);
+    template.store_record(0..5, &exclusion);
+    template.store_record(0..1, &attestation);
+    let mut cell = template.clone();
+    assert_complete(&cell.read_all(), READING_COUNT, "honest");
+    assert!(cell.count_holders(&attestation) >= 5);
+    (4..7).for_each(|station| template.set_behavior(station, Behavior::Omit));
+    assert!(template.read_all().error.is_some());
 }
 
 #[test]

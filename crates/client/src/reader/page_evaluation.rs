@@ -1,6 +1,6 @@
 //! Applies the verdict function to all sensors of a page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::read::{Selection, SensorRange, Summary};
 use pastnet_evidence::{
@@ -25,7 +25,8 @@ pub(super) struct PageEvaluation {
     pub(super) lacks_evidence: bool,
     /// The certified readings that fewer than `q` slots list.
     pub(super) unstable_readings: BTreeMap<ReadingKey, UnstableReading>,
-    /// The cell's own declarations that fewer than `q` counted summaries name.
+    /// The cell's own declarations, and the records that decide a total, that fewer than `q` counted
+    /// summaries name.
     pub(super) unacknowledged_records: Vec<Record>,
     /// The bitmap of the counted slots that do not name one of those.
     pub(super) unaware_slots: u16,
@@ -73,13 +74,20 @@ impl PageEvaluation {
             .iter()
             .map(|(_, summary)| &summary.body.record_ids[..]))
         .collect();
+        let mut listed_ids = BTreeSet::new();
         let unacknowledged_records: Vec<Record> = (selection.sensors.iter())
-            .flat_map(|range| registry.list_unacknowledged_declarations(range.sensor, &named_ids))
+            .flat_map(|range| {
+                (registry
+                    .list_unacknowledged_declarations(range.sensor, &named_ids)
+                    .into_iter())
+                .chain(registry.list_unacknowledged_series_records(range.sensor, &named_ids))
+            })
+            .filter(|record| listed_ids.insert(record.id()))
             .cloned()
             .collect();
         let is_unaware = |(_, summary): &&(u8, &Summary)| {
             (unacknowledged_records.iter())
-                .any(|record| !summary.body.record_ids.contains(&record.id()))
+                .any(|record| summary.body.record_ids.binary_search(&record.id()).is_err())
         };
         let unaware_slots =
             (counted.iter().filter(is_unaware)).fold(0, |slots, (slot, _)| slots | 1 << slot);

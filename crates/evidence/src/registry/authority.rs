@@ -87,7 +87,12 @@ impl Registry {
 
     /// Returns whether the root key has revoked `key`.
     pub fn is_key_revoked(&self, key: &[u8; 32]) -> bool {
-        self.index.get_latest(Topic::Revocation(*key)).is_some()
+        self.get_revocation(key).is_some()
+    }
+
+    /// Returns the latest revocation of `key`, which decides what stays effective.
+    pub fn get_revocation(&self, key: &[u8; 32]) -> Option<&Record> {
+        self.index.get_latest(Topic::Revocation(*key))
     }
 
     /// Returns false if `record`'s signer is revoked and its latest revocation does not retain
@@ -102,11 +107,7 @@ impl Registry {
         {
             return false;
         }
-        match (self
-            .index
-            .get_latest(Topic::Revocation(*record.get_signer())))
-        .map(Record::get_body)
-        {
+        match (self.get_revocation(record.get_signer())).map(Record::get_body) {
             Some(RecordBody::Revocation(revocation)) => {
                 revocation.retained_records.contains(&record.id())
             }

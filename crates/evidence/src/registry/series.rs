@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use pastnet_protocol::SensorId;
 
 use super::Registry;
-use crate::{Record, SeriesEffect, SeriesEntry};
+use crate::{Hash, Record, SeriesEffect, SeriesEntry};
 
 /// An effective series record that its cell has attested.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -15,6 +15,40 @@ pub struct StoredSeriesRecord<'a> {
     pub stored_ms: u64,
     /// The first attested withdrawal, with its stored time.
     pub withdrawal: Option<(&'a Record, u64)>,
+}
+
+impl Registry {
+    /// Returns the attested series records of `sensor`, the attestations that date them and the revocations
+    /// of their signers, as far as fewer than `q` of `summary_record_ids` name them. A later reader could
+    /// miss those, so this one writes them back. The ids of an honest summary ascend.
+    pub fn list_unacknowledged_series_records(
+        &self,
+        sensor: SensorId,
+        summary_record_ids: &[&[Hash]],
+    ) -> Vec<&Record> {
+        let mut records = Vec::new();
+        for record in self.list_all_series_records(sensor) {
+            let Some(stored_ms) = self.get_stored_time_ms(record, sensor.cell()) else {
+                continue;
+            };
+            let attestation = (self.list_stored_times(&record.id(), sensor.cell()))
+                .filter(|(other, at_ms)| *at_ms <= stored_ms && self.is_record_effective(other))
+                .max_by_key(|(_, at_ms)| *at_ms);
+            records.extend(self.get_revocation(record.get_signer()));
+            // A station refuses a void record.
+            if self.is_record_effective(record) {
+                records.push(record);
+                records.extend(attestation.map(|(attestation, _)| attestation));
+            }
+        }
+        records.retain(|record| {
+            let id = record.id();
+            let summaries =
+                (summary_record_ids.iter()).filter(|ids| ids.binary_search(&id).is_ok());
+            summaries.count() < self.parameters().quorum.size()
+        });
+        records
+    }
 }
 
 /// Returns the attested ones of `records`, which name `sensor`, with the withdrawals applied.
