@@ -331,25 +331,53 @@ def list_series_ids(registry: Registry, sensor: int, from_ms: int, to_ms: int) -
     ]
 
 
-def list_unconfirmed_ids(exhibit: Exhibit, sensor: int, listed_ids: set[str]) -> Iterator[str]:
+def list_concerned_ids(registry: Registry, sensor: int, times_ms: range) -> Iterator[str]:
+    """Yields the series records of sensor, in force or not, that concern times_ms."""
+    for record_id, entry in registry.series_entries.items():
+        subject = registry.series_entries.get(entry.effect) if entry.kind == "withdrawal" else entry
+        if subject is None or sensor not in registry.records[record_id].value["sensors"]:
+            continue
+        to_ms = subject.from_ms + 1 if subject.kind == "meter_change" else subject.to_ms
+        if max(subject.from_ms, times_ms.start) < min(to_ms, times_ms.stop):
+            yield record_id
+
+
+def list_unconfirmed_ids(
+    registry: Registry, sensor: int, times_ms: range, listed_ids: set[str]
+) -> Iterator[str]:
     """Yields the series records of sensor whose effect the exhibit's maker was free to choose."""
-    registry, times_ms = exhibit.registry, exhibit.ranges[sensor]
     attestation_ids: dict[str, set[str]] = defaultdict(set)
     for item in registry.list_records("attestation"):
         for record_id in item.value["records"] if item.value["cell"] == sensor >> 20 else []:
             attestation_ids[record_id].add(item.id)
     revocations = sorted(registry.list_records("revocation"))
     revocation_ids = {item.value["key"]: {item.id} for item in revocations}
-    for record_id, entry in registry.series_entries.items():
-        record = registry.records[record_id]
-        subject = registry.series_entries.get(entry.effect) if entry.kind == "withdrawal" else entry
-        if subject is None or sensor not in record.value["sensors"]:
-            continue
-        to_ms = subject.from_ms + 1 if subject.kind == "meter_change" else subject.to_ms
-        is_in_range = max(subject.from_ms, times_ms.start) < min(to_ms, times_ms.stop)
-        groups = {record_id}, attestation_ids[record_id], revocation_ids.get(record.signer)
-        if is_in_range and any(ids and ids.isdisjoint(listed_ids) for ids in groups):
+    for record_id in list_concerned_ids(registry, sensor, times_ms):
+        signer = registry.records[record_id].signer
+        groups = {record_id}, attestation_ids[record_id], revocation_ids.get(signer)
+        if attestation_ids[record_id] and any(ids and ids.isdisjoint(listed_ids) for ids in groups):
             yield record_id
+
+
+def describe_inactive_records(registry: Registry, sensor: int, times_ms: range) -> Iterator[str]:
+    """Yields a line for each series record of sensor that has no effect."""
+    effective_ids = {record.id for record in registry.list_records("series")}
+    stored_ids = {record.id for _, record in registry.list_stored("series", sensor >> 20)}
+    in_force_ids = {item.record_id for item in registry.list_series(sensor)}
+    for record_id in list_concerned_ids(registry, sensor, times_ms):
+        entry = registry.series_entries[record_id]
+        is_withdrawal = entry.kind == "withdrawal"
+        if record_id not in effective_ids:
+            cause = "its key was revoked"
+        elif record_id not in stored_ids:
+            cause = "the cell has not attested its stored time"
+        elif not is_withdrawal and record_id not in in_force_ids:
+            cause = "it was withdrawn"
+        else:
+            continue
+        subject = registry.series_entries[entry.effect] if is_withdrawal else entry
+        kind = {"exclude": "exclusion", "meter_change": "meter change"}.get(entry.kind, entry.kind)
+        yield f"{kind} {record_id[:12]} of {subject.variable!r} at site {subject.site!r}: {cause}"
 
 
 def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
@@ -384,16 +412,24 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
             for recalculation in recalculations:
                 recalculation.add_page(page.sensor, page.range, page.as_of_ms, readings)
     exhibit.verify_totals()
+    quorums = [Quorum(page, newer) for _, pages in files for page in pages]
+    for quorum in quorums:
+        listed_ids[quorum.sensor] |= quorum.list_common_record_ids(newer.k + 1)
+    inactive_lines: set[str] = set()
     for sensor, until_ms in complete_times.items():
-        for record_id in list_unconfirmed_ids(exhibit, sensor, listed_ids[sensor]):
-            print(
-                f"Notice: the stations' summaries do not confirm series record {record_id[:12]}, "
+        times_ms = exhibit.ranges[sensor]
+        inactive_lines.update(describe_inactive_records(exhibit.registry, sensor, times_ms))
+        for record_id in list_unconfirmed_ids(newer, sensor, times_ms, listed_ids[sensor]):
+            warnings.add(
+                f"the stations' summaries do not confirm series record {record_id[:12]}, "
                 "so others that change a total may be left out; check with --records"
             )
         scope = sensor, exhibit.ranges[sensor].start, until_ms
         if list_series_ids(exhibit.registry, *scope) != list_series_ids(newer, *scope):
             name = exhibit.registry.find_sensor(sensor).name
             warnings.add(f"the newer records change the ratings or annotations of sensor {name!r}")
+    for line in sorted(inactive_lines):
+        print(f"Without effect: {line}")
     for recalculation in recalculations:
         for cause, change in recalculation.list_changes():
             if causes[cause] is exhibit.registry:
@@ -410,7 +446,6 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
             warnings.add("a version 1 exhibit cannot prove that it has every device of a site")
     print(f"complete as of {format_time(min(map(min, as_of_times.values())))}")
     if files:
-        quorums = [Quorum(page, newer) for _, pages in files for page in pages]
         trusted = [(item.sensor, item.as_of_ms) for item in quorums if item.is_trusted(newer)]
         as_of_ms = min(dict(sorted(trusted)).get(sensor, -1) for sensor in exhibit.ranges)
         if as_of_ms >= 0:

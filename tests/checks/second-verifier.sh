@@ -17,13 +17,23 @@ trap '"$PASTNET" down > /dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
 cargo run --quiet --locked -p pastnet-exhibit --example generate_cases -- "$work_directory"
 cd "$work_directory"
 
+# Prints the kind, the id and the start of the cause of each record without effect in the output $1.
+list_inactive_records() {
+    sed -nE 's/^Without effect:? +([a-z ]+ [0-9a-f]{12}) .*: (\w+ \w+ \w+).*/\1 \2/p' "$1" | sort -u
+}
+
 exhibit_count=0
 mismatch_count=0
 # Arguments: the expected exit code, then the arguments of both verifiers.
 check_exit_codes() {
     local rust_code=0 python_code=0
-    "$verifier" "${@:2}" > output.txt 2>&1 || rust_code=$?
-    python "$REPOSITORY/verifier/verify_exhibit.py" "${@:2}" >> output.txt 2>&1 || python_code=$?
+    "$verifier" "${@:2}" > rust.txt 2>&1 || rust_code=$?
+    python "$REPOSITORY/verifier/verify_exhibit.py" "${@:2}" > python.txt 2>&1 || python_code=$?
+    cat rust.txt python.txt > output.txt
+    if [ "$1" = 0 ] && ! diff <(list_inactive_records rust.txt) <(list_inactive_records python.txt) >&2; then
+        echo "${*:2}: the verifiers print different records without effect" >&2
+        mismatch_count=$((mismatch_count + 1))
+    fi
     exhibit_count=$((exhibit_count + 1))
     if [ "$rust_code $python_code" != "$1 $1" ] || grep -q '^Traceback' output.txt; then
         echo "${*:2}: expected $1, Rust gave $rust_code, Python gave $python_code" >&2
@@ -44,6 +54,7 @@ while read -r -a arguments; do check_exit_codes "${arguments[@]}"; done < cases.
 read -r -a arguments < <(grep unconfirmed-rating cases.txt)
 check_exit_codes "${arguments[@]}"
 [ "$(grep -c "summaries do not confirm" output.txt)" = 2 ]
+[ -n "$(list_inactive_records python.txt)" ]
 
 # The first run of the fleet is sealed before the second, so the exhibit has both kinds of proof.
 echo id,site,variable,unit,sample_period > sensors.csv
@@ -87,5 +98,5 @@ sed -i 3d cluster/readings.csv
 (cd cluster && sha256sum ./[a-z]*.* | sed 's|\./||' > SHA256SUMS)
 check_exit_codes 1 cluster --root "$root"
 
-echo "$exhibit_count exhibits, $mismatch_count with an unexpected exit code"
+echo "$exhibit_count exhibits, $mismatch_count with an unexpected result"
 [ "$mismatch_count" = 0 ]

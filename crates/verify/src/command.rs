@@ -139,8 +139,7 @@ fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
             .total_changes
             .iter()
             .map(ToString::to_string)
-            .chain(dating)
-            .chain(findings.describe_unlisted_records()))
+            .chain(dating))
         .map(|notice| format!(" Notice: {notice}."));
         format!(
             "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above. The exhibit proves nothing about other sensors or times.{}",

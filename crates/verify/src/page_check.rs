@@ -40,7 +40,7 @@ pub(crate) struct CheckedPage {
     pub has_trusted_summaries: bool,
     /// The same under the newer registry.
     pub still_has_trusted_summaries: bool,
-    /// The records that `k + 1` of the summaries name, if the sensor has series records.
+    /// See [`list_confirmed_ids`].
     pub listed_record_ids: Vec<Hash>,
     pub key_periods: Option<RangeInclusive<u32>>,
     pub anchors: Anchors,
@@ -139,10 +139,7 @@ impl PageChecker<'_> {
                 range,
                 &page.summaries,
             ),
-            listed_record_ids: match registry.list_all_series_records(range.sensor) {
-                [] => Vec::new(),
-                _ => list_common_record_ids(&page.summaries, usize::from(quorum.k) + 1),
-            },
+            listed_record_ids: list_confirmed_ids(registry, range, &page.summaries),
             key_periods: periods
                 .clone()
                 .min()
@@ -160,15 +157,22 @@ impl PageChecker<'_> {
     }
 }
 
-/// Returns the record ids that at least `min_count` of `summaries` name.
-fn list_common_record_ids(summaries: &[SummaryExcerpt], min_count: usize) -> Vec<Hash> {
+/// Returns the record ids that `k + 1` of `summaries` name, if the sensor has series records.
+pub(crate) fn list_confirmed_ids(
+    registry: &Registry,
+    range: SensorRange,
+    summaries: &[SummaryExcerpt],
+) -> Vec<Hash> {
+    if registry.list_all_series_records(range.sensor).is_empty() {
+        return Vec::new();
+    }
     let mut ids = Vec::from_iter(
         (summaries.iter()).flat_map(|summary| BTreeSet::from_iter(&summary.record_ids)),
     );
     ids.sort_unstable();
     let groups = ids.chunk_by(|first, second| first == second);
     groups
-        .filter(|group| group.len() >= min_count)
+        .filter(|group| group.len() > usize::from(registry.parameters().quorum.k))
         .map(|group| *group[0])
         .collect()
 }

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use pastnet_evidence::{Hash, Record, RecordBody, Registry, SeriesEffect};
+use pastnet_evidence::{Hash, Record, Registry, SeriesEffect};
 use pastnet_protocol::SensorId;
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
 
 use crate::SensorFindings;
 use crate::series_records::{get_applied_range_ms, get_effect_name};
+
+/// For each sensor, the records that `k + 1` summaries of one page name.
+pub(crate) type ListedIds = BTreeSet<(SensorId, Hash)>;
 
 /// Why a series record has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -68,6 +71,13 @@ pub struct RecordStatus {
     pub is_unlisted: bool,
 }
 
+impl RecordStatus {
+    /// Returns whether the maker was free to choose its effect. Without a stored time it has none.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.is_unlisted && self.stored_ms.is_some()
+    }
+}
+
 impl fmt::Display for RecordStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self {
@@ -85,29 +95,12 @@ impl fmt::Display for RecordStatus {
     }
 }
 
-/// Returns the latest revocation of each revoked key.
-fn collect_revocations(registry: &Registry) -> BTreeMap<[u8; 32], &Record> {
-    let mut revocations =
-        Vec::from_iter(
-            registry
-                .list_records()
-                .filter_map(|record| match record.get_body() {
-                    RecordBody::Revocation(revocation) => Some((revocation.key, record)),
-                    _ => None,
-                }),
-        );
-    revocations.sort_by_key(|(_, record)| (record.get_issued_at_ms(), record.id()));
-    revocations.into_iter().collect()
-}
-
-/// Lists the inactive or unlisted series records that concern the ranges of `sensors`. `listed_ids` has,
-/// for each sensor, the records that `k + 1` summaries of one page name.
+/// Lists the inactive or unlisted series records that concern the ranges of `sensors`.
 pub(crate) fn list_record_statuses(
     registry: &Registry,
     sensors: &[SensorFindings],
-    listed_ids: &BTreeSet<(SensorId, Hash)>,
+    listed_ids: &ListedIds,
 ) -> BTreeSet<RecordStatus> {
-    let revocations = collect_revocations(registry);
     let mut statuses = BTreeSet::new();
     for sensor in sensors {
         let cell = sensor.id.cell();
@@ -128,7 +121,7 @@ pub(crate) fn list_record_statuses(
             })?;
             get_applied_range_ms(subject, sensor)?;
             let stored_ms = registry.get_stored_time_ms(record, cell);
-            let revocation = revocations.get(record.get_signer()).copied();
+            let revocation = registry.get_revocation(record.get_signer());
             let inactive_cause = match revocation.filter(|_| !registry.is_record_effective(record))
             {
                 Some(revocation) => Some(InactiveCause::Revoked {

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{Unreadable, check_text_form};
 use crate::format::EvidencePage;
-use crate::page_check::{check_summaries, has_trusted_summaries};
+use crate::page_check::{check_summaries, has_trusted_summaries, list_confirmed_ids};
+use crate::record_status::ListedIds;
 
 const VERSION: u32 = 1;
 
@@ -88,4 +89,16 @@ pub(crate) fn find_as_of_ms(
         .map(|range| times_ms.get(&range.sensor).copied()))
     .min()
     .flatten())
+}
+
+/// Returns the records that `pages` confirm. [`find_as_of_ms`] must have accepted them.
+pub(crate) fn collect_listed_ids(registry: &Registry, pages: &[EvidencePage]) -> ListedIds {
+    let list_ids = |page: &EvidencePage| {
+        let (sensor, ids) = (
+            page.range.sensor,
+            list_confirmed_ids(registry, page.range, &page.summaries),
+        );
+        ids.into_iter().map(move |id| (sensor, id))
+    };
+    pages.iter().flat_map(list_ids).collect()
 }

@@ -21,7 +21,7 @@ use crate::frozen_rules::Rules;
 use crate::manifest::check_manifest;
 use crate::other_rating::{self, OtherRatingIntegrator};
 use crate::page_check::PageChecker;
-use crate::records_file::{RecordsFile, find_as_of_ms};
+use crate::records_file::{RecordsFile, collect_listed_ids, find_as_of_ms};
 use crate::report::{self, Plots};
 use crate::requirements::{Requirements, check_site, check_total_range};
 use crate::series_records::list_series_changes;
@@ -341,6 +341,7 @@ pub fn verify_exhibit(
     let (records, pages): (Vec<_>, Vec<_>) = (options.records_files.into_iter())
         .map(|file| (file.records, file.pages))
         .unzip();
+    let pages = pages.concat();
     let add_records = || {
         let records = exhibit
             .registry
@@ -349,7 +350,7 @@ pub fn verify_exhibit(
             .chain(records.concat());
         let registry = Registry::from_disclosed_records(fingerprint, records.collect())?;
         registry.check_disclosure(&exhibit.header.list_sensors())?;
-        let as_of_ms = find_as_of_ms(&registry, &pages.concat(), ranges)?;
+        let as_of_ms = find_as_of_ms(&registry, &pages, ranges)?;
         anyhow::Ok((registry, as_of_ms))
     };
     let (newer_registry, records_as_of_ms) =
@@ -371,10 +372,9 @@ pub fn verify_exhibit(
     let report_warning = exhibit.check_summary_files(&derived)?;
     check_manifest(&exhibit.files, &exhibit.header)?;
 
-    let mut findings = Findings {
-        records_as_of_ms,
-        ..derived.findings
-    };
+    let mut findings = derived.findings;
+    findings.records_as_of_ms = records_as_of_ms;
+    findings.confirm_records(&newer_registry, collect_listed_ids(&newer_registry, &pages));
     options
         .requirements
         .check(&newer_registry, ranges, &findings)?;

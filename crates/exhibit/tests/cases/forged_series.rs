@@ -10,7 +10,7 @@ use pastnet_evidence::{
     KEY_PERIOD_MS, Record, RecordBody, Registry, Sensor, SeriesRecord, encode_records,
 };
 use pastnet_protocol::{Decimal, SensorId};
-use pastnet_verify::{Header, write_manifest};
+use pastnet_verify::{Header, RecordsFile, write_manifest};
 use serde_json::{Value, json};
 
 use super::CaseWriter;
@@ -189,23 +189,37 @@ pub fn add_cases(cases: &mut CaseWriter<'_>) {
         write_gauge_exhibit(directory, &Gauge::new(history.cell).cell);
         None
     });
-    cases.add_case(
-        "unconfirmed-rating",
-        (0, "Unconfirmed record"),
-        |directory, history| {
-            let gauge = Gauge::new(history.cell);
-            let mut later = gauge.cell.clone();
-            store_record(&mut later, create_rating_body("6"));
-            write_exhibit_with_records(directory, &gauge.cell, &later);
-            None
-        },
-    );
+    add_unconfirmed_cases(cases);
     add_changed_rating_cases(cases);
     add_dropped_record_cases(cases, "annotation", |gauge| &gauge.exclusion);
     add_dropped_record_cases(cases, "withdrawal", |gauge| &gauge.withdrawal);
     add_dropped_record_cases(cases, "rating", |gauge| &gauge.rating);
     add_backdating_cases(cases);
     add_newer_record_cases(cases);
+}
+
+/// Each exhibit has a rating that was stored after its summaries were signed.
+fn add_unconfirmed_cases(cases: &mut CaseWriter<'_>) {
+    type CreateRecords = fn(&TestCell, &TestCell) -> Option<RecordsFile>;
+    let mut add_case = |name, expected, create_records: CreateRecords| {
+        cases.add_case(name, expected, |directory, history| {
+            let earlier = Gauge::new(history.cell).cell;
+            let mut later = earlier.clone();
+            store_record(&mut later, create_rating_body("6"));
+            write_exhibit_with_records(directory, &earlier, &later);
+            create_records(&earlier, &later).map(RecordsFile::encode)
+        });
+    };
+    let unconfirmed = (3, "Unconfirmed record");
+    add_case("unconfirmed-rating", unconfirmed, |_, _| None);
+    add_case("rating-before-its-records", unconfirmed, |earlier, _| {
+        Some(create_records_file(earlier, &[SENSOR]))
+    });
+    add_case(
+        "rating-confirmed-by-records",
+        (0, "712800.000000 m3"),
+        |_, later| Some(create_records_file(later, &[SENSOR])),
+    );
 }
 
 fn add_changed_rating_cases(cases: &mut CaseWriter<'_>) {

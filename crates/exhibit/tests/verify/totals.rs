@@ -202,7 +202,7 @@ fn records_that_the_summaries_do_not_name_are_reported() {
             .clone_from_slice(&create_page(later).summaries[..later_summary_count]);
         let directory = tempfile::tempdir().unwrap();
         let findings = write_exhibit(directory.path(), &later.cell, vec![page]);
-        let is_reported = findings.describe_unlisted_records().is_some();
+        let is_reported = !findings.is_conclusive();
         assert_eq!(
             read_text(directory.path(), "report.html").contains("Unconfirmed records"),
             is_reported

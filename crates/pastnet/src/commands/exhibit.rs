@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::ArgGroup;
 use pastnet_archive::Archive;
 use pastnet_deployment::Deployment;
@@ -201,5 +201,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         findings.count_rows(),
         output.display()
     )?;
+    if let Some(objection) = findings.describe_unconfirmed_records() {
+        bail!("a verifier will not accept this exhibit alone: {objection}");
+    }
     Ok(ExitCode::SUCCESS)
 }

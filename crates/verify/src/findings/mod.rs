@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
-use pastnet_evidence::{Hash, Reading, Registry, RootFingerprint, get_period_start_ms};
+use pastnet_evidence::{Reading, Registry, RootFingerprint, get_period_start_ms};
 use pastnet_protocol::{CellId, Payload, ReadingRef, SensorId};
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
@@ -15,7 +15,7 @@ use self::sensor::SensorAccumulator;
 pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
 use crate::anchors::Anchors;
 use crate::page_check::CheckedPage;
-use crate::record_status::{RecordStatus, list_record_statuses};
+use crate::record_status::{ListedIds, RecordStatus, list_record_statuses};
 use crate::totals::SiteTotals;
 use crate::{Header, LabelChange, OtherRatingTotals, TotalChange};
 
@@ -72,6 +72,8 @@ pub struct Findings {
     pub series_changes: BTreeSet<String>,
     /// The exhibit's series records that are inactive or unlisted.
     pub record_statuses: BTreeSet<RecordStatus>,
+    /// The series records, also among the newer records, whose effect no signed list confirms.
+    pub unconfirmed_records: BTreeSet<RecordStatus>,
     /// The rows that ratings derive. The other row counts do not include them.
     pub derived_row_count: u64,
     pub sensors: Vec<SensorFindings>,
@@ -83,6 +85,8 @@ pub struct Findings {
     /// The causes of `completeness_warnings` that hold without newer records.
     #[serde(skip)]
     pub(crate) incompleteness: BTreeSet<Incompleteness>,
+    #[serde(skip)]
+    listed_record_ids: ListedIds,
 }
 
 impl Findings {
@@ -120,22 +124,30 @@ impl Findings {
             (self.completeness_warnings.iter())
                 .map(|text| format!("completeness is unproven: {text}")),
         );
+        objections.extend(self.describe_unconfirmed_records());
         objections.extend(self.warnings.iter().cloned());
         objections
     }
 
-    /// Returns a notice if the exhibit's maker was free to choose some of its series records. That is no
-    /// objection, because a record that is stored during an export, or a captured station, causes it too.
-    pub fn describe_unlisted_records(&self) -> Option<String> {
-        let unlisted = self
-            .record_statuses
-            .iter()
-            .filter(|status| status.is_unlisted);
-        let count = BTreeSet::from_iter(unlisted.map(|status| &status.id)).len();
+    /// Returns an objection if the exhibit's maker was free to choose some of its series records.
+    pub fn describe_unconfirmed_records(&self) -> Option<String> {
+        let count =
+            BTreeSet::from_iter(self.unconfirmed_records.iter().map(|status| &status.id)).len();
         (count > 0).then(|| format!(
-            "the stations' summaries do not confirm {count} of the ratings and annotations, so the exhibit's \
-             maker may have left out others that change a total; check with --records, or ask for a new exhibit"
+            "the stations' summaries do not confirm {count} of the ratings and annotations, so others that \
+             change a total may be left out; pass the current output of `pastnet records` to --records, or \
+             use a new exhibit"
         ))
+    }
+
+    /// Sets `unconfirmed_records` to those of `registry` that neither the exhibit's pages nor
+    /// `later_listed_ids` confirm.
+    pub(crate) fn confirm_records(&mut self, registry: &Registry, later_listed_ids: ListedIds) {
+        self.listed_record_ids.extend(later_listed_ids);
+        self.unconfirmed_records =
+            list_record_statuses(registry, &self.sensors, &self.listed_record_ids);
+        self.unconfirmed_records
+            .retain(RecordStatus::is_unconfirmed);
     }
 
     pub fn is_conclusive(&self) -> bool {
@@ -168,7 +180,6 @@ pub(crate) struct FindingsBuilder<'a> {
     version: u32,
     sensors: Vec<SensorAccumulator<'a>>,
     sensor_indices: BTreeMap<SensorId, usize>,
-    listed_record_ids: BTreeSet<(SensorId, Hash)>,
     findings: Findings,
 }
 
@@ -190,6 +201,8 @@ impl<'a> FindingsBuilder<'a> {
             amendments: Vec::new(),
             series_changes: BTreeSet::new(),
             record_statuses: BTreeSet::new(),
+            unconfirmed_records: BTreeSet::new(),
+            listed_record_ids: BTreeSet::new(),
             derived_row_count: 0,
             totals: Vec::new(),
             total_changes: Vec::new(),
@@ -205,7 +218,6 @@ impl<'a> FindingsBuilder<'a> {
             version: header.version,
             sensors: sensors.collect::<Result<_>>()?,
             sensor_indices: ranges.iter().map(|range| range.sensor).zip(0..).collect(),
-            listed_record_ids: BTreeSet::new(),
             findings,
         })
     }
@@ -235,7 +247,7 @@ impl<'a> FindingsBuilder<'a> {
                 findings.completeness_warnings.insert(recovery.to_string());
             }
         }
-        (self.listed_record_ids).extend(
+        (findings.listed_record_ids).extend(
             page.listed_record_ids
                 .iter()
                 .map(|id| (page.range.sensor, *id)),
@@ -247,10 +259,14 @@ impl<'a> FindingsBuilder<'a> {
         let as_of_times_ms = self.sensors.iter().map(|sensor| sensor.latest_as_of_ms);
         let declarations_as_of_ms = as_of_times_ms.min().unwrap_or(0);
         let sensors = sensor::finish_sensors(self.sensors, self.version);
+        let record_statuses =
+            list_record_statuses(self.registry, &sensors, &self.findings.listed_record_ids);
+        let unconfirmed = (record_statuses.iter()).filter(|status| status.is_unconfirmed());
         Findings {
             exhibit_id,
             declarations_as_of_ms,
-            record_statuses: list_record_statuses(self.registry, &sensors, &self.listed_record_ids),
+            unconfirmed_records: unconfirmed.cloned().collect(),
+            record_statuses,
             sensors,
             ..self.findings
         }

@@ -143,12 +143,11 @@ fn describe_exhibit(findings: &Findings) -> Vec<(&'static str, String)> {
         (label, change.to_string())
     }));
     lines.extend((findings.series_changes.iter()).map(|text| ("Changed since", text.clone())));
+    lines.extend(
+        (findings.unconfirmed_records.iter())
+            .map(|status| ("Unconfirmed record", status.to_string())),
+    );
     for status in &findings.record_statuses {
-        lines.extend(
-            status
-                .is_unlisted
-                .then(|| ("Unconfirmed record", status.to_string())),
-        );
         lines.extend(
             (status.inactive_cause.iter())
                 .map(|cause| ("Without effect", format!("{status}: {cause}"))),
