@@ -171,8 +171,11 @@ pub fn submit_entries(
         .for_each(|entry| eprintln!("Requested: {}.", describe_entry(entry)));
     require_confirmation("Sign and send it?", is_confirmed)?;
     let records = session.add_series_entries(entries)?;
-    if records.len() < entries.len() {
-        eprintln!("{} had already been added.", entries.len() - records.len());
+    // An entry has one record for each cell of its site that lacked it.
+    let added = records.chunk_by(|left, right| left.get_series_entry() == right.get_series_entry());
+    let skipped_count = entries.len() - added.count();
+    if skipped_count > 0 {
+        eprintln!("{skipped_count} had already been added.");
     }
     print_records(deployment, &records);
     Ok(())
