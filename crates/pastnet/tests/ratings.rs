@@ -197,3 +197,86 @@ fn unusable_record_is_refused_with_its_cause() {
     }
     assert_eq!(cluster.run_ok(&split_words("log --site weir")), "");
 }
+
+#[test]
+fn range_in_the_future_is_not_called_known() {
+    let cluster = start_cluster();
+    let formula = "--exponent 1 --max-stage 9 --unit cfs --coefficient 2";
+    sign_record(
+        &cluster,
+        &format!("rating add --site weir --variable stage {RANGE} {formula}"),
+    );
+    let range = "--from 2098-01-01T12:00:00Z --to 2098-02-01T00:00:00Z";
+    let output = cluster.run_command(&split_words(&format!(
+        "total --site weir --variable discharge {range}"
+    )));
+    let notes = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        notes.contains("known only until") && !notes.contains("2098"),
+        "{notes}"
+    );
+
+    cluster.run_ok(&split_words(&format!(
+        "exhibit --site weir --total discharge {range} --output future"
+    )));
+    let report = fs::read_to_string(cluster.get_path("future/report.html")).unwrap();
+    assert!(!report.contains("until <time datetime=\"2098"));
+    let root = cluster.open_deployment().get_root_fingerprint();
+    let error = cluster.run_failing(&split_words(&format!(
+        "verify future --root {root} {range}"
+    )));
+    assert!(error.contains("no part of it is complete"), "{error}");
+}
+
+#[test]
+fn record_of_a_site_in_two_cells_counts_once_and_reaches_an_old_registry() {
+    let cluster = Cluster::create_empty();
+    let write_file = |name, text: &str| fs::write(cluster.get_path(name), text).unwrap();
+    write_file(
+        "sensors.csv",
+        "id,site,variables,units\na,weir,stage,ft\nb,depot,stage,ft\n",
+    );
+    write_file("moved.csv", "id,site\nb,weir\n");
+    write_file("stage.csv", "stage\n1.0\n");
+    cluster.run_ok(&split_words(
+        "init --stations 14 --sensors-file sensors.csv --testimony-interval 500ms",
+    ));
+    cluster.start_stations();
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let cells = ["a", "b"].map(|name| registry.find_sensor(name).unwrap().cell());
+    assert_ne!(cells[0], cells[1]);
+    let registry_path = cluster.get_path("deployment/registry");
+    let old_registry = fs::read(&registry_path).unwrap();
+    cluster.run_ok(&split_words("add --sensors-file moved.csv --update --yes"));
+    for sensor in ["a", "b"] {
+        cluster.run_ok(&[
+            "replay",
+            "stage.csv",
+            "--sensor",
+            sensor,
+            "--column",
+            "stage",
+        ]);
+    }
+
+    // Each submission has one more offset, which needs a record in each cell.
+    let mut table = "Site,Variable,From,To,Offset,Reason\n".to_owned();
+    for (offset, expected) in [(1, None), (2, Some("1 had already been added."))] {
+        table += &format!("weir,stage,2020-01-01T00:00:00Z,2099-01-01T00:00:00Z,{offset},survey\n");
+        write_file("annotations.csv", &table);
+        fs::write(&registry_path, &old_registry).unwrap();
+        let output = cluster.run_command(&split_words("annotate --file annotations.csv --yes"));
+        let notes = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(
+            String::from_utf8(output.stdout).unwrap().lines().count(),
+            2,
+            "{notes}"
+        );
+        assert_eq!(
+            notes.lines().find(|line| line.contains("already")),
+            expected
+        );
+    }
+    fs::write(&registry_path, &old_registry).unwrap();
+    assert_eq!(query_values(&cluster, "stage"), ["1.0,offset,4.0"; 2]);
+}

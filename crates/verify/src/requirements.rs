@@ -6,6 +6,7 @@ use pastnet_evidence::{Registry, Sensor};
 use pastnet_protocol::SensorId;
 use pastnet_rows::format_timestamp;
 
+use crate::version1::describe_range;
 use crate::{Findings, SensorFindings};
 
 /// Returns the devices of `site`, from the oldest to the newest.
@@ -120,15 +121,16 @@ impl Requirements {
         }
         let is_required =
             |sensor: &&SensorFindings| required_ids.is_empty() || required_ids.contains(&sensor.id);
+        // One end alone still requires the millisecond next to it.
+        let from_ms = (self.from_ms).or(self.to_ms.map(|to_ms| to_ms.saturating_sub(1)));
+        let to_ms = (self.to_ms).or(self.from_ms.map(|from_ms| from_ms.saturating_add(1)));
         for sensor in findings.sensors.iter().filter(is_required) {
             ensure!(
-                (self.from_ms)
-                    .is_none_or(|from_ms| sensor.from_ms <= from_ms.max(sensor.installed_at_ms))
-                    && (self.to_ms).is_none_or(|to_ms| to_ms <= sensor.complete_until_ms),
-                "it is complete for sensor {:?} only from {} to {}",
+                from_ms.is_none_or(|from_ms| sensor.from_ms <= from_ms.max(sensor.installed_at_ms))
+                    && to_ms.is_none_or(|to_ms| to_ms <= sensor.complete_until_ms),
+                "the range of sensor {:?} is {}",
                 sensor.sensor,
-                format_timestamp(sensor.from_ms),
-                format_timestamp(sensor.complete_until_ms)
+                describe_range(sensor)
             );
         }
         let known_until_ms =

@@ -9,7 +9,7 @@ pub mod gauge;
 mod genuine;
 mod malformed_series;
 mod random;
-mod random_series;
+pub mod random_series;
 mod random_totals;
 pub mod sites;
 mod tampered;

@@ -26,13 +26,17 @@ const VOLUME_UNITS: [&str; 4] = ["m3", "gal", "gallons", "acre-ft"];
 /// In hundredths of the counter's unit.
 const MODULUS: i64 = 100_000;
 
-pub fn add_cases(cases: &mut CaseWriter<'_>) {
+pub fn write_random_exhibit(directory: &Path, history: History, seed: u64, is_counter: bool) {
+    let random = ChaCha8Rng::seed_from_u64(2 * seed + u64::from(is_counter));
+    Generator { random, is_counter }.write_exhibit(directory, history.cell);
+}
+
+pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     for (kind, is_counter) in [("ratings", false), ("counters", true)] {
         for seed in 0..CASE_COUNT {
             let name = format!("random-{kind}-{seed}");
             cases.add_case(&name, (0, "Totals of"), |directory, history| {
-                let random = ChaCha8Rng::seed_from_u64(2 * seed + u64::from(is_counter));
-                Generator { random, is_counter }.write_exhibit(directory, history.cell);
+                write_random_exhibit(directory, history, seed, is_counter);
                 None
             });
         }

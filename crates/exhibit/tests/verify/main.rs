@@ -3,6 +3,7 @@
 #[path = "../cases/mod.rs"]
 mod cases;
 mod earlier_versions;
+mod report;
 mod totals;
 
 use std::fs;
@@ -229,11 +230,11 @@ fn early_summaries_prove_no_gap_and_fail_the_required_coverage() {
         history.list_pages_with_early_summaries(),
     );
     assert_eq!(findings.sensors[0].gaps, []);
-    let is_covered = |name: &str, from_ms, to_ms| {
+    let is_covered = |name: &str, from_ms: Option<u64>, to_ms: Option<u64>| {
         let requirements = Requirements {
             sensors: vec![name.to_owned()],
-            from_ms: Some(from_ms),
-            to_ms: Some(to_ms),
+            from_ms,
+            to_ms,
             ..Requirements::default()
         };
         let options = VerifyOptions {
@@ -242,6 +243,11 @@ fn early_summaries_prove_no_gap_and_fail_the_required_coverage() {
         };
         verify_exhibit(directory.path(), findings.root_fingerprint, options).is_ok()
     };
+    assert!(is_covered("sensor-5", Some(START_MS + DAY_MS - 1), None));
+    assert!(!is_covered("sensor-5", Some(START_MS + DAY_MS), None));
+    assert!(is_covered("sensor-5", None, Some(START_MS + 1)));
+    assert!(!is_covered("sensor-5", None, Some(START_MS)));
+    let is_covered = |name, from_ms, to_ms| is_covered(name, Some(from_ms), Some(to_ms));
     assert!(is_covered("sensor-5", START_MS, START_MS + DAY_MS));
     assert!(!is_covered("sensor-5", START_MS, START_MS + DAY_MS + 1));
     assert!(!is_covered("sensor-5", START_MS - 1, START_MS + DAY_MS));

@@ -145,12 +145,12 @@ fn report_shows_how_stage_became_volume_and_every_record() {
     let report = read_text(directory.path(), "report.html");
     for expected in [
         "<q>weir</q> totals <b class=\"whole\">9,693,000.000000 m3</b>",
-        "In force are 2 ratings, 1 shift and 3 annotations, of which <b>6 were made after",
+        "In force are 2 ratings, 1 shift and 3 annotations, of which <b>6 were stored after",
         "1.50 + 0.5 (offset) + 1 (shift) = 3 ft",
         "0 + (10 − 0) × (1.5 − 0) / (2 − 0)",
         "adds 90 × 3,600 × 1 = <b class=\"whole\">324,000 m3</b>",
         "<b>Withdrawn:</b> <b>Exclusion</b>",
-        "<b>after all the readings that it concerns</b>",
+        "<b>after all of the 24 verified readings in its range</b>",
         "<b>without effect</b>",
         "<div>4 → 160</div>",
         "<b>Outside the rating:</b>",

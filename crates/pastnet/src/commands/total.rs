@@ -137,8 +137,7 @@ impl Arguments {
 
 /// Explains on stderr the causes of a low coverage that no gap in the rows shows.
 fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
-    let incomplete = (totals.iter()).filter(|site| site.complete_until_ms < site.whole.to_ms);
-    if let Some(until_ms) = incomplete.map(|site| site.complete_until_ms).min() {
+    if let Some(until_ms) = (totals.iter().filter_map(|site| site.incomplete_as_of_ms)).min() {
         eprintln!(
             "The readings are known only until {}. Later time is not covered.",
             offsets.format_time(until_ms)

@@ -1,5 +1,6 @@
 //! What a verified exhibit shows, apart from its rows.
 
+mod reading_times;
 mod sensor;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use pastnet_protocol::{CellId, Payload, ReadingRef, SensorId};
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
 
+pub(crate) use self::reading_times::ReadingExtent;
 use self::sensor::SensorAccumulator;
 pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
 use crate::anchors::Anchors;

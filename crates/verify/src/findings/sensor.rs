@@ -12,6 +12,7 @@ use pastnet_rows::{intersect_ranges, list_descriptions};
 use rangemap::RangeSet;
 use serde::Serialize;
 
+use super::reading_times::ReadingTimes;
 use super::{count_values, find_reading};
 use crate::gaps::{Gap, GapFinder, intersect_gaps};
 use crate::page_check::CheckedPage;
@@ -95,6 +96,8 @@ pub struct SensorFindings {
     /// The number of rows by their site and their reason, which is empty for a verified row.
     #[serde(skip)]
     pub(crate) site_row_counts: BTreeMap<(String, &'static str), u64>,
+    #[serde(skip)]
+    pub(crate) reading_times: ReadingTimes,
 }
 
 /// Accumulates one sensor's findings.
@@ -140,6 +143,7 @@ impl<'a> SensorAccumulator<'a> {
             off_schedule: None,
             missing_ms: RangeSet::new(),
             site_row_counts: BTreeMap::new(),
+            reading_times: ReadingTimes::new(registry, id),
         };
         Ok(Self {
             definition,
@@ -166,6 +170,7 @@ impl<'a> SensorAccumulator<'a> {
                     && reading.verdict != Verdict::Conflict
                     && reading.timestamp_ms < findings.complete_until_ms
             }));
+        findings.reading_times.add_readings(&page.readings);
         let mut remaining = page.readings.as_slice();
         while let Some(first) = remaining.first() {
             let index = (self.descriptions)

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pastnet_evidence::{Registry, SeriesEntry};
-use pastnet_rows::intersect_ranges;
+use pastnet_evidence::{Registry, SeriesEffect, SeriesEntry};
+use pastnet_rows::{intersect_ranges, list_descriptions};
 use serde::Serialize;
 
 use super::facts::{RecordFacts, describe_record};
 use crate::SensorFindings;
+use crate::findings::ReadingExtent;
 use crate::series_records::{get_applied_range_ms, get_effect_name};
 
 /// A rating, a shift or an annotation, in force or not.
@@ -24,6 +25,30 @@ pub(super) struct SeriesRecordFacts<'a> {
     /// `None` if it is void, or no cell has attested it.
     stored_ms: Option<u64>,
     withdrawal: Option<WithdrawalFacts<'a>>,
+    /// The exhibit's verified readings in its range at its site. A meter change has none.
+    readings: Option<ReadingExtent>,
+    /// How many of those precede `stored_ms`.
+    earlier_reading_count: u64,
+}
+
+impl SeriesRecordFacts<'_> {
+    fn add_readings(&mut self, extent: ReadingExtent) {
+        self.readings = Some(
+            self.readings
+                .map_or(extent, |readings| readings.merge(extent)),
+        );
+        let count_earlier = |stored_ms| {
+            if extent.last_ms < stored_ms {
+                extent.count
+            } else {
+                0
+            }
+        };
+        self.earlier_reading_count += self.stored_ms.map_or(0, count_earlier);
+        if let Some(withdrawal) = &mut self.withdrawal {
+            withdrawal.earlier_reading_count += count_earlier(withdrawal.stored_ms);
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -31,6 +56,7 @@ struct WithdrawalFacts<'a> {
     record: RecordFacts<'a>,
     reason: &'a str,
     stored_ms: u64,
+    earlier_reading_count: u64,
 }
 
 /// Lists the series records whose range overlaps the time for which the exhibit covers one of their
@@ -54,12 +80,13 @@ pub(super) fn list_series_records<'a>(
             };
             let concerned_ms = Some(intersect_ranges(&applied_ms, &covered_ms))
                 .filter(|range_ms| !range_ms.is_empty())
-                .unwrap_or(applied_ms);
+                .unwrap_or(applied_ms.clone());
             let stored = stored_records.get(&record.id());
             let describe_withdrawal = |(record, stored_ms)| WithdrawalFacts {
                 record: describe_record(registry, record),
                 reason: record.get_series_entry().map_or("", |entry| &entry.reason),
                 stored_ms,
+                earlier_reading_count: 0,
             };
             let key = (
                 &entry.site,
@@ -77,7 +104,18 @@ pub(super) fn list_series_records<'a>(
                 withdrawal: stored
                     .and_then(|stored| stored.withdrawal)
                     .map(describe_withdrawal),
+                readings: None,
+                earlier_reading_count: 0,
             });
+            for (range_ms, description) in list_descriptions(registry, sensor.id) {
+                if description.site == entry.site
+                    && !matches!(entry.effect, SeriesEffect::MeterChange { .. })
+                {
+                    let range_ms = intersect_ranges(&range_ms, &applied_ms);
+                    (sensor.reading_times.list_extents(range_ms))
+                        .for_each(|extent| facts.add_readings(extent));
+                }
+            }
             facts.sensors.push(&sensor.sensor);
             facts.concerned_ms = facts.concerned_ms.start.min(concerned_ms.start)
                 ..facts.concerned_ms.end.max(concerned_ms.end);

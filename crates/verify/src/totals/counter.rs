@@ -90,7 +90,7 @@ impl RegisterRules {
     }
 
     #[inline]
-    fn list_meter_changes(&self, from: &Sample, to: &Sample) -> &[MeterChange] {
+    pub fn list_meter_changes(&self, from: &Sample, to: &Sample) -> &[MeterChange] {
         let [first, end] = [from, to].map(|sample| {
             (self.meter_changes).partition_point(|change| change.at_ms <= sample.timestamp_ms)
         });

@@ -11,6 +11,7 @@ use serde::Serialize;
 use super::chart::Charts;
 use super::counter::{FIXED_SCALE, Sample, Step, StepKind, convert_to_fixed};
 use super::device::{Device, ValueSpan};
+use super::ledger::Ledger;
 use super::volume::{Flow, Volume};
 use super::{Total, VolumeUnit};
 
@@ -26,6 +27,11 @@ pub struct Explanation {
     pub(crate) examples: Vec<Example>,
     /// A counter's first positive increase and its steps of other kinds, at most 1,000, by time.
     pub counter_steps: Vec<CounterStep>,
+    /// Both have no rows for a rate. The second is `None` if that total is refused or cannot differ.
+    pub(crate) ledger: Ledger,
+    pub(crate) unannotated_ledger: Option<Ledger>,
+    /// The size of the total's unit.
+    pub(crate) unit_litres: String,
 }
 
 /// A part of the range in which no series record starts or ends.
@@ -64,7 +70,7 @@ pub(super) fn format_significant(number: f64) -> String {
 }
 
 /// Returns the value of a number from [`convert_to_fixed`], without trailing zeros.
-fn format_fixed(fixed: i128) -> String {
+pub(super) fn format_fixed(fixed: i128) -> String {
     let (magnitude, divisor) = (fixed.unsigned_abs(), 10_u128.pow(FIXED_SCALE.into()));
     let (sign, width) = (if fixed < 0 { "-" } else { "" }, usize::from(FIXED_SCALE));
     let text = format!(

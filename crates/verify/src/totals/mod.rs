@@ -5,6 +5,7 @@ mod chart;
 mod counter;
 mod device;
 mod explanation;
+mod ledger;
 mod site;
 mod sums;
 mod track;
@@ -207,6 +208,9 @@ pub struct SiteTotals {
     pub periods: Vec<Total>,
     /// The end of the range, or the earlier as-of time after which a device's value is unknown.
     pub complete_until_ms: u64,
+    /// The earliest as-of time that leaves a part of the range unknown. It can precede the range.
+    #[serde(skip)]
+    pub incomplete_as_of_ms: Option<u64>,
     pub has_parallel_meters: bool,
     /// Whether an exclusion, an offset or a meter change names the variable or its stage.
     pub has_annotations: bool,

@@ -16,10 +16,14 @@ use super::device::{Device, collect_ranges, measure_overlap_ms, subtract_ranges}
 use super::explanation::{
     CounterStep, ExampleFinder, Explanation, MAX_SEGMENT_COUNT, Segment, Treatment,
 };
+use super::ledger::{LedgerBuilder, format_litres};
 use super::sums::Coverage;
 use super::track::{CurrentDevice, Track};
 use super::volume::{Volume, format_ratio};
 use super::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest, TotalsRules};
+
+/// A report lists the totals of at most this many periods.
+const MAX_REPORTED_PERIOD_COUNT: usize = 62;
 
 /// Computes a site's totals from the readings of its devices, newest device first. Its memory
 /// grows with the periods, the gaps and the time for which a counter stands still after a decrease.
@@ -33,6 +37,7 @@ pub struct SiteIntegrator<'a> {
     evaluators: Vec<Vec<Option<ChannelEvaluator<'a>>>>,
     /// For each device: the time from which its pages are not complete.
     complete_until_ms: Vec<u64>,
+    incomplete_as_of_ms: Option<u64>,
     device_index: usize,
     annotated: Track,
     /// `None` if no annotation can make it differ from `annotated`.
@@ -102,13 +107,21 @@ impl<'a> SiteIntegrator<'a> {
                 .copied())
             .chain(list_column_boundaries(&range_ms)),
         );
-        let create_track =
-            |is_annotated| Track::new(is_annotated, boundaries_ms.clone(), devices.len());
+        // A counter's rows end wherever a total that the report prints does.
+        let mut row_boundaries_ms = segment_boundaries_ms.clone();
+        if request.boundaries_ms.len() <= MAX_REPORTED_PERIOD_COUNT + 1 {
+            row_boundaries_ms.extend(&request.boundaries_ms);
+        }
+        let create_track = |is_annotated| {
+            let ledger = LedgerBuilder::new(sort_times(row_boundaries_ms.clone()));
+            Track::new(is_annotated, boundaries_ms.clone(), devices.len(), ledger)
+        };
         Ok(Self {
             site: site.to_owned(),
             request: request.clone(),
             rules,
             complete_until_ms: vec![range_ms.end; devices.len()],
+            incomplete_as_of_ms: None,
             device_index: 0,
             annotated: create_track(true),
             unannotated: (devices.iter().any(|device| device.has_annotations))
@@ -173,7 +186,11 @@ impl<'a> SiteIntegrator<'a> {
         }
         if as_of_ms < range.to_ms && self.rules != TotalsRules::Version2 {
             let until_ms = &mut self.complete_until_ms[device_index];
-            *until_ms = as_of_ms.max(range.from_ms).min(*until_ms);
+            if as_of_ms.max(range.from_ms) < *until_ms {
+                *until_ms = as_of_ms.max(range.from_ms);
+                self.incomplete_as_of_ms =
+                    self.incomplete_as_of_ms.into_iter().chain([as_of_ms]).min();
+            }
         }
         for reading in readings {
             if reading.verdict == Verdict::Verified
@@ -320,6 +337,7 @@ impl<'a> SiteIntegrator<'a> {
         let unannotated = (self.unannotated.as_ref().zip(coverage.unannotated.as_ref()))
             .map(|(track, coverage)| (&track.sums, &coverage.counted_ms));
         let annotated = (&self.annotated.sums, &coverage.annotated.counted_ms);
+        let create_ledger = |track: &Track| track.create_ledger(&self.devices, self.request.unit);
         let explanation = Explanation {
             charts: Charts::new(
                 annotated,
@@ -331,6 +349,9 @@ impl<'a> SiteIntegrator<'a> {
             segment_count: self.segment_boundaries_ms.len() - 1,
             counter_steps: CounterStep::list_all(&self.annotated.steps, &self.devices),
             examples: self.examples.list_examples(),
+            ledger: create_ledger(&self.annotated),
+            unannotated_ledger: (unannotated.and(self.unannotated.as_ref())).map(create_ledger),
+            unit_litres: format_litres(self.request.unit.nanolitres.into()),
         };
         Ok(SiteTotals {
             site: self.site.clone(),
@@ -342,6 +363,7 @@ impl<'a> SiteIntegrator<'a> {
                 .map(create_total)
                 .collect(),
             complete_until_ms: (self.complete_until_ms.iter().copied()).fold(u64::MAX, u64::min),
+            incomplete_as_of_ms: self.incomplete_as_of_ms,
             has_parallel_meters: (self.devices.iter()).any(|device| !device.parallel_ms.is_empty()),
             has_annotations: self.unannotated.is_some(),
             silent_sensors: coverage.annotated.silent_sensors.clone(),

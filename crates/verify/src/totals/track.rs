@@ -5,8 +5,10 @@ use std::ops::Range;
 use pastnet_protocol::Decimal;
 use pastnet_rows::Outcome;
 
+use super::VolumeUnit;
 use super::counter::{Register, Sample, Step, StepKind};
 use super::device::{Device, Limits};
+use super::ledger::{Ledger, LedgerBuilder};
 use super::sums::{FlowSums, append_range};
 use super::volume::Flow;
 
@@ -40,10 +42,16 @@ pub(super) struct Track {
     /// With their devices' indices: a counter's first positive increase, and its steps of other kinds.
     pub steps: Vec<(usize, Step)>,
     has_listed_increase: bool,
+    ledger: LedgerBuilder,
 }
 
 impl Track {
-    pub fn new(is_annotated: bool, boundaries_ms: Vec<u64>, device_count: usize) -> Self {
+    pub fn new(
+        is_annotated: bool,
+        boundaries_ms: Vec<u64>,
+        device_count: usize,
+        ledger: LedgerBuilder,
+    ) -> Self {
         Self {
             is_annotated,
             range_ms: boundaries_ms[0]..boundaries_ms[boundaries_ms.len() - 1],
@@ -53,6 +61,7 @@ impl Track {
             outside_rating_ms: Vec::new(),
             steps: Vec::new(),
             has_listed_increase: false,
+            ledger,
         }
     }
 
@@ -128,14 +137,15 @@ impl Track {
         std::mem::take(&mut self.register).finish(rules, &mut |step| self.add_step(current, step));
     }
 
+    pub fn create_ledger(&self, devices: &[Device], unit: VolumeUnit) -> Ledger {
+        (self.ledger).create_ledger(devices, |device| &self.get_limits(device).register, unit)
+    }
+
     #[inline]
     fn add_step(&mut self, current: CurrentDevice<'_>, mut step: Step) {
         let (from_ms, to_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
-        if self
-            .get_limits(current.device)
-            .excluded_ms
-            .overlaps(&(from_ms..to_ms))
-        {
+        let is_excluded = (self.get_limits(current.device).excluded_ms).overlaps(&(from_ms..to_ms));
+        if is_excluded {
             step.increase = None;
         }
         let counted_ms = step.increase.map_or(0, |increase| {
@@ -146,6 +156,12 @@ impl Track {
             };
             (self.sums).add_flow(from_ms..to_ms.min(current.complete_until_ms), &flow)
         });
+        (self.ledger).add_step(
+            (current.index, current.device),
+            step,
+            counted_ms,
+            is_excluded,
+        );
         let is_listed = match step.kind {
             StepKind::Increase => {
                 let is_example = !self.has_listed_increase

@@ -1,0 +1,147 @@
+//! What a reader can recompute from the report alone.
+
+use super::*;
+
+fn remove_tags(html: &str) -> String {
+    let parts = html.split('<').map(|part| part.rsplit('>').next().unwrap());
+    let text = Vec::from_iter(parts).join(" ");
+    Vec::from_iter(text.split_whitespace()).join(" ")
+}
+
+fn write_report(gauge: &Gauge) -> String {
+    let directory = tempfile::tempdir().unwrap();
+    gauge.write(directory.path());
+    read_text(directory.path(), "report.html")
+}
+
+/// Returns the text of the cells of each row of each ledger in `report`, without the headers.
+fn parse_ledgers(report: &str) -> Vec<Vec<Vec<String>>> {
+    let parse_row = |row: &str| {
+        let cells = row
+            .split_inclusive("</td>")
+            .flat_map(|cell| cell.split_inclusive("</th>"));
+        Vec::from_iter(cells.map(remove_tags).filter(|text| !text.is_empty()))
+    };
+    let parse_table = |table: &str| {
+        let rows = table
+            .split_once("</table>")
+            .unwrap()
+            .0
+            .split("<tr>")
+            .skip(2);
+        Vec::from_iter(rows.map(parse_row).filter(|cells| cells.len() > 1))
+    };
+    (report
+        .split("<table class=\"ledger\">")
+        .skip(1)
+        .map(parse_table))
+    .collect()
+}
+
+/// The expected rows follow from the description of [`Gauge::with_counter`].
+#[test]
+fn counter_ledger_has_the_register_at_each_end_and_event() {
+    let mut gauge = Gauge::with_counter(History::new(1));
+    gauge.totals.boundaries_ms = vec![
+        START_MS + HOUR_MS / 4,
+        START_MS + 65 * HOUR_MS + HOUR_MS / 2,
+    ];
+    let ledgers = parse_ledgers(&write_report(&gauge));
+    let rows = Vec::from_iter(ledgers[0].iter().map(|cells| cells[1..].join(" | ")));
+    let expected = [
+        "900 910 | 910 − 900 = 10 m3 , of which the share 2,700 s / 3,600 s counts. | 7.500000",
+        "910 990 | 990 − 910 = 80 m3 . | 80.000000",
+        "990 0 | Rollover , so the modulus is added. 0 − 990 + 1000 = 10 m3 . | 10.000000",
+        "0 110 | 110 − 0 = 110 m3 . | 110.000000",
+        "110 190 | No usable reading for 8 hours . 190 − 110 = 80 m3 . | 80.000000",
+        "190 220 | 220 − 190 = 30 m3 . | 30.000000",
+        "220 240 | No usable reading for 2 hours . 240 − 220 = 20 m3 . | 20.000000",
+        "240 300 | 300 − 240 = 60 m3 . | 60.000000",
+        "300 705 | Meter change , with the stated last value 305 and first value 700. (305 − 300) + (705 − 700) = 10 m3 . | 10.000000",
+        "705 835 | 835 − 705 = 130 m3 . | 130.000000",
+        "835 645 | Unexplained decrease. | not covered",
+        "645 685 | 685 − 645 = 40 m3 . | 40.000000",
+        "685 715 | No usable reading for 3 hours . Excluded. | not covered",
+        "715 745 | 745 − 715 = 30 m3 . | 30.000000",
+        "745 755 | 755 − 745 = 10 m3 , of which the share 1,800 s / 3,600 s counts. | 5.000000",
+        "612.500000",
+    ];
+    assert_eq!(rows, expected);
+    assert_eq!(ledgers[1].last().unwrap(), &["Sum", "1,037.500000"]);
+}
+
+#[test]
+fn rows_of_random_counter_ledgers_add_up_to_their_totals() {
+    let parse_volume = |cells: &Vec<String>| match cells.last().unwrap().as_str() {
+        "not covered" | "none" => 0.0,
+        text => text.replace(',', "").parse::<f64>().unwrap(),
+    };
+    let mut checked_count = 0;
+    for seed in 0..16 {
+        let directory = tempfile::tempdir().unwrap();
+        cases::random_series::write_random_exhibit(directory.path(), History::new(1), seed, true);
+        for ledger in parse_ledgers(&read_text(directory.path(), "report.html")) {
+            let (last, rows) = ledger.split_last().unwrap();
+            let (total, sum) = (
+                parse_volume(last),
+                rows.iter().map(parse_volume).sum::<f64>(),
+            );
+            if last[0] == "Sum" && last[1] != "none" {
+                let tolerance = 1e-6 * rows.len() as f64 + 1e-12 * total;
+                assert!(
+                    (total - sum).abs() <= tolerance,
+                    "seed {seed}: {sum} in {ledger:?}"
+                );
+                checked_count += 1;
+            }
+        }
+    }
+    assert!(checked_count >= 16, "{checked_count}");
+}
+
+#[test]
+fn gap_table_and_example_options_end_with_the_period() {
+    let mut gauge = Gauge::with_counter(History::new(1));
+    gauge.values[40..50].fill(None);
+    gauge.totals.boundaries_ms = vec![START_MS, START_MS + 25 * HOUR_MS];
+    let report = remove_tags(&write_report(&gauge));
+    let [gap_start, end] =
+        [21, 25].map(|hour| pastnet_rows::format_timestamp(START_MS + hour * HOUR_MS));
+    let format_time = |time: &str| format!("{} {} UTC", &time[..10], &time[11..19]);
+    let gap = format!(
+        "beyond the period {} {} 4 hours",
+        format_time(&gap_start),
+        format_time(&end)
+    );
+    assert!(report.contains(&gap), "{report}");
+    assert_eq!(report.matches("taken but not signed").count(), 1);
+    assert!(report.contains(&format!("--to {end}")), "{report}");
+}
+
+#[test]
+fn record_is_late_only_if_a_reading_in_its_range_precedes_its_stored_time() {
+    // The flag starts after the installation, and half an hour before its first reading.
+    let first_ms = END_MS - HOUR_MS;
+    for (stored_ms, late_count, expected) in [
+        (
+            first_ms,
+            6,
+            "no later than the first of the 1 verified reading in its range",
+        ),
+        (
+            first_ms + 1,
+            7,
+            "after all of the 1 verified reading in its range : 0.1 seconds after the first",
+        ),
+    ] {
+        let mut gauge = Gauge::with_ratings(History::new(1));
+        let flag = gauge.sign_record(70.5..72.0, SeriesEffect::Flag("ice".to_owned()));
+        let mut earlier_cell = TestCell::new(1);
+        earlier_cell.evolve_keys(stored_ms);
+        let attestation = earlier_cell.sign_attestation(0..5, &flag, stored_ms);
+        gauge.cell.registry.insert_all(vec![attestation]).unwrap();
+        let report = remove_tags(&write_report(&gauge));
+        assert!(report.contains(expected), "{report}");
+        assert!(report.contains(&format!("of which {late_count} were stored after")));
+    }
+}
