@@ -335,7 +335,8 @@ def list_concerned_ids(registry: Registry, sensor: int, times_ms: range) -> Iter
     """Yields the series records of sensor, in force or not, that concern times_ms."""
     for record_id, entry in registry.series_entries.items():
         subject = registry.series_entries.get(entry.effect) if entry.kind == "withdrawal" else entry
-        if subject is None or sensor not in registry.records[record_id].value["sensors"]:
+        is_of_sensor = sensor in registry.records[record_id].value["sensors"]
+        if subject is None or subject.kind == "withdrawal" or not is_of_sensor:
             continue
         to_ms = subject.from_ms + 1 if subject.kind == "meter_change" else subject.to_ms
         if max(subject.from_ms, times_ms.start) < min(to_ms, times_ms.stop):

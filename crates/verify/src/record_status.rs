@@ -137,7 +137,7 @@ pub(crate) fn list_record_statuses(
                     }),
             };
             let has_listed_time = (registry.list_stored_times(&record.id(), cell))
-                .any(|(attestation, _)| is_listed(attestation));
+                .any(|(other, _)| is_listed(other) && registry.is_record_effective(other));
             let is_unlisted = !(is_listed(record)
                 && (has_listed_time || stored_ms.is_none())
                 && revocation.is_none_or(is_listed));
