@@ -66,3 +66,24 @@ An independent review found two faults in the first version of the commands, and
 - A repeated record is skipped, so that a resubmitted spreadsheet does not double its offsets. That also skipped rating A after A and B with one start, and left B in force.
 
 Writing the second verifier showed that serde accepts several shapes for one entry. An entry must now equal its own serialization.
+
+## Unconfirmed records
+
+An exhibit's maker could enclose any subset of the records that were stored after its summaries, and so choose a total. Both verifiers printed a notice and exited with 0.
+
+| Option | Outcome |
+|---|---|
+| A notice | The first version, because an honest export causes it too. A script that reads the exit code accepted a chosen total. |
+| Ignore such records | Not built. The exhibit would show a total that its maker knows to be superseded, and the rows' rules would change. |
+| Exit code 3, unless `--records` confirms them | Chosen. Unproven completeness has the same code. |
+
+To keep honest exhibits out of that state, a reader writes back a record and its attestation until `q` summaries name them, as it does for a cell's declaration. The gateway's
+follower does not: it would have to show verified readings as `pending` for a round after each annotation. Its answers apply a record as soon as one slot shows the attestation.
+
+## A counter in the report
+
+A model that acted as the opposing expert could not recompute a counter's total, because the report listed events but not the register's values between them. It now merges consecutive
+increases into one row, whose difference is their sum. The cost per reading is a few comparisons.
+
+"Made late" compared the stored time with the start of the record's range. A rating from the start of the year was late although it preceded every reading. The report now counts the
+verified readings before the stored time. That time is ahead of the stations' clocks, by 9.5 to 10 s on one machine, which the report states.
