@@ -2,18 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, Read};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::Hash;
-use sha2::{Digest, Sha256};
 use zip::ZipArchive;
 
 use crate::format::HEADER_FILE;
+use crate::hashing_reader::read_and_hash;
 
-const BUFFER_BYTES: usize = 256 << 10;
 /// The limit for the files that are read whole.
 pub(crate) const MAX_WHOLE_FILE_BYTES: u64 = 256 << 20;
 
@@ -39,17 +38,6 @@ enum Location {
 pub(crate) struct ExhibitFiles {
     location: Location,
     hashes: Mutex<BTreeMap<&'static str, Hash>>,
-}
-
-struct HashingReader<R>(R, Sha256);
-
-impl<R: Read> Read for HashingReader<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = (self.0.read(buffer))
-            .map_err(|error| io::Error::new(error.kind(), Unreadable(error.to_string())))?;
-        self.1.update(&buffer[..length]);
-        Ok(length)
-    }
 }
 
 /// Opens a regular file. Pipes and devices are refused, since reading them may never end.
@@ -158,15 +146,12 @@ impl ExhibitFiles {
                 Box::new(entry.map_err(|error| Unreadable::new(name, error))?)
             }
         };
-        let mut input = BufReader::with_capacity(BUFFER_BYTES, HashingReader(input, Sha256::new()));
-        check_text_form(
-            name,
-            input
-                .fill_buf()
-                .with_context(|| format!("cannot read {name}"))?,
-        )?;
-        let output = consume(&mut input)?;
-        let hash = input.into_inner().1.finalize().into();
+        let (result, hash) = read_and_hash(input, |input| {
+            let start = (input.fill_buf()).with_context(|| format!("cannot read {name}"))?;
+            check_text_form(name, start)?;
+            consume(input)
+        });
+        let output = result?;
         (self.hashes.lock().unwrap_or_else(PoisonError::into_inner)).insert(name, hash);
         Ok(output)
     }

@@ -13,6 +13,7 @@ mod findings;
 pub mod format;
 mod frozen_rules;
 mod gaps;
+mod hashing_reader;
 mod header;
 mod manifest;
 mod other_rating;
