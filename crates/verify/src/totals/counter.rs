@@ -56,12 +56,21 @@ pub(super) struct Step {
     pub increase: Option<i128>,
 }
 
+const POWERS_OF_TEN: [i64; FIXED_SCALE as usize + 1] = {
+    let (mut powers, mut exponent) = ([1; _], 1);
+    while exponent < powers.len() {
+        powers[exponent] = 10 * powers[exponent - 1];
+        exponent += 1;
+    }
+    powers
+};
+
 /// Returns `value` in units of `10^-FIXED_SCALE`, rounded down. It is below 2^123.
 #[inline]
 pub(super) fn convert_to_fixed(value: Decimal) -> i128 {
     let mantissa = i128::from(value.mantissa);
     match FIXED_SCALE.checked_sub(value.scale) {
-        Some(exponent) => mantissa * i128::from(10_u64.pow(exponent.into())),
+        Some(exponent) => mantissa * i128::from(POWERS_OF_TEN[usize::from(exponent)]),
         None => mantissa.div_euclid(10_i128.pow((value.scale - FIXED_SCALE).into())),
     }
 }
@@ -91,10 +100,10 @@ impl RegisterRules {
 
     #[inline]
     pub fn list_meter_changes(&self, from: &Sample, to: &Sample) -> &[MeterChange] {
-        let [first, end] = [from, to].map(|sample| {
+        let count_changes = |sample: &Sample| {
             (self.meter_changes).partition_point(|change| change.at_ms <= sample.timestamp_ms)
-        });
-        &self.meter_changes[first..end]
+        };
+        &self.meter_changes[count_changes(from)..count_changes(to)]
     }
 
     #[inline]
@@ -177,8 +186,9 @@ impl Register {
             return;
         };
         let is_spike = |before: &Sample| {
-            let [before_value, peak, after] =
-                [before.value, middle.value, sample.value].map(convert_to_fixed);
+            let before_value = convert_to_fixed(before.value);
+            let peak = convert_to_fixed(middle.value);
+            let after = convert_to_fixed(sample.value);
             before_value <= after
                 && 2 * after < before_value + peak
                 && !rules.are_separated(before, &sample)
@@ -210,7 +220,8 @@ impl Register {
             self.keep_descent(rules, emit);
             return self.keep_sample(rules, sample, emit);
         }
-        let [value, previous_value] = [sample.value, previous.value].map(convert_to_fixed);
+        let value = convert_to_fixed(sample.value);
+        let previous_value = convert_to_fixed(previous.value);
         let mut is_descending = value < previous_value;
         if let Some(&first) = self.descent.first() {
             let kept_value = convert_to_fixed(kept.value);

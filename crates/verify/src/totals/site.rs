@@ -5,13 +5,14 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry, Verdict};
-use pastnet_protocol::{Payload, SensorId};
+use pastnet_protocol::{Decimal, Payload, SensorId};
 use pastnet_rows::{
     Adjustments, ChannelEvaluator, Evaluation, Outcome, SensorSeries, intersect_ranges,
 };
 use rangemap::RangeSet;
 
 use super::chart::{Charts, list_column_boundaries};
+use super::counter::Sample;
 use super::device::{Device, collect_ranges, measure_overlap_ms, subtract_ranges};
 use super::explanation::{
     CounterStep, ExampleFinder, Explanation, MAX_SEGMENT_COUNT, Segment, Treatment,
@@ -24,6 +25,8 @@ use super::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest, TotalsRules};
 
 /// A report lists the totals of at most this many periods.
 const MAX_REPORTED_PERIOD_COUNT: usize = 62;
+/// Fewer samples of a counter, as in an archive's hourly page, take less time than waking a thread.
+const MIN_PARALLEL_SAMPLE_COUNT: usize = 4096;
 
 /// Computes a site's totals from the readings of its devices, newest device first. Its memory
 /// grows with the periods, the gaps and the time for which a counter stands still after a decrease.
@@ -192,19 +195,84 @@ impl<'a> SiteIntegrator<'a> {
                     self.incomplete_as_of_ms.into_iter().chain([as_of_ms]).min();
             }
         }
-        for reading in readings {
-            if reading.verdict == Verdict::Verified
-                && let Ok(payload) = Payload::decode(&reading.payload)
-                && !payload.is_closing()
-            {
-                self.add_reading(reading, &payload);
+        let verified = (readings.iter())
+            .filter(|reading| reading.verdict == Verdict::Verified)
+            .filter_map(|reading| Some((reading, Payload::decode(&reading.payload).ok()?)))
+            .filter(|(_, payload)| !payload.is_closing());
+        match self.request.kind {
+            TotalKind::Rate => {
+                verified.for_each(|(reading, payload)| self.add_rate(reading, &payload));
             }
+            TotalKind::Counter => self.add_counter_readings(verified),
         }
         Ok(())
     }
 
+    /// Returns the index of the current device's span at `time_ms`, and the span's raw and evaluated value.
     #[inline]
-    fn add_reading(&mut self, reading: &Reading, payload: &Payload) {
+    fn evaluate_payload(
+        &mut self,
+        time_ms: u64,
+        payload: &Payload,
+    ) -> Option<(usize, Decimal, Evaluation)> {
+        let device = &self.devices[self.device_index];
+        let span_index = device.find_span(time_ms)?;
+        let raw = payload.values().nth(device.spans[span_index].channel)??;
+        let evaluation = match &mut self.evaluators[self.device_index][span_index] {
+            Some(evaluator) => evaluator.evaluate(time_ms, Some(raw)),
+            None => Evaluation {
+                value: Outcome::Number(raw),
+                corrected: Outcome::Number(raw),
+            },
+        };
+        Some((span_index, raw, evaluation))
+    }
+
+    /// Updates the totals with and without annotations, in parallel for a large page.
+    fn add_counter_readings<'r>(
+        &mut self,
+        readings: impl Iterator<Item = (&'r Reading, Payload<'r>)>,
+    ) {
+        let index = self.device_index;
+        let create_samples = || Vec::with_capacity(readings.size_hint().1.unwrap_or(0));
+        let (mut annotated, mut unannotated) = (create_samples(), create_samples());
+        for (reading, payload) in readings {
+            let timestamp_ms = reading.timestamp_ms;
+            if self.devices[index].used_ms.contains(&timestamp_ms)
+                && let Some((span_index, _, evaluation)) =
+                    self.evaluate_payload(timestamp_ms, &payload)
+            {
+                let create_sample = |value| Sample {
+                    timestamp_ms,
+                    value,
+                    span_index,
+                };
+                if let Outcome::Number(value) = evaluation.corrected {
+                    annotated.push(create_sample(value));
+                }
+                if let Outcome::Number(value) = evaluation.value {
+                    unannotated.push(create_sample(value));
+                }
+            }
+        }
+        let current = CurrentDevice {
+            index,
+            device: &self.devices[index],
+            complete_until_ms: self.complete_until_ms[index],
+        };
+        rayon::in_place_scope(|scope| {
+            if let Some(track) = &mut self.unannotated {
+                match unannotated.len() >= MIN_PARALLEL_SAMPLE_COUNT {
+                    true => scope.spawn(|_| track.add_samples(current, &unannotated)),
+                    false => track.add_samples(current, &unannotated),
+                }
+            }
+            self.annotated.add_samples(current, &annotated);
+        });
+    }
+
+    #[inline]
+    fn add_rate(&mut self, reading: &Reading, payload: &Payload) {
         let (index, time_ms) = (self.device_index, reading.timestamp_ms);
         let device = &self.devices[index];
         let current = CurrentDevice {
@@ -216,46 +284,23 @@ impl<'a> SiteIntegrator<'a> {
         if let Some(track) = &mut self.unannotated {
             track.end_hold(current, time_ms);
         }
-        let Some(span_index) = device.find_span(time_ms) else {
+        let Some((span_index, raw, evaluation)) = self.evaluate_payload(time_ms, payload) else {
             return;
         };
-        let span = &device.spans[span_index];
-        let Some(Some(raw)) = payload.values().nth(span.channel) else {
-            return;
-        };
-        let evaluator = &mut self.evaluators[index][span_index];
-        let evaluation = match evaluator {
-            Some(evaluator) => evaluator.evaluate(time_ms, Some(raw)),
-            None => Evaluation {
-                value: Outcome::Number(raw),
-                corrected: Outcome::Number(raw),
-            },
-        };
-        let add_value = |track: &mut Track, value: Outcome| match self.request.kind {
-            TotalKind::Rate => track.start_hold(device, span_index, time_ms, value),
-            TotalKind::Counter => {
-                let value = value
-                    .to_decimal()
-                    .filter(|_| device.used_ms.contains(&time_ms));
-                track.add_sample(current, span_index, time_ms, value)
-            }
-        };
-        add_value(&mut self.annotated, evaluation.corrected);
+        let device = &self.devices[index];
+        (self.annotated).start_hold(device, span_index, time_ms, evaluation.corrected);
         if let Some(track) = &mut self.unannotated {
-            add_value(track, evaluation.value);
+            track.start_hold(device, span_index, time_ms, evaluation.value);
         }
-        if self.request.kind == TotalKind::Rate
-            && !self.examples.is_explained(time_ms)
-            && time_ms >= self.request.boundaries_ms[0]
-        {
+        if !self.examples.is_explained(time_ms) && time_ms >= self.request.boundaries_ms[0] {
             let unadjusted = Adjustments {
                 range_ms: 0..u64::MAX,
                 ..Adjustments::default()
             };
-            let adjustments = (evaluator.as_mut())
+            let adjustments = (self.evaluators[index][span_index].as_mut())
                 .map_or(&unadjusted, |evaluator| evaluator.get_adjustments(time_ms));
             (self.examples).start_hold(
-                (device, span),
+                (device, &device.spans[span_index]),
                 adjustments,
                 reading,
                 (raw, evaluation.corrected),

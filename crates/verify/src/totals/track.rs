@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use pastnet_protocol::Decimal;
 use pastnet_rows::Outcome;
 
 use super::VolumeUnit;
@@ -107,27 +106,12 @@ impl Track {
         self.held = Some(HeldRate { range_ms, flow });
     }
 
-    #[inline]
-    pub fn add_sample(
-        &mut self,
-        current: CurrentDevice<'_>,
-        span_index: usize,
-        timestamp_ms: u64,
-        value: Option<Decimal>,
-    ) {
-        let Some(value) = value else {
-            return;
-        };
-        let (rules, mut register) = (
-            &self.get_limits(current.device).register,
-            std::mem::take(&mut self.register),
-        );
-        let sample = Sample {
-            timestamp_ms,
-            value,
-            span_index,
-        };
-        register.add_sample(rules, sample, &mut |step| self.add_step(current, step));
+    pub fn add_samples(&mut self, current: CurrentDevice<'_>, samples: &[Sample]) {
+        let rules = &self.get_limits(current.device).register;
+        let mut register = std::mem::take(&mut self.register);
+        for &sample in samples {
+            register.add_sample(rules, sample, &mut |step| self.add_step(current, step));
+        }
         self.register = register;
     }
 
