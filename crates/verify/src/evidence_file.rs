@@ -2,7 +2,7 @@
 //! pages.
 
 use std::io::{self, BufRead, Read, Write};
-use std::sync::mpsc;
+use std::sync::{Mutex, PoisonError, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
@@ -24,21 +24,42 @@ const BATCH_BYTES: usize = 8 << 20;
 /// The header of the rows followed by some rows, and their number.
 type EncodedRows = (Vec<u8>, u64);
 
+/// The row buffers of the last consumed batch. New ones would cost a page fault for every 4 KiB.
+#[derive(Default)]
+struct SpareBuffers(Mutex<Vec<Vec<u8>>>);
+
+impl SpareBuffers {
+    fn replace_buffers(&self, buffers: Vec<Vec<u8>>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = buffers;
+    }
+
+    fn take_buffer(&self) -> Vec<u8> {
+        let mut buffers = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        buffers.pop().unwrap_or_default()
+    }
+}
+
+/// Overwrites `buffer`.
 fn encode_rows(
     registry: &Registry,
     exhibit_version: u32,
     page: Option<&CheckedPage>,
+    mut buffer: Vec<u8>,
 ) -> io::Result<EncodedRows> {
+    buffer.clear();
     let mut rows = match exhibit_version {
-        1 => RowWriter::new_version_1_csv(Vec::new()),
-        2 | 3 => RowWriter::new_version_2_csv(Vec::new()),
-        _ => RowWriter::new(Format::Csv, Vec::new())?,
+        1 => RowWriter::new_version_1_csv(buffer),
+        2 | 3 => RowWriter::new_version_2_csv(buffer),
+        _ => RowWriter::new(Format::Csv, buffer)?,
     };
     if let Some(page) = page {
         rows.write_readings(registry, page.range.sensor, &page.readings)?;
     }
     let row_count = rows.row_count();
-    Ok((rows.finish()?, row_count))
+    let mut buffer = rows.finish()?;
+    // Otherwise every reused buffer could keep the capacity of the largest page.
+    buffer.shrink_to(2 * buffer.len());
+    Ok((buffer, row_count))
 }
 
 /// Checks every page, and that the pages tile the ranges. Writes their rows to `output` and passes
@@ -55,20 +76,20 @@ pub(crate) fn check_pages(
         covered_until_ms: None,
     };
     let (mut last_verified, mut row_count) = (None, 0);
-    let (column_names, _) = encode_rows(checker.registry, header.version, None)?;
+    let (column_names, _) = encode_rows(checker.registry, header.version, None, Vec::new())?;
+    let spare_buffers = &SpareBuffers::default();
     output.write_all(&column_names)?;
     thread::scope(|scope| {
         let (sender, batches) = mpsc::sync_channel::<Vec<(EncodedRows, CheckedPage)>>(0);
         let reader = scope.spawn(move || {
             files.stream_file(EVIDENCE_FILE, |input| {
-                check_batches(input, checker, header.version, |batch| {
+                check_batches(input, checker, header.version, spare_buffers, |batch| {
                     sender.send(batch).is_ok()
                 })
             })
         });
         for batch in batches {
             let mut consumer_result = Ok(());
-            // Hashing the rows and integrating the totals are both sequential, and take similar times.
             let output_result = rayon::in_place_scope(|scope| {
                 scope.spawn(|_| {
                     consumer_result = batch.iter().try_for_each(|(_, page)| {
@@ -85,6 +106,7 @@ pub(crate) fn check_pages(
             // A missing page also causes a row mismatch, so its error takes precedence.
             consumer_result?;
             output_result?;
+            spare_buffers.replace_buffers(batch.into_iter().map(|((rows, _), _)| rows).collect());
         }
         reader
             .join()
@@ -99,6 +121,7 @@ fn check_batches(
     input: &mut dyn BufRead,
     checker: PageChecker<'_>,
     exhibit_version: u32,
+    spare_buffers: &SpareBuffers,
     emit_batch: impl Fn(Vec<(EncodedRows, CheckedPage)>) -> bool,
 ) -> Result<()> {
     let (verifier, mut line_count) = (SignatureVerifier::with_shared_cache(), 0);
@@ -109,8 +132,9 @@ fn check_batches(
             drop(line);
             page.and_then(|page| checker.check_page(verifier, page))
                 .and_then(|page| {
+                    let buffer = spare_buffers.take_buffer();
                     Ok((
-                        encode_rows(checker.registry, exhibit_version, Some(&page))?,
+                        encode_rows(checker.registry, exhibit_version, Some(&page), buffer)?,
                         page,
                     ))
                 })
