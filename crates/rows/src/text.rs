@@ -42,6 +42,8 @@ pub(super) struct TextEncoder<W> {
     receive_times: TimestampFormatter,
     /// The most recent qualifier that was not empty, and its escaped form.
     qualifier: (String, String),
+    /// The most recent rating's id, and its hexadecimal digits.
+    rating: Box<(Hash, [u8; 2 * size_of::<Hash>()])>,
 }
 
 impl<W: Write> TextEncoder<W> {
@@ -59,6 +61,7 @@ impl<W: Write> TextEncoder<W> {
             timestamps: Default::default(),
             receive_times: Default::default(),
             qualifier: Default::default(),
+            rating: Box::new(([0; _], [b'0'; _])),
         }
     }
 
@@ -138,10 +141,13 @@ impl<W: Write> TextEncoder<W> {
             buffer.extend_from_slice(select(b",\"rating\":", b","));
             match row.rating {
                 Some(id) => {
-                    let mut digits = [0; 2 * size_of::<Hash>()];
-                    hex::encode_to_slice(id, &mut digits)
-                        .expect("digits has two bytes for each of id");
-                    append_string(buffer, Some(&digits));
+                    let (last_id, digits) = &mut *self.rating;
+                    if last_id != id {
+                        *last_id = *id;
+                        hex::encode_to_slice(id, digits)
+                            .expect("digits has two bytes for each of id");
+                    }
+                    append_string(buffer, Some(digits));
                 }
                 None => buffer.extend_from_slice(null),
             }
