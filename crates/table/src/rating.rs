@@ -66,6 +66,8 @@ impl FromStr for Interpolation {
 pub struct RatingOptions {
     /// The unit of discharge. It is required unless the file states one.
     pub unit: Option<String>,
+    /// Whether a rating without a unit of discharge gets an empty one, instead of being an error.
+    pub is_unit_optional: bool,
     /// Applies unless the file states the unit of its stages.
     pub default_stage_unit: String,
     /// The default is a USGS file's own, and linear for a table.
@@ -112,7 +114,7 @@ pub fn read_rating(path: &Path, options: &RatingOptions) -> Result<Rating, Serie
     let file_name = path.file_name().unwrap_or_default().to_string_lossy();
     let rating = Rating {
         variable: DERIVED_VARIABLE.to_owned(),
-        unit: select_unit(unit, options.unit.as_deref())?,
+        unit: select_unit(unit, options)?,
         stage_unit: stage_unit.unwrap_or_else(|| options.default_stage_unit.clone()),
         source: (usgs.as_ref().and_then(UsgsHeader::describe_source))
             .unwrap_or(file_name.into_owned()),
@@ -261,8 +263,8 @@ pub(crate) fn remove_trailing_zeros(mut value: Decimal) -> Decimal {
     value
 }
 
-fn select_unit(stated: Option<String>, option: Option<&str>) -> Result<String, SeriesFileError> {
-    match (stated, option) {
+fn select_unit(stated: Option<String>, options: &RatingOptions) -> Result<String, SeriesFileError> {
+    match (stated, options.unit.as_deref()) {
         (Some(stated), Some(option)) if stated != normalize_unit(option) => {
             Err(SeriesFileError::File(format!(
                 "the unit is given as {option:?}, but the file states {stated:?}"
@@ -270,6 +272,7 @@ fn select_unit(stated: Option<String>, option: Option<&str>) -> Result<String, S
         }
         (_, Some(option)) => Ok(option.to_owned()),
         (Some(stated), None) => Ok(stated),
+        (None, None) if options.is_unit_optional => Ok(String::new()),
         (None, None) => Err(SeriesFileError::MissingUnit),
     }
 }

@@ -45,6 +45,18 @@ fn create_options(unit: Option<&str>) -> RatingOptions {
 }
 
 #[test]
+fn optional_unit_is_empty_unless_the_file_states_one() {
+    let options = RatingOptions {
+        is_unit_optional: true,
+        ..create_options(None)
+    };
+    for (header, expected) in [("stage,discharge", ""), ("stage,Q (cfs)", "ft3/s")] {
+        let rating = parse_rating(&format!("{header}\n1,1\n2,2\n"), &options).unwrap();
+        assert_eq!(rating.unit, expected);
+    }
+}
+
+#[test]
 fn usgs_base_rating_states_its_units_interpolation_and_offsets() {
     let points = parse_pairs(
         "2.99:30 4:110 5:225 5.5:300 6:390 6.5:490 7:600 9:1175 13:4350 20.85:16497.75 27.9:31100",

@@ -8,7 +8,7 @@ use pastnet_evidence::{Curve, Rating, Registry, SeriesEffect, SeriesEntry};
 use pastnet_protocol::Decimal;
 use pastnet_rows::{EffectiveEntry, SensorSeries};
 use pastnet_table::logger::DecimalSeparator;
-use pastnet_table::{Interpolation, RatingOptions, SeriesFileError, read_rating};
+use pastnet_table::{Interpolation, RatingOptions, read_rating};
 use serde::Serialize;
 
 use crate::Unreadable;
@@ -51,6 +51,7 @@ impl RatingArguments {
         };
         let mut options = RatingOptions {
             unit: self.unit,
+            is_unit_optional: true,
             default_stage_unit: self.stage_unit.unwrap_or_default(),
             interpolation: self.interpolation,
             offset: self.offset,
@@ -59,16 +60,7 @@ impl RatingArguments {
         if self.decimal_comma {
             options.decimal_separator = DecimalSeparator::Comma;
         }
-        let rating = read_rating(&path, &options).or_else(|error| match error {
-            SeriesFileError::MissingUnit => {
-                options.unit = Some("m3/s".to_owned());
-                read_rating(&path, &options).map(|rating| Rating {
-                    unit: String::new(),
-                    ..rating
-                })
-            }
-            _ => Err(error),
-        });
+        let rating = read_rating(&path, &options);
         (rating.map(Some)).map_err(|error| Unreadable::new(&path, error))
     }
 }

@@ -104,6 +104,7 @@ impl RatingArguments {
             (Some(path), ..) => {
                 let options = RatingOptions {
                     unit: self.unit.clone(),
+                    is_unit_optional: false,
                     default_stage_unit: stage_unit,
                     interpolation: self.interpolation,
                     offset: self.offset,
