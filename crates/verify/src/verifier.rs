@@ -197,23 +197,27 @@ impl Exhibit {
         let mut plots = Plots::default();
         let mut version1_report = (header.version == 1).then(version1::Report::default);
         let row_count = check_pages(&self.files, checker, header, output, |page| {
-            findings.add_page(page);
-            let certified = page
-                .readings
-                .iter()
-                .filter(|reading| reading.is_certified());
-            match &mut version1_report {
-                Some(report) => report.add_page(registry, page),
-                None => plots.add_readings(registry, header.version, page.range.sensor, certified),
-            }
-            for (integrator, recalculation) in &mut integrators {
-                integrator.add_page(page.range, page.as_of_ms, &page.readings)?;
-                recalculation.add_page(page);
-            }
-            for integrator in &mut other_integrators {
-                integrator.add_page(page);
-            }
-            Ok(())
+            let update_findings = || {
+                findings.add_page(page);
+                let certified = (page.readings.iter()).filter(|reading| reading.is_certified());
+                match &mut version1_report {
+                    Some(report) => report.add_page(registry, page),
+                    None => {
+                        plots.add_readings(registry, header.version, page.range.sensor, certified)
+                    }
+                }
+            };
+            let update_totals = || {
+                for (integrator, recalculation) in &mut integrators {
+                    integrator.add_page(page.range, page.as_of_ms, &page.readings)?;
+                    recalculation.add_page(page);
+                }
+                for integrator in &mut other_integrators {
+                    integrator.add_page(page);
+                }
+                Ok(())
+            };
+            rayon::join(update_totals, update_findings).0
         })?;
         let mut findings = findings.finish(self.compute_id()?);
         findings.derived_row_count = row_count.saturating_sub(findings.count_rows());
