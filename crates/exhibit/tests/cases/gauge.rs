@@ -47,7 +47,9 @@ fn get_time_ms(hour: f64) -> u64 {
 pub struct Gauge {
     pub cell: TestCell,
     variable: &'static str,
-    /// The value of each hour, if it has a reading.
+    /// The time between two of `values`.
+    pub interval_ms: u64,
+    /// The value of each interval, if it has a reading.
     pub values: Vec<Option<Decimal>>,
     pub totals: TotalsRequest,
 }
@@ -81,6 +83,7 @@ impl Gauge {
         Self {
             cell,
             variable,
+            interval_ms: HOUR_MS,
             values,
             totals,
         }
@@ -164,8 +167,9 @@ impl Gauge {
         let readings = (0..)
             .zip(&self.values)
             .filter(|(_, value)| value.is_some())
-            .map(|(hour, value)| {
-                TestReading::at_time(hour, get_time_ms(hour.into())).with_values(&[*value])
+            .map(|(index, value)| {
+                let time_ms = START_MS + u64::from(index) * self.interval_ms;
+                TestReading::at_time(index, time_ms).with_values(&[*value])
             });
         let range = SensorRange {
             sensor: SENSOR,

@@ -93,6 +93,24 @@ fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
 }
 
 #[test]
+fn counter_has_both_totals_for_a_page_that_is_integrated_in_parallel() {
+    let mut gauge = Gauge::with_counter(History::new(1));
+    // Each of 4,319 steps is 1 m3. The exclusion removes 121, and ignoring the meter change adds 395.
+    let get_value = |minute: i64| (minute + if minute < 2430 { 876 } else { 271 }) % 1000;
+    gauge.interval_ms = 60_000;
+    gauge.values = Vec::from_iter(
+        (0..4320).map(|minute| Some(pastnet_protocol::Decimal::new(get_value(minute), 0))),
+    );
+    let directory = tempfile::tempdir().unwrap();
+    let whole = &gauge.write(directory.path()).totals[0].whole;
+    assert_eq!(whole.total.as_deref(), Some("4198.000000"));
+    assert_eq!(
+        whole.total_without_annotations.as_deref(),
+        Some("4714.000000")
+    );
+}
+
+#[test]
 fn other_rating_replaces_the_ratings_and_shifts_but_not_the_annotations() {
     let directory = tempfile::tempdir().unwrap();
     let root = Gauge::with_ratings(History::new(1))
