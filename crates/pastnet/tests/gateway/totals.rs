@@ -221,6 +221,34 @@ fn archived_totals_state_their_as_of_time_and_need_every_listed_record() {
 }
 
 #[test]
+fn annotation_after_the_last_checkpoint_needs_current_records() {
+    let cluster = start_cluster_with(FLOW_SENSORS);
+    let run_command = |command: &str| cluster.run_command(&Vec::from_iter(command.split(' ')));
+    let exhibit = "exhibit --site 007 --total flow --archive deployment/gateway/archive --output";
+    wait_until("the archive has a checkpoint", || {
+        run_command(&format!("{exhibit} earlier")).status.success()
+    });
+    stop_gateway(&cluster, common::Signal::TERM);
+    let annotate = "annotate --site 007 --variable flow --from 2020-01-01T00:00:00Z --to now --offset 1 --reason drift --yes";
+    assert!(run_command(annotate).status.success());
+
+    let output = run_command(&format!("{exhibit} later"));
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        !output.status.success() && error.contains("do not confirm 1"),
+        "{error}"
+    );
+    let verify = format!(
+        "verify later --root {}",
+        cluster.open_deployment().get_root_fingerprint()
+    );
+    assert_eq!(run_command(&verify).status.code(), Some(3));
+    cluster.run_ok(&["records", "later", "--output", "records.json"]);
+    let output = run_command(&format!("{verify} --records records.json"));
+    assert_eq!(output.status.code(), Some(0), "{output:?}");
+}
+
+#[test]
 fn a_site_has_no_total_while_the_cell_that_moved_a_device_to_it_has_no_quorum() {
     let cluster = Cluster::create_empty();
     fs::write(
