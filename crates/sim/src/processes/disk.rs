@@ -4,7 +4,7 @@
 //! directory changes, which only the simulator does.
 
 use std::io::{self, ErrorKind};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_protocol::StationId;
@@ -75,6 +75,7 @@ impl FaultyDisk {
         Arc::new(FaultyFileSystem {
             disk: self.clone(),
             inner,
+            open_files: Mutex::default(),
         })
     }
 
@@ -141,32 +142,61 @@ impl FaultyDisk {
 struct FaultyFileSystem {
     disk: Arc<FaultyDisk>,
     inner: Arc<dyn FileSystem>,
+    open_files: Mutex<OpenFiles>,
 }
 
+/// The present name of each file that the station or an [`UnsyncedWrite`] holds open.
+type OpenFiles = Vec<(String, Weak<dyn File>)>;
+
 impl FaultyFileSystem {
-    fn wrap_file(&self, file: Box<dyn File>) -> Box<dyn File> {
-        Box::new(FaultyFile {
-            disk: self.disk.clone(),
-            inner: file.into(),
-        })
+    fn lock_open_files(&self) -> MutexGuard<'_, OpenFiles> {
+        self.open_files
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn wrap_file(&self, name: &str, file: Box<dyn File>) -> Box<dyn File> {
+        let (inner, mut open_files) = (Arc::from(file), self.lock_open_files());
+        open_files.retain(|(_, file)| file.strong_count() > 0);
+        open_files.push((name.to_owned(), Arc::downgrade(&inner)));
+        let disk = self.disk.clone();
+        Box::new(FaultyFile { disk, inner })
+    }
+
+    /// Drops the unsynced writes of the unlinked file `name`, which would keep its descriptor open.
+    fn release_file(&self, name: &str) {
+        for (_, file) in (self.lock_open_files()).extract_if(.., |(other, _)| other == name) {
+            (self.disk.lock().unsynced_writes)
+                .retain(|write| !file.ptr_eq(&Arc::downgrade(&write.file)));
+        }
     }
 }
 
 impl FileSystem for FaultyFileSystem {
     fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
-        Ok(self.inner.open_file(name)?.map(|file| self.wrap_file(file)))
+        Ok(self
+            .inner
+            .open_file(name)?
+            .map(|file| self.wrap_file(name, file)))
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(self.wrap_file(self.inner.create_file(name)?))
+        Ok(self.wrap_file(name, self.inner.create_file(name)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.inner.rename(from, to)
+        self.inner.rename(from, to)?;
+        self.release_file(to);
+        for (name, _) in (self.lock_open_files().iter_mut()).filter(|(name, _)| name == from) {
+            to.clone_into(name);
+        }
+        Ok(())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.inner.remove(name)
+        self.inner.remove(name)?;
+        self.release_file(name);
+        Ok(())
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -232,5 +262,30 @@ impl File for FaultyFile {
             .unsynced_writes
             .retain(|write| !Arc::ptr_eq(&write.file, &self.inner));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_storage::MemoryFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn unsynced_writes_are_kept_until_their_file_is_unlinked() {
+        let disk = FaultyDisk::start(Arc::default(), StationId(0));
+        let file_system = disk.wrap_file_system(Arc::new(MemoryFileSystem::new(0)));
+        let count_writes = || disk.lock().unsynced_writes.len();
+        for name in ["first", "second"] {
+            let file = file_system.create_file(name).unwrap();
+            file.write_at(0, &[1]).unwrap();
+        }
+        assert_eq!(count_writes(), 2);
+        file_system.rename("first", "second").unwrap();
+        file_system.create_file("first").unwrap();
+        file_system.remove("first").unwrap();
+        assert_eq!(count_writes(), 1);
+        file_system.remove("second").unwrap();
+        assert_eq!(count_writes(), 0);
     }
 }
