@@ -279,6 +279,20 @@ fn unsigned_and_uncertified_leaves_have_no_excerpts() {
 }
 
 #[test]
+fn cached_lookup_keeps_at_most_16_segments_open() {
+    let store = SegmentStore::open(Arc::new(MemoryFileSystem::new(0)), "segments");
+    let range = SensorRange::new(SensorId::new(CELL, 0), 0, DAY_MS);
+    for segment_count in 1..=17 {
+        let segment = create_signed_segment(&[create_leaf(0, [segment_count])]);
+        store.insert(&segment).unwrap();
+        // Opening a segment is charged to the budget.
+        let [first_bytes, second_bytes] =
+            [(); 2].map(|()| store.find_leaves_cached(range, 1 << 20).unwrap().1);
+        assert_eq!(second_bytes < first_bytes, segment_count <= 16);
+    }
+}
+
+#[test]
 fn scrub_finds_corruption_and_lookups_fail_until_it_is_repaired() {
     for seed in 0..40 {
         let file_system = MemoryFileSystem::new(seed);

@@ -238,8 +238,9 @@ impl SegmentStore {
     ) -> io::Result<(LeafPage, usize)> {
         let mut scan = SegmentScan::new(self, budget_bytes, self.lookup_cache.take())?;
         let page = scan.find_leaves(range)?;
-        self.lookup_cache.replace(Some(scan.cache));
-        Ok((page, budget_bytes - scan.budget_bytes))
+        let cost_bytes = budget_bytes - scan.budget_bytes;
+        self.lookup_cache.replace(Some(scan.into_cache()));
+        Ok((page, cost_bytes))
     }
 
     /// Closes the segments that [`Self::find_leaves_cached`] opened.

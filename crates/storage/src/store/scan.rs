@@ -13,6 +13,8 @@ use crate::{Leaf, SegmentReader};
 
 /// Segments that stay open for the following sensors of a request.
 const MAX_OPEN_SEGMENTS: usize = 64;
+/// Segments that stay open between two scans.
+const MAX_CACHED_SEGMENTS: usize = 16;
 /// The budget charged for opening a segment: about the size of its signatures.
 const SEGMENT_COST_BYTES: usize = 4096;
 /// The budget charged for each lookup in a segment, besides the leaf: about the size of a proof.
@@ -53,7 +55,7 @@ struct Match<T> {
 pub struct SegmentScan<'a> {
     store: &'a SegmentStore,
     pub(super) budget_bytes: usize,
-    pub(super) cache: ScanCache,
+    cache: ScanCache,
 }
 
 /// The directory listings and the open segments of a scan.
@@ -83,6 +85,14 @@ impl<'a> SegmentScan<'a> {
             budget_bytes,
             cache,
         })
+    }
+
+    /// Returns the cache for a later scan, with at most [`MAX_CACHED_SEGMENTS`] open files.
+    pub(super) fn into_cache(mut self) -> ScanCache {
+        if self.cache.readers.len() > MAX_CACHED_SEGMENTS {
+            self.cache.readers.clear();
+        }
+        self.cache
     }
 
     /// Returns whether the budget is spent, so that the response should end.
