@@ -15,6 +15,8 @@ const GARBAGE_RATIO: u64 = 8;
 /// Checkpoints that are this far apart cost little whatever they copy, so a lower multiple applies.
 const SLOW_CHECKPOINT_INTERVAL_MS: u64 = 120_000;
 const SLOW_GARBAGE_RATIO: u64 = 2;
+/// Seal records at which the log is compacted, which bounds the time of a restart.
+const MAX_LOGGED_SEALS: usize = 16;
 /// A checkpoint commits at this size, so that it needs no buffer for the whole state.
 const CHECKPOINT_COMMIT_BYTES: usize = 1 << 20;
 /// A testimony is copied whole if at least one in this many of its leaves is still needed.
@@ -41,8 +43,10 @@ pub fn remove_expired(io: &mut SlotIo<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Returns true if most of the log is garbage.
-pub(super) fn is_due(SlotIo { context, store, .. }: &SlotIo<'_>) -> bool {
+/// Writes a checkpoint if most of the log is garbage after a seal has replaced `pruned_count`
+/// certificates. One for a seal that replaces none would postpone the one for the next seal.
+pub(super) fn compact_log(io: &mut SlotIo<'_>, pruned_count: usize) -> Result<()> {
+    let (context, store) = (io.context, &*io.store);
     let live_bytes = (store.checkpoint_bytes)
         .min(CHECKPOINT_BYTES_PER_ROW * store.ledger.row_count() as u64)
         .max(CHECKPOINT_BYTES_PER_ROW * store.ledger.certified_count() as u64);
@@ -50,7 +54,11 @@ pub(super) fn is_due(SlotIo { context, store, .. }: &SlotIo<'_>) -> bool {
         ..SLOW_CHECKPOINT_INTERVAL_MS => GARBAGE_RATIO,
         _ => SLOW_GARBAGE_RATIO,
     };
-    store.log.size_bytes() > ratio * live_bytes
+    let has_garbage = pruned_count > 0 && store.log.size_bytes() > ratio * live_bytes;
+    match has_garbage || store.logged_seal_count >= MAX_LOGGED_SEALS {
+        true => write_checkpoint(io),
+        false => Ok(()),
+    }
 }
 
 /// Copies the whole state to a new log file and removes the older files.

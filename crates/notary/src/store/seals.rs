@@ -20,8 +20,6 @@ use crate::ledger::Row;
 use crate::message::encode_value;
 use crate::read::attach_testimony;
 
-/// Seal records at which the log is compacted, which bounds the time of a restart.
-const MAX_LOGGED_SEALS: usize = 16;
 /// The decoding budget of [`prune_redundant_certificates`]: about ten full segments.
 const SCAN_BUDGET_BYTES: usize = 64 << 20;
 /// A rebuild step ends after this many segments or readings, and other input is served until the next.
@@ -129,11 +127,7 @@ pub fn store_seal(io: &mut SlotIo<'_>, segment: &Segment) -> Result<usize> {
         io.store.record_last_seal(StoredSeal { id, stored_ms });
     }
     let sealed_count = apply_leaves(io, id.is_signed, segment.list_leaves());
-    // A stale disk may copy years of seals that change no row.
-    let may_compact = !io.store.is_stale || sealed_count > 0;
-    if io.store.logged_seal_count >= MAX_LOGGED_SEALS || (may_compact && checkpoint::is_due(io)) {
-        checkpoint::write_checkpoint(io)?;
-    }
+    checkpoint::compact_log(io, sealed_count)?;
     io.actions.stored_seals.push((id, sealed_count));
     let (cell, reading_count) = (io.context.membership.cell.0, segment.reading_count());
     tracing::debug!(cell, reading_count, sealed_count, "stored a seal");
@@ -203,9 +197,9 @@ pub fn prune_redundant_certificates(io: &mut SlotIo<'_>) -> Result<()> {
             copies.extend(series.encode_leaf(get_time));
         }
     }
-    let has_pruned = !copies.is_empty() && apply_leaves(io, true, copies.into_iter()) > 0;
-    if has_pruned && checkpoint::is_due(io) {
-        checkpoint::write_checkpoint(io)?;
+    if !copies.is_empty() {
+        let pruned_count = apply_leaves(io, true, copies.into_iter());
+        checkpoint::compact_log(io, pruned_count)?;
     }
     Ok(())
 }

@@ -139,6 +139,18 @@ fn only_a_stale_disk_copies_the_blocks_from_before_its_last_vouch() {
 }
 
 #[test]
+fn seal_that_prunes_nothing_causes_no_checkpoint() {
+    let mut cell = start_unsealed_cell();
+    cell.run_for(130_000);
+    let list_log_files = |cell: &TestCell| cell.stations[0].data.list("cell-0/log").unwrap();
+    let (id, log_files) = (add_large_seal(&cell).id(), list_log_files(&cell));
+    cell.inject_message(1, 0, SealMessage::Announce { id });
+    cell.run_for(5000);
+    assert_eq!(cell.list_segments(0), [id]);
+    assert_eq!(list_log_files(&cell), log_files);
+}
+
+#[test]
 fn silent_peer_gets_one_request_and_another_peer_delivers() {
     let mut cell = start_cell();
     cell.is_sampling = false;
