@@ -77,12 +77,14 @@ pub struct Synchronizer {
     pub informed_slots: SlotSet,
     /// Selects the peer that is asked first.
     rotation: usize,
+    /// True if the store was stale when the copies began.
+    was_stale: bool,
 }
 
 impl Synchronizer {
     /// Begins the catch-up of the store, whose log has been replayed.
     pub fn start(&mut self, io: &SlotIo<'_>) {
-        self.catch_up.started_ms = io.get_now_ms();
+        (self.catch_up.started_ms, self.was_stale) = (io.get_now_ms(), io.store.is_stale());
         self.testimony.set.start_announcements(io);
         self.readings.start_backfill(io);
     }
@@ -187,6 +189,11 @@ impl Synchronizer {
     fn advance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
         let (quorum, peers) = (io.context.quorum(), self.list_peers(io));
         let membership = io.context.membership;
+        // The copies have skipped what only a stale disk needs, so the next heartbeats restart them.
+        if io.store.is_stale() && !std::mem::replace(&mut self.was_stale, true) {
+            self.testimony.set.followers = Default::default();
+            self.catch_up.copies = Default::default();
+        }
         // A rebuild verifies seals, so it needs the records of `q - 1` peers.
         if !self.catch_up.is_rebuilt(io.store) && self.informed_slots.len() >= quorum.size() - 1 {
             self.catch_up.rebuild.advance(io)?;

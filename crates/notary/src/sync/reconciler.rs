@@ -83,8 +83,8 @@ pub trait ItemSet: Default {
 
     fn is_needed(&self, io: &Self::Io<'_>, id: Self::Id) -> Result<bool>;
 
-    /// Orders the needed `ids` of a peer's list, and returns the time from which they are fetched.
-    fn schedule_ids(_io: &Self::Io<'_>, _ids: &mut [Self::Id]) -> u64 {
+    /// Filters and orders the needed `ids` of a peer's list, and returns the time from which they are fetched.
+    fn schedule_ids(_io: &Self::Io<'_>, _ids: &mut Vec<Self::Id>) -> u64 {
         0
     }
 

@@ -22,6 +22,9 @@ const MAX_ANNOUNCED_IDS: usize = 4096;
 /// their whole testimony has not arrived within [`EXCERPT_DELAY_HEARTBEATS`]. The others wait.
 const MAX_ANNOUNCED_EXCERPTS: [usize; 2] = [16, 128];
 const EXCERPT_DELAY_HEARTBEATS: usize = 4;
+/// An intact disk skips the excerpts that neither it nor their holder has signed, if one list has
+/// more than this. They come from write-backs, and their certificates spread with the next seal.
+const MAX_FOREIGN_EXCERPTS: usize = 8;
 /// The missing testimonies of one peer above which their readings are fetched first.
 const BACKFILL_TESTIMONY_COUNT: usize = 16;
 /// How long after a pass a backfill may start.
@@ -39,7 +42,7 @@ pub enum FetchedEvidence<'a> {
 
 /// How far this notary has followed one peer's numbers.
 #[derive(Clone, Copy, Default)]
-struct Follower {
+pub(super) struct Follower {
     incarnation: Option<u32>,
     /// The testimony before this number is queued, or covered by a pass.
     cursor: u32,
@@ -57,7 +60,7 @@ pub struct TestimonySet {
     stored_counts: [u32; EXCERPT_DELAY_HEARTBEATS],
     /// Those of the fetched testimony, which the owner takes.
     pub signatures: Vec<Signature>,
-    followers: [Follower; MAX_SLOTS],
+    pub(super) followers: [Follower; MAX_SLOTS],
 }
 
 impl TestimonySet {
@@ -125,18 +128,17 @@ impl Reconciler<TestimonySet> {
     /// Queues the announced testimony, which waits `wait_ms` longer than usual for its signer's copy.
     pub fn handle_inventory(&mut self, io: &SlotIo<'_>, inventory: &Inventory, wait_ms: u64) {
         let peer = Peer::from(io.context.sender);
-        let is_restarted = self.set.get_incarnation(peer) != Some(inventory.incarnation);
-        if is_restarted {
+        let follower = &mut self.set.followers[usize::from(peer)];
+        if follower.incarnation.replace(inventory.incarnation) != Some(inventory.incarnation) {
+            (follower.cursor, follower.needs_pass) = (0, true);
             self.remove_peer(peer);
         }
         let due_ms = get_due_ms(io, wait_ms);
-        let is_queued = (inventory.ids.iter())
-            .all(|id| io.store.evidence().is_known(id) || self.queue_item(peer, *id, due_ms, true));
+        let mut ids = inventory.ids.clone();
+        ids.retain(|id| !io.store.evidence().is_known(id));
+        limit_foreign_excerpts(io, &mut ids);
+        let is_queued = (ids.iter()).all(|id| self.queue_item(peer, *id, due_ms, true));
         let follower = &mut self.set.followers[usize::from(peer)];
-        if is_restarted {
-            follower.incarnation = Some(inventory.incarnation);
-            (follower.cursor, follower.needs_pass) = (0, true);
-        }
         follower.announced_count = inventory.next;
         match is_queued && inventory.from <= follower.cursor {
             true => follower.cursor = follower.cursor.max(inventory.next),
@@ -159,6 +161,17 @@ impl Reconciler<TestimonySet> {
 /// Returns the time until which testimony that a peer holds may be on its way from its signer.
 fn get_due_ms(io: &SlotIo<'_>, wait_ms: u64) -> u64 {
     io.get_now_ms() + (io.context.get_transit_ms() + wait_ms) * u64::from(io.context.is_caught_up)
+}
+
+/// Applies [`MAX_FOREIGN_EXCERPTS`] to the needed `ids` that the sender has listed.
+fn limit_foreign_excerpts(io: &SlotIo<'_>, ids: &mut Vec<EvidenceId>) {
+    let membership = io.context.membership;
+    let signers = [membership.slot, io.context.sender].map(|slot| membership.get_station(slot));
+    let is_foreign = |id: &EvidenceId| id.leaf_index.is_some() && !signers.contains(&id.signer);
+    if !io.store.is_stale() && ids.iter().copied().filter(is_foreign).count() > MAX_FOREIGN_EXCERPTS
+    {
+        ids.retain(|id| !is_foreign(id));
+    }
 }
 
 /// Iterates over the testimony from the number `from` on, except the excerpts of a stored whole.
@@ -203,7 +216,8 @@ impl ItemSet for TestimonySet {
 
     /// The testimonies of one signer compress well together. A long list waits for the other peers'
     /// lists, which start a backfill.
-    fn schedule_ids(io: &SlotIo<'_>, ids: &mut [EvidenceId]) -> u64 {
+    fn schedule_ids(io: &SlotIo<'_>, ids: &mut Vec<EvidenceId>) -> u64 {
+        limit_foreign_excerpts(io, ids);
         for ids in ids.chunks_mut(io.context.membership.slot_count() * Self::REQUEST_IDS) {
             ids.sort_by_key(|id| id.signer);
         }

@@ -139,6 +139,65 @@ fn only_a_stale_disk_copies_the_blocks_from_before_its_last_vouch() {
 }
 
 #[test]
+fn disk_that_testimony_proves_stale_repeats_its_finished_copies() {
+    let mut cell = start_unsealed_cell();
+    let (restarted, peer) = (cell.find_holder(0), cell.find_holder(1));
+    cell.run_for(30_000);
+    save_forged_blocks(&mut cell, peer, 0..10);
+    cell.run_for(20_000);
+    // `peer` misses the testimony that proves the rollback of both directories.
+    cell.stations[peer].node = None;
+    let keys = cell.stations[restarted].keys.take_snapshot();
+    let data = cell.stations[restarted].data.take_snapshot();
+    cell.run_for(5000);
+    cell.is_sampling = false;
+    (cell.stations.iter_mut()).for_each(|station| station.node = None);
+    cell.stations[restarted].keys.restore_snapshot(&keys);
+    cell.stations[restarted].data.restore_snapshot(&data);
+    cell.restart(peer);
+    cell.restart(restarted);
+    cell.run_for(5000);
+    assert!(cell.get_status(restarted).is_disk_intact);
+    let is_stopped = |index: &usize| ![restarted, peer].contains(index);
+    ((0..STATION_COUNT).filter(is_stopped)).for_each(|index| cell.restart(index));
+    cell.run_for(10_000);
+    assert!(cell.get_status(restarted).is_caught_up);
+    assert_eq!(count_listed_forgeries(&mut cell, restarted), 10);
+}
+
+#[test]
+fn only_a_stale_disk_copies_the_many_excerpts_that_were_written_back_to_one_peer() {
+    use crate::replacement::{create_certificate, is_listed_as_certified, write_back};
+    for is_erased in [true, false] {
+        let mut cell = start_unsealed_cell();
+        cell.run_for(10_000);
+        let disks = [cell.stations[0].keys.clone(), cell.stations[0].data.clone()];
+        let snapshots = disks.each_ref().map(|disk| disk.take_snapshot());
+        // The other signers fetch their own excerpts, and pass them on.
+        cell.stations[6].node = None;
+        let certificates = (4980..=5000).flat_map(|index| create_certificate(&cell, index));
+        let excerpts = Vec::from_iter(certificates);
+        write_back(&mut cell, 1, &excerpts);
+        for _ in 0..2 {
+            cell.run_for(20_000);
+            assert!(!is_listed_as_certified(&mut cell, 0, 5000));
+            cell.restart(0);
+        }
+        cell.stations[0].node = None;
+        if is_erased {
+            disks[1].erase();
+        } else {
+            // The mark is rolled back too, so only fetched testimony proves the disk stale.
+            (disks.iter().zip(&snapshots))
+                .for_each(|(disk, snapshot)| disk.restore_snapshot(snapshot));
+        }
+        cell.restart(0);
+        cell.run_for(5000);
+        assert!(is_listed_as_certified(&mut cell, 0, 5000));
+    }
+}
+
+#[test]
 fn seal_that_prunes_nothing_causes_no_checkpoint() {
     let mut cell = start_unsealed_cell();
     cell.run_for(130_000);
