@@ -6,8 +6,12 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use libmimalloc_sys::mi_option_purge_delay;
 use mimalloc::MiMalloc;
 
+/// Longer than the time between two seals of a saturated cell, whose buffers would otherwise be
+/// returned to the system and zeroed again each time.
+const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
 const ONLY_MIMALLOC: u8 = 0;
 const SYSTEM: u8 = 1;
 /// New blocks come from mimalloc, and older ones may be the system's.
@@ -28,6 +32,13 @@ pub(crate) fn use_system_allocator(is_used: bool) {
         MIMALLOC_AFTER_SYSTEM
     };
     MODE.store(mode, Ordering::Relaxed);
+}
+
+/// Makes mimalloc keep free pages for [`PURGE_DELAY_MS`].
+#[allow(unsafe_code, reason = "`mimalloc` has no safe wrapper of its options")]
+pub(crate) fn delay_purging() {
+    // SAFETY: the function takes no pointer, and a station has one thread.
+    unsafe { libmimalloc_sys::mi_option_set(mi_option_purge_delay, PURGE_DELAY_MS) }
 }
 
 #[inline]

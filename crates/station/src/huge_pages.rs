@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::allocator::use_system_allocator;
+use crate::allocator::{delay_purging, use_system_allocator};
 use crate::report::{read_cpu_seconds, read_memory_bytes};
 
 const MIN_RESIDENT_BYTES: u64 = 64_000_000;
@@ -43,6 +43,7 @@ impl HugePageSwitch {
             self.next_check_at = None;
             allow_huge_pages(true);
             use_system_allocator(false);
+            delay_purging();
         }
     }
 
