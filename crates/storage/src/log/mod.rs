@@ -227,7 +227,7 @@ impl Log {
         file.sync()?;
         self.active.length = end;
         // Keep enough capacity for a similar commit, but release the memory of a burst.
-        let capacity = (2 * self.buffer.len()).max(MIN_BUFFER_CAPACITY);
+        let capacity = (2 * self.buffer.len().max(self.mean_commit_bytes)).max(MIN_BUFFER_CAPACITY);
         self.buffer.clear();
         if self.buffer.capacity() > 4 * capacity {
             self.buffer.shrink_to(capacity);
