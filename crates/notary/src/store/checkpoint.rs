@@ -10,6 +10,8 @@ use crate::message::Evidence;
 
 /// The log size that one row and its testimony take, roughly, when a checkpoint copies them.
 const CHECKPOINT_BYTES_PER_ROW: u64 = 100;
+/// The same just after a seal, when most of the copied testimony is of readings that it has pruned.
+const MAX_CHECKPOINT_BYTES_PER_ROW: u64 = 300;
 /// The log is compacted at this multiple of its live size, which keeps copying under 15% of its writes.
 const GARBAGE_RATIO: u64 = 8;
 /// Checkpoints that are this far apart cost little whatever they copy, so a lower multiple applies.
@@ -48,7 +50,7 @@ pub fn remove_expired(io: &mut SlotIo<'_>) -> Result<()> {
 pub(super) fn compact_log(io: &mut SlotIo<'_>, pruned_count: usize) -> Result<()> {
     let (context, store) = (io.context, &*io.store);
     let live_bytes = (store.checkpoint_bytes)
-        .min(CHECKPOINT_BYTES_PER_ROW * store.ledger.row_count() as u64)
+        .min(MAX_CHECKPOINT_BYTES_PER_ROW * store.ledger.row_count() as u64)
         .max(CHECKPOINT_BYTES_PER_ROW * store.ledger.certified_count() as u64);
     let ratio = match context.now.monotonic_ms - store.checkpoint_ms {
         ..SLOW_CHECKPOINT_INTERVAL_MS => GARBAGE_RATIO,
