@@ -1,7 +1,5 @@
 //! Vouches for valid windows, signs the vouches as testimony, and receives the peers' testimony.
 
-use std::collections::VecDeque;
-
 use pastnet_evidence::{KEY_PROOF_BYTES, Signature, Signer, SlotId, Statement};
 use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
@@ -20,7 +18,9 @@ const URGENT_AGE_MS: u64 = 38_000;
 const URGENT_ROUND_TRIPS: u64 = 4;
 /// No vouch is urgent while the cell has a backlog and heartbeats queue for this long.
 const OVERLOAD_DELAY_MS: u64 = 700;
-/// The time between attempts to rebuild short-form testimony whose blocks may still be in flight.
+/// Short-form testimony whose blocks may be in flight is tried again at twice its age, within these
+/// intervals. In the longer one a saturated notary would reach its limit of uncertified vouches.
+const MIN_REBUILD_RETRY_MS: u64 = 16;
 const REBUILD_RETRY_MS: u64 = 250;
 /// The blocks of a backlog travel in a lower class than their testimony. So testimony waits up to
 /// [`MAX_BACKLOG_WAIT_MS`] longer if a batch of a backlog has arrived within this time.
@@ -66,8 +66,7 @@ pub struct Testifier {
     key_proofs: [Vec<u8>; MAX_SLOTS],
     /// When a batch of a backlog last arrived from each origin.
     pub backlog_ms: [Option<u64>; MAX_SLOTS],
-    /// In order of `retry_ms`.
-    deferred: VecDeque<DeferredTestimony>,
+    deferred: Vec<DeferredTestimony>,
 }
 
 /// What deferred testimony needs from the slot that sent it.
@@ -81,6 +80,7 @@ pub enum Missing {
 struct DeferredTestimony {
     slot: SlotId,
     testimony: CompactTestimony,
+    arrival_ms: u64,
     retry_ms: u64,
     deadline_ms: u64,
     has_requested_blocks: bool,
@@ -88,7 +88,7 @@ struct DeferredTestimony {
 
 impl Testifier {
     pub fn get_next_timeout(&self) -> u64 {
-        let retry_ms = self.deferred.front().map(|deferred| deferred.retry_ms);
+        let retry_ms = self.deferred.iter().map(|deferred| deferred.retry_ms).min();
         let timeouts_ms = [self.vouching_ms, self.urgent_testimony_ms, retry_ms];
         (timeouts_ms.into_iter().flatten()).fold(self.testimony_ms, u64::min)
     }
@@ -124,9 +124,8 @@ impl Testifier {
     pub fn retry_deferred(&mut self, io: &mut SlotIo<'_>) -> Result<Vec<(SlotId, Missing)>> {
         let mut missing = Vec::new();
         let now_ms = io.context.now.monotonic_ms;
-        while let Some(mut deferred) =
-            (self.deferred).pop_front_if(|deferred| deferred.retry_ms <= now_ms)
-        {
+        let is_due = |deferred: &mut DeferredTestimony| deferred.retry_ms <= now_ms;
+        for mut deferred in Vec::from_iter(self.deferred.extract_if(.., is_due)) {
             if self.accept_compact(io, &deferred.testimony)? {
                 continue;
             }
@@ -141,8 +140,8 @@ impl Testifier {
                     let holes = holes.take(MAX_REQUESTED_BLOCKS).map(Missing::Blocks);
                     missing.extend(holes.map(|hole| (deferred.slot, hole)));
                 }
-                deferred.retry_ms = now_ms + REBUILD_RETRY_MS;
-                self.deferred.push_back(deferred);
+                deferred.retry_ms = now_ms + (now_ms - deferred.arrival_ms).min(REBUILD_RETRY_MS);
+                self.deferred.push(deferred);
             }
         }
         Ok(missing)
@@ -235,12 +234,14 @@ impl Testifier {
             .map(|deferred| deferred.testimony.compact_leaves.len() + DEFERRED_OVERHEAD_BYTES)
             .sum();
         if deferred_bytes < MAX_DEFERRED_BYTES_PER_SLOT {
-            let now_ms = io.context.now.monotonic_ms;
-            self.deferred.push_back(DeferredTestimony {
+            let (now_ms, delays) = (io.context.now.monotonic_ms, io.context.delays);
+            let wait_ms = (delays.max_round_trip_ms).clamp(REBUILD_RETRY_MS, MAX_REBUILD_WAIT_MS);
+            self.deferred.push(DeferredTestimony {
                 slot,
                 testimony,
-                retry_ms: now_ms + REBUILD_RETRY_MS,
-                deadline_ms: now_ms + io.context.delays.max_round_trip_ms.min(MAX_REBUILD_WAIT_MS),
+                arrival_ms: now_ms,
+                retry_ms: now_ms + MIN_REBUILD_RETRY_MS,
+                deadline_ms: now_ms + wait_ms,
                 has_requested_blocks: false,
             });
         }
@@ -367,7 +368,14 @@ mod tests {
             ),
             (5, 0)
         );
-        let context = &receiver.create_context(1000 + REBUILD_RETRY_MS);
+        testifier.testimony_ms = u64::MAX;
+        for retry_ms in [1016, 1032, 1064] {
+            assert_eq!(testifier.get_next_timeout(), retry_ms);
+            let context = &receiver.create_context(retry_ms);
+            let io = &mut SlotIo::new(context, &mut receiver_store, &mut actions);
+            assert_eq!(testifier.retry_deferred(io).unwrap(), []);
+        }
+        let context = &receiver.create_context(1128);
         store_frame(context, &mut receiver_store);
         assert_eq!(
             testifier
