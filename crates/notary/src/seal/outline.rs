@@ -73,9 +73,11 @@ impl PartialLeaves {
         let (mut number, quorum) = (0usize, ledger.rules().quorum);
         let mut build_leaf = |outline: &LeafOutline| {
             number = number.saturating_add(outline.sensor_step as usize);
-            let is_listed = |row: &Row| {
+            let mut previous_index = None;
+            let mut is_listed = |row: &Row| {
                 let runs = &outline.runs[..outline.runs.partition_point(|run| run.0 <= row.index)];
                 (runs.last()).is_some_and(|run| row.index.wrapping_sub(run.0) < run.1)
+                    && previous_index.replace(row.index) != Some(row.index)
             };
             let series = ledger.list_series().get(number)?.view_all_rows();
             let leaf = series

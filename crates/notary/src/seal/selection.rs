@@ -117,10 +117,9 @@ pub fn compare_leaves(ledger: &Ledger, segment: &Segment) -> Option<(usize, Vec<
     for leaf in segment.list_leaves() {
         let leaf = LeafRef::parse(&leaf).ok().filter(LeafRef::is_certifiable)?;
         let series = ledger.get_series(leaf.sensor())?.view_all_rows();
-        let mut hint = usize::MAX;
         // Returns the timestamp of a reading that lacks a certificate.
         let find_unsupported = |(reading, proposed_s): (ReadingRef<'_>, u32)| {
-            let row = series.find_unsealed_row_near(reading, &mut hint);
+            let row = series.find_unsealed_row(reading);
             let received_s = row.and_then(|row| row.get_sealable_time(ledger.rules().quorum));
             let classify = |received_s| series.classify_time(reading.timestamp_ms, received_s);
             if received_s == Some(proposed_s) {

@@ -39,19 +39,7 @@ impl SeriesView<'_> {
 
     /// Returns the row of `reading`, unless it is sealed.
     pub fn find_unsealed_row(&self, reading: ReadingRef<'_>) -> Option<&Row> {
-        self.find_unsealed_row_near(reading, &mut { usize::MAX })
-    }
-
-    /// Like [`Self::find_unsealed_row`], but tries the offset `hint` first, and moves it past the row.
-    #[inline]
-    pub fn find_unsealed_row_near(
-        &self,
-        reading: ReadingRef<'_>,
-        hint: &mut usize,
-    ) -> Option<&Row> {
-        let row_offset = self.find_reading_near(reading, *hint).ok()?;
-        *hint = row_offset + 1;
-        Some(&self.rows[row_offset]).filter(|row| !row.has(flag::SEALED))
+        self.find_row(reading).filter(|row| !row.has(flag::SEALED))
     }
 
     /// See [`Series::is_row_redundant`].
@@ -61,7 +49,8 @@ impl SeriesView<'_> {
 
     /// Returns a leaf of the distinct readings for which `select` gives a `received_at`, unless there is none.
     pub fn encode_leaf(&self, mut select: impl FnMut(&Row) -> Option<u32>) -> Option<Vec<u8>> {
-        let mut leaf = LeafWriter::new(self.sensor);
+        let capacity = (self.rows.len() + 4) * (ENTRY_OVERHEAD_BYTES + 2);
+        let mut leaf = LeafWriter::with_buffer(self.sensor, Vec::with_capacity(capacity));
         for row in self.rows.iter().filter(|row| !row.has(flag::VARIANT)) {
             if let Some(received_s) = select(row) {
                 leaf.push(row.reading(), received_s);
