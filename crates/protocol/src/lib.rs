@@ -40,7 +40,7 @@ pub use id::{CellId, SensorId, StationId};
 pub use keys::{Key, LinkKey, SlotKeys, SlotSecret};
 pub use payload::{
     ClockError, MAX_CHANNELS, MAX_PAYLOAD_BYTES, Payload, PayloadBuffer, TAMPER_MARK, Values,
-    get_clock_error_ms,
+    count_skipped_samples, get_clock_error_ms, is_tamper_payload,
 };
 pub use quorum::{MAX_SLOTS, Quorum};
 pub use range::{BlockDigest, BlockRange, GapCheck, MAX_RANGE_BLOCKS, RangeDigest};

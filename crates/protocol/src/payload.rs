@@ -49,6 +49,25 @@ pub fn get_clock_error_ms(payload: &[u8]) -> Option<u64> {
     ClockError(payload.first()? >> 4).to_ms()
 }
 
+/// Whether an encoded payload is valid and [`Payload::is_tamper`].
+#[inline]
+pub fn is_tamper_payload(payload: &[u8]) -> bool {
+    decode_general_form(payload).is_some_and(|payload| payload.is_tamper())
+}
+
+/// The [`Payload::skipped_count`] of an encoded payload, or 0 if it is invalid or a tamper report.
+#[inline]
+pub fn count_skipped_samples(payload: &[u8]) -> u32 {
+    (decode_general_form(payload).filter(|payload| !payload.is_tamper()))
+        .map_or(0, |payload| payload.skipped_count)
+}
+
+/// Only [`FORM_GENERAL`] has a skipped count, so the usual payload needs no decoding.
+#[inline(always)]
+fn decode_general_form(payload: &[u8]) -> Option<Payload<'_>> {
+    (payload.first()? & 0x0f == FORM_GENERAL).then(|| Payload::decode(payload).ok())?
+}
+
 /// An encoded payload on the stack. Dereferences to its bytes.
 #[derive(Clone)]
 pub struct PayloadBuffer {
@@ -264,3 +283,23 @@ impl Iterator for Values<'_> {
 }
 
 impl ExactSizeIterator for Values<'_> {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_general_form_skips_samples_or_reports_tampering() {
+        let value = Some(Decimal::new(197, 1));
+        for (skipped_count, value, expected) in [
+            (0, value, (0, false)),
+            (3, value, (3, false)),
+            (TAMPER_MARK, None, (0, true)),
+        ] {
+            let payload = Payload::encode(ClockError::UNKNOWN, skipped_count, &[value]).unwrap();
+            let actual = (count_skipped_samples(&payload), is_tamper_payload(&payload));
+            assert_eq!(actual, expected);
+        }
+        assert_eq!(count_skipped_samples(&[FORM_GENERAL, 3]), 0);
+    }
+}

@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 
 use pastnet_evidence::{ReceiveTime, SlotId, SlotSet, SlotTimes};
-use pastnet_protocol::{BlockRef, MAX_SLOTS, Quorum, ReadingRef};
+use pastnet_protocol::{MAX_SLOTS, Quorum, ReadingRef};
 use serde::{Deserialize, Serialize};
 
 use super::ClosedRange;
@@ -88,12 +88,6 @@ impl Row {
             source,
             flags: witnesses.map_or(0, |_| flag::HAS_WITNESSES),
         }
-    }
-
-    /// Creates a row from a block.
-    #[inline]
-    pub fn from_block(block: BlockRef<'_>, source: Source, stored_s: u32) -> Self {
-        Self::new(block.reading, Some(block.witnesses), source, stored_s)
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{SlotId, is_certified};
 use pastnet_protocol::{
-    Frame, FrameDigest, MAX_SLOTS, RangeDigest, Share, WindowLayout, compute_digests,
+    BlockRef, Frame, FrameDigest, MAX_SLOTS, RangeDigest, Share, WindowLayout, compute_digests,
     compute_shares,
 };
 use pastnet_storage::Leaf;
@@ -303,7 +303,9 @@ impl Saver {
     fn decode_frame(&mut self, frame: &Frame<'_>, layout: WindowLayout, stored_s: u32) -> bool {
         let source = Source::Origin(SlotId(frame.origin()));
         self.blocks.clear();
-        let push_block = |block| self.blocks.push(Row::from_block(block, source, stored_s));
+        let push_block = |BlockRef { reading, witnesses }| {
+            (self.blocks).push(Row::new(reading, Some(witnesses), source, stored_s))
+        };
         frame.decode_blocks(&layout, push_block).is_ok()
     }
 

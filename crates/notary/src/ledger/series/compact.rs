@@ -94,7 +94,7 @@ impl Ledger {
     pub fn rebuild_leaves(&mut self, compact: &[u8], leaves: &mut ResolvedLeaves) -> Option<()> {
         leaves.clear();
         let (accesses, runs) = decode_compact_leaves(compact)?;
-        let (mut other_runs, mut entries) = (runs.as_slice(), Vec::new());
+        let mut other_runs = runs.as_slice();
         for (leaf_index, (access, run_count)) in accesses.iter().enumerate() {
             self.prefetch_ahead(leaf_index, |index| Some(accesses.get(index)?.0));
             let (series, state) = (self.series.get_mut(access.series_number)?, &self.state);
@@ -107,24 +107,26 @@ impl Ledger {
                     (state.reputation.get_support(row), row.has(flag::VARIANT));
                 (!is_variant, state.rules.is_binding(row), support)
             };
-            entries.clear();
-            for (indices, delay_s) in runs {
-                end = series.find_row_offset_near(indices.start, end);
-                for index in indices.clone() {
-                    let start = end;
-                    end += (rows[start..].iter().take_while(|row| row.index == index)).count();
-                    let row_offset = match end - start {
-                        1 => start,
-                        _ => (start..end).max_by_key(|offset| get_rank(&rows[*offset]))?,
-                    };
-                    let received_s =
-                        ((rows[row_offset].timestamp_ms / 1000) as i64).checked_add(*delay_s)?;
-                    let received_s =
-                        (received_s.try_into().ok()).filter(|time| is_certified(*time))?;
-                    entries.push(ResolvedReading::new(row_offset, received_s));
+            let (mut runs, mut indices, mut delay_s) = (runs.iter(), 0..0, 0);
+            // Encoding each row as it is found overlaps the work with the cache misses.
+            let find_entry = || {
+                if indices.is_empty() {
+                    (indices, delay_s) = runs.next()?.clone();
+                    end = series.find_row_offset_near(indices.start, end);
                 }
-            }
-            (leaves.push_leaf(series, &entries) == entries.len()).then_some(())?;
+                let (index, start) = (indices.next()?, end);
+                end += (rows[start..].iter().take_while(|row| row.index == index)).count();
+                let row_offset = match end - start {
+                    1 => start,
+                    _ => (start..end).max_by_key(|offset| get_rank(&rows[*offset]))?,
+                };
+                let received_s =
+                    ((rows[row_offset].timestamp_ms / 1000) as i64).checked_add(delay_s)?;
+                let received_s = (received_s.try_into().ok()).filter(|time| is_certified(*time))?;
+                Some(ResolvedReading::new(row_offset, received_s))
+            };
+            (leaves.push_leaf(series, std::iter::from_fn(find_entry)) == access.row_count)
+                .then_some(())?;
         }
         Some(())
     }

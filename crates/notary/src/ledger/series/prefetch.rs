@@ -8,14 +8,19 @@ use prefetch_index::prefetch_index;
 
 use super::Series;
 use super::resolved::ResolvedReading;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Row};
 
 const CACHE_LINE_BYTES: usize = 64;
 /// How many accesses ahead a series is fetched, and then its rows, whose address it holds.
 const SERIES_DISTANCE: usize = 6;
 const ROW_DISTANCE: usize = 2;
-/// The processor continues a longer run by itself.
-const MAX_ROWS: usize = 32;
+/// The rows that are fetched before a loop over them starts. [`prefetch_later_row`] keeps that distance.
+const MAX_ROWS: usize = 24;
+
+#[inline(always)]
+pub(super) fn prefetch_later_row(rows: &[Row], row_offset: usize) {
+    prefetch_index(rows, row_offset + MAX_ROWS);
+}
 
 /// The rows of one sensor that a loop will use.
 #[derive(Clone, Copy)]
@@ -39,6 +44,8 @@ impl Ledger {
         }
         if let Some((series, access)) = find_series(ROW_DISTANCE) {
             series.prefetch_rows(access.first_index, access.row_count);
+            let windows = series.open_windows.as_slice();
+            prefetch_index(windows, windows.len().saturating_sub(1));
         }
     }
 

@@ -4,6 +4,7 @@ use pastnet_evidence::{LeafWriter, MAX_TESTIMONY_LEAF_BYTES};
 use pastnet_protocol::MAX_PAYLOAD_BYTES;
 
 use super::Series;
+use super::prefetch::prefetch_later_row;
 use crate::packed::push_item;
 
 /// The most readings under one signature.
@@ -35,8 +36,8 @@ pub struct ResolvedLeaves {
     pub(super) entries: Vec<ResolvedReading>,
     /// Entries of the testimony that name no row.
     pub(super) skipped_count: usize,
-    /// For each leaf, its sensor number and the end of its entries.
-    pub(super) ends: Vec<(usize, usize)>,
+    /// For each leaf, its sensor number and the offset of its first entry.
+    pub(super) starts: Vec<(usize, usize)>,
     leaf_buffer: Vec<u8>,
     /// The most by which a reading's timestamp exceeds its receive time.
     pub max_lead_ms: u64,
@@ -51,44 +52,37 @@ impl ResolvedLeaves {
     pub(super) fn clear(&mut self) {
         self.packed.clear();
         self.entries.clear();
-        self.ends.clear();
+        self.starts.clear();
         self.max_lead_ms = 0;
     }
 
     /// Appends a leaf with the longest prefix of `entries` that the limits allow, and returns its
     /// length. Leaves must be appended in ascending order of sensor, and entries of index.
-    pub(super) fn push_leaf(&mut self, series: &Series, entries: &[ResolvedReading]) -> usize {
+    pub(super) fn push_leaf(
+        &mut self,
+        series: &Series,
+        entries: impl Iterator<Item = ResolvedReading>,
+    ) -> usize {
         let has_capacity = self.packed.len() + MAX_TESTIMONY_LEAF_BYTES + 4 <= MAX_TESTIMONY_BYTES;
-        let free_count = MAX_TESTIMONY_READINGS - self.entries.len();
-        let entries = &entries[..entries.len().min(free_count)];
-        if !has_capacity || entries.is_empty() {
-            return 0;
-        }
         let mut leaf =
             LeafWriter::with_buffer(series.sensor, std::mem::take(&mut self.leaf_buffer));
-        let mut entry_count = 0;
-        for entry in entries {
+        let (start, rows) = (self.entries.len(), series.rows.as_slice());
+        for entry in entries.take(usize::from(has_capacity) * (MAX_TESTIMONY_READINGS - start)) {
             if leaf.as_bytes().len() + MAX_ENTRY_BYTES > MAX_TESTIMONY_LEAF_BYTES {
                 break;
             }
-            let reading = series.rows[entry.row_offset as usize].reading();
+            prefetch_later_row(rows, entry.row_offset as usize);
+            let reading = rows[entry.row_offset as usize].reading();
             let lead_ms = (reading.timestamp_ms).saturating_sub(u64::from(entry.received_s) * 1000);
             self.max_lead_ms = self.max_lead_ms.max(lead_ms);
             leaf.push(reading, entry.received_s);
-            entry_count += 1;
+            self.entries.push(entry);
         }
         self.leaf_buffer = leaf.finish();
-        push_item(&mut self.packed, &self.leaf_buffer);
-        self.entries.extend_from_slice(&entries[..entry_count]);
-        self.ends
-            .push((series.sensor.number() as usize, self.entries.len()));
-        entry_count
-    }
-
-    /// Iterates over the leaves as sensor numbers with their entries.
-    pub(super) fn list_leaves(&self) -> impl Iterator<Item = (usize, &[ResolvedReading])> {
-        self.ends.iter().scan(0, |start, &(number, end)| {
-            Some((number, &self.entries[std::mem::replace(start, end)..end]))
-        })
+        if self.entries.len() > start {
+            push_item(&mut self.packed, &self.leaf_buffer);
+            self.starts.push((series.sensor.number() as usize, start));
+        }
+        self.entries.len() - start
     }
 }

@@ -5,18 +5,18 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pastnet_evidence::{LeafRef, SlotId};
-use pastnet_protocol::{Payload, SensorId};
+use pastnet_protocol::{SensorId, is_tamper_payload};
 
 use super::Series;
-use super::prefetch::RowAccess;
+use super::prefetch::{RowAccess, prefetch_later_row};
 use super::resolved::{ResolvedLeaves, ResolvedReading};
 use crate::ledger::quota::SensorUsage;
 use crate::ledger::references::EvidenceReference;
 use crate::ledger::row::{Row, Source, flag};
 use crate::ledger::{Arrival, CellState, Ledger};
 
-/// The size at which this notary ends a testimony, so that an excerpt, which needs the whole
-/// Merkle tree, stays cheap. See `journal/overload.md`.
+/// The size at which a testimony is due, so that an excerpt, which needs the whole Merkle tree, stays
+/// cheap. It may be half as large again, to spare a remainder its signature. See `journal/overload.md`.
 const SIGNED_TESTIMONY_READINGS: usize = 16_384;
 const SIGNED_TESTIMONY_LEAVES: usize = 2048;
 /// The mean leaf length at which the hashes per leaf no longer matter.
@@ -67,13 +67,13 @@ impl Ledger {
             let series = &mut self.series[number as usize];
             unsigned.count = unsigned.count.strict_sub(series.unsigned_vouches.len());
             series.resolve_vouches(&mut entries, expiry_ms);
-            let taken_count = leaves.push_leaf(series, &entries);
+            let taken_count = leaves.push_leaf(series, entries.iter().copied());
             series.unsigned_vouches.drain(..taken_count);
             unsigned.count += series.unsigned_vouches.len();
             reading_count += taken_count;
             if taken_count < entries.len() {
                 return unsigned.series.push(number);
-            } else if reading_count >= SIGNED_TESTIMONY_READINGS {
+            } else if reading_count >= SIGNED_TESTIMONY_READINGS * 3 / 2 {
                 return;
             }
         }
@@ -94,6 +94,7 @@ impl Ledger {
         let mut resolved = ResolvedLeaves::default();
         for leaf in leaves {
             self.update_series(leaf.sensor(), |series, state| {
+                (resolved.starts).push((series.sensor.number() as usize, resolved.entries.len()));
                 let mut hint = usize::MAX;
                 // Readings ascend, so `insert_reading` never moves a row that is in `resolved`.
                 for (reading, received_s) in leaf.iter() {
@@ -115,7 +116,6 @@ impl Ledger {
                     (resolved.entries).push(ResolvedReading::new(row_offset, received_s));
                     hint = row_offset + 1;
                 }
-                (resolved.ends).push((series.sensor.number() as usize, resolved.entries.len()));
             });
         }
         resolved.skipped_count =
@@ -131,7 +131,10 @@ impl Ledger {
         scope: &SignerScope,
         number: u32,
     ) -> bool {
-        let (leaves, mut has_changed) = (Vec::from_iter(resolved.list_leaves()), false);
+        let (mut entries, mut has_changed) = (resolved.entries.as_slice(), false);
+        let get_leaf = |(number, start)| Some((number, entries.split_off(start..)?));
+        // The rows of the last leaves are the likeliest to be still in the processor's cache.
+        let leaves = Vec::from_iter(resolved.starts.iter().copied().rev().map_while(get_leaf));
         let mut repeated_count = resolved.entries.len() + resolved.skipped_count;
         for (leaf_index, &(series_number, entries)) in leaves.iter().enumerate() {
             self.prefetch_resolved(&leaves[leaf_index..]);
@@ -220,6 +223,7 @@ impl Series {
         let (mut first_index, mut last_index, mut binding) = (u32::MAX, 0, (0, 0));
         let rows = self.rows.as_mut_slice();
         for entry in entries {
+            prefetch_later_row(rows, entry.row_offset as usize);
             let row = &mut rows[entry.row_offset as usize];
             let received_s = entry.received_s.max(scope.earliest_s);
             let is_new = !row.attested.contains(slot);
@@ -248,7 +252,7 @@ impl Series {
             new_count += usize::from(is_new);
             let is_newly_certified = is_new && slot_count == quorum_size;
             if is_newly_certified {
-                if Payload::decode(row.reading().payload).is_ok_and(|payload| payload.is_tamper()) {
+                if is_tamper_payload(row.reading().payload) {
                     (state.alarms.tamper_readings)
                         .insert(self.sensor, (row.index, row.timestamp_ms));
                 }
@@ -280,6 +284,7 @@ impl Series {
         };
         vouches.retain(|&(index, received_s)| {
             let start = self.find_row_offset_near(index, hint);
+            prefetch_later_row(&self.rows, start);
             let mut rows = (self.rows[start..].iter()).take_while(|row| row.index == index);
             let row_offset = rows.position(is_vouched).map(|distance| start + distance);
             entries

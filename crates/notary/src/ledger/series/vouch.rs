@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pastnet_protocol::Payload;
+use pastnet_protocol::count_skipped_samples;
 
 use super::admission::LIVENESS_WINDOW_S;
 use super::witness::{Branch, Check, ValidWindow};
@@ -204,9 +204,8 @@ impl Series {
             row.flags |= flag::VOUCHED;
             (state.quotas).add_open_vouches(is_open.into(), &mut self.usage);
             state.quotas.release(row, &mut self.usage);
-            state.counters.skipped_samples += (Payload::decode(row.reading().payload).ok())
-                .filter(|payload| !payload.is_tamper())
-                .map_or(0, |payload| u64::from(payload.skipped_count()));
+            state.counters.skipped_samples +=
+                u64::from(count_skipped_samples(row.reading().payload));
             state.counters.vouched_readings += 1;
             unsigned.count += 1;
             if is_open && timestamp_ms + BACKLOG_AGE_MS >= wall_ms {

@@ -49,9 +49,11 @@ impl Ledger {
         wall_ms: u64,
     ) -> Vec<Check> {
         let (table, state) = (&mut self.series, &self.state);
-        let (mut checks, mut cursors) = (Vec::with_capacity(numbers.len()), Vec::new());
-        let mut readings = Vec::with_capacity(numbers.len() * MAX_WINDOW_LENGTH);
-        for series in numbers.iter().map(|number| &table[*number as usize]) {
+        let all_series = numbers.iter().map(|number| &table[*number as usize]);
+        let windows = all_series.clone().flat_map(|series| &series.open_windows);
+        let (mut checks, mut cursors) = (Vec::with_capacity(windows.clone().count()), Vec::new());
+        let mut readings = Vec::with_capacity(windows.map(OpenWindow::count_indices).sum());
+        for series in all_series {
             let (mut hint, has_capacity) =
                 (usize::MAX, state.quotas.has_vouch_capacity(&series.usage));
             let windows = series.open_windows.iter();
