@@ -17,6 +17,16 @@ use crate::records::select_records;
 
 /// A report prints times in its zone until this long after it is made, and later ones in UTC.
 const ZONE_MARGIN_MS: u64 = 86_400_000;
+/// A record's later times are printed in UTC, which bounds the zone's list of offsets.
+const MAX_ZONE_EXTENSION_MS: u64 = 3653 * 86_400_000;
+
+/// Lists the times that the series records and declarations of `sensor` state.
+fn list_stated_times_ms(registry: &Registry, sensor: SensorId) -> impl Iterator<Item = u64> {
+    (registry.list_all_series_records(sensor).iter())
+        .filter_map(|record| record.get_series_entry())
+        .flat_map(|entry| entry.to_ms.into_iter().chain([entry.from_ms]))
+        .chain(registry.get_compromise_time_ms(sensor))
+}
 
 fn get_wall_time_ms() -> u64 {
     Timestamp::now().as_millisecond().max(0) as u64
@@ -146,12 +156,21 @@ impl ExhibitRequest {
         let definitions = group_indices
             .keys()
             .filter_map(|id| registry.get_sensor(*id));
+        let stated_times_ms =
+            (group_indices.keys()).flat_map(|id| list_stated_times_ms(registry, *id));
+        let stated_times_ms = Vec::from_iter(stated_times_ms);
         let first_ms = (definitions.map(|sensor| sensor.installed_at_ms))
-            .chain(Some(range_ms.start).filter(|start_ms| *start_ms > 0))
+            .chain(
+                (stated_times_ms.iter().copied().chain([range_ms.start]))
+                    .filter(|time_ms| *time_ms > 0),
+            )
             .min();
         let last_ms = (header.totals.as_ref())
             .map_or(0, |totals| totals.get_range_ms().end)
             .max(get_wall_time_ms());
+        let last_ms = (stated_times_ms.into_iter())
+            .filter(|time_ms| *time_ms <= last_ms + MAX_ZONE_EXTENSION_MS)
+            .fold(last_ms, u64::max);
         let zone_range_ms = first_ms
             .unwrap_or(0)
             .saturating_sub(ZONE_MARGIN_MS)

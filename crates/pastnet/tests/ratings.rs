@@ -116,6 +116,18 @@ fn records_change_derived_and_corrected_values_until_they_are_withdrawn() {
 }
 
 #[test]
+fn report_prints_the_start_of_an_old_record_in_its_time_zone() {
+    let cluster = start_cluster();
+    let annotate = format!("annotate --site weir --variable stage {RANGE} --exclude");
+    sign_record(&cluster, &annotate);
+    cluster.run_ok(&split_words(
+        "exhibit --site weir --time-zone America/Denver --output exhibit",
+    ));
+    let report = fs::read_to_string(cluster.get_path("exhibit/report.html")).unwrap();
+    assert!(report.contains("2019-12-31 17:00:00 UTC-07:00"), "{report}");
+}
+
+#[test]
 fn superseded_rating_can_be_added_again() {
     let cluster = start_cluster();
     let formula = "--exponent 1 --max-stage 9 --unit cfs --coefficient";

@@ -10,7 +10,7 @@ use pastnet_evidence::{
 };
 use pastnet_protocol::Decimal;
 
-use crate::rating::RatingFunction;
+use crate::rating::{RatingFunction, RatingSide};
 use crate::sensor_series::EffectiveEntry;
 use crate::series::merge_ranges;
 
@@ -164,6 +164,13 @@ impl<'a> ChannelEvaluator<'a> {
             self.select_adjustments(timestamp_ms);
         }
         &self.adjustments
+    }
+
+    /// Returns the side of `raw`, whose corrected value the last [`Self::evaluate`] found outside the
+    /// rating. `None` if the stage's unit cannot be converted to the rating's.
+    pub fn find_rating_side(&self, raw: Decimal) -> Option<RatingSide> {
+        let stage = Outcome::Number(raw).add_offset(self.stage_offset.as_ref());
+        Some(self.function.as_ref()?.find_side(stage.to_decimal()?))
     }
 
     /// Returns the timestamps whose rows are excluded, also outside the span. The ranges ascend, and

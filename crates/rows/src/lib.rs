@@ -24,7 +24,8 @@ pub use buckets::{Buckets, Extent};
 pub use evaluator::{Adjustments, ChannelEvaluator, Evaluation, Outcome};
 pub use interval::Interval;
 pub use rating::{
-    Segment, are_stage_units_compatible, compute_discharge, explain_discharge, get_unit_sizes,
+    RatingSide, Segment, are_stage_units_compatible, compute_discharge, explain_discharge,
+    get_unit_sizes,
 };
 pub use sensor_series::{EffectiveEntry, SensorSeries};
 pub use series::{

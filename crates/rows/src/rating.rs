@@ -105,6 +105,13 @@ pub fn get_unit_sizes(stage_unit: &str, rating_unit: &str) -> Option<(i128, i128
         .or((stage_unit == rating_unit).then_some((1, 1)))
 }
 
+/// Where a stage without a discharge lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RatingSide {
+    Above,
+    Below,
+}
+
 /// A rating with a shift, for stages in one unit. A **height** is a fixed-point stage in the unit
 /// that is common to the stage and the rating.
 pub(crate) struct RatingFunction<'a> {
@@ -174,6 +181,18 @@ impl<'a> RatingFunction<'a> {
             }
         };
         convert_to_decimal(discharge)
+    }
+
+    /// `stage` must have no discharge. A formula has one for every low stage.
+    pub(crate) fn find_side(&self, stage: Decimal) -> RatingSide {
+        match self.curve {
+            Curve::Linear { points } | Curve::Logarithmic { points, .. }
+                if (self.find_last_at_or_below(points, self.convert_stage(stage))).is_none() =>
+            {
+                RatingSide::Below
+            }
+            _ => RatingSide::Above,
+        }
     }
 
     fn convert_stage(&self, stage: Decimal) -> i128 {

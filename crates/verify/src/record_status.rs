@@ -61,6 +61,8 @@ pub struct RecordStatus {
     pub kind: &'static str,
     pub variable: String,
     pub signer: Option<String>,
+    /// The signer's public key.
+    pub signer_key: String,
     pub reason: String,
     pub stored_ms: Option<u64>,
     /// The record that a withdrawal names.
@@ -147,6 +149,7 @@ pub(crate) fn list_record_statuses(
                 id: hex::encode(record.id()),
                 kind: get_effect_name(&entry.effect),
                 variable: subject.variable.clone(),
+                signer_key: hex::encode(record.get_signer()),
                 signer: registry
                     .get_signer_name(record.get_signer())
                     .map(str::to_owned),

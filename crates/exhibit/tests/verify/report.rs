@@ -61,7 +61,7 @@ fn counter_ledger_has_the_register_at_each_end_and_event() {
         "705 835 | 835 − 705 = 130 m3 . | 130.000000",
         "835 645 | Unexplained decrease. | not covered",
         "645 685 | 685 − 645 = 40 m3 . | 40.000000",
-        "685 715 | No usable reading for 3 hours . Excluded. | not covered",
+        "685 715 | No usable reading for 3 hours . Excluded. The register gained 30.000000 m3 between these readings. | not covered",
         "715 745 | 745 − 715 = 30 m3 . | 30.000000",
         "745 755 | 755 − 745 = 10 m3 , of which the share 1,800 s / 3,600 s counts. | 5.000000",
         "612.500000",
@@ -116,6 +116,52 @@ fn gap_table_and_example_options_end_with_the_period() {
     assert!(report.contains(&gap), "{report}");
     assert_eq!(report.matches("taken but not signed").count(), 1);
     assert!(report.contains(&format!("--to {end}")), "{report}");
+    assert!(report.contains("also lists gaps before or after the period"));
+}
+
+fn assert_report_contains(gauge: &Gauge, expected_texts: &[&str]) {
+    let report = remove_tags(&write_report(gauge));
+    for expected in expected_texts {
+        assert!(report.contains(expected), "{expected} in {report}");
+    }
+}
+
+/// Hours 60 to 62 are excluded, which removes the steps from 59 to 62.
+#[test]
+fn exclusion_of_a_counter_accounts_for_its_whole_steps() {
+    assert_report_contains(
+        &Gauge::with_counter(History::new(1)),
+        &[
+            "Excluded: 3 hours at weir",
+            "Not covered: 3 hours because of exclusions, 2 hours for other causes.",
+            "has only the 2 hours inside",
+            "An exclusion removes more than its own row shows",
+            "around a gap still counts in the total",
+        ],
+    );
+}
+
+#[test]
+fn uncovered_time_of_a_stage_is_attributed_to_each_cause() {
+    let mut gauge = Gauge::with_ratings(History::new(1));
+    // The second rating starts at 1 ft. From hour 60, the offset and the shift raise 3 ft above it.
+    gauge.values[25..28].fill("0.5".parse().ok());
+    gauge.values[60..63].fill("3".parse().ok());
+    // It cuts the hold of hour 2, and the readings resume at hour 3. Hours 48.5 to 52 are excluded too.
+    let exclusion = gauge.add_record(2.25..2.5, SeriesEffect::Exclude);
+    assert_report_contains(
+        &gauge,
+        &[
+            "Above the rating: 4 hours at weir",
+            "so the total is too low",
+            "Below the rating: 3 hours at weir",
+            "Not covered: 4.3 hours because of exclusions, 4 hours with a stage above the rating, \
+             3 hours with a stage below the rating.",
+            "and so do exclusions and stages outside the rating",
+            "3 of the ratings and shifts, whose effect on the total is not given",
+            &format!("( {} )", hex::encode(&exclusion.get_signer()[..8])),
+        ],
+    );
 }
 
 #[test]
@@ -131,7 +177,7 @@ fn record_is_late_only_if_a_reading_in_its_range_precedes_its_stored_time() {
         (
             first_ms + 1,
             7,
-            "after all of the 1 verified reading in its range : 0.1 seconds after the first",
+            "after all of the 1 verified reading in its range : 0.001 seconds after the first",
         ),
     ] {
         let mut gauge = Gauge::with_ratings(History::new(1));

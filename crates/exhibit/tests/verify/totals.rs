@@ -171,7 +171,7 @@ fn report_shows_how_stage_became_volume_and_every_record() {
         "<b>after all of the 24 verified readings in its range</b>",
         "<b>without effect</b>",
         "<div>4 → 160</div>",
-        "<b>Outside the rating:</b>",
+        "<b>Above the rating:</b>",
         "Hydrograph of <q>weir</q>",
         "Cumulative volume of <q>weir</q>",
     ] {

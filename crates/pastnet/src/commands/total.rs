@@ -158,6 +158,13 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
                 whole.partial_ms
             );
         }
+        if explanation.exclusion_loss_ms > whole.excluded_ms {
+            eprintln!(
+                "At site {site:?}, exclusions leave {} ms uncovered: the {} of `excluded_ms`, and the rest of the \
+                 intervals between readings that they touch.",
+                explanation.exclusion_loss_ms, whole.excluded_ms
+            );
+        }
         let decreases = (explanation.counter_steps.iter()).filter(|step| step.kind.is_fault());
         for step in decreases.take(MAX_SHOWN_DECREASES) {
             let consequence = match step.kind {

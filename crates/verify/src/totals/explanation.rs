@@ -32,6 +32,11 @@ pub struct Explanation {
     pub(crate) unannotated_ledger: Option<Ledger>,
     /// The size of the total's unit.
     pub(crate) unit_litres: String,
+    /// The total's `excluded_ms`, and the adjoining time that is covered only without annotations.
+    pub exclusion_loss_ms: u64,
+    /// Disjoint parts of the total's `outside_rating_ms`.
+    pub(crate) above_rating_ms: u64,
+    pub(crate) below_rating_ms: u64,
 }
 
 /// A part of the range in which no series record starts or ends.

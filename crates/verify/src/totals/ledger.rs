@@ -59,6 +59,8 @@ struct LedgerRow {
     moduli: Vec<Decimal>,
     /// In `unit`, which is the register's. `None` if the row has no volume.
     increase: Option<String>,
+    /// What an excluded row would add as a whole, in the total's unit.
+    excluded_volume: Option<String>,
     unit: String,
     unit_litres: String,
     counted_ms: u64,
@@ -160,13 +162,16 @@ impl Run {
         };
         let rollovers = (differences.into_iter())
             .filter(|(start, end)| convert_to_fixed(*end) < convert_to_fixed(*start));
-        let mut volume = Volume::default();
         let flow = Flow::Step {
             increase: increase.unwrap_or(0),
             nanolitres: span.unit_size,
             duration_ms: to.timestamp_ms - from.timestamp_ms,
         };
-        volume.add_flow(&flow, self.counted_ms);
+        let format_volume = |duration_ms| {
+            let mut volume = Volume::default();
+            volume.add_flow(&flow, duration_ms);
+            Volume::format_sum([&volume], unit)
+        };
         LedgerRow {
             sensor: device.name.clone(),
             kind,
@@ -176,11 +181,13 @@ impl Run {
             is_gap: self.is_gap,
             meter_change,
             moduli: (rollovers.filter_map(|_| rules.get_modulus(to.timestamp_ms))).collect(),
-            increase: increase.map(format_fixed),
+            increase: increase.filter(|_| !self.is_excluded).map(format_fixed),
+            excluded_volume: (self.is_excluded && increase.is_some())
+                .then(|| format_volume(to.timestamp_ms - from.timestamp_ms)),
             unit: span.variable.unit.clone(),
             unit_litres: format_litres(span.unit_size),
             counted_ms: self.counted_ms,
-            volume: Volume::format_sum([&volume], unit),
+            volume: format_volume(self.counted_ms),
         }
     }
 }

@@ -7,7 +7,7 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry, Verdict};
 use pastnet_protocol::{Decimal, Payload, SensorId};
 use pastnet_rows::{
-    Adjustments, ChannelEvaluator, Evaluation, Outcome, SensorSeries, intersect_ranges,
+    Adjustments, ChannelEvaluator, Evaluation, Outcome, RatingSide, SensorSeries, intersect_ranges,
 };
 use rangemap::RangeSet;
 
@@ -66,6 +66,22 @@ struct SiteCoverage {
     /// Disjoint parts of the time that is not covered.
     excluded_ms: RangeSet<u64>,
     outside_rating_ms: RangeSet<u64>,
+}
+
+impl SiteCoverage {
+    /// Returns the excluded time and the adjoining time that is covered only without annotations:
+    /// the rest of a counter's steps, and of a rate's holds, that an exclusion touches.
+    fn compute_exclusion_loss_ms(&self) -> RangeSet<u64> {
+        let unannotated_ms = (self.unannotated.as_ref()).map(Coverage::compute_covered_ms);
+        let lost_ms = subtract_ranges(
+            &(&unannotated_ms.unwrap_or_default() | &self.excluded_ms),
+            &(&self.annotated.compute_covered_ms() | &self.outside_rating_ms),
+        );
+        (lost_ms
+            .into_iter()
+            .filter(|range_ms| self.excluded_ms.overlaps(range_ms)))
+        .collect()
+    }
 }
 
 impl<'a> SiteIntegrator<'a> {
@@ -288,9 +304,13 @@ impl<'a> SiteIntegrator<'a> {
             return;
         };
         let device = &self.devices[index];
-        (self.annotated).start_hold(device, span_index, time_ms, evaluation.corrected);
+        let side = match (evaluation.corrected, &self.evaluators[index][span_index]) {
+            (Outcome::OutsideRating, Some(evaluator)) => evaluator.find_rating_side(raw),
+            _ => None,
+        };
+        (self.annotated).start_hold(device, span_index, time_ms, evaluation.corrected, side);
         if let Some(track) = &mut self.unannotated {
-            track.start_hold(device, span_index, time_ms, evaluation.value);
+            track.start_hold(device, span_index, time_ms, evaluation.value, None);
         }
         if !self.examples.is_explained(time_ms) && time_ms >= self.request.boundaries_ms[0] {
             let unadjusted = Adjustments {
@@ -353,13 +373,14 @@ impl<'a> SiteIntegrator<'a> {
             (track.sums).compute_coverage(&self.devices, &self.site, &self.request.variable)
         };
         let annotated = compute_coverage(&self.annotated)?;
-        let covered_ms = subtract_ranges(&annotated.counted_ms, &annotated.partial_ms);
+        let covered_ms = annotated.compute_covered_ms();
         let excluded_ms = RangeSet::from_iter((self.devices.iter()).flat_map(|device| {
             device
                 .service_ms
                 .intersection(&device.annotated_limits.excluded_ms)
         }));
-        let outside_rating_ms = collect_ranges(self.annotated.outside_rating_ms.iter().cloned());
+        let outside_rating_ms =
+            collect_ranges(self.annotated.outside_rating_ms.values().flatten().cloned());
         Ok(SiteCoverage {
             unannotated: (self.unannotated.as_ref()).and_then(|track| compute_coverage(track).ok()),
             outside_rating_ms: subtract_ranges(&outside_rating_ms, &(&covered_ms | &excluded_ms)),
@@ -383,6 +404,10 @@ impl<'a> SiteIntegrator<'a> {
             .map(|(track, coverage)| (&track.sums, &coverage.counted_ms));
         let annotated = (&self.annotated.sums, &coverage.annotated.counted_ms);
         let create_ledger = |track: &Track| track.create_ledger(&self.devices, self.request.unit);
+        let [above_ms, below_ms] = [RatingSide::Above, RatingSide::Below].map(|side| {
+            let ranges_ms = self.annotated.outside_rating_ms.get(&Some(side));
+            &collect_ranges(ranges_ms.into_iter().flatten().cloned()) & &coverage.outside_rating_ms
+        });
         let explanation = Explanation {
             charts: Charts::new(
                 annotated,
@@ -397,6 +422,9 @@ impl<'a> SiteIntegrator<'a> {
             ledger: create_ledger(&self.annotated),
             unannotated_ledger: (unannotated.and(self.unannotated.as_ref())).map(create_ledger),
             unit_litres: format_litres(self.request.unit.nanolitres.into()),
+            exclusion_loss_ms: measure_overlap_ms(&coverage.compute_exclusion_loss_ms(), &range_ms),
+            above_rating_ms: measure_overlap_ms(&above_ms, &range_ms),
+            below_rating_ms: measure_overlap_ms(&subtract_ranges(&below_ms, &above_ms), &range_ms),
         };
         Ok(SiteTotals {
             site: self.site.clone(),

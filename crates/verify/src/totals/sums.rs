@@ -36,6 +36,13 @@ pub(super) struct Coverage {
     pub silent_sensors: Vec<String>,
 }
 
+impl Coverage {
+    /// Returns when every meter in service has a value.
+    pub fn compute_covered_ms(&self) -> RangeSet<u64> {
+        subtract_ranges(&self.counted_ms, &self.partial_ms)
+    }
+}
+
 /// Appends `range_ms` to the ascending `ranges_ms`, or extends the last one with it.
 #[inline]
 pub(super) fn append_range(ranges_ms: &mut Vec<Range<u64>>, range_ms: Range<u64>) {

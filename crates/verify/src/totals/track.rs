@@ -1,8 +1,9 @@
 //! One of a site's two totals: with annotations, or without.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pastnet_rows::Outcome;
+use pastnet_rows::{Outcome, RatingSide};
 
 use super::VolumeUnit;
 use super::counter::{Register, Sample, Step, StepKind};
@@ -17,8 +18,8 @@ const MAX_LISTED_STEPS: usize = 1000;
 /// A rate that holds in `range_ms`, unless the device's next reading comes first.
 struct HeldRate {
     range_ms: Range<u64>,
-    /// `None` if the stage is outside the rating.
-    flow: Option<Flow>,
+    /// `Err` if the stage is outside the rating.
+    flow: Result<Flow, Option<RatingSide>>,
 }
 
 /// The device whose readings are being added.
@@ -37,7 +38,7 @@ pub(super) struct Track {
     register: Register,
     pub sums: FlowSums,
     /// When a reading would hold if its stage were inside the rating.
-    pub outside_rating_ms: Vec<Range<u64>>,
+    pub outside_rating_ms: BTreeMap<Option<RatingSide>, Vec<Range<u64>>>,
     /// With their devices' indices: a counter's first positive increase, and its steps of other kinds.
     pub steps: Vec<(usize, Step)>,
     has_listed_increase: bool,
@@ -57,7 +58,7 @@ impl Track {
             held: None,
             register: Register::default(),
             sums: FlowSums::new(boundaries_ms, device_count),
-            outside_rating_ms: Vec::new(),
+            outside_rating_ms: BTreeMap::new(),
             steps: Vec::new(),
             has_listed_increase: false,
             ledger,
@@ -79,24 +80,32 @@ impl Track {
         };
         range_ms.end = range_ms.end.min(next_ms).min(current.complete_until_ms);
         match flow {
-            Some(flow) => self.sums.add_flow(range_ms, &flow),
-            None => {
+            Ok(flow) => self.sums.add_flow(range_ms, &flow),
+            Err(side) => {
                 if !range_ms.is_empty() {
-                    append_range(&mut self.outside_rating_ms, range_ms);
+                    append_range(self.outside_rating_ms.entry(side).or_default(), range_ms);
                 }
                 0
             }
         }
     }
 
+    /// `side` is that of a `value` outside the rating, if it is known.
     #[inline]
-    pub fn start_hold(&mut self, device: &Device, span_index: usize, from_ms: u64, value: Outcome) {
+    pub fn start_hold(
+        &mut self,
+        device: &Device,
+        span_index: usize,
+        from_ms: u64,
+        value: Outcome,
+        side: Option<RatingSide>,
+    ) {
         let flow = match value {
-            Outcome::Number(value) => Some(Flow::Rate {
+            Outcome::Number(value) => Ok(Flow::Rate {
                 value,
                 nanolitres_per_day: device.spans[span_index].unit_size,
             }),
-            Outcome::OutsideRating => None,
+            Outcome::OutsideRating => Err(side),
             _ => return,
         };
         let limits_ms = &self.get_limits(device).hold_limits_ms;
@@ -129,6 +138,7 @@ impl Track {
     fn add_step(&mut self, current: CurrentDevice<'_>, mut step: Step) {
         let (from_ms, to_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
         let is_excluded = (self.get_limits(current.device).excluded_ms).overlaps(&(from_ms..to_ms));
+        let measured_step = step;
         if is_excluded {
             step.increase = None;
         }
@@ -142,7 +152,7 @@ impl Track {
         });
         (self.ledger).add_step(
             (current.index, current.device),
-            step,
+            measured_step,
             counted_ms,
             is_excluded,
         );
