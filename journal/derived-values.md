@@ -87,3 +87,20 @@ increases into one row, whose difference is their sum. The cost per reading is a
 
 "Made late" compared the stored time with the start of the record's range. A rating from the start of the year was late although it preceded every reading. The report now counts the
 verified readings before the stored time. That time is ahead of the stations' clocks, by 9.5 to 10 s on one machine, which the report states.
+
+## The second trial
+
+Another model acted as the opposing expert, on a stage exhibit and a counter exhibit from a real cluster. It recomputed all totals and found them right, and found 11 defects in the report.
+Four were wrong or misleading statements:
+
+| Statement | Fact | Now |
+|---|---|---|
+| 6.2 s excluded, and 6.1 s lost to other causes | The exclusion removed whole steps: 9.105 s and 0.942568 m3. Other causes took 3.002 s | The loss includes the adjoining time that counts only without annotations, also for a rate |
+| The stage was "higher or lower" than the rating | It was higher, so the peak was missing | Each side has its own duration |
+| "Nothing is proved" about a counter's gap | 685 gal counted across it | Only the timing is called unproved |
+| Tainted, late and missing time lowers the coverage | So do exclusions and the rating's range | All are named |
+
+The wrong guess was that `excluded_ms` is what an exclusion costs. It is only the time inside the exclusion's range, and keeps that definition in `totals.csv` and the API.
+One gap was both 15 and 15.1 seconds: durations were rounded up, and a gap starts at the closing message, 6 ms after the last value. Seconds are now exact.
+
+The report does not give the effect of a late rating or shift; it says so, and names `--rating`. The corrected report has not been tried by an expert. Its exhibits are `golden/v4-*.zip`.

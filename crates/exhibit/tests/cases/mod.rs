@@ -92,6 +92,8 @@ impl CaseWriter<'_> {
                 r#"from "cfs" to "gpm""#,
             ),
             ("v3.zip", "root.txt", 0, "12 unverifiable (conflict)"),
+            ("v4-stage.zip", "v4-root.txt", 0, "2385.398173 ft3"),
+            ("v4-counter.zip", "v4-root.txt", 0, "6.557101 m3"),
             ("v1-replaced", "cluster-root.txt", 0, "In service until"),
             (
                 "v1-declared",
