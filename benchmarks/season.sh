@@ -36,10 +36,15 @@ select_group() {
 }
 
 # Arguments: the group, then the options that select the source.
-measure_group() {
+measure_total() {
     select_group "$1"
     measure_command total --variable $variable "${options[@]}" --interval month "${@:2}"
     cmp "$directory/output" "$directory/$1-month.csv"
+}
+
+# Takes the same arguments.
+measure_group() {
+    measure_total "$@"
     measure_command exhibit --total $variable "${options[@]}" --interval month "${@:2}" --output "$directory/exhibit"
     measure_command verify "$directory/exhibit" --root "$root"
     cmp "$directory/exhibit/totals.csv" "$directory/$1-month.csv"
@@ -63,6 +68,12 @@ for round in $(seq "$round_count"); do
     done
 done
 for group in rate stage counter; do
-    echo "$group, from the archive:"
+    echo "Round 1, $group, from the archive:"
     measure_group $group --archive "$archive"
+done
+for round in $(seq 2 "$round_count"); do
+    for group in rate stage counter; do
+        echo "Round $round, $group, from the archive:"
+        measure_total $group --archive "$archive"
+    done
 done
