@@ -136,3 +136,43 @@ for three hours at 40 times the speed peaked at 29,760 to 31,152 KiB, in one run
 
 **Wrong guesses.** 2% of the time waits for the first read of a row in `rebuild_leaves`, and prefetching during the encoding was expected
 to hide that; the total did not fall. A profile of the whole `bench` command overstates decoding, because it includes the final reads.
+
+## Prefetching inside the loops, and fewer passes
+
+Builds with thin LTO shared one cell and rotated through its stations, in two or three runs per comparison, on a machine with a load
+average of 60 to 140. A gain is the fall of the touched functions' share of a station's samples, with 100 readings per frame. Two
+copies of one build differed by up to 7% in total, so only the functions' figures mean much.
+
+| Change | Gain | Kept |
+|---|---|---|
+| The loops over a leaf prefetch 24 rows ahead. A leaf has about 100 rows, and only its first 32 were prefetched | 3.2% | Yes |
+| All rows of a leaf prefetched at once instead | 1.1% | No |
+| A sensor's open windows are prefetched, since three of them spill to the heap | 2.3% with one reading per frame | Yes |
+| A proposal that was just built from the local certificates is not compared with them | 1.8%, its share before | Yes |
+| Leaves, checks and the log's buffer get their capacity at once | 1.3% | Yes |
+| The leaves of a testimony are applied in reverse order | 0.5% | Yes |
+| Each row is encoded as it is found | 0.4% | Yes |
+| A testimony takes a remainder of up to half its size, which had its own signature | About 0.5%, between two cells | Yes |
+| Only payloads of the general form are decoded for their skipped count | 0.3% | Yes |
+| A checkpoint is estimated at 300 bytes per row. Each seal had caused one, which copied 7 to 10 MB of a 35 to 45 MB log | Not resolved; their share was 4.0% and 3.3% in one profile each | Yes, as the copying was twice its intended share |
+| mimalloc keeps free pages for 30 s under load | Not resolved; page faults were 1.7% and 1.5% in one profile each | Yes |
+| Rows aligned to cache lines; a 3-byte payload copied without a loop | None | No |
+
+Together they gave 5% in one cell, with one reading per frame as with 100, and 7% of the time in user space.
+
+**Wrong guesses.** The gains were expected to add up to 11%. 40% of `compute_tags` is at the load of a payload, which neither alignment
+nor the copy changed. The kernel's 29% is the same as in release 0.1.0: about 94 commits a second, and up to 5% for the first touch of
+the log's pages in this VM. A longer commit interval would lower it, but also the rate of a closed loop, and was not tried.
+
+Thousand readings per CPU-second of commit a4aeba1 and of release 0.1.0, both with LTO, alternately on 8 cores of the idle machine:
+
+| Options | a4aeba1 | Release 0.1.0 | Ratio of the medians |
+|---|---|---|---|
+| One per frame | 38.3, 42.3, 41.9, 40.0, 43.9 | 38.5, 39.8, 40.3, 38.8, 41.1 | 1.05 |
+| 100 per frame | 96.9, 91.0, 98.0, 85.8, 86.1 | 88.9, 89.6, 91.1, 89.2, 91.6 | 1.02 |
+| `--max-unacked 100000` | 41.9, 42.6, 37.6, 34.9, 40.3 | 43.1, 45.5, 35.7, 40.2, 40.7 | 0.99 |
+| Both; see `overload.md` | 65.3, 42.3, 50.2, 67.5, 40.8 | 71.6, 77.0, 63.1, 79.9, 89.3 | 0.65 |
+
+Earlier pairs under other work, with only the changes above: 47.3 and 41.6 against 51.6 and 38.9; 92.3, 98.4 and 94.6 against 92.3, 93.6
+and 91.3 with 100 per frame; 45.9 and 46.3 against 70.6 and 79.1 with both options. In the first three rows the readings per second are
+still 7 to 9% below release 0.1.0's, on fewer cores.

@@ -70,6 +70,24 @@ In one run each on an 8-core VM, the sensors then drained after 272 s, and after
 The two fixes were not measured apart. The final check of all readings took 998 and 762 s: each late seal overlaps the 15 s of load, and a scan
 keeps only 64 of those 147 to 245 segments open.
 
+## Large frames with 100,000 readings in flight
+
+With `--blocks-per-frame 100 --max-unacked 100000` a cell starts at 600,000 to 700,000 readings/s, and fell to a fifth of release 0.1.0's
+readings per CPU-second. A log of each station's quotas, refusals and rebuilds showed this chain:
+
+1. Testimony overtakes the blocks of another origin, and waited 250 ms for its next attempt. That is 175,000 readings.
+2. The notary reaches its limit of 196,608 uncertified vouches, and stops vouching.
+3. Its rows then keep their origin's quota, and it refuses frames that the other slots ack.
+4. It cannot rebuild any testimony that covers such a hole. Within two seconds every slot has holes, and 83% of one station's attempts failed.
+5. Retransmitted large frames count as a backlog, so that testimony waits 8 s more before it is fetched in full.
+
+**Fix, of the first step only.** The attempts now come after 16, 32, 64, 128 and 256 ms. In one run each, that raised 32,000 readings per
+CPU-second to 69,000, and the ack p99 fell from 12.7 s to 4.7 s. Three other runs without it gave 75,000, 37,000 and 35,000.
+
+**The cell still collapses later**, at 41,000 to 68,000 in seven runs. In the traced run, sealing fell behind, and after 10 s the
+ledger reached its 2 million rows and refused frames, which leads to step 4 again. One slot also reached an origin's quota with few open
+vouches. A cure has to slow the origins before any slot refuses, or to repair whole frames quickly. Neither was built.
+
 ## What remains
 
 A seal of 40,000 leaves still stalls a station for about half a second. An origin and a full socket buffer drop frames without regard to
