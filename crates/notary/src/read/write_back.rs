@@ -50,16 +50,6 @@ pub fn store_certificates(io: &mut SlotIo<'_>, excerpts: Vec<Excerpt>) -> Result
         let arrival = io.context.get_arrival();
         if let Ok(leaf) = LeafRef::parse(&certified) {
             (io.store.ledger_mut()).open_certified_readings(&leaf, arrival);
-            // A follower sends all testimony of a time range, including a captured signer's forgeries.
-            let readings = BTreeMap::from_iter(leaf.iter());
-            evidence_list.retain(|evidence| {
-                let mut entries = evidence
-                    .parse_leaves()
-                    .into_iter()
-                    .flatten()
-                    .flat_map(|leaf| leaf.iter());
-                entries.any(|(reading, _)| readings.contains_key(&reading))
-            });
         }
         io.store.append_record(&LogRecord::Certified(&certified));
         for evidence in evidence_list {

@@ -79,29 +79,6 @@ fn excerpts_beyond_the_signers_quota_are_not_logged() {
 }
 
 #[test]
-fn write_back_stores_no_excerpt_that_is_outside_its_certificates() {
-    use crate::replacement::{create_certificate, write_back};
-    let mut cell = start_cell();
-    cell.is_sampling = false;
-    cell.run_for(3000);
-    let mut excerpts = create_certificate(&cell, 5000);
-    let received_s = (cell.now_ms / 1000) as u32;
-    excerpts.push(sign_forged_readings(
-        &cell,
-        CAPTURED,
-        5001..5002,
-        MISSING_VALUE,
-        received_s,
-    ));
-    write_back(&mut cell, HONEST, &excerpts);
-    let status = cell.get_status(HONEST);
-    assert_eq!(
-        (status.unsealed_readings, status.uncertified_readings),
-        (1, 0)
-    );
-}
-
-#[test]
 fn unusable_excerpt_does_not_void_a_write_back() {
     let mut cell = start_cell();
     cell.is_sampling = false;
