@@ -98,7 +98,7 @@ impl Synchronizer {
     ) -> Result<()> {
         let slot = io.context.sender;
         // A peer with a new `incarnation` has dropped the requests that arrived while it was closed.
-        if self.testimony.set.get_incarnation(slot.into()) != Some(inventory.incarnation) {
+        if self.testimony.set.followers[slot].incarnation != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
         }
         self.reachable_slots.insert(slot);

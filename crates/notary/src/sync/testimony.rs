@@ -43,7 +43,7 @@ pub enum FetchedEvidence<'a> {
 /// How far this notary has followed one peer's numbers.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Follower {
-    incarnation: Option<u32>,
+    pub incarnation: Option<u32>,
     /// The testimony before this number is queued, or covered by a pass.
     cursor: u32,
     announced_count: u32,
@@ -101,10 +101,6 @@ impl TestimonySet {
     pub fn start_announcements(&mut self, io: &SlotIo<'_>) {
         self.incarnation = io.context.incarnation;
         self.announced_count = io.store.evidence().committed_count();
-    }
-
-    pub fn get_incarnation(&self, peer: Peer) -> Option<u32> {
-        self.followers[usize::from(peer)].incarnation
     }
 }
 
