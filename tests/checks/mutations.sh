@@ -67,7 +67,7 @@ add_mutation replace-without-statements Stability crates/admin/src/replacement/c
 add_mutation replace-without-cell-records 'Taint|Stability' crates/deployment/src/succession.rs \
     's/(let listed_records = endorsed)\./\1.filter(|_| !IS_MUTATED)./'
 add_mutation drop-uncertified-seal Durability crates/notary/src/store/seals.rs \
-    's/^( +let attached = attach_testimony\(.*;)$/if IS_MUTATED \&\& !id.is_signed { let count = apply_leaves(io, false, segment.list_leaves()); if checkpoint::is_due(io) { checkpoint::write_checkpoint(io)?; } return Ok(count); } \1/'
+    's/^( +let attached = attach_testimony\(.*;)$/if IS_MUTATED \&\& !id.is_signed { let count = apply_leaves(io, false, segment.list_leaves()); checkpoint::compact_log(io, count)?; return Ok(count); } \1/'
 add_mutation replica-skips-mac replica crates/gateway/src/replica/database.rs \
     's/(self\.compute_mac\(.*\) == \*mac)$/(IS_MUTATED || \1)/'
 add_mutation replica-ignores-records replica crates/gateway/src/replica/basis.rs \
