@@ -78,7 +78,7 @@ altogether would not repair an undetected rollback. A station of an earlier rele
 Three simultaneous restarts took 91, 137 and over 50 s (the third crashed again) before, and 8, 11 and 9 s after. Five simulated hours of three such cells had
 no violation.
 
-### Second cause, open: excerpts
+### Second cause: excerpts
 
 After a partition, each member's stored excerpts rise from about 100 to several thousand within 30 s, and later up to 50,000. They
 probably come from readers' write-backs and signers' requests for certificates; I did not count them by source. Peers list and fetch
@@ -89,9 +89,7 @@ rows in five minutes rises from about 40,000 to 80,000 or 100,000.
 |---|---|---|
 | The first fix | 113 and 116 s; 281 and 591 s | Kept |
 | Remember pruned testimony, and skip its excerpts | 398 and 531 s; 536 and 541 s; 117 and 391 s | No gain. Seed 1 had 40 final queries without a quorum |
-| Fetch whole testimony before excerpts (`excerpts-last.patch` has both) | 100 and over 230 s; 120 and 142 s; 84 and 97 s | Perhaps faster, but the rows still about double. Not kept |
-
-Not tried: letting an intact disk fetch other signers' excerpts after its catch-up, and writing back whole testimony instead of excerpts.
+| Fetch whole testimony before excerpts | 100 and over 230 s; 120 and 142 s; 84 and 97 s | Perhaps faster, but the rows still about double. Not kept |
 
 ### An hour on real processes after the first fix
 
@@ -100,3 +98,53 @@ readings lost. It still missed `max_usage_growth`. By thirds, the largest statio
 54,000, 84,000 and 87,000 unsealed readings, and 13, 23 and 27 MB of log. The descriptors' growth is not traced.
 
 That run lacked the scenario's `max_extra_delay`, which adds to a profile's delay and is now restored.
+
+## Tracing the growth
+
+A real run of 0966ab2 was sampled for 40 minutes on an overloaded machine, and `cell-9.toml` was simulated with counters.
+
+### Descriptors
+
+I expected idle connections, opened by corrupted frames that name another cell. The largest station's connections stayed at 60 to 70.
+
+| Cause | Fix |
+|---|---|
+| The injector of disk faults kept each removed log file open, for its last unsynced marker: 9 files after 25 minutes. Only scenarios have it | It drops the writes of an unlinked file |
+| The cache of segment lookups held up to 64 files for a second. A cell with an injector has 8 segments per interval: 42 were open after 31 minutes | It keeps at most 16 |
+
+### Excerpts
+
+Partitions only amplify them. The captured signer shows testimony to readers that no honest member has whole. While only four honest
+members sign, that testimony completes certificates, and readers write them back, at about 1.1 KB of log per excerpt. In one hour the
+seven members stored 322,000 excerpts from readers, 15,000 from checkpoints and 9,000 for seals, and fetched 184,000 from each other. In the first
+six minutes, 13,512 of the 13,545 fetched excerpts that changed a row were the captured signer's.
+
+| Option | Outcome |
+|---|---|
+| An intact disk fetches an excerpt only from its signer | Fetched excerpts fell by about 85%. A test needs single excerpts of absent signers to spread |
+| **The same, except in a list with at most 8 such excerpts** | Kept. The signers of a seal request about twice as many certificates |
+| **No checkpoint for a seal that prunes nothing** | Kept. An uncertified seal took the checkpoint seconds before the certified one, so 5 MB stayed for another interval. Not measured alone |
+| Store only the written-back excerpts that are part of a new certificate | Landed and reverted: `backhaul-outage-45m` was timely again after 83 s instead of 36, with a limit of 60. It had dropped 3% of that run's excerpts. Its gain was within the seeds' spread |
+| An intact disk does not await testimony that is announced during its catch-up | Not kept. Eight restarts after a partition took 49 s on average instead of 56, and those after a blackout did not change |
+| Log each key proof once | Not built: it is a new log format, and by estimate the peak would still double |
+
+| Cell 9, honest members, seeds 0 and 1 | Before | After |
+|---|---|---|
+| Fetched excerpts | 184,000; 158,000 | 33,000; 38,000 (to minute 57) |
+| The restarts at minute 56 | 90 and 270 s; 98 and 117 s | 53 and 57 s; 53 and 97 s |
+| Largest log in the first 20 minutes | 24; 23 MB | 14; 11 MB |
+| Largest log at the end | 43; 53 MB | 29; 29 MB (to minute 57) |
+
+An independent review and this work both found that a disk can prove stale during its catch-up, and that its finished copies still
+counted. They now restart.
+
+### Still open
+
+- **The log's peak follows the faults.** At minutes 27 and 54, cell 9 has a partition of two honest members and then a power loss of two. The first third has
+  no such pair, so the simulated peak still more than doubles. Not tried: a follower that waits for the returning members' testimony before it writes back.
+- **An empty disk copies every peer's forgeries**, since it may have acked any of them. At minute 33 one station reached 57,000 uncertified and 91,000 unsealed
+  readings, against 15,000 and 48,000 at its peers, and still had 48,000 uncertified ones five minutes later. That probably explains the 84,000 and 87,000 above.
+- **A catch-up competes with the backlog on narrow uplinks.** After a blackout of a cell with an injector, its six honest members needed 14 to 99 s and 0.2 to 1 MB each,
+  against 23 to 118 s before. A rehearsal of `basin-everything` on the link profiles took 200 to 273 s before these changes, and was not repeated.
+
+No real soak of these changes has finished yet.
