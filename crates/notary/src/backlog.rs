@@ -4,7 +4,7 @@
 use pastnet_protocol::Frame;
 
 use crate::frame_list::{Receiver, compress_frames, expand_frames};
-use crate::packed::{compress, decompress_at_most};
+use crate::packed::{compress, decompress};
 
 /// A reading of this age can no longer be verified in time.
 pub const BACKLOG_AGE_MS: u64 = 60_000;
@@ -40,5 +40,5 @@ pub fn compress_backlog(frames: &[u8], receiver: Receiver) -> Vec<u8> {
 
 /// Reverses [`compress_backlog`].
 pub fn expand_backlog(bytes: &[u8], receiver: Receiver) -> Option<Vec<u8>> {
-    expand_frames(&decompress_at_most(bytes, MAX_LIST_BYTES)?, receiver)
+    expand_frames(&decompress(bytes, MAX_LIST_BYTES)?, receiver)
 }

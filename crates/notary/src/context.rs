@@ -9,7 +9,7 @@ use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, SensorId, StationId};
 
 use crate::clock::LinkDelays;
 use crate::ledger::Arrival;
-use crate::message::{CellMessage, PeerMessage, SealMessage};
+use crate::message::{CellMessage, PeerMessage};
 use crate::store::Store;
 use crate::{Now, Tuning};
 
@@ -225,14 +225,6 @@ impl Actions {
         for slot in self.membership.list_peer_slots() {
             self.send_encoded(slot, bytes.clone());
         }
-    }
-
-    pub fn send_seal(&mut self, slot: SlotId, message: SealMessage) {
-        self.send(slot, CellMessage::Seal(message));
-    }
-
-    pub fn broadcast_seal(&mut self, message: SealMessage) {
-        self.broadcast(CellMessage::Seal(message));
     }
 
     /// Sends `message` to a station that need not be a member.

@@ -3,7 +3,7 @@
 use pastnet_evidence::push_varint;
 use pastnet_protocol::bytes::ByteReader;
 
-const MAX_DECOMPRESSED_BYTES: usize = 4 << 20;
+pub const MAX_EXPANDED_BYTES: usize = 4 << 20;
 
 /// Appends `item` to `list`, preceded by its length.
 pub fn push_item(list: &mut Vec<u8>, item: &[u8]) {
@@ -32,12 +32,8 @@ pub fn compress(bytes: &[u8]) -> Vec<u8> {
     }
 }
 
-/// Reverses [`compress`]. Returns `None` if `bytes` are malformed or expand to more than 4 MiB.
-pub fn decompress(bytes: &[u8]) -> Option<Vec<u8>> {
-    decompress_at_most(bytes, MAX_DECOMPRESSED_BYTES)
-}
-
-pub fn decompress_at_most(bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
+/// Reverses [`compress`]. Returns `None` if `bytes` are malformed or expand to more than `max_bytes`.
+pub fn decompress(bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
     match bytes {
         [] => Some(Vec::new()),
         [0, bytes @ ..] => Some(bytes.to_vec()),

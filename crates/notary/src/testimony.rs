@@ -212,7 +212,8 @@ impl Testifier {
         mut testimony: CompactTestimony,
     ) -> Result<()> {
         let (slot, signature) = (io.context.sender, &mut testimony.signature);
-        let Some(compact_leaves) = decompress(&testimony.compact_leaves).filter(|leaves| {
+        let leaves = decompress(&testimony.compact_leaves, MAX_COMPACT_BYTES);
+        let Some(compact_leaves) = leaves.filter(|leaves| {
             signature.station == io.context.membership.get_station(slot)
                 && leaves.len() <= MAX_COMPACT_BYTES
                 && signature.key_proof.len() <= KEY_PROOF_BYTES

@@ -202,15 +202,6 @@ impl Notary {
         self.saver.find_block_state(&self.store, frame, now)
     }
 
-    pub fn handle_spooled(&mut self, context: &Context<'_>, route: Route, frames: &[u8]) {
-        let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
-        let mut frames = Vec::from_iter(iterate_items(&frames).flat_map(Frame::parse));
-        let now = context.now;
-        frames.retain(|frame| self.find_block_state(frame, now) != Some(BlockState::Certified));
-        let (origins, io) = &mut self.split_origins(context, route.relay);
-        origins[1].handle_spooled(io, route.token, &frames);
-    }
-
     /// Handles a `message` that names this notary's cell.
     pub fn handle_message(
         &mut self,
@@ -225,7 +216,12 @@ impl Notary {
                 self.route_message(&Context { sender, ..*context }, message)?
             }
             PeerMessage::Spooled { token, frames, .. } => {
-                self.handle_spooled(context, Route { relay: peer, token }, frames)
+                let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
+                let mut frames = Vec::from_iter(iterate_items(&frames).flat_map(Frame::parse));
+                let certified = Some(BlockState::Certified);
+                frames.retain(|frame| self.find_block_state(frame, context.now) != certified);
+                let (origins, io) = &mut self.split_origins(context, peer);
+                origins[1].handle_spooled(io, token, &frames);
             }
             PeerMessage::Heard {
                 frames, link_tags, ..

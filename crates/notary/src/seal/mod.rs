@@ -25,6 +25,7 @@ pub use self::selection::{compare_leaves, list_unsealable};
 use crate::Result;
 use crate::context::SlotIo;
 use crate::endorsement::Endorsement;
+use crate::message::CellMessage::Seal;
 use crate::read::{collect_certificates, store_certificate_page};
 use crate::store::{Store, checkpoint, seals};
 use crate::sync::SyncIo;
@@ -125,14 +126,14 @@ impl Sealer {
                 let segment =
                     is_answered().then(|| self.encode_leaves(io.store, &root, &leaf_indices));
                 let segment = segment.flatten().unwrap_or_default();
-                io.actions.send_seal(slot, SealMessage::Leaves { segment });
+                io.actions.send(slot, Seal(SealMessage::Leaves { segment }));
                 return Ok(());
             }
             SealMessage::GetCertificates { ranges } => {
                 let ranges = (is_answered() && is_proposing).then_some(ranges);
                 let (excerpts, _) = collect_certificates(io, &ranges.unwrap_or_default())?;
                 let testimony = excerpts.into();
-                (io.actions).send_seal(slot, SealMessage::Certificates { testimony });
+                (io.actions).send(slot, Seal(SealMessage::Certificates { testimony }));
                 return Ok(());
             }
             SealMessage::Leaves { segment } => {
@@ -270,7 +271,7 @@ impl Sealer {
         {
             state.limits.decode_after_ms = 0;
             let (id, sealed_count) = (segment.id(), seals::store_seal(io, segment)?);
-            io.actions.broadcast_seal(SealMessage::Announce { id });
+            io.actions.broadcast(Seal(SealMessage::Announce { id }));
             if proposal.is_sufficient && sealed_count > 0 {
                 (self.schedule).record_seal(io.context.now.wall_ms, &id.root, true);
             }

@@ -10,6 +10,7 @@ use super::{SealMessage, uncertified};
 use crate::Result;
 use crate::context::{Context, SlotIo};
 use crate::endorsement::Endorsement;
+use crate::message::CellMessage::Seal;
 use crate::store::seals;
 
 /// A compressed size that only a proposal cut to the file size limit is likely to reach.
@@ -100,7 +101,7 @@ impl Proposal {
         let (root, signature) = (self.statement.root, signer.sign(&digest));
         self.signatures.push(signature.clone());
         self.check_ms = None;
-        (io.actions).broadcast_seal(SealMessage::Endorse { root, signature });
+        (io.actions).broadcast(Seal(SealMessage::Endorse { root, signature }));
     }
 
     /// Gives the decoded segment its signatures. Returns false unless `required_count` of them
@@ -143,7 +144,7 @@ impl Proposal {
                 if !leaf_indices.is_empty() {
                     self.is_awaiting_answer = true;
                     let request = SealMessage::GetLeaves { root, leaf_indices };
-                    io.actions.send_seal(self.proposer, request);
+                    io.actions.send(self.proposer, Seal(request));
                     return false;
                 }
                 partial.take_segment(self.statement.cell)
@@ -251,7 +252,7 @@ impl Proposal {
             if context.now.monotonic_ms > self.received_ms && !self.is_awaiting_answer {
                 self.is_awaiting_answer = true;
                 limits.certificate_request_count += 1;
-                (io.actions).send_seal(self.proposer, SealMessage::GetCertificates { ranges });
+                (io.actions).send(self.proposer, Seal(SealMessage::GetCertificates { ranges }));
             }
             return Ok(Decision::Retry);
         }

@@ -12,6 +12,7 @@ use super::selection::{self, TARGET_SEGMENT_BYTES, truncate_leaves};
 use super::{SealMessage, Sealer, uncertified};
 use crate::Result;
 use crate::context::SlotIo;
+use crate::message::CellMessage::Seal;
 use crate::store::seals;
 
 impl Sealer {
@@ -53,7 +54,7 @@ impl Sealer {
             let leaves = outline_leaves(&statement.root, &segment);
             SealMessage::ProposeOutline { statement, leaves }
         };
-        io.actions.broadcast_seal(message);
+        io.actions.broadcast(Seal(message));
         let contents = Contents::Decoded(segment);
         let mut proposal = Proposal::new(io.context, statement, contents);
         proposal.is_sufficient = reading_count as usize == selected_count;

@@ -185,7 +185,7 @@ impl SlotIo<'_> {
             return Ok(false);
         }
         let open_own_entries = store.ledger.counters().open_own_entries;
-        let number = store.evidence.next_number();
+        let number = store.evidence.next_number;
         let has_changed = match resolved {
             Some(leaves) => store.ledger.apply_resolved(leaves, &scope, number),
             None => self.apply_evidence(&evidence, &scope),
@@ -230,7 +230,7 @@ impl SlotIo<'_> {
         let may_create_rows =
             matches!(evidence, Evidence::Whole(..)) || ledger.has_testimony_capacity(scope);
         let leaves = evidence.parse_leaves().unwrap_or_default();
-        let number = self.store.evidence.next_number();
+        let number = self.store.evidence.next_number;
         ledger.apply_leaves(&leaves, scope, number, may_create_rows, arrival)
     }
 }

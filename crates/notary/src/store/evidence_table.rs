@@ -16,7 +16,8 @@ pub struct EvidenceTable {
     /// Each id with its location and time bucket.
     entries: BTreeMap<u32, (EvidenceId, Location, u32)>,
     numbers: BTreeMap<EvidenceId, u32>,
-    next_number: u32,
+    /// The number that the next [`Self::insert`] assigns.
+    pub(super) next_number: u32,
     /// Testimony from this number on may not be durable, and is shown to nobody.
     committed_count: u32,
     redundant_ids: RecentMap<EvidenceId, (), MAX_REDUNDANT_IDS>,
@@ -74,11 +75,6 @@ impl EvidenceTable {
         self.numbers.contains_key(id)
             || self.numbers.contains_key(&whole_id)
             || self.redundant_ids.contains_key(id)
-    }
-
-    /// Returns the number that the next [`Self::insert`] assigns.
-    pub fn next_number(&self) -> u32 {
-        self.next_number
     }
 
     /// Returns the log location of the testimony `number`.

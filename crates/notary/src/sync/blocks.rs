@@ -14,7 +14,7 @@ use crate::Result;
 use crate::context::SlotIo;
 use crate::ledger::{Admission, IndexRange, RepairBudget, Row, Series, Source};
 use crate::message::{Block, decode_value, encode_value};
-use crate::packed::{compress, decompress, iterate_items, push_item};
+use crate::packed::{MAX_EXPANDED_BYTES, compress, decompress, iterate_items, push_item};
 use crate::store::{LogRecord, push_stored_block};
 
 /// The most blocks in an item.
@@ -215,8 +215,9 @@ impl ItemSet for ReadingSet {
             return Ok(Outcome::Postponed);
         };
         let leaves = columns.decode().unwrap_or_default();
-        let lengths = decompress(lengths).and_then(|bytes| decode_value::<Vec<u16>>(&bytes));
-        let (mut lengths, mut blocks) = (lengths.unwrap_or_default().into_iter(), Vec::new());
+        let lengths = decompress(lengths, MAX_EXPANDED_BYTES).unwrap_or_default();
+        let mut lengths = decode_value::<Vec<u16>>(&lengths).into_iter().flatten();
+        let mut blocks = Vec::new();
         for leaf in (leaves.iter().take(MAX_BLOCKS)).flat_map(|leaf| LeafRef::parse(leaf)) {
             let entries = leaf.iter().zip(&mut lengths);
             for ((reading, _), length) in entries.take(MAX_BLOCKS - blocks.len()) {

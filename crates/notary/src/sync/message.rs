@@ -6,7 +6,7 @@ use pastnet_protocol::TrafficClass;
 use serde::{Deserialize, Serialize};
 
 use crate::message::encode_value;
-use crate::packed::{compress, decompress, iterate_items, push_item};
+use crate::packed::{MAX_EXPANDED_BYTES, compress, decompress, iterate_items, push_item};
 
 /// The size at which a part of a large item ends: 1.5 s of what a 256 kbit/s uplink has left.
 pub const CHUNK_BYTES: usize = 32 << 10;
@@ -85,7 +85,7 @@ impl SyncBody {
     /// Returns the packed items of [`Self::Items`], or nothing.
     pub fn unpack_items(&self) -> Vec<u8> {
         match self {
-            Self::Items(items) => decompress(items).unwrap_or_default(),
+            Self::Items(items) => decompress(items, MAX_EXPANDED_BYTES).unwrap_or_default(),
             _ => Vec::new(),
         }
     }

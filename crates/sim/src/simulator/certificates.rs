@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use pastnet_evidence::Hash;
 use pastnet_notary::message::{CellMessage, CompactTestimony, PeerMessage};
-use pastnet_notary::packed::decompress;
+use pastnet_notary::packed::{MAX_EXPANDED_BYTES, decompress};
 use pastnet_protocol::bytes::ByteReader;
 use pastnet_protocol::{Fragment, SensorId, StationId};
 
@@ -79,7 +79,7 @@ impl CertificateProbe {
         let slot_bit = 1 << registry.get_tenure(cell, sender)?.slot.0;
         let quorum = registry.parameters().quorum;
         let sensors = context.topology.list_cell_sensors(cell);
-        let compact_leaves = decompress(&compact_leaves)?;
+        let compact_leaves = decompress(&compact_leaves, MAX_EXPANDED_BYTES)?;
         let mut reader = ByteReader::new(&compact_leaves);
         let mut number = 0u32;
         while !reader.is_empty() {
