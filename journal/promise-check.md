@@ -394,6 +394,38 @@ answer with a tainted row was 60.2 s. That includes waiting for a reading to tai
 release has no promise check with real partitions or power cuts. Three later changes to the save path and to seals (`0d80b31`, `7e54338`, `1855709`) are in
 none of these runs. Nor are series records with captured stations, meter changes, totals, the summaries of derived variables and the ids in the `rating` column.
 
+### Repeat after the last fixes
+
+Another model instance that wrote none of the system made one run of each kind with the code of `27922e2`, one after the other, with unchanged rules and
+the sizes above. `record.py` had 373 faults in cells, 2 blackouts, 2 replacements and 5 faults of the replica. The hostile run had the three link profiles.
+
+| | `record.py` | Hostile |
+|---|---|---|
+| Readings acked; lookups | 898,337; 5,456,763 | 953,730; 2,833,808 |
+| Rows | 5,678,969 | 6,793,246 |
+| Forged readings; verified while undeclared | 1,318; 78 | 6,813; 3,430 |
+| Declarations; by a cell; tainted rows | 107; 48; 168,749 | 112; 6; 47,256 |
+| Lookups of verified readings | 4,369,922 | 1,837,918 |
+| Answers without a quorum | 4,238 | 337 |
+| Series records; withdrawn; rows that they affect | 162; 32; 129,183 | none |
+| Violations | **15,465 `quorum` and 1,447,222 `time_bounds`**; 0 in the corrected record, with all 54 mutations detected | 0, in both checkers |
+
+**The record stated faults that had not happened.** The machine lacked libfaketime, and the dynamic linker only warns of that. So 46 clock jumps were plain restarts
+of a cell, recorded as outages, and the restarted fleet's clock was right, although the checker corrected it by an hour. Those 46 `outage` events were removed, the
+fleet's offset was set to 0, and the record was checked again. The run was not repeated, so it checks no wrong clock. `record.py` still does not test for the library.
+
+**Liveness has little margin.** In the hostile run, catch-ups in cells with an injecting station took up to 210 s; the final queries start 260 s after the blackout.
+81.8% of honest readings were seen within 60 s, and 51 unacked ones were lost. A rehearsal at `ab580dc`, at a load average of about 200 and with two further outages,
+**failed**: 94 `liveness` reports, 9 in the scenario's checker, and no other violation. Honest members needed up to 273 s to catch up, and one sensor's backlog got its
+ack 214 s after later readings. That schedule was not run on the final code.
+
+**Review.** The same instance read the changes to catch-up, acks, seals, write-backs and the disk fault injector, and confirmed one defect with a test. If `keys/` and `data/`
+were rolled back together, the disk turned stale during its catch-up, but the copies that it had finished as an intact one still counted. It could then answer without
+blocks that it had acked. `a842dd6` fixes that. The review missed that `05f682d` delayed recovery from an outage; a scenario showed it, and it was reverted.
+
+**Not checked.** [Separate machines](separate-machines.md#release-040), and so real partitions and power cuts. Wrong clocks outside the scenario's own faults. Series records
+with captured stations, meter changes and totals.
+
 ## As a new user
 
 From a fresh clone, with a prebuilt binary: the demo, the README's commands, spreadsheets, and some 45 typical mistakes. These

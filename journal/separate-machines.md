@@ -106,3 +106,11 @@ Machines of the same sizes, the same kinds of fault and the same `quorum` rule; 
 Three replacements succeeded on the first attempt, in 5 to 16 s. The hostile run's second one overlapped two partitions and the scenario's blackout,
 and succeeded on the third attempt, after 83 s. 88.3% of that run's honest readings verified within 60 s, the jams and outages included; on one machine it was 93.6%.
 The times of the outside faults were chosen anew, so the 88.3% is not comparable with the earlier runs' figures.
+
+## Release 0.4.0
+
+**No promise check ran on separate machines.** The first attempt lacked its files. The second was cancelled before it started, to leave the machines' budget to other runs.
+
+Its scripts were rehearsed on one machine at `ab580dc`: seven `--stations-on` processes on loopback addresses, and `basin-everything.toml` on the three link profiles without
+its `replace` fault. One host was killed for 15 s, and all were killed 5 s before the scenario's own blackout. There was no partition, and SIGKILL keeps unsynced writes. That run failed
+on `liveness` alone; see [promise-check.md](promise-check.md#repeat-after-the-last-fixes). Its history had 1.5 GB, or 64 MB after `zstd -9 --long=28`.
