@@ -32,6 +32,8 @@ histories of seeds 0 to 299 identical, byte for byte.
 | `SlotId` in place of `u8` | 16,513 |
 | The sender of a message is in the `Context`, and the relay in `OriginIo` | 16,393 |
 
+Later fixes added lines again. One decoder of key files and the removal of four wrappers with one use brought the crate to 16,444, exactly 2,000 below 0.2.0.
+
 Most of the gain is fewer parameters and layers, and named intermediate values where an expression had spanned several lines. About 25 lines moved
 to `evidence::encoding`, which three crates now share.
 

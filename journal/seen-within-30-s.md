@@ -36,6 +36,15 @@ each of 8 gateways on one of 3. In 270 s the sensors took 27,005,336 readings an
   many as inject candidates and fake acks. Two of them had acks for their later readings and none for the earlier ones. A query showed as many verified rows
   as those 113 had taken, and 252 pending ones, probably injected. When they verified is unknown. [unacked-ranges.md](unacked-ranges.md) has two causes.
 
+## A smaller cluster could not carry a million sensors
+
+27922e2 without link-time optimization, with the stations and sensors on 10 machines of 8 cores instead of 12, and two gateways on each of four machines with 4 cores.
+The size followed from the remaining budget, and the hosts' need had not been measured. After 130 s they were 0 to 14% idle, at load averages of 41 to 73. On four of them
+the stations had not started when the sensors did.
+
+The feeds fell behind: one gateway delivered 3,700 verified readings/s in its first minute, against 12,500 taken, and 19,000 in its last. The fleets had not ended at the time
+limit, 110 s after their last readings were due, so their histories were lost and **the run has no score**. It would have missed the floor. Whether the hosts alone explain that is unknown.
+
 ## Regressions
 
 - Backhaul bytes per reading in `measure.py --outage` rose from 240, 254 and 317 to 354, 389 and 421. A window of 3 has 7.5 more bytes of
