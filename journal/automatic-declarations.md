@@ -87,6 +87,9 @@ and showed four causes. A long fork hides them all, because its next window gets
 | A window was checked once, before its conflict was certified | It is checked again every 10 s | 52 of 800 to 1 of 8,400 |
 | A vouch counted only if its reading was dated after the last restart | It counts unless it was restored from testimony | 0 of 2,400 |
 
+Seed 43713 showed a fifth. The cache was skipped once a sensor counted as forked, which a slot also learns without a finding of its own. Two honest slots of four
+then lost each window before its last block arrived. The cache is now skipped only if the sensor is declared too.
+
 Keeping the conflicts as rows for ten minutes also closed the second gap, but forged blocks then kept their origin's quota after the seal.
 
 A slot that vouched before a restart still needs the certificate. If only a captured member's testimony completes it, the fork is declared once a reader has written it back.

@@ -166,12 +166,12 @@ impl Series {
 
     /// Caches the conflicts that are about to be pruned, because an uncertified seal holds no witness.
     pub(super) fn cache_conflicts(&self, state: &mut CellState) {
-        for row in self.rows.iter().filter(|_| !self.has_forked) {
-            if row.has(flag::IN_UNCERTIFIED_SEAL) && self.is_conflict(row) {
-                let cache = &mut state.alarms.cached_conflicts[usize::from(row.source.get_slot())];
-                cache.drain(..cache.len().saturating_sub(MAX_CACHED_CONFLICTS - 1));
-                cache.push((self.sensor, row.clone()));
-            }
+        let is_declared = self.has_forked && self.deadlines.get_compromise_time_ms().is_some();
+        let is_pruned = |row: &&Row| row.has(flag::IN_UNCERTIFIED_SEAL) && self.is_conflict(row);
+        for row in self.rows.iter().filter(|_| !is_declared).filter(is_pruned) {
+            let cache = &mut state.alarms.cached_conflicts[usize::from(row.source.get_slot())];
+            cache.drain(..cache.len().saturating_sub(MAX_CACHED_CONFLICTS - 1));
+            cache.push((self.sensor, row.clone()));
         }
     }
 }
