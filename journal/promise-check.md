@@ -412,7 +412,7 @@ the sizes above. `record.py` had 373 faults in cells, 2 blackouts, 2 replacement
 
 **The record stated faults that had not happened.** The machine lacked libfaketime, and the dynamic linker only warns of that. So 46 clock jumps were plain restarts
 of a cell, recorded as outages, and the restarted fleet's clock was right, although the checker corrected it by an hour. Those 46 `outage` events were removed, the
-fleet's offset was set to 0, and the record was checked again. The run was not repeated, so it checks no wrong clock. `record.py` still does not test for the library.
+fleet's offset was set to 0, and the record was checked again. The run was not repeated, so it checks no wrong clock. `record.py` now refuses to run without the library.
 
 **Liveness has little margin.** In the hostile run, catch-ups in cells with an injecting station took up to 210 s; the final queries start 260 s after the blackout.
 81.8% of honest readings were seen within 60 s, and 51 unacked ones were lost. A rehearsal at `ab580dc`, at a load average of about 200 and with two further outages,

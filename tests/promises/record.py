@@ -17,7 +17,7 @@ from pathlib import Path
 
 from clients import Clients
 from faults import FaultInjector
-from recorded_cluster import YEAR_S, Cluster, get_time_ms
+from recorded_cluster import YEAR_S, Cluster, check_clock_injection, get_time_ms
 from series_operator import SeriesOperator
 
 FIRST_PORT = 10_000
@@ -312,6 +312,7 @@ def main() -> None:
         provision_deployment(arguments)
     if arguments.provision:
         return
+    check_clock_injection()
     cluster = Cluster(arguments.binary, arguments.directory)
     try:
         limit_flag = f"--max-delivery-delay={MAX_DELIVERY_DELAY_MS}ms"

@@ -32,6 +32,14 @@ def get_wrong_clock_environment(offset_s: int) -> dict[str, str]:
     return {**os.environ, **variables, "DONT_FAKE_MONOTONIC": "1"}
 
 
+def check_clock_injection() -> None:
+    """Raises unless a wrong clock takes effect: the linker only warns of a missing library."""
+    environment = get_wrong_clock_environment(YEAR_S)
+    time_s = int(subprocess.check_output(["date", "+%s"], env=environment))
+    if time_s < time.time() + YEAR_S / 2:
+        raise RuntimeError(f"{FAKETIME_LIBRARY} has no effect; install the package faketime")
+
+
 class Cluster:
     """Thread-safe. `directory` holds `deployment` and receives `record`."""
 
