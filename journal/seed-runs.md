@@ -176,3 +176,9 @@ stragglers. New certificates now start a round at once.
 
 The same build drained `backhaul-outage-45m` in 612 s, over its limit, because the sensor avoided origins that had failed a backlog frame. That change
 was reverted after the seed run, and 54033 fails without it too.
+
+## Repeat for release 0.4.0
+
+At 27922e2 and cfddd80, which differ by a refactoring, seeds 0 to 54,999 and 66,000 to 99,999 had one failure: 43713, whose cell never declared a clone.
+[automatic-declarations.md](automatic-declarations.md) has the fix, which acts only on a forked sensor. With it, at adceb5d, all seeds up to 99,999 with a theft
+and those from 55,000 to 65,999 passed: 39,216 in all. The other 60,784 were not run again.

@@ -147,4 +147,4 @@ counted. They now restart.
 - **A catch-up competes with the backlog on narrow uplinks.** After a blackout of a cell with an injector, its six honest members needed 14 to 99 s and 0.2 to 1 MB each,
   against 23 to 118 s before. A rehearsal of `basin-everything` on the link profiles took 200 to 273 s before these changes, and was not repeated.
 
-No real soak of these changes has finished yet.
+A real soak of these changes stopped after 13 minutes without a report, probably because it was killed. None has finished.
