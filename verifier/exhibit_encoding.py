@@ -39,6 +39,18 @@ def decode_base64(text: str) -> bytes:
     return data
 
 
+def decode_hex(text: str) -> bytes:
+    """Unlike bytes.fromhex, it accepts no white space."""
+    return base64.b16decode(text, casefold=True)
+
+
+def normalize_digest(text: str) -> str:
+    """Returns the one spelling of a 32-byte id, key or digest that may be compared as text."""
+    digest = decode_hex(text)
+    require(len(digest) == 32, f"the digest {text!r} has {len(digest)} bytes, expected 32")
+    return digest.hex()
+
+
 def create_object(members: list[tuple[str, Any]]) -> Json:
     require(len(dict(members)) == len(members), "a JSON object has a key twice")
     return dict(members)

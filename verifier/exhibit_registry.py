@@ -19,8 +19,10 @@ from exhibit_encoding import (
     JsonValue,
     compute_proof_root,
     decode_base64,
+    decode_hex,
     get_integer,
     hash_parts,
+    normalize_digest,
     parse_json,
     require,
     verify_ed25519,
@@ -49,6 +51,28 @@ class Record(NamedTuple):
 
 WITHHELD = object()
 CAUSES = ("fork", "tamper")
+# The members of a header that hold an id, a key or a digest, or a list of them.
+DIGEST_MEMBERS = {"key", "signing_root", "record", "declaration", "supersedes"}
+DIGEST_LIST_MEMBERS = {"records", "retained_records", "listed_records"}
+DIGEST_LIST_MEMBERS |= {"roots", "listed_roots", "root_list_ids"}
+
+
+def normalize_digests(value: JsonValue) -> JsonValue:
+    """Returns a copy of value in which equal ids, keys and digests are equal strings."""
+    if isinstance(value, list):
+        return [normalize_digests(item) for item in value]
+    if not isinstance(value, dict):
+        return value
+    members: Json = {}
+    for key, item in value.items():
+        if key in DIGEST_MEMBERS and isinstance(item, str):
+            members[key] = normalize_digest(item)
+        elif key in DIGEST_LIST_MEMBERS:
+            require(isinstance(item, list), f"the member {key!r} is not a list")
+            members[key] = [normalize_digest(text) for text in item]
+        else:
+            members[key] = normalize_digests(item)
+    return members
 
 
 def convert_version_1(kind: str, value: JsonValue) -> tuple[str, Any, list[Any]]:
@@ -79,7 +103,7 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
     if b"\t" in content and content.endswith(b"]}}"):
         head, tail = content[:-3].split(b"\t", 1)
         skeleton, texts = head + b"]}}", tail.split(b",\t")
-    document = parse_json(skeleton)
+    document = normalize_digests(parse_json(skeleton))
     if document["version"] == 1 and not texts:
         ((kind, value),) = document["body"].items()
         record_id = hash_parts(b"pastnet/record-id/v1", signer, content)
@@ -105,7 +129,7 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
 
 def parse_cell_record(content: bytes) -> Record:
     """Returns an attestation or a declaration with its proof, which is not yet verified."""
-    document = parse_json(content)
+    document = normalize_digests(parse_json(content))
     if document["version"] == 3:
         value = document["header"]["attestation"]
         proof = value | {"endorsements": document["body"]["attestation"]}
@@ -398,9 +422,7 @@ class Registry:
 
         def verify_hex(signature: Json, digest: bytes) -> None:
             keys = "key_proof", "bytes"
-            encoded = {
-                key: base64.b64encode(bytes.fromhex(signature[key])).decode() for key in keys
-            }
+            encoded = {key: base64.b64encode(decode_hex(signature[key])).decode() for key in keys}
             self.verify_signature(signature | encoded, digest)
 
         def has_enough_slots(signatures: list[Json]) -> bool:

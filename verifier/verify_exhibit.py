@@ -14,6 +14,8 @@ Exit code 0: accepted. 1: rejected. 3: the rows match the evidence, but see the 
 
 import argparse
 import re
+import stat
+import struct
 import sys
 import zipfile
 import zlib
@@ -60,6 +62,9 @@ VERSION_2_FILES += ["evidence-format.md", "verdicts.md"]
 VERSION_3_MODULES = "encoding", "registry", "verdicts", "frozen_verdicts", "totals"
 VERSION_3_FILES = [f"exhibit_{name}.py" for name in VERSION_3_MODULES]
 VERSION_4_FILES = ["exhibit_series.py", "series-format.md"]
+ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES
+ALL_FILES += ["totals.csv", "SHA256SUMS"]
+SHORT_NAME = r"[^~]{0,6}~[0-9].{0,4}"  # Windows gives each file such a second name.
 COLUMNS = "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at"
 COLUMNS += ",clock_error_ms"
 
@@ -98,6 +103,38 @@ def check_text_form(name: str, start: bytes) -> None:
         raise UnreadableError(f"{name} has converted line endings or a byte order mark")
 
 
+def list_entry_names(entry: zipfile.ZipInfo) -> Iterator[str]:
+    """Yields the name in the header of entry, and that of each Info-ZIP Unicode Path field."""
+    yield entry.orig_filename
+    fields = BytesIO(entry.extra)
+    while len(header := fields.read(4)) == 4:
+        field_id, length = struct.unpack("<HH", header)
+        content = fields.read(length)
+        if field_id == 0x7075:
+            yield content[5:].decode(errors="replace")
+
+
+def is_exhibit_file_alias(name: str) -> bool:
+    """Returns whether some file system could take the last component of name for an exhibit's."""
+    components = re.split(r"[/\\]", name.upper().lower())
+    last = next((item for item in reversed(components) if item not in ("", ".")), "")
+    reserved = {item.lower() for item in ALL_FILES}
+    parts = (re.sub(r"[^\w!-~]", "", part).rstrip(".") for part in re.split("[:\0]", last))
+    return any(part in reserved or re.fullmatch(SHORT_NAME, part) for part in parts)
+
+
+def check_zip_entries(entries: list[zipfile.ZipInfo], prefix: str) -> None:
+    """Raises ValueError if an entry could be unpacked over, or instead of, an exhibit's file."""
+    own_names = {prefix + name for name in ALL_FILES}
+    for entry in entries:
+        names = set(list_entry_names(entry))
+        is_own = len(names) == 1 and names <= own_names
+        is_alias = not is_own and any(map(is_exhibit_file_alias, names))
+        is_link = stat.S_ISLNK(entry.external_attr >> 16)
+        message = f"the ZIP entry {entry.filename!r} could replace a file of the exhibit"
+        require(not is_alias and not is_link, message)
+
+
 class ExhibitFiles:
     """The files of an exhibit: in a ZIP file, in a directory, or in a directory's subdirectory."""
 
@@ -113,6 +150,8 @@ class ExhibitFiles:
         if len(headers) != 1:
             raise UnreadableError(f"{path} holds {len(headers)} files named exhibit.json")
         self.prefix = headers[0].removesuffix("exhibit.json")
+        if self.archive:
+            check_zip_entries(self.archive.infolist(), self.prefix)
 
     def open_file(self, name: str) -> BufferedReader:
         path = self.prefix + name

@@ -12,6 +12,7 @@ use zip::ZipArchive;
 
 use crate::format::HEADER_FILE;
 use crate::hashing_reader::read_and_hash;
+use crate::zip_entries::check_zip_entries;
 
 /// The limit for the files that are read whole.
 pub(crate) const MAX_WHOLE_FILE_BYTES: u64 = 256 << 20;
@@ -123,7 +124,9 @@ impl ExhibitFiles {
             let prefixes = (zip.file_names().flatten())
                 .filter_map(|name| Some(name.strip_suffix(HEADER_FILE)?.to_owned()))
                 .filter(|prefix| prefix.is_empty() || prefix.ends_with('/'));
-            Location::Zip(path.to_owned(), select_only(path, prefixes.collect())?)
+            let prefix: String = select_only(path, prefixes.collect())?;
+            check_zip_entries(&zip, open_file(path)?, &prefix)?;
+            Location::Zip(path.to_owned(), prefix)
         };
         Ok(Self {
             location,

@@ -28,6 +28,7 @@ mod total_changes;
 pub mod totals;
 mod verifier;
 mod version1;
+mod zip_entries;
 
 pub use anchors::Anchors;
 pub use files::Unreadable;

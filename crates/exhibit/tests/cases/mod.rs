@@ -1,6 +1,7 @@
 //! Good and bad exhibits. The tests check them with the Rust verifier, and the example
 //! `generate_cases` writes them out for other verifiers.
 
+mod aliases;
 pub mod builder;
 mod cell_records;
 mod dispute;
@@ -127,6 +128,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     genuine::add_cases(&mut writer);
     gauge::add_cases(&mut writer);
     tampered::add_cases(&mut writer);
+    aliases::add_cases(&mut writer);
     cell_records::add_cases(&mut writer);
     sites::add_cases(&mut writer);
     writer.add_case(
