@@ -26,9 +26,10 @@ impl Session {
     pub fn confirm_time(&self, time_ms: u64, timeout: Duration) -> Result<ConfirmationReport> {
         let registry = self.get_registry();
         let key = self.deployment.load_operator_key()?;
-        let confirmation = TimeConfirmation::sign(&key, &registry.fingerprint(), time_ms);
-        let request = Request::ConfirmTime(confirmation);
         let send_request = async |station: &StationId| {
+            let confirmation =
+                TimeConfirmation::sign(&key, &registry.fingerprint(), *station, time_ms);
+            let request = Request::ConfirmTime(confirmation);
             let response = tokio::time::timeout(timeout, self.client.request(*station, &request));
             let name = get_station_name(&registry, *station);
             match response.await {

@@ -15,7 +15,7 @@ pub const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
 const SAMPLE_LIFETIME_INTERVALS: u64 = 6;
 const MIN_SAMPLE_LIFETIME_MS: u64 = 30_000;
 /// Bounds widen by one part in this many of their age: two clocks that NTP slews by 500 ppm each.
-const DRIFT_DIVISOR: u64 = 1000;
+pub const DRIFT_DIVISOR: u64 = 1000;
 
 /// Bounds on a peer's wall time minus this station's monotonic time, so that a jump of the local
 /// wall clock shows at once.

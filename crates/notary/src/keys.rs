@@ -5,25 +5,20 @@
 use std::sync::Arc;
 
 use pastnet_evidence::{
-    KEY_PERIOD_MS, Record, Signer, Tenure, decode_records, get_key_period, get_period_start_ms,
+    Record, Signer, Tenure, decode_records, get_key_period, get_period_start_ms,
 };
 use pastnet_protocol::{CellId, SlotSecret};
 use pastnet_storage::FileSystem;
 use pastnet_storage::config_files::decode_key;
 use pastnet_storage::key_files::{
-    REGISTRY_FILE, SIGNER_FILE, get_slot_file_name, read_confirmed_time,
+    REGISTRY_FILE, SIGNER_FILE, get_slot_file_name, take_confirmed_time,
 };
 use zeroize::Zeroizing;
 
 use crate::marks::MarkStore;
+use crate::time_mark::TimeMark;
 use crate::{FatalError, Now, Result};
 
-/// How far a plausible wall clock may be ahead: 7 days after the end of the last key period. All
-/// stations of a cell can share one wrong time source, so their agreement does not justify a larger
-/// step: key evolution is irreversible, and sensors adopt the time in an ack.
-const MAX_FORWARD_STEP_MS: u64 = 7 * 86_400_000 + KEY_PERIOD_MS;
-/// How far a plausible wall clock may be behind.
-const MAX_BACKWARD_STEP_MS: u64 = KEY_PERIOD_MS;
 /// An operator's confirmation applies only to a wall clock within this distance of it.
 pub const MAX_CONFIRMATION_OFFSET_MS: u64 = 600_000;
 
@@ -32,6 +27,7 @@ pub(crate) struct KeyStore {
     pub signer: Signer,
     /// The last confirmed time, or else the start of the signing key's period.
     trusted_time: Now,
+    time_mark: TimeMark,
     /// False from a start with an implausible clock until the time is confirmed.
     may_evolve: bool,
     pub marks: MarkStore,
@@ -43,10 +39,12 @@ impl KeyStore {
             .map_err(|error| create_key_file_error(SIGNER_FILE, error))?;
         let marks = MarkStore::open(file_system.clone())?;
         let wall_ms = get_period_start_ms(signer.period());
+        let trusted_time = Now { wall_ms, ..now };
         let mut keys = Self {
+            time_mark: TimeMark::open(&*file_system, trusted_time)?,
             file_system,
             signer,
-            trusted_time: Now { wall_ms, ..now },
+            trusted_time,
             may_evolve: false,
             marks,
         };
@@ -77,13 +75,13 @@ impl KeyStore {
 
     /// Returns true if a quorum's agreement is enough to accept the wall clock.
     pub fn is_clock_plausible(&self, now: Now) -> bool {
-        let time_ms = self.get_trusted_time_ms(now);
-        (time_ms.saturating_sub(MAX_BACKWARD_STEP_MS)..=time_ms + MAX_FORWARD_STEP_MS)
-            .contains(&now.wall_ms)
+        (self.time_mark).is_clock_plausible(now, self.get_trusted_time_ms(now))
     }
 
     /// Accepts `now` as the true time, because a quorum or an operator has confirmed it.
     pub fn confirm_time(&mut self, now: Now) -> Result<()> {
+        (self.time_mark).record_confirmation(now, self.is_clock_plausible(now));
+        self.time_mark.save_if_due(&*self.file_system, now)?;
         (self.trusted_time, self.may_evolve) = (now, true);
         self.evolve_signer(now)
     }
@@ -99,13 +97,12 @@ impl KeyStore {
         Ok(is_agreeing)
     }
 
-    /// Applies a confirmation from the keys directory, and erases the keys of ended periods.
+    /// Applies a confirmation from the keys directory once, and erases the keys of ended periods.
     pub fn run_maintenance(&mut self, now: Now) -> Result<()> {
-        if !self.is_clock_plausible(now)
-            && let Some(time_ms) = read_confirmed_time(&*self.file_system)?
-        {
+        if let Some(time_ms) = take_confirmed_time(&*self.file_system)? {
             self.apply_confirmation(time_ms, now)?;
         }
+        self.time_mark.save_if_due(&*self.file_system, now)?;
         self.evolve_signer(now)
     }
 

@@ -32,6 +32,7 @@ mod sync;
 #[cfg(test)]
 mod test_support;
 mod testimony;
+mod time_mark;
 mod tuning;
 
 pub use clock::MAX_CLOCK_OFFSET_MS;

@@ -1,7 +1,7 @@
 //! The high-water marks in the keys directory, by which a restored data directory shows as stale.
 //!
-//! `marks` is replaced when a flag changes. `marks.recent` is overwritten after every commit, which
-//! survives anything but a power loss, and is synced once per testimony interval.
+//! `marks` is replaced when a flag changes. `marks.recent` is overwritten and synced after every commit.
+//! A mark is thus never ahead of its log, and never behind a record that the station has confirmed.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::{Hash, hash_leaf};
 use pastnet_protocol::CellId;
-use pastnet_storage::{File, FileSystem};
+use pastnet_storage::{File, FileSystem, Log};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -21,6 +21,8 @@ const RECENT_FILE: &str = "marks.recent";
 /// A power loss can tear a longer write, so longer marks are saved in [`DURABLE_FILE`].
 const SECTOR_BYTES: usize = 512;
 const MARKS_VERSION: u8 = 1;
+/// More records than any copy of a log can hold beyond its mark.
+const SEQUENCE_GAP: u64 = 1 << 32;
 
 /// How many records each log of the data directory is known to have committed.
 #[derive(Default, Serialize, Deserialize)]
@@ -48,7 +50,6 @@ struct MarkFiles {
     /// The contents of [`DURABLE_FILE`].
     durable_bytes: Vec<u8>,
     marks: Marks,
-    has_unsynced_sequences: bool,
 }
 
 impl MarkStore {
@@ -73,13 +74,16 @@ impl MarkStore {
             decode_versioned(MARKS_VERSION, encoded)
                 .filter(|_| compute_checksum(&durable_bytes, encoded) == *checksum)
         });
-        Ok(Self(Arc::new(Mutex::new(MarkFiles {
+        let mut files = MarkFiles {
             file_system,
             recent_file,
             durable_bytes,
             marks: recent.unwrap_or(durable),
-            has_unsynced_sequences: false,
-        }))))
+        };
+        // A crashed process may have left marks that are readable but not durable.
+        files.file_system.sync_directory("")?;
+        files.save_sequences()?;
+        Ok(Self(Arc::new(Mutex::new(files))))
     }
 
     pub fn get_registry_sequence(&self) -> u64 {
@@ -90,7 +94,7 @@ impl MarkStore {
         self.lock_files().marks.slots.get(&cell).copied()
     }
 
-    /// Records the `sequence` of the log of `cell`, or else of the registry, without a sync. Call it
+    /// Durably records the `sequence` of the log of `cell`, or else of the registry. Call it
     /// before anything that depends on the committed records is sent.
     pub fn record_commit(&self, cell: Option<CellId>, sequence: u64) -> Result<()> {
         let files = &mut *self.lock_files();
@@ -99,8 +103,7 @@ impl MarkStore {
             None => &mut files.marks.registry_sequence,
         };
         if std::mem::replace(recorded, sequence) != sequence {
-            files.has_unsynced_sequences = true;
-            files.recent_file.write_at(0, &files.encode_recent())?;
+            files.save_sequences()?;
         }
         Ok(())
     }
@@ -119,22 +122,21 @@ impl MarkStore {
             .try_for_each(|cell| self.update_slot_mark(cell, |mark| mark.is_stale = true))
     }
 
-    /// Makes the sequences durable if they changed.
-    pub fn sync_sequences(&self) -> Result<()> {
-        let mut files = self.lock_files();
-        match std::mem::take(&mut files.has_unsynced_sequences) {
-            true if files.encode_recent().len() > SECTOR_BYTES => files.save_durably(),
-            true => Ok(files.recent_file.sync()?),
-            false => Ok(()),
-        }
-    }
-
     fn lock_files(&self) -> MutexGuard<'_, MarkFiles> {
         (self.0.lock()).expect("only the station's thread holds the marks")
     }
 }
 
 impl MarkFiles {
+    fn save_sequences(&mut self) -> Result<()> {
+        let bytes = self.encode_recent();
+        if bytes.len() > SECTOR_BYTES {
+            return self.save_durably();
+        }
+        self.recent_file.write_at(0, &bytes)?;
+        Ok(self.recent_file.sync()?)
+    }
+
     fn save_durably(&mut self) -> Result<()> {
         let bytes = encode_versioned(MARKS_VERSION, &self.marks);
         if bytes != self.durable_bytes {
@@ -154,7 +156,16 @@ impl MarkFiles {
     }
 }
 
-/// Covers `durable_bytes` too, because a catch-up can lower a sequence.
+/// Continues a `log` that is shorter than `mark_sequence` after it, so that every earlier copy of the
+/// log stays shorter than all later marks. The log counts as damaged until its present files are removed.
+pub(crate) fn skip_lost_sequences(log: &mut Log, mark_sequence: u64) -> Result<()> {
+    if log.sequence() < mark_sequence {
+        log.rotate_to_sequence(mark_sequence + SEQUENCE_GAP)?;
+    }
+    Ok(())
+}
+
+/// Covers `durable_bytes` too, because the flags in an older [`RECENT_FILE`] must not override them.
 fn compute_checksum(durable_bytes: &[u8], recent_bytes: &[u8]) -> Hash {
     hash_leaf(&[durable_bytes, recent_bytes].concat())
 }
@@ -166,13 +177,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn synced_sequence_survives_a_torn_later_write() {
+    fn sequence_survives_a_power_loss_during_a_later_commit() {
         for seed in 0..50 {
             let keys = MemoryFileSystem::new(seed);
             let marks = MarkStore::open(Arc::new(keys.clone())).unwrap();
             marks.record_commit(None, 5).unwrap();
-            marks.sync_sequences().unwrap();
-            marks.record_commit(None, 300).unwrap();
+            keys.fail_calls_after(1);
+            assert!(marks.record_commit(None, 300).is_err());
+            keys.clear_faults();
             keys.lose_power(PowerLoss::Tear);
             let marks = MarkStore::open(Arc::new(keys)).unwrap();
             assert!([5, 300].contains(&marks.get_registry_sequence()));

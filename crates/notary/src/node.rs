@@ -128,7 +128,7 @@ impl Node {
         }
         let context = &notary.create_context(station, now);
         let result = handler(notary, context)?;
-        notary.finish_input(context, &station.keys.marks)?;
+        notary.finish_input(context);
         for station in notary.actions.stalled_stations.drain(..) {
             (self.outbox.outputs).push_back(Output::Disconnect { station });
         }
@@ -279,9 +279,9 @@ impl Node {
 
     fn confirm_time(&mut self, confirmation: &TimeConfirmation) -> Result<Response> {
         let (now, time_ms) = (self.station.now, confirmation.time_ms);
-        if !confirmation.is_authorized(self.station.registry()) {
+        if !confirmation.is_authorized(self.station.registry(), self.station.config.station) {
             return Ok(refuse_request(
-                "the confirmation is not signed by a current operator key",
+                "the confirmation is not signed for this station by a current operator key",
             ));
         } else if self.station.keys.apply_confirmation(time_ms, now)? {
             return Ok(Response::Stored);

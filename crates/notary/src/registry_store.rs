@@ -12,7 +12,7 @@ use pastnet_storage::key_files::REGISTRY_FILE;
 use pastnet_storage::{FileSystem, Log};
 
 use crate::keys::{KeyStore, create_key_file_error};
-use crate::marks::MarkStore;
+use crate::marks::{MarkStore, skip_lost_sequences};
 use crate::{FatalError, NodeConfig, Result};
 
 const LOG_DIRECTORY: &str = "registry";
@@ -43,13 +43,16 @@ impl RegistryStore {
             let reason = error.map_or("it defines no cell".to_owned(), |error| error.to_string());
             return Err(create_key_file_error(REGISTRY_FILE, reason));
         }
-        if recovery.is_damaged || log.sequence() < keys.marks.get_registry_sequence() {
+        let mark_sequence = keys.marks.get_registry_sequence();
+        if recovery.is_damaged || log.sequence() < mark_sequence {
             (keys.marks).mark_all_stale(list_station_cells(&registry, config.station))?;
+            skip_lost_sequences(&mut log, mark_sequence)?;
             let file_number = log.rotate()?;
             log.append(&encode_records(registry.list_records()));
             log.remove_files_before(file_number)?;
-            keys.marks.record_commit(None, log.sequence())?;
         }
+        // A crash can leave records beyond the mark, and this process confirms them without a write.
+        keys.marks.record_commit(None, log.sequence())?;
         Ok(Self {
             digests: compute_digests(&registry),
             registry,

@@ -6,7 +6,8 @@ use pastnet_protocol::CellId;
 
 use crate::FileSystem;
 
-const CONFIRMED_TIME_FILE: &str = "confirmed-time";
+/// Not `confirmed-time`: releases up to 0.4.0 left that file in place after they had applied it.
+const CONFIRMED_TIME_FILE: &str = "time-confirmation";
 const TIME_FILE_VERSION: u8 = 1;
 
 /// The file with [`pastnet_evidence::Signer::to_bytes`].
@@ -24,9 +25,15 @@ pub fn write_confirmed_time(keys: &dyn FileSystem, time_ms: u64) -> std::io::Res
     write_time_file(keys, CONFIRMED_TIME_FILE, time_ms)
 }
 
-/// Returns the time that [`write_confirmed_time`] last wrote.
-pub fn read_confirmed_time(keys: &dyn FileSystem) -> std::io::Result<Option<u64>> {
-    read_time_file(keys, CONFIRMED_TIME_FILE)
+/// Durably removes and returns the time that [`write_confirmed_time`] wrote. It is true only when
+/// written, so it must not apply to a clock that returns to that time later.
+pub fn take_confirmed_time(keys: &dyn FileSystem) -> std::io::Result<Option<u64>> {
+    let time_ms = read_time_file(keys, CONFIRMED_TIME_FILE)?;
+    if time_ms.is_some() {
+        keys.remove(CONFIRMED_TIME_FILE)?;
+        keys.sync_directory("")?;
+    }
+    Ok(time_ms)
 }
 
 /// Replaces the file `name` with the version byte, then `time_ms` as a little-endian `u64`.

@@ -14,7 +14,6 @@ use crate::context::{Actions, Context, Membership, SlotIo};
 use crate::diagnosis::Diagnosis;
 use crate::endorsement::Attester;
 use crate::frame_list::Receiver;
-use crate::marks::MarkStore;
 use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
 use crate::registry_store::RegistryStore;
@@ -376,7 +375,7 @@ impl Notary {
     }
 
     /// Ends every input. Shares, own testimony and the regular heartbeat leave only from a committed log.
-    pub fn finish_input(&mut self, context: &Context<'_>, marks: &MarkStore) -> Result<()> {
+    pub fn finish_input(&mut self, context: &Context<'_>) {
         if !context.is_caught_up && self.is_caught_up() {
             self.testifier.schedule_vouching(context.now.monotonic_ms);
         }
@@ -391,7 +390,6 @@ impl Notary {
             self.saver.mark_committed();
             (self.testifier).release_testimony(self.membership.slot, &mut self.actions);
             if std::mem::take(&mut self.is_heartbeat_held) {
-                marks.sync_sequences()?;
                 self.broadcast_heartbeat(context, false);
             }
         } else if let Some(delay_ms) = commit_delay_ms {
@@ -400,7 +398,6 @@ impl Notary {
                 (self.commit_ms).min(earliest_ms.max(context.now.monotonic_ms + delay_ms));
         }
         self.saver.release_shares(context.now, &mut self.actions);
-        Ok(())
     }
 
     pub fn get_status(&self, context: &Context<'_>) -> SlotStatus {

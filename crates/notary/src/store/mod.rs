@@ -23,7 +23,7 @@ use self::seals::StoredSeal;
 use crate::Result;
 use crate::context::Membership;
 use crate::ledger::{Ledger, Rules};
-use crate::marks::MarkStore;
+use crate::marks::{MarkStore, skip_lost_sequences};
 use crate::replacement::RecentStatements;
 use crate::station::Station;
 
@@ -106,6 +106,11 @@ impl Store {
         if is_stale {
             store.mark_stale()?;
         }
+        if let Some(mark) = mark {
+            skip_lost_sequences(&mut store.log, mark.sequence)?;
+        }
+        // A crash can leave records beyond the mark, and this process confirms them without a write.
+        store.commit()?;
         Ok((store, locations))
     }
 

@@ -3,12 +3,13 @@
 use pastnet_evidence::read::{Refusal, Request, Response};
 use pastnet_evidence::{RecordKey, TimeConfirmation, get_key_period};
 use pastnet_notary::{StationLogic, Status};
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{SensorId, StationId};
 use pastnet_storage::key_files::write_confirmed_time;
 
 use crate::cell::{CELL, STATION_COUNT, TestCell};
 use crate::start_cell;
 
+const MINUTE_MS: i64 = 60_000;
 const DAY_MS: i64 = 86_400_000;
 
 fn restart_stations(cell: &mut TestCell, station_count: usize, clock_offset_ms: i64) {
@@ -31,7 +32,7 @@ fn count_awaiting_stations(cell: &TestCell) -> usize {
 
 fn send_confirmation(cell: &mut TestCell, index: usize, key: &RecordKey, time_ms: u64) -> Response {
     let fingerprint = cell.provisioned.registry.fingerprint();
-    let confirmation = TimeConfirmation::sign(key, &fingerprint, time_ms);
+    let confirmation = TimeConfirmation::sign(key, &fingerprint, StationId(index as u16), time_ms);
     cell.send_request(index, &Request::ConfirmTime(confirmation))
 }
 
@@ -135,4 +136,67 @@ fn only_the_station_with_the_wrong_clock_is_blamed_for_a_lost_quorum() {
             (false, index == 0)
         );
     }
+}
+
+#[test]
+fn local_confirmation_does_not_apply_to_a_later_step_back() {
+    for first_offset_ms in [0, 30 * DAY_MS] {
+        let mut cell = start_cell();
+        cell.is_sampling = false;
+        for station in &cell.stations {
+            write_confirmed_time(&station.keys, cell.now_ms + first_offset_ms as u64).unwrap();
+        }
+        for (offset_min, awaiting_count) in [(0, 0), (180, 0), (0, STATION_COUNT)] {
+            let offset_ms = first_offset_ms + offset_min * MINUTE_MS;
+            restart_stations(&mut cell, STATION_COUNT, offset_ms);
+            cell.run_for(5000);
+            assert_eq!(count_awaiting_stations(&cell), awaiting_count);
+        }
+    }
+}
+
+#[test]
+fn steps_back_add_up_to_the_limit_with_and_without_restarts() {
+    for is_restarting in [true, false] {
+        for offsets_min in [[50, 50, -11], [50, 10, -30]] {
+            let mut cell = start_cell();
+            cell.is_sampling = false;
+            let awaiting_counts = offsets_min.map(|offset_min| {
+                for station in &mut cell.stations {
+                    station.clock_offset_ms = offset_min * MINUTE_MS;
+                }
+                if is_restarting {
+                    restart_stations(&mut cell, STATION_COUNT, offset_min * MINUTE_MS);
+                }
+                cell.run_for(5000);
+                count_awaiting_stations(&cell)
+            });
+            assert_eq!(awaiting_counts, [0, 0, STATION_COUNT], "{offsets_min:?}");
+        }
+    }
+}
+
+#[test]
+fn running_cell_refuses_a_step_just_over_seven_days_ahead() {
+    let mut cell = start_cell();
+    cell.run_for(5000);
+    (cell.stations.iter_mut()).for_each(|station| station.clock_offset_ms = 7 * DAY_MS + MINUTE_MS);
+    cell.run_for(5000);
+    assert_eq!(count_awaiting_stations(&cell), STATION_COUNT);
+}
+
+#[test]
+fn confirmation_for_one_station_is_refused_by_another() {
+    let mut cell = start_cell();
+    restart_stations(&mut cell, STATION_COUNT, -180 * MINUTE_MS);
+    let confirmation = TimeConfirmation::sign(
+        &cell.provisioned.operator_key,
+        &cell.provisioned.registry.fingerprint(),
+        StationId(0),
+        cell.read_clock(0).wall_ms,
+    );
+    let request = Request::ConfirmTime(confirmation);
+    let results = [0, 1].map(|index| cell.send_request(index, &request) == Response::Stored);
+    assert_eq!(results, [true, false]);
+    assert_eq!(count_awaiting_stations(&cell), STATION_COUNT - 1);
 }

@@ -13,6 +13,7 @@ mod overload;
 mod redundancy;
 mod replacement;
 mod sessions;
+mod stale_disks;
 mod verdicts;
 
 use std::cell::RefCell;

@@ -26,7 +26,7 @@ fn send_to_all(cell: &mut TestCell, request: &Request) {
     }
 }
 
-fn create_declaration(cell: &TestCell, subject: Subject, at_ms: u64) -> Request {
+pub fn create_declaration(cell: &TestCell, subject: Subject, at_ms: u64) -> Request {
     let root_key = RecordKey::from_seed(&cell.provisioned.root_key.to_seed());
     let body = RecordBody::Declaration(Declaration {
         subject,

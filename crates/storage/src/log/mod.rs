@@ -163,8 +163,15 @@ impl Log {
 
     /// Commits, starts a new file and returns its number.
     pub fn rotate(&mut self) -> io::Result<u32> {
+        self.rotate_to_sequence(self.sequence)
+    }
+
+    /// Like [`Self::rotate`], and raises the sequence to `sequence`. The skipped records count as
+    /// missing until the earlier files are removed.
+    pub fn rotate_to_sequence(&mut self, sequence: u64) -> io::Result<u32> {
         self.run_write(|log| {
             log.write_buffer()?;
+            log.sequence = log.sequence.max(sequence);
             log.start_next_file()
         })?;
         Ok(self.file_number())

@@ -1,0 +1,114 @@
+//! A disk that lacks a confirmed write is stale at its next start, and a power loss alone makes none stale.
+
+use pastnet_evidence::read::Response;
+use pastnet_evidence::{Parameters, Subject};
+use pastnet_storage::{FileSystem, PowerLoss};
+
+use crate::captured::SENSOR;
+use crate::cell::{STATION_COUNT, TestCell};
+use crate::start_cell;
+use crate::verdicts::create_declaration;
+
+/// Returns a cell whose next testimony and heartbeat are several seconds away.
+fn start_acking_cell() -> TestCell {
+    let mut cell = TestCell::start(Parameters {
+        testimony_interval_ms: 15_000,
+        ..Parameters::default()
+    });
+    cell.run_for(20_000);
+    cell
+}
+
+fn run_until_next_ack(cell: &mut TestCell) {
+    let acked_count = cell.acked_count;
+    while cell.acked_count == acked_count {
+        cell.run_for(100);
+    }
+}
+
+fn cut_power(cell: &mut TestCell, station_index: usize) {
+    let station = &mut cell.stations[station_index];
+    station.node = None;
+    station.keys.lose_power(PowerLoss::DropUnsynced);
+    station.data.lose_power(PowerLoss::DropUnsynced);
+}
+
+/// Restarts the station, and returns its state before any peer has answered.
+fn is_stale_at_start(cell: &mut TestCell, station_index: usize) -> bool {
+    cell.restart(station_index);
+    !cell.get_status(station_index).is_disk_intact
+}
+
+fn store_declaration(cell: &mut TestCell) {
+    let request = create_declaration(cell, Subject::Sensors(vec![SENSOR]), cell.now_ms);
+    assert_eq!(cell.send_request(0, &request), Response::Stored);
+}
+
+#[test]
+fn rollback_of_one_commit_with_a_power_loss_is_stale() {
+    for write in [run_until_next_ack, store_declaration] {
+        let mut cell = start_acking_cell();
+        let snapshot = cell.stations[0].data.take_snapshot();
+        write(&mut cell);
+        cut_power(&mut cell, 0);
+        cell.stations[0].data.restore_snapshot(&snapshot);
+        assert!(is_stale_at_start(&mut cell, 0));
+    }
+}
+
+#[test]
+fn corrupt_last_commit_without_its_marker_is_stale() {
+    let mut cell = start_acking_cell();
+    run_until_next_ack(&mut cell);
+    cut_power(&mut cell, 0);
+    let data = &cell.stations[0].data;
+    let mut names = data.list_all_files().into_iter().map(|(name, _)| name);
+    let name = names.rfind(|name| name.starts_with("cell-0/log/") && name.ends_with(".log1"));
+    let name = name.unwrap();
+    let bytes = data.read_file(&name).unwrap().unwrap();
+    let offset = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    assert!(data.corrupt_byte(&name, offset as u64));
+    assert!(is_stale_at_start(&mut cell, 0));
+}
+
+/// A crash between the two syncs of a commit leaves such a record, which the next process confirms.
+#[test]
+fn rollback_of_a_record_that_was_replayed_beyond_the_mark_is_stale() {
+    for write in [run_until_next_ack, store_declaration] {
+        let mut cell = start_acking_cell();
+        let station = &cell.stations[0];
+        let (keys, data) = (station.keys.take_snapshot(), station.data.take_snapshot());
+        write(&mut cell);
+        cell.stations[0].keys.restore_snapshot(&keys);
+        assert!(!is_stale_at_start(&mut cell, 0));
+        cut_power(&mut cell, 0);
+        cell.stations[0].data.restore_snapshot(&data);
+        assert!(is_stale_at_start(&mut cell, 0));
+    }
+}
+
+#[test]
+fn backup_of_a_longer_log_is_stale_after_an_empty_disk_has_caught_up() {
+    let mut cell = start_cell();
+    cell.run_for(120_000);
+    let backup = cell.stations[0].data.take_snapshot();
+    cell.stations[0].data.erase();
+    assert!(is_stale_at_start(&mut cell, 0));
+    cell.run_for(5000);
+    assert!(!is_stale_at_start(&mut cell, 0));
+    run_until_next_ack(&mut cell);
+    cell.stations[0].data.restore_snapshot(&backup);
+    assert!(is_stale_at_start(&mut cell, 0));
+}
+
+#[test]
+fn power_loss_of_every_station_leaves_every_disk_intact() {
+    let mut cell = start_acking_cell();
+    for _ in 0..3 {
+        run_until_next_ack(&mut cell);
+        (0..STATION_COUNT).for_each(|index| cut_power(&mut cell, index));
+        assert!((0..STATION_COUNT).all(|index| !is_stale_at_start(&mut cell, index)));
+        cell.run_for(5000);
+        assert!((0..STATION_COUNT).all(|index| cell.get_status(index).is_caught_up));
+    }
+}
