@@ -110,6 +110,14 @@ impl<'a> Context<'a> {
         sensor.cell() == cell && sensor.number() < self.registry.get_sensor_count(cell)
     }
 
+    /// Returns true if this station has replaced another in its slot.
+    pub fn is_successor(&self) -> bool {
+        let Membership { cell, .. } = self.membership;
+        (self.registry)
+            .get_tenure(cell, self.membership.get_own_station())
+            .is_some_and(|tenure| tenure.generation > 0)
+    }
+
     /// Returns true if the notary may vouch.
     pub fn is_ready(&self) -> bool {
         self.is_caught_up && self.is_clock_confirmed

@@ -251,6 +251,11 @@ impl Sensor {
         }
     }
 
+    /// The current rekey key, as anyone who opens the device would find it.
+    pub fn get_rekey_chain(&self) -> RekeyChain {
+        self.rekey_chain.clone()
+    }
+
     /// The truncated XOR of the tags in the open window of `slot`.
     ///
     /// # Panics

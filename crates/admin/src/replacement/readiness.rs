@@ -65,7 +65,7 @@ pub(super) async fn wait_until_replaceable(
     Ok(())
 }
 
-/// Each condition needs `q` agreeing members, so that a captured one cannot block for ever.
+/// Only the newest member can block by itself, and it can be replaced without its consent.
 async fn find_obstacle(
     environment: &impl OperatorEnvironment,
     cell: CellId,
@@ -90,25 +90,22 @@ async fn find_obstacle(
     if newest.generation == 0 || newest.station == leaving {
         return None;
     }
-    if !statuses
+    let Some((_, status)) = statuses
         .iter()
-        .any(|(station, _)| *station == newest.station)
-    {
+        .find(|(station, _)| *station == newest.station)
+    else {
         let name = &registry.get_station(newest.station)?.name;
         return Some(format!(
             "the previous replacement's station {name:?} does not serve yet"
         ));
-    }
+    };
     if environment.get_time_ms() < get_settled_time_ms(&registry, cell) {
         return Some(
             "readings from the time of the previous replacement still need their witnesses"
                 .to_owned(),
         );
     }
-    let rekeyed_count = statuses
-        .iter()
-        .filter(|(_, status)| status.sensors_awaiting_rekey == 0)
-        .count();
-    (rekeyed_count < quorum_size)
+    // A sensor applies its messages in order, so the newest member's keys imply all others.
+    (status.sensors_awaiting_rekey > 0)
         .then(|| "reachable sensors still await the keys of the previous replacement".to_owned())
 }

@@ -98,7 +98,7 @@ pub struct SlotStatus {
     pub log_bytes: u64,
     /// Sensors that the cell has declared by itself, and that no operator has declared or cleared.
     pub unreviewed_sensors: u64,
-    /// Sensors heard in the last ten minutes that have not applied their latest rekey message.
+    /// At a successor, the sensors heard in the last ten minutes that have sent it no valid witness.
     pub sensors_awaiting_rekey: u64,
     /// The numbers of the sensors that have sent readings far faster than their sample period in the last day.
     pub off_schedule_sensors: Vec<u32>,

@@ -164,6 +164,9 @@ impl Notary {
         self.registry_digest = registry_store.get_cell_digest(cell);
         self.store.ledger_mut().update_sensors(registry);
         self.saver.rekeys.load(registry, cell, slot);
+        for sensor in self.saver.rekeys.list_rekeyed_sensors() {
+            self.store.ledger_mut().require_key_proof(sensor);
+        }
         !self.needs_reopen() && self.view == RegistryView::new(registry, cell)
     }
 
@@ -410,6 +413,12 @@ impl Notary {
         let refuted_origins: Vec<_> = (series.iter())
             .map(|series| series.list_refuted_origins(ledger.rules()))
             .collect();
+        let is_successor = context.is_successor();
+        let awaiting_rekey = series.iter().filter(|series| {
+            is_successor
+                && series.is_awaiting_rekey(ledger.rules(), now.wall_ms)
+                && !context.registry.is_sensor_retired(series.sensor())
+        });
         let peers = self.membership.list_peer_slots().map(|slot| PeerStatus {
             station: self.membership.get_station(slot).0,
             silence_ms: self.clock.get_silence_ms(slot, now),
@@ -439,7 +448,7 @@ impl Notary {
             damaged_segments: self.store.segments().list_damaged().len() as u64,
             unreviewed_sensors: (context.registry).count_unreviewed_sensors(self.membership.cell),
             log_bytes: self.store.log().size_bytes(),
-            sensors_awaiting_rekey: self.saver.rekeys.count_awaiting_sensors(now),
+            sensors_awaiting_rekey: awaiting_rekey.count() as u64,
             off_schedule_sensors: list_numbers(series, |series| {
                 series.is_off_schedule(now.wall_ms)
             }),

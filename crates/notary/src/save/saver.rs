@@ -136,7 +136,6 @@ impl Saver {
             if is_spooled {
                 continue;
             }
-            self.rekeys.record_frame(&frame, context.now);
             self.streamed_blocks.record_frame(&frame, &series.layout());
             if !frame.requests_ack() {
                 continue;

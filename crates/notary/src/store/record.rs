@@ -46,6 +46,8 @@ pub enum LogRecord<'a> {
     Forked(SensorId),
     /// Written by release 0.2 only, and ignored: the first timestamp for which testimony counted.
     LegacyEvidenceStart(EvidenceId, u64),
+    /// A successor's checkpoint of the Unix second in which it first held each sensor's valid witness.
+    KeyProofs(Vec<(SensorId, u32)>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -100,6 +100,7 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
             sealed_readings,
         } => ledger.restore_closed(sensor, &ranges, sealed_readings),
         LogRecord::Forked(sensor) => ledger.mark_forked(sensor),
+        LogRecord::KeyProofs(proofs) => ledger.restore_key_proofs(&proofs),
         LogRecord::Seal(bytes) => match decode_value(bytes) {
             Some(SealRecord::Storing(id)) => {
                 io.store.logged_seal_count += 1;

@@ -475,11 +475,10 @@ impl TestCell {
                     datagram,
                 } => {
                     self.transmission_times_ms.push(self.now_ms);
-                    self.sensors[usize::from(destination.port())].handle_datagram(
-                        self.now_ms,
-                        &datagram,
-                        |_| self.acked_count += 1,
-                    );
+                    // A test jams the last sensor by removing it.
+                    if let Some(sensor) = self.sensors.get_mut(usize::from(destination.port())) {
+                        sensor.handle_datagram(self.now_ms, &datagram, |_| self.acked_count += 1);
+                    }
                 }
                 Output::Disconnect { station } => self.reset_connection(sender, station.0.into()),
                 Output::Response { .. } => {}

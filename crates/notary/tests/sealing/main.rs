@@ -11,6 +11,7 @@ mod loss;
 mod negative_acks;
 mod overload;
 mod redundancy;
+mod rekey;
 mod replacement;
 mod sessions;
 mod stale_disks;
@@ -169,8 +170,9 @@ fn create_replacement(cell: &mut TestCell, retired: StationId, listers: Range<us
         root_key,
         cell.now_ms,
     );
+    let number = provisioned.registry.list_tenures(CELL).len() - STATION_COUNT + 1;
     let successor = StationSpec {
-        name: "successor".to_owned(),
+        name: format!("successor-{number}"),
         region: None,
         coordinates: None,
         addresses: None,
@@ -187,7 +189,7 @@ fn create_replacement(cell: &mut TestCell, retired: StationId, listers: Range<us
             &provisioned.issuer,
             &succession,
             "test",
-            &mut ChaCha8Rng::seed_from_u64(1),
+            &mut ChaCha8Rng::seed_from_u64(number as u64),
         )
         .unwrap();
     builder.finish()

@@ -399,8 +399,9 @@ impl Field {
         } else {
             fault.end_ms.min(self.context.timeline.end_ms)
         };
-        self.thieves
-            .push(now_ms, Thief::new(device, members, strategy, end_ms)?);
+        let registry = self.context.topology.get_latest_registry();
+        let thief = Thief::new(device, &registry, members, strategy, end_ms)?;
+        self.thieves.push(now_ms, thief);
         Ok(())
     }
 }

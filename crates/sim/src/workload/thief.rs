@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pastnet_evidence::{RecordBody, Registry, Scope};
 use pastnet_protocol::{
     FrameMode, LinkKey, SlotKeys, StationId, WindowLayout, WitnessCursor, get_time_period,
 };
@@ -18,10 +19,42 @@ const ATTACK_INTERVAL_MS: u64 = 3_000;
 const FLOOD_INTERVAL_MS: u64 = 250;
 const FLOOD_BLOCK_COUNT: u32 = 25;
 
+/// A stolen sensor, and the keys that it and its unopened rekey messages yield.
+struct StolenState {
+    sensor: Sensor,
+    slot_keys: Vec<SlotKeys>,
+    key_epoch: u16,
+}
+
+impl StolenState {
+    /// Opens the messages in `registry`, which any origin gives out. Unlike the sensor, the thief
+    /// keeps their keys of past indices and key periods.
+    fn new(sensor: Sensor, registry: &Registry) -> Self {
+        let (id, slot_count) = (sensor.config().sensor, sensor.config().layout().slot_count);
+        let mut slot_keys = Vec::from_iter((0..slot_count).map(|slot| sensor.get_slot_keys(slot)));
+        let mut messages = Vec::new();
+        for record in registry.list_scope_records(Scope::Cell(id.cell())) {
+            if let RecordBody::Rekeys(rekeys) = record.get_body() {
+                let entries = rekeys.messages.iter().filter(|entry| entry.sensor == id);
+                messages.extend(entries.filter_map(|entry| entry.message.first_chunk()));
+            }
+        }
+        let mut chain = sensor.get_rekey_chain();
+        while let Some((slot, keys)) = messages.iter().find_map(|bytes| chain.open(bytes).ok()) {
+            slot_keys[usize::from(slot)] = keys;
+        }
+        Self {
+            sensor,
+            slot_keys,
+            key_epoch: chain.key_epoch,
+        }
+    }
+}
+
 /// One continuation of a stolen sensor's series.
 #[derive(Clone)]
 struct Branch {
-    stolen: Arc<Sensor>,
+    stolen: Arc<StolenState>,
     cursors: Vec<Option<WitnessCursor>>,
     accumulators: Vec<u128>,
     next_index: u32,
@@ -29,11 +62,11 @@ struct Branch {
 }
 
 impl Branch {
-    fn new(stolen: Arc<Sensor>, next_index: u32, variant: u16) -> Self {
-        let slots = 0..stolen.config().layout().slot_count;
+    fn new(stolen: Arc<StolenState>, next_index: u32, variant: u16) -> Self {
+        let slots = 0..stolen.sensor.config().layout().slot_count;
         let accumulators = slots
             .clone()
-            .map(|slot| stolen.get_accumulator(slot))
+            .map(|slot| stolen.sensor.get_accumulator(slot))
             .collect();
         Self {
             cursors: slots.map(|_| None).collect(),
@@ -47,7 +80,7 @@ impl Branch {
     /// Appends `count` blocks. Where the stolen keys are past a reading's index, it uses them as if
     /// they were not, which succeeds exactly if the sensor failed to erase a key.
     fn forge_next_blocks(&mut self, count: u32, timestamp_ms: u64) -> Vec<OwnedBlock> {
-        let layout = self.stolen.config().layout();
+        let layout = self.stolen.sensor.config().layout();
         let indices = self.next_index..self.next_index.saturating_add(count);
         self.next_index = indices.end;
         indices
@@ -67,7 +100,7 @@ impl Branch {
         {
             cursor.take_if(|cursor| !cursor.can_reach(&reading.as_reading()));
             let cursor = cursor.get_or_insert_with(|| {
-                let mut keys: SlotKeys = self.stolen.get_slot_keys(slot);
+                let mut keys = self.stolen.slot_keys[usize::from(slot)].clone();
                 keys.index = keys.index.min(reading.index);
                 keys.time_period = keys
                     .time_period
@@ -75,7 +108,11 @@ impl Branch {
                 WitnessCursor::new(keys)
             });
             *accumulator ^= cursor
-                .compute_tag(slot, self.stolen.config().sensor, &reading.as_reading())
+                .compute_tag(
+                    slot,
+                    self.stolen.sensor.config().sensor,
+                    &reading.as_reading(),
+                )
                 .unwrap_or(0);
             if layout.get_due_slots(reading.index).contains(&slot) {
                 witnesses.extend(
@@ -103,7 +140,7 @@ pub enum Strategy {
 /// A thief with a transmitter of its own, which reaches every member of the sensor's cell.
 pub struct Thief {
     name: String,
-    stolen: Arc<Sensor>,
+    stolen: Arc<StolenState>,
     members: Vec<StationId>,
     strategy: Strategy,
     last_genuine_ms: u64,
@@ -116,15 +153,16 @@ pub struct Thief {
 impl Thief {
     pub fn new(
         device: &Device,
+        registry: &Registry,
         members: Vec<StationId>,
         strategy: Strategy,
         end_ms: u64,
     ) -> anyhow::Result<Self> {
-        let stolen = Arc::new(device.read_flash()?);
+        let stolen = Arc::new(StolenState::new(device.read_flash()?, registry));
         Ok(Self {
             name: device.plan.name.clone(),
             branches: (0..2)
-                .map(|variant| Branch::new(stolen.clone(), stolen.next_index(), variant))
+                .map(|variant| Branch::new(stolen.clone(), stolen.sensor.next_index(), variant))
                 .collect(),
             stolen,
             members,
@@ -153,8 +191,8 @@ impl Thief {
             }
             Strategy::Clone { start_ms } if now_ms < start_ms => start_ms - now_ms,
             Strategy::Clone { start_ms } => {
-                let period_ms = self.stolen.config().sample_period_ms;
-                let sent_count = self.branches[0].next_index - self.stolen.next_index();
+                let period_ms = self.stolen.sensor.config().sample_period_ms;
+                let sent_count = self.branches[0].next_index - self.stolen.sensor.next_index();
                 let due_count = ((now_ms - start_ms) / period_ms + 1) as u32;
                 let blocks = self.branches[0].forge_next_blocks(due_count - sent_count, now_ms);
                 self.record_forgeries(now_ms, &blocks, environment);
@@ -174,7 +212,7 @@ impl Thief {
                     .for_each(|block| environment.random.fill(&mut block.witnesses[..]));
                 self.record_forgeries(now_ms, &blocks, environment);
                 self.transmit_blocks(Some(origin), &blocks, environment);
-                self.stolen.config().sample_period_ms
+                self.stolen.sensor.config().sample_period_ms
             }
             Strategy::Plant { origin } => {
                 self.transmit_blocks(Some(origin), &self.planted, environment);
@@ -193,8 +231,8 @@ impl Thief {
         environment: &mut Environment<'_>,
     ) -> Vec<Vec<OwnedBlock>> {
         let random = &mut *environment.random;
-        let run_length = 2 * u32::from(self.stolen.config().window_length);
-        let next_index = self.stolen.next_index();
+        let run_length = 2 * u32::from(self.stolen.sensor.config().window_length);
+        let next_index = self.stolen.sensor.next_index();
         let start_branch = |index| Branch::new(self.stolen.clone(), index, self.round);
         match attack {
             Attack::Backdate => {
@@ -207,8 +245,8 @@ impl Thief {
                 vec![self.branches[0].forge_next_blocks(run_length, timestamp_ms)]
             }
             Attack::Rewrite => {
-                let used_count =
-                    random.random_range(1..=self.stolen.buffered_block_count().max(run_length));
+                let used_count = random
+                    .random_range(1..=self.stolen.sensor.buffered_block_count().max(run_length));
                 vec![
                     start_branch(next_index.saturating_sub(used_count))
                         .forge_next_blocks(used_count + run_length, self.last_genuine_ms),
@@ -256,10 +294,10 @@ impl Thief {
     ) {
         let origin =
             origin.unwrap_or_else(|| environment.random.random_range(0..self.members.len() as u8));
-        let link_key = LinkKey(self.stolen.get_slot_keys(origin).link_key);
+        let link_key = LinkKey(self.stolen.slot_keys[usize::from(origin)].link_key);
         let frames = encode_frames(
-            self.stolen.config().sensor,
-            self.stolen.key_epoch(),
+            self.stolen.sensor.config().sensor,
+            self.stolen.key_epoch,
             origin,
             &link_key,
             FrameMode::Unicast,

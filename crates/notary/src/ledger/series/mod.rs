@@ -4,6 +4,7 @@ pub mod admission;
 mod anomalies;
 pub mod compact;
 pub mod forks;
+mod key_proof;
 mod packing;
 pub mod prefetch;
 pub mod pruning;
@@ -52,6 +53,7 @@ pub struct Series {
     link_key: LinkKey,
     /// The latest timestamp in a window whose witness was valid.
     last_witnessed_ms: u64,
+    key_proof: key_proof::KeyProof,
     closed: ClosedRanges,
     /// The latest timestamp of a vouched or certified reading.
     last_reading_ms: u64,
@@ -94,6 +96,8 @@ struct OpenWindow {
     is_changed: bool,
     /// True if the window was last found to lack only blocks that the sensor has not sent yet.
     has_unsent_tail: bool,
+    /// True if the window was last found valid, with a reading that needs other slots' testimony first.
+    awaits_testimony: bool,
 }
 
 impl OpenWindow {

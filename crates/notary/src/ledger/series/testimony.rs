@@ -221,11 +221,15 @@ impl Series {
         };
         let (mut new_count, mut certified_count, mut open_vouch_delta) = (0, 0, 0);
         let (mut first_index, mut last_index, mut binding) = (u32::MAX, 0, (0, 0));
-        let rows = self.rows.as_mut_slice();
+        let (rows, mut earliest_ms) = (self.rows.as_mut_slice(), u64::MAX);
         for entry in entries {
             prefetch_later_row(rows, entry.row_offset as usize);
             let row = &mut rows[entry.row_offset as usize];
             let received_s = entry.received_s.max(scope.earliest_s);
+            if is_own {
+                // No receive time precedes the first valid witness, so a replay or catch-up restores the proof.
+                self.key_proof.record_witness(received_s);
+            }
             let is_new = !row.attested.contains(slot);
             let is_informative = is_new
                 || row.is_improved_by(slot, received_s, is_trusted)
@@ -249,6 +253,7 @@ impl Series {
                 state.quotas.release(row, &mut self.usage);
             }
             (first_index, last_index) = (first_index.min(row.index), row.index);
+            earliest_ms = earliest_ms.min(row.timestamp_ms);
             new_count += usize::from(is_new);
             let is_newly_certified = is_new && slot_count == quorum_size;
             if is_newly_certified {
@@ -265,6 +270,9 @@ impl Series {
         }
         (state.quotas).add_open_vouches(open_vouch_delta, &mut self.usage);
         self.raise_binding_bounds(binding.0, binding.1);
+        if earliest_ms < self.key_proof.get_start_ms(&state.rules) {
+            self.resume_windows(state, first_index, last_index);
+        }
         state.certified_count += certified_count;
         state.counters.certified_readings += certified_count as u64;
         (first_index <= last_index).then_some((first_index, last_index, new_count))

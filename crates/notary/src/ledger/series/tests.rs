@@ -614,3 +614,41 @@ fn vouch_counts_against_a_fork_unless_it_was_restored_from_testimony() {
         assert!(ledger.series[0].has_forked);
     }
 }
+
+/// Adds the testimony of the slot `signer` for `blocks`, and evaluates the windows at `wall_ms`.
+fn add_peer_testimony(ledger: &mut Ledger, blocks: &[Row], signer: u8, wall_ms: u64) {
+    let leaf = encode_leaf(blocks, (wall_ms / 1000) as u32);
+    let scope = SignerScope {
+        slot: SlotId(signer),
+        timestamps: 0..u64::MAX,
+        earliest_s: 0,
+        is_own: false,
+        is_trusted: true,
+    };
+    let leaves = [LeafRef::parse(&leaf).unwrap()];
+    ledger.apply_leaves(&leaves, &scope, signer.into(), true, Arrival::default());
+    ledger.vouch_changed_windows(wall_ms);
+}
+
+#[test]
+fn successor_vouches_before_its_first_valid_witness_only_after_k_plus_one_slots() {
+    let mut double = create_window(&[4, 5, 6, 7, 8, 9].map(get_sample), SlotId(1));
+    let source = Source::Origin(SlotId(1));
+    double[2] = Row::new(double[2].reading(), Some(&[0; 24]), source, 0);
+    let single = create_window(&[7, 8, 9].map(get_sample), SlotId(1));
+    for blocks in [single, double] {
+        let (mut ledger, wall_ms) = (create_ledger(), START_MS + 95_000);
+        ledger.require_key_proof(SENSOR);
+        deliver(&mut ledger, &blocks, wall_ms);
+        for signer in [1, 2] {
+            add_peer_testimony(&mut ledger, &blocks, signer, wall_ms);
+        }
+        assert_eq!(take_vouches(&mut ledger), []);
+        for block in blocks.chunks(1) {
+            add_peer_testimony(&mut ledger, block, 3, wall_ms);
+            assert_eq!(take_vouches(&mut ledger), [(block[0].index, 95)]);
+        }
+        deliver_promptly(&mut ledger, 10..=12);
+        assert_eq!(take_vouches(&mut ledger), [(10, 100), (11, 110), (12, 120)]);
+    }
+}

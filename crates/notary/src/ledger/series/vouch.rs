@@ -31,6 +31,8 @@ enum VouchOutcome {
     Closed,
     /// Only another block can change the result.
     AwaitingBlocks,
+    /// The witness is valid, but a reading precedes the sensor's proof of this slot's keys.
+    AwaitingTestimony,
     /// The window's last timestamp has not passed on this station's clock, or too many earlier
     /// vouches await their certificates.
     Deferred,
@@ -93,16 +95,26 @@ impl Series {
         }
         if outcome == VouchOutcome::AwaitingBlocks
             && let Some(double) = self.layout.get_double_window(last_index)
-            && !(self.get_rows(double.0, double.1).iter()).any(|row| row.has(flag::VOUCHED))
+            && self.may_need_vouch(double, &state.rules)
         {
             outcome = self.vouch_window(state, double, None, wall_ms);
             closed_ranges.extend((outcome == VouchOutcome::Closed).then_some(double));
         }
+        window.awaits_testimony = outcome == VouchOutcome::AwaitingTestimony;
         window.is_changed = outcome == VouchOutcome::Deferred;
         if !window.is_changed {
             self.detect_forks(state, window);
         }
         outcome != VouchOutcome::Closed
+    }
+
+    /// Returns false if a vouch shows that the double window with the given indices needs no check.
+    /// Before the key proof, it may have been vouched for in part.
+    fn may_need_vouch(&self, (first_index, last_index): (u32, u32), rules: &Rules) -> bool {
+        let rows = self.get_rows(first_index, last_index);
+        let start_ms = self.key_proof.get_start_ms(rules);
+        !rows.iter().any(|row| row.has(flag::VOUCHED))
+            || rows.iter().any(|row| row.timestamp_ms < start_ms)
     }
 
     /// Checks the window with the given indices, and vouches for it if that is allowed.
@@ -186,12 +198,18 @@ impl Series {
             return VouchOutcome::Deferred;
         }
         self.last_witnessed_ms = self.last_witnessed_ms.max(last_ms);
+        self.key_proof.record_witness(complete_s);
+        let mut outcome = VouchOutcome::Closed;
         let expiry_ms = wall_ms.saturating_sub(rules.witness_retention_ms);
         let earliest_ms = rules.tenure_start_ms.max(expiry_ms);
         for &row_offset in &valid.readings {
             let row = &mut self.rows[row_offset];
             let (index, timestamp_ms) = (row.index, row.timestamp_ms);
             if row.has(flag::VOUCHED | flag::SEALED) || timestamp_ms < earliest_ms {
+                continue;
+            }
+            if !self.key_proof.allows_vouch(row, rules) {
+                outcome = VouchOutcome::AwaitingTestimony;
                 continue;
             }
             // A captured origin can plant a reading before its witness exists, so the storage
@@ -218,7 +236,7 @@ impl Series {
             (self.schedule).record_reading(timestamp_ms, self.sample_period_ms);
             self.raise_binding_bounds(index, timestamp_ms);
         }
-        VouchOutcome::Closed
+        outcome
     }
 
     /// Returns true if the readings at `row_offsets` keep one reading per index and ordered timestamps,
