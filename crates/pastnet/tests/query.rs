@@ -354,3 +354,20 @@ fn demo_runs_and_removes_its_directory() {
     assert!(text.contains(cluster.get_path("pastnet-demo-").to_str().unwrap()));
     assert!(!names.any(|name| name.to_string_lossy().starts_with("pastnet-demo-")));
 }
+
+#[test]
+fn script_cannot_replay_the_same_values_twice() {
+    let cluster = Cluster::start(7, 1, FAST_TESTIMONY);
+    let replay = |values: &str, options: &[&str]| {
+        std::fs::write(cluster.get_path("values.csv"), format!("stage\n{values}")).unwrap();
+        let arguments = "replay values.csv --sensor sensor-0 --column stage --timeout 120s";
+        let arguments = Vec::from_iter(arguments.split(' ').chain(options.iter().copied()));
+        cluster.run_command(&arguments).status.success()
+    };
+    assert!(replay("1\nNAN\n3\n", &[]) && replay("4\n5\n6\n", &[]));
+    for repeated in ["4\n5\n6\n", "1\nNAN\n3\n", "5\n6\n7\n8\n"] {
+        assert!(!replay(repeated, &[]), "{repeated:?}");
+    }
+    assert_eq!(list_verdicts(&cluster, "sensor-0").len(), 6);
+    assert!(replay("4\n5\n6\n", &["--yes"]));
+}

@@ -27,10 +27,11 @@ pub struct Annotation {
 }
 
 /// Returns the annotations in the file at `path`, in its order: at least one, and one for each of a
-/// row's flag, exclusion and offset.
+/// row's flag, exclusion and offset. Any other column must be empty or among `ignored_names`.
 pub fn read_annotations(
     path: &Path,
     separator: DecimalSeparator,
+    ignored_names: &[String],
 ) -> Result<Vec<Annotation>, SeriesFileError> {
     let mut table = Table::read(path, |row| {
         row.contains_name("site") && row.contains_name("variable")
@@ -42,6 +43,10 @@ pub fn read_annotations(
     let effect_columns = find_effect_columns(&table)?;
     // A single word could be the site of a row that the end of the file cuts short.
     remove_footer(&mut table, |cell| !cell.contains(' '));
+    let read_columns = text_columns
+        .into_iter()
+        .chain(effect_columns.into_iter().flatten());
+    check_other_columns(&table, &Vec::from_iter(read_columns), ignored_names)?;
     let mut annotations = Vec::new();
     for row in &table.rows {
         table.check_row_width(row)?;
@@ -78,24 +83,44 @@ pub fn read_annotations(
     Ok(annotations)
 }
 
-/// Refuses a column such as `offset (cm)` or `excluded`, whose effect would otherwise be ignored.
 fn find_effect_columns(table: &Table) -> Result<[Option<usize>; 3], SeriesFileError> {
     let mut columns = [None; EFFECT_COLUMNS.len()];
     for (column, name) in columns.iter_mut().zip(EFFECT_COLUMNS) {
-        let is_similar = |cell: &&String| cell.to_lowercase().contains(name);
-        *column = match (
-            table.find_column(name),
-            table.header.cells.iter().find(is_similar),
-        ) {
-            (Err(TableError::UnknownColumn { .. }), None) => None,
-            (Err(TableError::UnknownColumn { .. }), Some(cell)) => {
-                let message = format!("a column is named {cell:?}; expected {name:?}");
-                return Err(SeriesFileError::new(&table.header, message));
-            }
-            (result, _) => Some(result?),
+        *column = match table.find_column(name) {
+            Err(TableError::UnknownColumn { .. }) => None,
+            result => Some(result?),
         };
     }
     Ok(columns)
+}
+
+/// Refuses a column such as `offset (cm)` or `from time`, which could change what a row means.
+fn check_other_columns(
+    table: &Table,
+    read_columns: &[usize],
+    ignored_names: &[String],
+) -> Result<(), SeriesFileError> {
+    let ignored_columns =
+        Vec::from_iter((ignored_names.iter()).flat_map(|name| table.list_columns(name)));
+    let is_unknown = |index: &usize| {
+        !read_columns.contains(index)
+            && !ignored_columns.contains(index)
+            && (table.rows.iter()).any(|row| !row.get_cell(*index).is_empty())
+    };
+    let Some(index) = (0..table.header.cells.len()).find(is_unknown) else {
+        return Ok(());
+    };
+    let message = match table.header.get_cell(index) {
+        "" => format!(
+            "column {} has values but no name; name it or remove it",
+            index + 1
+        ),
+        name => format!(
+            "a column is named {name:?}; expected only {}. Rename it, or pass --ignore-column if it changes no annotation",
+            [&TEXT_COLUMNS[..], &EFFECT_COLUMNS].concat().join(", ")
+        ),
+    };
+    Err(SeriesFileError::new(&table.header, message))
 }
 
 fn parse_effects(

@@ -292,7 +292,11 @@ impl Table {
         body.retain(|row| !is_comment(row, &header));
         let starts_table = |pair: &&[Row]| {
             let is_name = |cell: &String| cell.parse::<f64>().is_err();
+            // Metadata can list each channel's name on a line of its own, above one like `UNIT: C`.
+            let is_metadata = pair.iter().all(|row| row.count_fields() == 1)
+                && pair[1].get_cell(0).contains(": ");
             is_header(&pair[0])
+                && !is_metadata
                 && pair[0].cells.iter().all(is_name)
                 && !pair[0].is_toa5_environment_row()
                 && !pair.iter().any(|row| is_comment(row, &header))

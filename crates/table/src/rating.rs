@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use pastnet_evidence::{Curve, Rating};
 use pastnet_protocol::Decimal;
+use pastnet_rows::get_unit_sizes;
 
 use crate::logger::DecimalSeparator;
 use crate::series_file::{SeriesFileError, parse_decimal, remove_footer};
@@ -68,7 +69,8 @@ pub struct RatingOptions {
     pub unit: Option<String>,
     /// Whether a rating without a unit of discharge gets an empty one, instead of being an error.
     pub is_unit_optional: bool,
-    /// Applies unless the file states the unit of its stages.
+    pub stage_unit: Option<String>,
+    /// Applies to a plain table, unless it or `stage_unit` states the unit of its stages.
     pub default_stage_unit: String,
     /// The default is a USGS file's own, and linear for a table.
     pub interpolation: Option<Interpolation>,
@@ -101,21 +103,16 @@ pub fn read_rating(path: &Path, options: &RatingOptions) -> Result<Rating, Serie
     let usgs = (table.header.contains_name("INDEP"))
         .then(|| UsgsHeader::parse(&table))
         .transpose()?;
-    let [stage_unit, unit] = match &usgs {
-        Some(usgs) => ["RATING_INDEP", "RATING_DEP"].map(|group| {
-            let parameter = usgs.get_value(group, "PARAMETER")?;
-            let unit = split_unit(parameter)
-                .1
-                .or(parameter.rsplit_once(" in ").map(|parts| parts.1));
-            unit.map(normalize_unit)
-        }),
-        None => columns.map(|column| column.unit),
-    };
+    let [stage_unit, unit] = [(0, "RATING_INDEP"), (1, "RATING_DEP")].map(|(index, group)| {
+        let parameter = (usgs.as_ref()).and_then(|usgs| usgs.get_value(group, "PARAMETER"));
+        let unit = parameter.and_then(|parameter| split_unit(parameter).1);
+        unit.map(normalize_unit).or(columns[index].unit.take())
+    });
     let file_name = path.file_name().unwrap_or_default().to_string_lossy();
     let rating = Rating {
         variable: DERIVED_VARIABLE.to_owned(),
         unit: select_unit(unit, options)?,
-        stage_unit: stage_unit.unwrap_or_else(|| options.default_stage_unit.clone()),
+        stage_unit: select_stage_unit(stage_unit, usgs.is_some(), options)?,
         source: (usgs.as_ref().and_then(UsgsHeader::describe_source))
             .unwrap_or(file_name.into_owned()),
         curve: create_curve(points, usgs.as_ref(), options)?,
@@ -164,9 +161,15 @@ fn find_column(header: &Row, names: &[&str]) -> Result<Column, TableError> {
     }
 }
 
-/// Splits `Stage (ft)`, `Stage [ft]` or `Stage, ft` into the name and the unit.
+/// Splits `Stage (ft)`, `Stage [ft]`, `Stage, ft`, `Stage, in feet` or `Stage in feet` into the name
+/// and the unit.
 fn split_unit(text: &str) -> (&str, Option<&str>) {
-    match text.split_once(['(', '[', ',']) {
+    let split_at_word = || {
+        let index = text.to_ascii_lowercase().rfind(" in ")?;
+        Some((&text[..index], &text[index + " in ".len()..]))
+    };
+    let parts = text.split_once(['(', '[']).or_else(split_at_word);
+    match parts.or(text.split_once(',')) {
         Some((name, unit)) => {
             let unit = unit.trim().trim_end_matches([')', ']']).trim();
             (name, Some(unit).filter(|unit| !unit.is_empty()))
@@ -274,6 +277,30 @@ fn select_unit(stated: Option<String>, options: &RatingOptions) -> Result<String
         (Some(stated), None) => Ok(stated),
         (None, None) if options.is_unit_optional => Ok(String::new()),
         (None, None) => Err(SeriesFileError::MissingUnit),
+    }
+}
+
+/// A USGS rating was not made for the site's probe, so the default does not apply to it.
+fn select_stage_unit(
+    stated: Option<String>,
+    is_usgs: bool,
+    options: &RatingOptions,
+) -> Result<String, SeriesFileError> {
+    let is_same_unit = |stated: &str, option: &str| {
+        get_unit_sizes(stated, option).is_some_and(|(first, second)| first == second)
+    };
+    match (stated, options.stage_unit.as_deref()) {
+        (Some(stated), Some(option)) if !is_same_unit(&stated, option) => {
+            Err(SeriesFileError::File(format!(
+                "--stage-unit is {option:?}, but the file states {stated:?}"
+            )))
+        }
+        (Some(stated), _) => Ok(stated),
+        (None, Some(option)) => Ok(option.to_owned()),
+        (None, None) if is_usgs => Err(SeriesFileError::File(
+            "RATING_INDEP PARAMETER states no unit of stage in brackets or after \"in\"; pass --stage-unit".into(),
+        )),
+        (None, None) => Ok(options.default_stage_unit.clone()),
     }
 }
 

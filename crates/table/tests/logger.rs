@@ -194,7 +194,7 @@ fn rows_that_are_not_data_give_no_reading() {
     for text in [
         toa5.clone(),
         toa5 + "\0\0\0",
-        "epoch,stage\ns,m\n1714521600,1.2\n1714522500,1.3".to_owned(),
+        "epoch,stage\ns,m\n1714521600,1.2\n1714522500,1.3\n".to_owned(),
         "stage,epoch\nm,s\n1.2,1714521600\n1.3,1714522500\n".to_owned(),
         "time,stage\nUTC,mg m-2 30min-1\n2024-01-01,1.2\n2024-01-02,1.3\n".to_owned(),
         "stage,\nday,stage\n1,1.2\n2,1.3\n".to_owned(),
@@ -210,28 +210,28 @@ fn rows_that_are_not_data_give_no_reading() {
 
 #[test]
 fn ambiguous_codes_are_missing_unless_measurements_are_near_them() {
-    let text = create_csv(&["-999", "-99.99", "7999.0", "9999", "9500", "-888", "E1"]);
+    let text = create_csv(&["-999", "-99.99", "7999.0", "12", "E1"]);
     let mut options = ColumnOptions {
         missing_values: vec!["E1".into()],
         ..Default::default()
     };
     assert_eq!(
         parse_with_options(&text, "stage", &options).unwrap(),
-        ["", "", "", "9999", "9500", "-888", ""]
+        ["", "", "", "12", ""]
     );
     let column = LoggerColumn::parse(&text, "stage", &options).unwrap();
     assert_eq!(
         Vec::from_iter(column.missing_counts.keys()),
         ["-99.99", "-999", "7999.0", "E1"]
     );
-    assert_eq!(Vec::from_iter(column.retained_code_counts.keys()), ["9999"]);
+    let text = create_csv(&["-999", "9999", "9500", "-888"]);
     options
         .missing_values
         .extend(["-888.0".into(), "9999".into()]);
     options.literal_values.push("-999".into());
     assert_eq!(
         parse_with_options(&text, "stage", &options).unwrap(),
-        ["-999", "", "", "", "9500", "", ""]
+        ["-999", "", "9500", ""]
     );
 }
 
@@ -296,4 +296,98 @@ fn interleaved_series_need_a_row_filter() {
             ["3.10", "3.11"]
         );
     }
+}
+
+fn require_error(text: &str, expected: &str) {
+    let message = parse_values(text, "value").unwrap_err().to_string();
+    assert!(message.contains(expected), "{text:?} gave {message:?}");
+}
+
+/// Returns a file with the rows that `list_rows` gives for each of 12 hours.
+fn create_hourly_csv(header: &str, list_rows: impl Fn(u32) -> &'static [&'static str]) -> String {
+    let format_rows =
+        |hour| (list_rows(hour).iter()).map(move |row| format!("2026-06-01 {hour:02}:00,{row}\n"));
+    format!("time,{header}\n") + &String::from_iter((0..12).flat_map(format_rows))
+}
+
+#[test]
+fn interleaved_series_are_refused_whatever_tells_them_apart() {
+    let depths = create_hourly_csv("depth,value", |_| &["10,12.5", "50,38.5"]);
+    require_error(&(depths + "2026-06-01 11:00,50,38.5\n"), "'depth=10'");
+    let rows = &["A,10,1", "A,50,2", "B,10,3", "B,50,4"];
+    require_error(&create_hourly_csv("plot,depth,value", |_| rows), "'plot=A'");
+    let late_depth = create_hourly_csv("depth,value", |hour| match hour {
+        ..10 => &["10,12.5"],
+        _ => &["10,12.5", "50,38.5"],
+    });
+    require_error(&late_depth, "'depth=10'");
+}
+
+#[test]
+fn hour_that_daylight_saving_time_repeats_is_no_second_series() {
+    let text = create_hourly_csv("zone,value", |hour| match hour {
+        0 => &["EDT,1"],
+        1 => &["EDT,2", "EST,3"],
+        _ => &["EST,4"],
+    });
+    assert_eq!(parse_values(&text, "value").unwrap().len(), 13);
+}
+
+#[test]
+fn row_that_ends_in_its_value_before_the_usual_width_is_refused() {
+    let text = create_hourly_csv("value,battery", |hour| match hour {
+        5 => &["12"],
+        _ => &["1234.5,12.6"],
+    });
+    require_error(&text, "line 7 looks cut off");
+    let completed = text.replace(",12\n", ",12,\n");
+    assert_eq!(parse_values(&completed, "value").unwrap()[5], "12");
+}
+
+#[test]
+fn no_truncation_of_a_file_changes_a_value() {
+    for text in [
+        "time,value\n08:00,1234\n08:15,1240\n08:30,1251\n",
+        "time,value\n08:00,1.2\n08:15,1.3\n08:30,-1.35\n",
+        "value,time\n12.5,08:00\n13,08:15\n1.25e2,08:30\n",
+        "value\n15\n160\n",
+    ] {
+        let expected = parse_values(text, "value").unwrap();
+        for length in 0..text.len() {
+            if let Ok(values) = parse_values(&text[..length], "value") {
+                assert!(expected.starts_with(&values), "{:?}", &text[..length]);
+            }
+        }
+    }
+}
+
+#[test]
+fn remains_of_an_interrupted_row_are_refused() {
+    let rows = "time,value\n3/2/25 23:30,1.21\n3/2/25 23:45:00,1.22\n3/3/25,1.24\n";
+    assert_eq!(parse_values(rows, "value").unwrap().len(), 3);
+    for time in ["08:45:00", "25 08:45"] {
+        require_error(&format!("{rows}{time},325\n"), "line 5 is not a data row");
+    }
+}
+
+#[test]
+fn code_that_could_be_a_measurement_is_refused() {
+    for cells in [
+        ["7400", "7999", "7900"],
+        ["4000", "9999", "6000"],
+        ["120", "-99.9", "-60"],
+    ] {
+        let text = create_csv(&cells);
+        let message = parse_values(&text, "stage").unwrap_err().to_string();
+        let expected = format!("line 3: {:?} could be a measurement", cells[1]);
+        assert!(message.starts_with(&expected), "{message}");
+    }
+}
+
+#[test]
+fn channel_names_above_the_header_start_no_table() {
+    let text = "Location:\nBore 7\nLEVEL\nUNIT: ft\nvalue\nUNIT: C\nDate,Time,LEVEL,value\n"
+        .to_owned()
+        + &"2025/03/02,00:00:00,4.100,6.200\n".repeat(8);
+    assert_eq!(parse_values(&text, "value").unwrap(), ["6.200"; 8]);
 }

@@ -27,7 +27,9 @@ fn parse_rating(text: &str, options: &RatingOptions) -> Result<Rating, String> {
 }
 
 fn parse_annotations(text: &str) -> Result<Vec<Annotation>, String> {
-    read_text(text, |path| read_annotations(path, DecimalSeparator::Point))
+    read_text(text, |path| {
+        read_annotations(path, DecimalSeparator::Point, &["author".into()])
+    })
 }
 
 /// Parses pairs like `1:30 2:110`.
@@ -157,6 +159,13 @@ fn option_that_contradicts_the_file_is_refused() {
                 ..Default::default()
             },
             "the file states logarithmic",
+        ),
+        (
+            RatingOptions {
+                stage_unit: Some("m".into()),
+                ..Default::default()
+            },
+            "--stage-unit is \"m\", but the file states \"ft\"",
         ),
         (
             RatingOptions {
@@ -306,4 +315,42 @@ fn bad_annotations_are_refused_with_their_line() {
         let error = parse_annotations(&format!("site,variable,from,to,reason,{rest}")).unwrap_err();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn usgs_stage_unit_is_never_replaced_by_the_default() {
+    let parse_units = |stage: &str| {
+        let text = (USGS_RATING.replace("Gage height (ft)", stage))
+            .replace("Discharge (ft^3/s)", "Discharge, IN cfs");
+        parse_rating(&text, &create_options(None)).map(|rating| [rating.stage_unit, rating.unit])
+    };
+    for stage in [
+        "Gage height IN feet",
+        "Gage height, in feet",
+        "Gage height, pool (ft)",
+    ] {
+        assert_eq!(parse_units(stage).unwrap(), ["ft", "ft3/s"], "{stage}");
+    }
+    let error = parse_units("Gage height feet").unwrap_err();
+    assert!(error.contains("--stage-unit"), "{error}");
+}
+
+#[test]
+fn column_that_could_change_an_annotation_is_refused() {
+    for (rest, expected) in [
+        (
+            "flag,Exclusion\nweir,stage,a,b,ice,x,yes\n",
+            "\"Exclusion\"",
+        ),
+        (
+            "exclude,from time\nweir,stage,a,b,ice,x,8:00\n",
+            "\"from time\"",
+        ),
+        ("flag,\nweir,stage,a,b,ice,x,yes\n", "column 7"),
+    ] {
+        let error = parse_annotations(&format!("site,variable,from,to,reason,{rest}")).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+    let text = "site,variable,from,to,reason,flag,Author,\nweir,stage,a,b,ice,x,W.,\n";
+    assert_eq!(parse_annotations(text).unwrap().len(), 1);
 }

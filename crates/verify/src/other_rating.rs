@@ -52,7 +52,7 @@ impl RatingArguments {
         let mut options = RatingOptions {
             unit: self.unit,
             is_unit_optional: true,
-            default_stage_unit: self.stage_unit.unwrap_or_default(),
+            stage_unit: self.stage_unit,
             interpolation: self.interpolation,
             offset: self.offset,
             ..RatingOptions::default()

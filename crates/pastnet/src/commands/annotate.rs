@@ -64,6 +64,9 @@ pub struct Arguments {
     /// A table with the columns site, variable, from, to and reason, and flag, exclude or offset
     #[arg(long, value_name = "FILE", group = "effect", conflicts_with = "to")]
     file: Option<PathBuf>,
+    /// A further column of the file that changes no annotation, such as the author; repeatable
+    #[arg(long = "ignore-column", value_name = "NAME", requires = "file")]
+    ignored_columns: Vec<String>,
     #[command(flatten)]
     decimal: DecimalArgument,
     /// Do not ask for confirmation
@@ -74,7 +77,11 @@ pub struct Arguments {
 /// An annotation, with the prefix of its error messages.
 type Request = (String, SeriesArguments, SeriesEffect);
 
-fn read_requests(path: &Path, decimal: &DecimalArgument) -> Result<Vec<Request>> {
+fn read_requests(
+    path: &Path,
+    decimal: &DecimalArgument,
+    ignored_columns: &[String],
+) -> Result<Vec<Request>> {
     let create_request = |row: Annotation| {
         let origin = format!("{}: line {}", path.display(), row.line);
         let parse_time = |name, text: &str| {
@@ -89,7 +96,7 @@ fn read_requests(path: &Path, decimal: &DecimalArgument) -> Result<Vec<Request>>
         };
         Ok((origin, series, row.effect))
     };
-    let rows = read_annotations(path, decimal.get_separator())
+    let rows = read_annotations(path, decimal.get_separator(), ignored_columns)
         .with_context(|| path.display().to_string())?;
     rows.into_iter().map(create_request).collect()
 }
@@ -105,7 +112,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         },
     };
     let requests = match (&arguments.file, arguments.series) {
-        (Some(path), _) => read_requests(path, &arguments.decimal)?,
+        (Some(path), _) => read_requests(path, &arguments.decimal, &arguments.ignored_columns)?,
         (None, Some(series)) => vec![("the annotation".to_owned(), series, effect)],
         (None, None) => bail!("expected --site or --file"),
     };

@@ -105,6 +105,7 @@ impl RatingArguments {
                 let options = RatingOptions {
                     unit: self.unit.clone(),
                     is_unit_optional: false,
+                    stage_unit: self.stage_unit.clone(),
                     default_stage_unit: stage_unit,
                     interpolation: self.interpolation,
                     offset: self.offset,

@@ -1,6 +1,6 @@
 //! `pastnet replay`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use pastnet_client::Query;
 use pastnet_evidence::{Variable, Verdict};
 use pastnet_fleet::{Fleet, Pace, RunOptions};
-use pastnet_protocol::Decimal;
+use pastnet_protocol::{Decimal, Payload, SensorId};
 use pastnet_table::abbreviate;
 use pastnet_table::logger::{ColumnOptions, LoggerColumn};
 
@@ -22,6 +22,8 @@ use crate::connection::Connection;
 use crate::replay_workload::{Replay, ReplaySource};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// This many of a file's first values identify it among a sensor's readings.
+const IDENTIFYING_VALUE_COUNT: usize = 16;
 const EXAMPLES: &str = "\
 Examples:
   pastnet replay samples/usgs_03287500_iv.rdb --sensor sensor-0 --column 02_00060
@@ -29,7 +31,7 @@ Examples:
 
 Readings carry the present time: the file's own timestamps can never be verified. Blank cells,
 NAN, NULL, -9999, -999999, 998877 and codes such as Ice become missing values. So do -999, 7999 and
-other common codes, unless another value of the column is within 10% of them.";
+other common codes, if they are far from all other values; otherwise an option must decide.";
 
 /// Feed one column of a logger file (CSV, USGS RDB, Campbell TOA5, HOBO) through a simulated sensor
 #[derive(clap::Args)]
@@ -73,7 +75,8 @@ pub struct Arguments {
     /// Print the values, one per line, and send nothing
     #[arg(long)]
     dry_run: bool,
-    /// Do not ask on a terminal before adding to a sensor that has readings
+    /// Do not ask before adding to a sensor that has readings. Without a terminal, `replay` asks only
+    /// if the sensor may already have the file's values
     #[arg(long)]
     yes: bool,
     /// How long to wait for an ack, and afterwards for the verdicts
@@ -108,13 +111,6 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         column.values.len(),
         describe_counts(&column.missing_counts)
     );
-    if !column.retained_code_counts.is_empty() {
-        tracing::warn!(
-            "common missing-value codes are kept as measurements, because other values are near them: {}; \
-             see --missing-value and --literal-value",
-            describe_counts(&column.retained_code_counts)
-        );
-    }
     if !column.outlier_counts.is_empty() {
         tracing::warn!(
             "values over 1,000 times the column's median are kept as measurements: {}; see --missing-value",
@@ -170,16 +166,29 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
         page.context("nothing was replayed; are the stations running (`pastnet up`)?")?;
     }
     let mut fleet = Fleet::open(&connection.deployment, &registry, Some(&[sensor]))?;
-    let reading_count = fleet
-        .get_sensor(sensor)
-        .map_or(0, |state| state.next_index());
+    let (reading_count, is_drained) = (fleet.get_sensor(sensor))
+        .map_or((0, true), |state| (state.next_index(), state.is_drained()));
     if reading_count > 0 {
         tracing::warn!(
             "{sensor_name} has already taken {reading_count} readings; the file's {} values will follow them, \
              dated now, and cannot be removed",
             column.values.len()
         );
-        require_confirmation("Add them?", arguments.yes || !stdin().is_terminal())?;
+        if !arguments.yes {
+            if !is_drained {
+                require_confirmation(
+                    "An earlier run left unacked readings, possibly of this file. Add the values?",
+                    false,
+                )?;
+            } else if repeats_readings(&connection, sensor, channel_index, &column.values)? {
+                require_confirmation(
+                    "The sensor already has the file's first values. Add them again?",
+                    false,
+                )?;
+            } else {
+                require_confirmation("Add them?", !stdin().is_terminal())?;
+            }
+        }
     }
     let started_at = Instant::now();
     let row_count = column.values.len();
@@ -231,6 +240,37 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
         counts.join(", ")
     );
     Ok(())
+}
+
+/// Returns whether the readings of `sensor` hold the first `values`, or end with at least two of them,
+/// as after a finished or interrupted replay of the same file or of an overlapping download. One
+/// equal value is no sign of that.
+fn repeats_readings(
+    connection: &Connection,
+    sensor: SensorId,
+    channel_index: usize,
+    values: &[Option<Decimal>],
+) -> Result<bool> {
+    let first_values = &values[..values.len().min(IDENTIFYING_VALUE_COUNT)];
+    if first_values.len() < 2 {
+        return Ok(false);
+    }
+    let mut latest_values = VecDeque::new();
+    for page in connection.read_pages(Query::new(vec![sensor], 0, u64::MAX)) {
+        let page = page.context("nothing was replayed; the sensor's readings cannot be read")?;
+        for reading in page.series.iter().flat_map(|series| &series.readings) {
+            let payload = Payload::decode(&reading.payload).ok();
+            latest_values.extend(payload.and_then(|payload| payload.values().nth(channel_index)));
+            if latest_values.len() > first_values.len() {
+                latest_values.pop_front();
+            }
+            if latest_values == first_values {
+                return Ok(true);
+            }
+        }
+    }
+    let latest_values = latest_values.make_contiguous();
+    Ok((2..first_values.len()).any(|count| latest_values.ends_with(&first_values[..count])))
 }
 
 fn find_channel(variables: &[Variable], name: Option<&str>) -> Result<usize> {

@@ -47,9 +47,14 @@ pub enum LoggerFileError {
     AmbiguousUnits { line: usize, cell: String },
     #[error(
         "line {line} looks cut off inside the value {cell:?}; \
-         remove the line, or complete it and end it with a line break"
+         remove the line, or end it with all its separators and a line break"
     )]
     TruncatedValue { line: usize, cell: String },
+    #[error(
+        "line {line}: {cell:?} could be a measurement or a code for a missing value; \
+         pass --literal-value {cell} or --missing-value {cell}"
+    )]
+    AmbiguousCode { line: usize, cell: String },
     #[error("line {line} is not a data row: {cause}")]
     NotDataRow { line: usize, cause: String },
     #[error("line {line}: the row ends after {field_count} fields, before column {column_number}")]
@@ -98,9 +103,6 @@ pub struct LoggerColumn {
     pub values: Vec<Option<Decimal>>,
     /// The number of missing values by their spelling in the file; a blank cell is `""`.
     pub missing_counts: BTreeMap<String, usize>,
-    /// The number of values that equal a common missing-value code, but were kept because other
-    /// values of the column are near it.
-    pub retained_code_counts: BTreeMap<String, usize>,
     /// The number of values, by their spelling, that are a thousand times the column's median.
     pub outlier_counts: BTreeMap<String, usize>,
 }
@@ -151,7 +153,6 @@ impl LoggerColumn {
             name: table.header.get_cell(column_index).to_owned(),
             values: Vec::with_capacity(rows.len()),
             missing_counts: BTreeMap::new(),
-            retained_code_counts: BTreeMap::new(),
             outlier_counts: BTreeMap::new(),
         };
         for row in rows {
@@ -168,11 +169,11 @@ impl LoggerColumn {
             };
             if value.is_none() {
                 *column.missing_counts.entry(cell.to_owned()).or_default() += 1;
-            } else if sentinels.is_retained_code(cell) {
-                *column
-                    .retained_code_counts
-                    .entry(cell.to_owned())
-                    .or_default() += 1;
+            } else if sentinels.is_ambiguous_code(cell) {
+                return Err(LoggerFileError::AmbiguousCode {
+                    line: row.line,
+                    cell: abbreviate(cell),
+                });
             } else if sentinels.is_outlier(cell) {
                 *column.outlier_counts.entry(cell.to_owned()).or_default() += 1;
             }

@@ -1,5 +1,6 @@
 //! Separates a table's data rows from its units, repeated headers, summaries and footers.
 
+use crate::split::find_most_common;
 use crate::{Row, Table, abbreviate};
 
 use super::value::{is_known_missing_code, parse_number};
@@ -31,7 +32,8 @@ const STATISTIC_LABELS: [&str; 14] = [
 #[derive(Clone, Copy)]
 struct KeyColumn {
     index: usize,
-    is_key: fn(&str) -> bool,
+    /// The usual [`count_date_parts`] of its times, or `None` for a counter.
+    date_part_count: Option<usize>,
 }
 
 impl KeyColumn {
@@ -46,9 +48,10 @@ impl KeyColumn {
             list_cells(index).filter(|cell| is_time(cell)).count() * 2 >= rows.len().max(1)
         };
         if let Some(index) = (0..table.header.cells.len()).find(is_time_column) {
+            let times = list_cells(index).filter(|cell| is_time(cell));
             return Some(Self {
                 index,
-                is_key: is_time,
+                date_part_count: Some(find_most_common(times.map(count_date_parts)).0),
             });
         }
         let data_row_count = table.rows.iter().filter(|row| has_data(row)).count();
@@ -65,12 +68,16 @@ impl KeyColumn {
             (0..table.header.cells.len().min(MAX_COUNTER_COLUMNS)).find(is_counter_column)?;
         Some(Self {
             index,
-            is_key: |cell| parse_number(cell).is_some(),
+            date_part_count: None,
         })
     }
 
     fn accepts(self, row: &Row) -> bool {
-        (self.is_key)(row.get_cell(self.index))
+        let cell = row.get_cell(self.index);
+        match self.date_part_count {
+            Some(count) => is_time(cell) && count_date_parts(cell) == count,
+            None => parse_number(cell).is_some(),
+        }
     }
 }
 
@@ -209,19 +216,10 @@ fn check_truncation(
                     .is_some_and(|previous| row.cells.len() < previous.cells.len())
         }
     };
-    let count_decimals = |row: &Row| {
-        row.get_cell(value_index)
-            .split_once(['.', ','])
-            .map_or(0, |(_, digits)| digits.len())
-    };
-    let has_fewer_decimals = || {
-        earlier.len() >= 2
-            && count_decimals(last) < count_decimals(earlier[0])
-            && parse_number(last.get_cell(value_index)).is_some()
-            && earlier
-                .iter()
-                .all(|row| count_decimals(row) == count_decimals(earlier[0]))
-    };
+    // A workbook stores no trailing empty cells.
+    let usual_width = (table.separator).map_or(0, |_| {
+        find_most_common(rows.iter().map(|row| row.cells.len())).0
+    });
     let is_at_open_end = |row: &Row| {
         table.is_unterminated && table.rows.last().is_some_and(|end| end.line == row.line)
     };
@@ -230,17 +228,15 @@ fn check_truncation(
         let has_previous_value = earlier
             .last()
             .is_some_and(|previous| previous.cells.len() >= column_number);
-        if field_count < column_number && is_short(row) && (is_toa5 || has_previous_value) {
+        let lacks_fields = is_short(row) && (is_toa5 || has_previous_value);
+        if field_count < column_number && (lacks_fields || is_at_open_end(row)) {
             return Err(LoggerFileError::TruncatedRow {
                 line,
                 field_count,
                 column_number,
             });
         }
-        let is_cut = match is_at_open_end(row) {
-            true => is_toa5 || is_short(row) || has_fewer_decimals(),
-            false => is_toa5 && is_short(row),
-        };
+        let is_cut = is_at_open_end(row) || field_count < usual_width || is_toa5 && is_short(row);
         if field_count == column_number && is_cut {
             return Err(LoggerFileError::TruncatedValue {
                 line,
@@ -272,4 +268,12 @@ pub fn is_time(cell: &str) -> bool {
     let groups = cell.split(|character: char| !character.is_ascii_digit());
     let group_count = groups.filter(|group| !group.is_empty()).count();
     (group_count >= 3 || group_count == 2 && cell.contains(':')) && parse_number(cell).is_none()
+}
+
+/// Returns the number of words and numbers before the first colon of `time`, up to 3. A time that has
+/// lost the start of its date has fewer than the others; one that omits seconds or midnight does not.
+fn count_date_parts(time: &str) -> usize {
+    let start = time.split(':').next().unwrap_or_default();
+    let parts = start.split(|character: char| !character.is_alphanumeric());
+    parts.filter(|part| !part.is_empty()).take(3).count()
 }

@@ -10,16 +10,17 @@ const AMBIGUOUS_SENTINELS: [f64; 15] = [
     -99.9, -99.99, -999.0, -999.9, -999.99, -6999.0, -7999.0, -9999.9, -9999.99, -99_999.0, 6999.0,
     7999.0, 9999.0, 9999.9, 99_999.0,
 ];
-/// An ambiguous code is a measurement if another value differs from it by at most this fraction.
-const NEIGHBOR_DISTANCE: f64 = 0.1;
+/// An ambiguous code is a missing value if its distance from each measurement exceeds the greatest
+/// magnitude of a measurement by this factor.
+const CODE_DISTANCE_FACTOR: f64 = 5.0;
 /// An outlier's magnitude exceeds the median magnitude of the non-zero values by this factor.
 const OUTLIER_FACTOR: f64 = 1000.0;
 
 /// The missing-value codes of one column.
 pub struct Sentinels<'a> {
     missing_numbers: Vec<f64>,
-    /// The ambiguous codes that count as measurements, without the user having said so.
-    retained_numbers: Vec<f64>,
+    /// The codes that could be measurements of this column, unless the user has decided.
+    ambiguous_numbers: Vec<f64>,
     missing_cells: &'a [String],
     max_plausible_magnitude: f64,
 }
@@ -36,16 +37,17 @@ impl<'a> Sentinels<'a> {
                 !missing_numbers.contains(number) && !AMBIGUOUS_SENTINELS.contains(number)
             })
             .collect();
+        let max_magnitude = (measurements.iter()).fold(0.0, |max, number| number.abs().max(max));
         let has_neighbor = |code: &f64| {
             measurements
                 .iter()
-                .any(|number| (number - code).abs() <= NEIGHBOR_DISTANCE * code.abs())
+                .any(|number| (number - code).abs() <= CODE_DISTANCE_FACTOR * max_magnitude)
         };
-        let (mut retained_numbers, isolated_numbers): (Vec<_>, Vec<_>) =
+        let (mut ambiguous_numbers, isolated_numbers): (Vec<_>, Vec<_>) =
             AMBIGUOUS_SENTINELS.into_iter().partition(has_neighbor);
         missing_numbers.extend(isolated_numbers);
         missing_numbers.retain(|number| !literal_numbers.contains(number));
-        retained_numbers.retain(|number| !literal_numbers.contains(number));
+        ambiguous_numbers.retain(|number| !literal_numbers.contains(number));
         let mut magnitudes = Vec::from_iter(measurements.iter().map(|number| number.abs()));
         magnitudes.retain(|magnitude| *magnitude > 0.0);
         let median = (magnitudes.len().checked_sub(1)).map_or(f64::INFINITY, |last_index| {
@@ -56,7 +58,7 @@ impl<'a> Sentinels<'a> {
         Self {
             max_plausible_magnitude: median * OUTLIER_FACTOR,
             missing_numbers,
-            retained_numbers,
+            ambiguous_numbers,
             missing_cells: &options.missing_values,
         }
     }
@@ -71,8 +73,8 @@ impl<'a> Sentinels<'a> {
         parse_number(cell).is_some_and(|number| number.abs() > self.max_plausible_magnitude)
     }
 
-    /// Returns whether `cell` is a common code that is taken as a measurement in this column.
-    pub fn is_retained_code(&self, cell: &str) -> bool {
-        parse_number(cell).is_some_and(|number| self.retained_numbers.contains(&number))
+    /// Returns whether `cell` is a common code that could also be a measurement of this column.
+    pub fn is_ambiguous_code(&self, cell: &str) -> bool {
+        parse_number(cell).is_some_and(|number| self.ambiguous_numbers.contains(&number))
     }
 }

@@ -53,14 +53,21 @@ pub fn select_series<'a>(
         rows.iter().map(get_cells).collect::<HashSet<_>>().len()
     };
     // A change of daylight saving time or an overlapping download repeats only few of the times.
-    let repeats_times =
-        !time_indices.is_empty() && count_distinct(&time_indices) * 3 <= rows.len() * 2;
+    let time_count = count_distinct(&time_indices);
+    let repeats_times = time_count * 3 <= rows.len() * 2;
+    let has_equal_time = |first: &&Row, second: &&Row| {
+        (time_indices.iter()).all(|&index| first.get_cell(index) == second.get_cell(index))
+    };
+    let time_groups = Vec::from_iter(rows.chunk_by(has_equal_time));
     for index in other_indices {
         let name = table.header.get_cell(index);
-        let is_series_column = SERIES_COLUMN_NAMES.contains(&normalize_name(name).as_str())
-            || repeats_times
+        let splits_times = || {
+            repeats_times
                 && count_distinct(&[index]) * 2 <= rows.len()
-                && count_distinct(&[&time_indices[..], &[index]].concat()) == rows.len();
+                && count_distinct(&[&time_indices[..], &[index]].concat()) * 2 >= time_count * 3
+        };
+        let is_series_column = SERIES_COLUMN_NAMES.contains(&normalize_name(name).as_str())
+            || !time_indices.is_empty() && (splits_times() || has_cycle(&time_groups, index));
         if !is_series_column {
             continue;
         }
@@ -76,4 +83,15 @@ pub fn select_series<'a>(
         }
     }
     Ok(rows)
+}
+
+/// Returns whether the column at `index` runs through the same several values at two consecutive
+/// times. That also shows a second series which covers only a short part of the file.
+fn has_cycle(time_groups: &[&[&Row]], index: usize) -> bool {
+    time_groups.windows(2).any(|pair| {
+        let [earlier, later] =
+            [pair[0], pair[1]].map(|rows| rows.iter().map(|row| row.get_cell(index)));
+        let first_cell = pair[0][0].get_cell(index);
+        earlier.clone().any(|cell| cell != first_cell) && earlier.eq(later)
+    })
 }
