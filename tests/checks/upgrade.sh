@@ -26,6 +26,20 @@ require_rows() { list_rows | diff "$1" - || { echo "rows changed $2" >&2; exit 1
 is_sealed() { { run_pastnet status --json || true; } | grep -Eq '"unsealed_readings": ?0\b'; }
 count_new_verified() { run_pastnet query --all --from "$boundary" | grep -c ,verified, || true; }
 has_new_verified() { [ "$(count_new_verified)" = "$1" ]; }
+require_totals() {
+    for arguments in total-*.arguments; do
+        [ -f "$arguments" ] || continue
+        read -ra words < "$arguments"
+        run_pastnet "${words[@]}" | diff "${arguments%.*}.csv" - || { echo "totals changed $1" >&2; exit 1; }
+    done
+}
+# A client continues its copy of the feed from the earlier release's cursor.
+is_feed_copy_current() {
+    local url
+    url=$({ run_pastnet status --json || true; } | grep -oP '"gateway_url": ?"\K[^"]+')
+    python3 "$REPOSITORY/tests/upgrade/update_feed_copy.py" "${url%/}" feed.json | sort > copy.csv
+    run_pastnet query --all | awk -F , -v OFS=, 'NR > 1 { print $2, $3, $4, $5, $8 }' | sort | cmp --quiet - copy.csv
+}
 is_archived() { run_pastnet exhibit --sensor sensor-2 --archive deployment/gateway/archive --root "$root" --output "$(mktemp -du -p .)" 2>&1 | grep -q "Wrote $1 rows"; }
 
 for fixture in "$REPOSITORY"/tests/upgrade/*.tar.xz; do
@@ -47,6 +61,7 @@ for fixture in "$REPOSITORY"/tests/upgrade/*.tar.xz; do
         run_pastnet retire --sensor sensor-4 --reason replaced --yes
     fi
     require_rows rows.csv 'by the upgrade steps'
+    require_totals 'by the upgrade steps'
 
     run_pastnet fleet --duration 5s --history history.jsonl
     # sensor-0 is declared compromised.
@@ -56,6 +71,7 @@ for fixture in "$REPOSITORY"/tests/upgrade/*.tar.xz; do
     list_rows > completed.csv
     diff <(grep -v ,pending, rows.csv) <(grep -Fxf rows.csv completed.csv)
     if grep ,pending, completed.csv; then exit 1; fi
+    if [ -f feed.json ]; then wait_until is_feed_copy_current; fi
 
     run_pastnet down
     rm -r deployment/stations/station-0/data

@@ -2,22 +2,25 @@
 # Stores a deployment that a released binary has made, for tests/checks/upgrade.sh. It has sealed
 # and unsealed readings, a replaced station and sensor, declarations, an archive,
 # exhibits and both kinds of sensor state. From 0.2.0 on it also has an amendment, a retirement, a
-# cell's declaration, a total, a replica and a radio plan. Its keys are public.
+# cell's declaration, a total, a replica and a radio plan. From 0.4.0 on it has a rating, a shift,
+# annotations, a counter, a revocation and a copy of the feed with its cursor. Its keys are public.
 #
 # Usage: tests/upgrade/create_fixture.sh RELEASED_BINARY
 set -euo pipefail
 binary=$(realpath "$1")
-output=$(realpath "$(dirname "$0")")/$("$binary" --version | tr ' ' -).tar.xz
+script_directory=$(realpath "$(dirname "$0")")
+output=$script_directory/$("$binary" --version | tr ' ' -).tar.xz
 cd "$(mktemp -d)"
 export PASTNET_DEPLOYMENT=deployment
 trap '"$binary" down > /dev/null 2>&1; rm -rf "$PWD"' EXIT
+is_release_at_least() { printf '%s\n' "pastnet $1" "$("$binary" --version)" | sort --version-sort --check=quiet; }
 get_time() { date -u +%FT%T.%3NZ; }
 wait_for_seal() {
     until { "$binary" status --json || true; } | grep -Eq '"unsealed_readings": ?0\b'; do sleep 1; done
 }
 
 "$binary" init --stations 7 --sensors 6 --sample-period 500ms --testimony-interval 1s --seal-interval 30s
-"$binary" up
+"$binary" up | grep -o 'http://[0-9.:]*' > gateway_url.txt
 "$binary" fleet --duration 5s
 compromise_time=$(get_time)
 sleep 2
@@ -34,7 +37,7 @@ wait_for_seal
 "$binary" exhibit --sensor sensor-0 --sensor sensor-1 --output exhibit-sealed
 until [ "$(find deployment/gateway/archive -name '*.checkpoint' | wc -l)" -ge 1 ]; do sleep 1; done
 
-if [ "$("$binary" --version)" != 'pastnet 0.1.0' ]; then
+if is_release_at_least 0.2.0; then
     printf 'id,variables,units\nsensor-2,flow,cfs\n' > amended.csv
     "$binary" add --sensors-file amended.csv --update --yes
     printf 'id,sample period\nspare,500ms\nstolen,500ms\n' > added.csv
@@ -57,6 +60,40 @@ if [ "$("$binary" --version)" != 'pastnet 0.1.0' ]; then
     rm -r clone ./*.csv radio/stations/station-[1-6]
 fi
 
+if is_release_at_least 0.4.0; then
+    printf 'id,site,variable,unit,sample period,counter rollover\ngauge,weir,stage,m,500ms,\nmeter,pump,volume,m3,500ms,1000\n' > added.csv
+    "$binary" add --sensors-file added.csv
+    # Arguments: a sensor and its values. Prints a time after them.
+    replay_values() {
+        printf '%s\n' value "${@:2}" > values.csv
+        "$binary" replay values.csv --column value --sensor "$1" --yes >&2
+        get_time
+    }
+    series_start=$(get_time)
+    shift_start=$(replay_values gauge 1.0 1.5 2.0)
+    exclusion_start=$(replay_values gauge 2.5 2.0 1.5)
+    offset_start=$(replay_values gauge 9.0 9.0)
+    gauge_end=$(replay_values gauge 1.2 1.1 1.0)
+    for value in 970 980 990 0 10 20; do series_end=$(replay_values meter $value); done
+    weir=(--site weir --variable stage --yes)
+    "$binary" rating add "${weir[@]}" --coefficient 2 --exponent 1.5 --max-stage 5 --unit m3/s --from "$series_start" --to "$gauge_end" --reason survey
+    "$binary" rating shift "${weir[@]}" --shift -0.05 --from "$shift_start" --to "$exclusion_start" --reason silt
+    "$binary" annotate "${weir[@]}" --exclude --from "$exclusion_start" --to "$offset_start" --reason ice
+    "$binary" annotate "${weir[@]}" --offset 0.25 --from "$offset_start" --to "$gauge_end" --reason datum
+    "$binary" key issue --role operator --name field-team --output field-team.key
+    PASTNET_OPERATOR_KEY=field-team.key "$binary" annotate "${weir[@]}" --flag estimated --from "$series_start" --to "$shift_start" --reason debris
+    "$binary" key revoke --name field-team --reason 'left the observatory' --yes
+    sleep 6
+    range=(--from "$series_start" --to "$series_end")
+    "$binary" exhibit --site weir --total discharge "${range[@]}" --output exhibit-rating
+    "$binary" exhibit --site pump --total volume --kind counter "${range[@]}" --output exhibit-counter
+    echo "total --site weir --variable discharge ${range[*]}" > total-rating.arguments
+    echo "total --site pump --variable volume --kind counter ${range[*]}" > total-counter.arguments
+    for name in total-rating total-counter; do xargs "$binary" < $name.arguments > $name.csv; done
+    python3 "$script_directory/update_feed_copy.py" "$(< gateway_url.txt)" feed.json
+    rm added.csv values.csv field-team.key
+fi
+
 "$binary" fleet --duration 3s
 "$binary" sensor --id sensor-3 --duration 2s
 # A sensor that is killed leaves readings whose witnesses never arrive.
@@ -71,5 +108,5 @@ grep -q ,pending, rows.csv
 grep -Eq '"unsealed_readings": ?[1-9][0-9]' status.json
 grep -oP '"root_fingerprint": ?"\K\w+' status.json > root.txt
 date +%s > created_at.txt
-rm -r deployment/run status.json
+rm -r deployment/run status.json gateway_url.txt
 tar --create --xz --file "$output" --owner 0 --group 0 -- *

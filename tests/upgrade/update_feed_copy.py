@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""Brings a copy of the change feed up to date, as docs/api.md describes, and prints its verdicts.
+
+Usage: update_feed_copy.py GATEWAY_URL COPY_FILE
+"""
+
+import json
+import sys
+import urllib.parse
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+Row = dict[str, Any]
+
+
+def get_key(row: Row) -> tuple[Any, ...]:
+    return (
+        row["sensor"],
+        row["index"],
+        row["timestamp"],
+        row["variable"],
+        row["value"] or row["claimed_value"],
+    )
+
+
+def is_removed(row: Row, removed: Row) -> bool:
+    return bool(
+        row["sensor"] == removed["sensor"]
+        and removed["from"] <= row["timestamp"]
+        and (removed["to"] is None or row["timestamp"] < removed["to"])
+    )
+
+
+def main() -> None:
+    url, path = sys.argv[1], Path(sys.argv[2])
+    copy: Row = json.loads(path.read_text()) if path.exists() else {"parameters": {}, "rows": []}
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    has_more = True
+    while has_more:
+        with opener.open(
+            f"{url}/api/v1/changes?{urllib.parse.urlencode(copy['parameters'])}", timeout=60
+        ) as response:
+            changes = json.load(response, parse_float=str, parse_int=str)
+        kept_rows = [
+            row
+            for row in copy["rows"]
+            if not any(is_removed(row, removed) for removed in changes["removed"])
+        ]
+        copy["rows"] = list({get_key(row): row for row in kept_rows + changes["rows"]}.values())
+        copy["parameters"]["cursor"], has_more = changes["cursor"], changes["has_more"]
+    path.write_text(json.dumps(copy))
+    for row in copy["rows"]:
+        print(
+            row["sensor"], row["index"], row["timestamp"], row["variable"], row["verdict"], sep=","
+        )
+
+
+if __name__ == "__main__":
+    main()
