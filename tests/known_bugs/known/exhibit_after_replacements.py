@@ -1,0 +1,97 @@
+"""An exhibit must stay valid under `verify --records` after stations are replaced (R15, V7; J18, L7).
+
+The exhibit has unsealed rows, and is made while two members are off, which fixes its five signers. Default: three of them are replaced, all healthy.
+`declared`: 4 hours later, one signer is declared captured from before the exhibit, and replaced. control: nothing is replaced.
+"""
+
+import sys
+import time
+
+from harness import (
+    STATIONS,
+    Cluster,
+    check_condition,
+    count_verdicts,
+    format_time,
+    log_message,
+    run_main,
+)
+from known_helpers import IS_CONTROL, run_verifier
+
+
+def main():
+    is_declared = "declared" in sys.argv
+    cluster = Cluster(
+        "--stations",
+        7,
+        "--sensors",
+        2,
+        "--sample-period",
+        "1s",
+        "--window-length",
+        1,
+        "--testimony-interval",
+        "1s",
+        "--audible-stations",
+        7,
+        clock_offset_s=-4 * 3600,
+    )
+    cluster.run_command("up", "--no-gateway")
+    cluster.run_fleet("3s")
+    cluster.wait_until_verified()
+    cluster.run_command("down")
+    cluster.clock_offset_s = 0 if not is_declared else cluster.clock_offset_s + 1
+    cluster.run_command("up", "--no-gateway")
+    start = cluster.get_time()
+    cluster.stop_stations("station-5", "station-6")
+    cluster.run_fleet("6s")
+    cluster.wait_until_verified()
+    time.sleep(3)
+    _, verify, counts = cluster.make_exhibit(
+        "exhibit", "--sensor", "sensor-0", "--from", format_time(start)
+    )
+    if not verify or verify.returncode:
+        raise RuntimeError("the new exhibit is not accepted")
+    if is_declared:
+        # The readings are sealed in the next hour, and the members run in two later key periods.
+        for offset_s in -3 * 3600 + 300, -3600, 0:
+            cluster.run_command("down")
+            cluster.clock_offset_s = offset_s
+            cluster.run_command("up", "--no-gateway")
+            cluster.run_fleet("6s")
+            time.sleep(20)
+        log_message(
+            "seals:",
+            [open(path, "rb").read(8)[7] for path in cluster.list_segments("station-1", "seal")],
+        )
+        cluster.run_command(
+            "declare",
+            "--station",
+            "station-0",
+            "--at",
+            format_time(start - 60),
+            "--reason",
+            "test",
+            "--yes",
+        )
+    cluster.run_command("up", "--no-gateway")
+    for station in [] if IS_CONTROL else STATIONS[: 1 if is_declared else 3]:
+        cluster.run_command(
+            "replace-station", "--id", station, "--reason", "test", "--yes", "--no-wait"
+        )
+        cluster.run_fleet("8s")
+    cluster.run_command("records", "exhibit", "--output", "records.json")
+    result = run_verifier(cluster, "exhibit", "--records", "records.json")
+    log_message(
+        "exhibit:",
+        counts,
+        "; query:",
+        count_verdicts(cluster.query_rows("--sensor", "sensor-0")[1]),
+    )
+    check_condition(
+        result.returncode == 0,
+        f"verify --records exits {result.returncode}: {(result.stdout + result.stderr).strip()[-900:]}",
+    )
+
+
+run_main(main)

@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""Runs the expected failures of cases.txt on real processes.
+
+Each script asserts the right behaviour. It exits with 1 if it observes its bug, with 0 if it does
+not, and with 2 if its setup fails. This program fails if a `steady` case shows its bug in none of
+its attempts, so that the list of known issues cannot go out of date.
+"""
+
+import argparse
+import fnmatch
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+DIRECTORY = Path(__file__).resolve().parent
+REPOSITORY = DIRECTORY.parents[1]
+TIMEOUT_S = 1800
+STEADY_ATTEMPT_COUNT = 3
+EXPECTED_RESULT = "expected failure"
+
+
+@dataclass
+class Case:
+    id: str
+    kind: str
+    command: list[str]
+
+
+def read_cases() -> list[Case]:
+    lines = (DIRECTORY / "cases.txt").read_text().splitlines()
+    rows = [line.split() for line in lines if line and not line.startswith("#")]
+    return [Case(row[0], row[1], [str(DIRECTORY / row[2]), *row[3:]]) for row in rows]
+
+
+def run_script(command: list[str], log_path: Path) -> str:
+    environment = {
+        **os.environ,
+        "PASTNET_BINARY": os.environ.get("PASTNET", str(REPOSITORY / "target/release/pastnet")),
+        "PASTNET_SOURCE": str(REPOSITORY),
+        "PYTHONPATH": str(DIRECTORY),
+        "PYTHONDONTWRITEBYTECODE": "1",
+    }
+    with log_path.open("w") as log:
+        exit_code = subprocess.run(
+            ["timeout", "--kill-after=60", str(TIMEOUT_S), sys.executable, *command],
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            check=False,
+        ).returncode
+    # Python also exits with 1 for an uncaught exception.
+    if exit_code == 1 and b"Traceback (most recent call last)" not in log_path.read_bytes():
+        return EXPECTED_RESULT
+    return "SETUP FAILED" if exit_code else "UNEXPECTED PASS"
+
+
+def run_case(case: Case, log_directory: Path) -> bool:
+    """Returns False if the result must fail the run."""
+    is_steady = case.kind == "steady"
+    for _ in range(STEADY_ATTEMPT_COUNT if is_steady else 1):
+        start_time = time.monotonic()
+        result = run_script(case.command, log_directory / f"{case.id}.log")
+        print(f"{case.id:14} {result:17} {time.monotonic() - start_time:4.0f} s", flush=True)
+        if result == EXPECTED_RESULT:
+            return True
+    return not is_steady
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("patterns", nargs="*", default=["*"], help="ids, such as 'storage-*'")
+    parser.add_argument("--jobs", type=int, default=1, help="cases that run at once")
+    parser.add_argument("--log-directory", type=Path, default=REPOSITORY / "target/known-bugs")
+    options = parser.parse_args()
+    cases = [
+        case
+        for case in read_cases()
+        if any(fnmatch.fnmatch(case.id, pattern) for pattern in options.patterns)
+    ]
+    if not cases:
+        sys.exit(f"no case matches {options.patterns}")
+    cases.sort(key=lambda case: case.kind != "slow")
+    options.log_directory.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(options.jobs) as executor:
+        results = list(executor.map(lambda case: run_case(case, options.log_directory), cases))
+    failed_ids = [case.id for case, is_ok in zip(cases, results, strict=True) if not is_ok]
+    if failed_ids:
+        sys.exit(f"{failed_ids} did not show their bugs; see {options.log_directory}")
+
+
+if __name__ == "__main__":
+    main()
