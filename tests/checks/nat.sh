@@ -131,11 +131,15 @@ for index in 0 1; do
     run_in hub-$index ip link delete pastnet$index 2> /dev/null || true
     start_overlay hub-$index
 done
-is_only_first_station_unknown() {
+list_unknown_stations() {
     { run_pastnet status --json || true; } | python3 -c 'import json, sys
-sys.exit([s["id"] for s in json.load(sys.stdin)["stations"] if s["state"] == "unknown"] != [sys.argv[1]])' "${hosts[0]}"
+print(*(s["id"] for s in json.load(sys.stdin)["stations"] if s["state"] == "unknown"), sep="\n")'
 }
+is_only_first_station_unknown() { [ "$(list_unknown_stations)" = "${hosts[0]}" ]; }
 wait_until is_only_first_station_unknown
-sleep 30
+for _ in $(seq 15); do
+    sleep 2
+    list_unknown_stations | grep -Fx "${hosts[0]}" > /dev/null
+done
 wait_until is_only_first_station_unknown
 echo "${hosts[0]} has lost its access, and the other hosts have kept their addresses."

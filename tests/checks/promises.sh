@@ -8,7 +8,10 @@ cd "$REPOSITORY"
 work_directory=$(mktemp -d)
 trap 'echo "The record is kept in $work_directory" >&2' ERR
 
-python3 tests/promises/record.py "$work_directory/run" --binary "$PASTNET" --stations 21 \
-    --sensors 600 --duration 60 --fault-duration 5 --seal-interval 8s --readers 2
-python3 tests/promises/check.py "$work_directory/run" --mutations
+# The sensors' clocks step back with an even seed, and forward with an odd one.
+for seed in 0 1; do
+    python3 tests/promises/record.py "$work_directory/$seed" --binary "$PASTNET" --seed $seed --stations 21 \
+        --sensors 600 --duration 60 --fault-duration 5 --seal-interval 8s --readers 2
+    python3 tests/promises/check.py "$work_directory/$seed" --mutations
+done
 rm -rf "$work_directory"

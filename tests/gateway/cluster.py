@@ -2,11 +2,14 @@
 
 import json
 import os
+import random
 import socket
 import subprocess
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -51,6 +54,23 @@ class Cluster:
             lambda: {row["verdict"] for row in self.query_rows(*arguments)} == {"verified"},
         )
 
+    def wait_for_new_proofs(self, delay_s: float) -> None:
+        """Waits `delay_s`, and then until the gateway answers as of the time of this call.
+
+        On a loaded machine its follower can take a lease, which makes a proof last longer.
+        """
+        start_time = time.time()
+        url = self.get_status()["gateway_url"].rstrip("/") + "/api/v1/changes?from=now"
+        time.sleep(delay_s)
+
+        def has_new_proofs() -> bool:
+            with suppress(OSError), urllib.request.urlopen(url, timeout=TIMEOUT_S) as response:
+                as_of = json.load(response)["as_of"]
+                return bool(as_of) and datetime.fromisoformat(as_of).timestamp() >= start_time
+            return False
+
+        wait_until("the gateway has new proofs", has_new_proofs)
+
     def write_gateway_file(self, name: str, text: str) -> Path:
         """Writes a file that only its owner can read."""
         self.gateway_directory.mkdir(exist_ok=True)
@@ -79,8 +99,11 @@ def wait_until(description: str, is_done: Callable[[], bool]) -> None:
 
 
 def find_free_ports(count: int) -> list[int]:
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    ports = [listener.getsockname()[1] for listener in listeners]
-    for listener in listeners:
-        listener.close()
-    return ports
+    """Returns ports below 10000, where neither deployments nor outgoing connections take any."""
+    ports: list[int] = []
+    for port in random.sample(range(2000, 10000), 1000):
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            ports.append(port)
+        if len(ports) == count:
+            return ports
+    raise OSError(f"found {len(ports)} free ports; expected {count}")

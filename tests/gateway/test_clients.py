@@ -5,7 +5,6 @@ import json
 import os
 import re
 import subprocess
-import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -72,7 +71,7 @@ def basin(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Basin]:
         )
         assert len(expected) > 6871 and expected["value"].isna().sum() == 272
         assert (expected["verdict"] == "tainted").sum() >= 1000
-        time.sleep(PROOF_EXPIRY_S)
+        cluster.wait_for_new_proofs(PROOF_EXPIRY_S)
         yield Basin(cluster, cluster.get_status()["gateway_url"], expected)
 
 
@@ -187,7 +186,7 @@ def gauges(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         cluster.run_command("up")
         cluster.run_command("fleet", "--duration", "3s")
         cluster.wait_until_verified("--all")
-        time.sleep(PROOF_EXPIRY_S)
+        cluster.wait_for_new_proofs(PROOF_EXPIRY_S)
         yield cluster
 
 

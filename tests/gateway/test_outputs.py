@@ -454,7 +454,7 @@ def compare_outputs(history: History) -> list[Row]:
     """Returns the rows of `query`."""
     cluster, gateway = history.cluster, history.gateway
     wait_until("no row is pending", lambda: not cluster.query_rows("--all", "--verdict", "pending"))
-    time.sleep(SETTLING_TIME_S)
+    cluster.wait_for_new_proofs(SETTLING_TIME_S)
     rows, now_ms = cluster.query_rows("--all"), time.time() * 1000
     to = max(row["timestamp"] for row in rows if row["sensor"] == "keeper")
     archived = [

@@ -46,14 +46,14 @@ def signal_process(pid: int, signal_number: int) -> None:
         time.sleep(0.005)
 
 
-def corrupt_file(data_directory: Path) -> str:
+def corrupt_file(data_directory: Path, generator: random.Random) -> str:
     """Inverts a byte of, truncates or deletes one file with content. Returns a description."""
     paths = [path for path in data_directory.rglob("*") if path.is_file() and path.stat().st_size]
-    path = random.choice(paths)
+    path = generator.choice(sorted(paths))
     content = bytearray(path.read_bytes())
     # Logs are preallocated with zeros.
-    offset = random.randrange(len(content.rstrip(b"\0")) or 1)
-    action = random.choice(["invert", "invert", "truncate", "delete"])
+    offset = generator.randrange(len(content.rstrip(b"\0")) or 1)
+    action = generator.choice(["invert", "invert", "truncate", "delete"])
     if action == "invert":
         content[offset] ^= 0xFF
         path.write_bytes(content)
@@ -67,12 +67,17 @@ def corrupt_file(data_directory: Path) -> str:
 class FaultInjector:
     """Runs rounds. In each, every cell suffers one fault, and then all stations are started."""
 
-    def __init__(self, cluster: Cluster, sensors_by_cell: dict[int, list[str]]) -> None:
+    def __init__(self, cluster: Cluster, sensors_by_cell: dict[int, list[str]], seed: int) -> None:
         self.cluster = cluster
+        self.seed = seed
         self.sensors_by_cell = sensors_by_cell
         self.round_count = 0
         self.replica_faults = itertools.cycle(["corrupt", "restore", "corrupt", "delete"])
         self.refresh_status()
+
+    def create_generator(self, purpose: str) -> random.Random:
+        """Faults run concurrently, so each draws from a generator of its own."""
+        return random.Random(f"{self.seed} {self.round_count} {purpose}")
 
     def refresh_status(self) -> None:
         status = self.cluster.get_status()
@@ -120,12 +125,13 @@ class FaultInjector:
         """Kills the station and alters its files. Returns a description."""
         directory = self.get_station_directory(name)
         snapshot = self.cluster.directory / "snapshots" / name
+        generator = self.create_generator(f"disk {name}")
         if kind.startswith("old_") and not snapshot.exists():
             self.take_snapshot(name, snapshot)
-            time.sleep(random.uniform(0.2, 2))
+            time.sleep(generator.uniform(0.2, 2))
         self.signal_stations([name], signal.SIGKILL)
         if kind == "corrupt_disk":
-            return corrupt_file(directory / "data")
+            return corrupt_file(directory / "data", generator)
         if kind == "segmentless_disk":
             for path in list(directory.glob("data/*/segments/*/*")):
                 path.unlink()
@@ -150,7 +156,8 @@ class FaultInjector:
         kind = next(self.replica_faults)
         details = []
         if kind == "corrupt":
-            details = [corrupt_file(replica) for _ in self.cells]
+            generator = self.create_generator("replica")
+            details = [corrupt_file(replica, generator) for _ in self.cells]
         else:
             shutil.rmtree(replica)
             if kind == "restore":
@@ -164,7 +171,7 @@ class FaultInjector:
         with (self.cluster.deployment / "run" / f"{name}-interrupted.log").open("ab") as log:
             command = [str(self.cluster.binary), "station", f"--directory={directory}"]
             with subprocess.Popen(command, stdout=log, stderr=log) as process:
-                time.sleep(0.02 * 50 ** random.random())
+                time.sleep(0.02 * 50 ** self.create_generator(f"recovery {name}").random())
                 process.kill()
 
     def run_with_wrong_clocks(self, cell: int, duration_s: float) -> None:
@@ -190,18 +197,18 @@ class FaultInjector:
         if kind == "clock_jump":
             self.run_with_wrong_clocks(cell, duration_s)
             return
-        members = self.cells[cell]
-        names = random.sample(members, TOLERATED_COUNT + (kind == "quorum_loss"))
+        members, generator = self.cells[cell], self.create_generator(f"cell {cell}")
+        names = generator.sample(members, TOLERATED_COUNT + (kind == "quorum_loss"))
         if kind == "corrupt_disk":
             # Corruption can stay undetected until a scrub, so it always affects the same slots.
             names = members[:TOLERATED_COUNT]
         elif kind.startswith("old_"):
             # One snapshot is as old as the run or the previous rollback, and one is seconds old.
-            names = [members[-1], random.choice(members[:-1])]
+            names = [members[-1], generator.choice(members[:-1])]
         if not (self.cluster.directory / "snapshots" / members[-1]).exists():
             self.take_snapshot(members[-1], self.cluster.directory / "snapshots" / members[-1])
-        time.sleep(random.uniform(0, duration_s / 3))
-        is_paused = kind == "pause" or (kind == "quorum_loss" and random.random() < 0.5)
+        time.sleep(generator.uniform(0, duration_s / 3))
+        is_paused = kind == "pause" or (kind == "quorum_loss" and generator.random() < 0.5)
         details = []
         if kind.endswith("_disk"):
             details = [self.damage_disk(name, kind) for name in names]
@@ -236,7 +243,7 @@ class FaultInjector:
     def replace_station(self, clients: Clients, cell: int) -> None:
         """Declares a member of `cell` captured, kills another one, and replaces the first."""
         self.check_processes()
-        retired, killed = random.sample(self.cells[cell], 2)
+        retired, killed = self.create_generator(f"replacement {cell}").sample(self.cells[cell], 2)
         self.cluster.record_event("fault", kind="replace", cell=cell, stations=[retired, killed])
         clients.declare_compromise("station", retired, get_time_ms() - 20_000)
         self.signal_stations([killed], signal.SIGKILL)
@@ -248,7 +255,7 @@ class FaultInjector:
 
         The retired station keeps running.
         """
-        retired = random.choice(self.cells[cell])
+        retired = self.create_generator(f"replacement {cell}").choice(self.cells[cell])
         self.cluster.record_event("fault", kind="replace", cell=cell, stations=[retired])
         clients.declare_compromise("station", retired, get_time_ms() - 20_000)
         if clients.replace_station(retired, self.sensors_by_cell.get(cell, []), f"--host={host}"):

@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seal-interval", default="30s", help="time between seals")
     parser.add_argument("--fault-duration", type=float, default=12, help="seconds per round")
     parser.add_argument("--readers", type=int, default=6, help="concurrent readers")
+    parser.add_argument("--seed", type=int, default=time.time_ns(), help="selects the faults")
     parser.add_argument(
         "--provision",
         metavar="IP,IP,...",
@@ -128,7 +129,7 @@ class Workload:
         self.series_operators = [
             SeriesOperator(self.clients, sensor) for sensor in rated_sensors[:SERIES_OPERATOR_COUNT]
         ]
-        self.injector = FaultInjector(cluster, self.sensors_by_cell)
+        self.injector = FaultInjector(cluster, self.sensors_by_cell, arguments.seed)
         cluster.record_event("cells", stations=self.injector.cells, sensors=self.sensors_by_cell)
         self.start_s = time.monotonic()
         self.start_ms = get_time_ms()
@@ -160,7 +161,7 @@ class Workload:
         # SIGKILL can interrupt the write of the last history line.
         history_path = self.cluster.record_directory / "fleet.jsonl"
         os.truncate(history_path, history_path.read_bytes().rfind(b"\n") + 1)
-        clock_offset_s = random.choice([-3600, YEAR_S])
+        clock_offset_s = YEAR_S if self.arguments.seed % 2 else -3600
         fleet = self.start_fleet("restarted-fleet", clock_offset_s, "--blocks-per-ack=4")
         self.wait_for_progress(1)
         fleet.terminate()
@@ -215,7 +216,9 @@ class Workload:
 
     def choose_replaced_cells(self) -> list[int]:
         cells = list(self.injector.cells)
-        return random.sample(cells, min(2, len(cells) - 1) or 1)
+        return self.injector.create_generator("replaced cells").sample(
+            cells, min(2, len(cells) - 1) or 1
+        )
 
     def run_remote_replacements(self) -> None:
         for number, cell in enumerate(self.choose_replaced_cells()):
@@ -307,6 +310,8 @@ def main() -> None:
     arguments = parse_arguments()
     arguments.binary = arguments.binary.resolve()
     arguments.directory = arguments.directory.resolve()
+    print(f"seed: {arguments.seed}", flush=True)
+    random.seed(arguments.seed)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if not arguments.external:
         provision_deployment(arguments)

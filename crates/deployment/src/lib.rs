@@ -25,6 +25,7 @@ mod succession;
 pub mod time;
 mod transaction;
 
+pub use addresses::allocate_gateway_address;
 pub use change::{Change, ChangeBuilder};
 pub use coverage::Coverage;
 pub use deployment::Deployment;

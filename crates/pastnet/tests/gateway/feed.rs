@@ -110,7 +110,7 @@ fn copies_follow_records_across_a_crash_and_a_restored_replica_without_another_r
     let cluster = start_verified_basin();
     let mut copies = ["", "verdict=verified", "verdict=tainted"].map(FeedCopy::new);
     let mut assert_copies = || {
-        std::thread::sleep(PROOF_EXPIRY);
+        wait_for_new_proofs(&cluster);
         copies[0].assert_rows(&cluster, &query_all_rows(&cluster, &[]).unwrap());
         copies[1].assert_rows(
             &cluster,
@@ -174,7 +174,7 @@ fn a_correction_relabels_rows_and_moves_them_into_and_out_of_a_selection() {
         let arguments =
             "add --sensors-file corrected.csv --update --correct-past --reason test --yes";
         cluster.run_ok(&Vec::from_iter(arguments.split(' ')));
-        std::thread::sleep(PROOF_EXPIRY);
+        wait_for_new_proofs(&cluster);
         let north_sensor = table
             .lines()
             .find(|line| line.ends_with("north"))
@@ -196,10 +196,7 @@ fn a_correction_relabels_rows_and_moves_them_into_and_out_of_a_selection() {
 #[test]
 fn a_client_that_alternates_between_two_gateways_loses_nothing() {
     let (cluster, mut copy) = (start_basin(), FeedCopy::default());
-    let second_address = std::net::TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let second_address = allocate_gateway_address(&cluster.get_path("deployment")).unwrap();
     let _second_gateway =
         cluster.spawn_command(&["gateway", "--listen", &second_address.to_string()]);
     wait_until("the second gateway listens", || {
@@ -253,7 +250,10 @@ fn a_cell_without_a_quorum_is_named_and_catches_up() {
         }
     };
     signal_stations(Signal::STOP);
-    std::thread::sleep(PROOF_EXPIRY);
+    wait_until("the cell's proof has expired", || {
+        let response = send_request_to(address, "/api/v1/changes?from=now");
+        response.status == 200 && response.parse_json()["cells_without_quorum"][0].is_string()
+    });
     let changes = wait_for("the other cell", || copy.apply_response(address));
     let cell = cut_off["cell"].to_string().replace('"', "");
     assert_eq!(changes["cells_without_quorum"], serde_json::json!([cell]));
@@ -284,23 +284,22 @@ fn a_copy_keeps_the_readings_that_lose_a_fork_when_the_replica_is_rebuilt() {
         .args(["-a", "deployment.toml", "registry", "coverage", "sensors"])
         .arg(&stolen);
     assert!(copy_command.status().unwrap().success());
-    let _fleet = cluster.spawn_fleet("5s");
+    let acked_count = cluster.read_history().acked.len();
+    let fleet = cluster.spawn_fleet("300s");
     // Synthetic values depend only on the index, so the copy must not keep the pace of the original.
-    std::thread::sleep(std::time::Duration::from_millis(500));
-    let _thief = cluster.spawn_command(&[
-        "sensor",
-        "--deployment",
-        "stolen",
-        "--id",
-        "sensor-0",
-        "--duration",
-        "4s",
-    ]);
+    wait_until("the original is ahead of the copy", || {
+        cluster.read_history().acked.len() >= acked_count + 50
+    });
+    let thief = cluster.spawn_command(&["sensor", "--deployment", "stolen", "--id", "sensor-0"]);
     wait_until("the cell declares the sensor", || {
         fetch_ok(&cluster, "/metrics")
             .body
             .contains("unreviewed_sensors{cell=\"0\"} 1")
     });
+    for process in [&fleet, &thief] {
+        let pid = rustix::process::Pid::from_child(&process.0);
+        rustix::process::kill_process(pid, Signal::TERM).unwrap();
+    }
     let mut wait_for_copy = || {
         wait_for("the copy to have the rows of the clone", || {
             let (mut expected, mut actual) =

@@ -14,6 +14,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
 use common::{Cluster, parse_json_lines, wait_until};
+use pastnet_deployment::allocate_gateway_address;
 use serde_json::Value;
 
 /// Names that need escaping in a URL, an OData literal and a CSV field.
@@ -83,7 +84,24 @@ fn wait_until_verified(cluster: &Cluster) {
         let (rows, is_complete) = cluster.query_rows(&["--all"]);
         is_complete && rows.iter().all(|row| row["verdict"] == "verified")
     });
+    wait_for_new_proofs(cluster);
+}
+
+fn wait_for_new_proofs(cluster: &Cluster) {
+    wait_for_new_proofs_at(cluster.open_deployment().get_gateway_address());
+}
+
+/// Waits until the gateway answers as of the time of this call. On a loaded machine its follower can
+/// take a lease, which makes a proof outlast [`PROOF_EXPIRY`].
+fn wait_for_new_proofs_at(address: SocketAddr) {
+    let start_time = jiff::Timestamp::now();
     std::thread::sleep(PROOF_EXPIRY);
+    wait_until("the gateway has new proofs", || {
+        let response = send_request_to(address, "/api/v1/changes?from=now");
+        let as_of = (response.status == 200).then(|| response.parse_json()["as_of"].clone());
+        (as_of.and_then(|as_of| as_of.as_str()?.parse().ok()))
+            .is_some_and(|as_of: jiff::Timestamp| as_of >= start_time)
+    });
 }
 
 /// Sends a GET request for `target`, which is a path or one of the gateway's own URLs.

@@ -205,7 +205,7 @@ fn the_replica_equals_query_under_faults_declarations_and_withdrawals() {
             }
         }
         if cluster.open_deployment().load_registry().unwrap().len() > record_count {
-            std::thread::sleep(PROOF_EXPIRY);
+            wait_for_new_proofs(&cluster);
         }
         compare_random_range(&cluster, &mut random);
         wait_for("the change feed", || copy.update(&cluster));

@@ -85,7 +85,7 @@ fn every_endpoint_has_the_derived_variable_and_the_annotations() {
             &format!("annotate --site weir --variable {options}"),
         );
     }
-    std::thread::sleep(PROOF_EXPIRY);
+    wait_for_new_proofs(&cluster);
     let fetch_json = |target: &str| fetch_ok(&cluster, target).parse_json();
     let fetch_rows = |target: &str| {
         Value::from(fetch_ok(&cluster, &format!("/api/v1/{target}&format=jsonl")).parse_rows())
@@ -180,7 +180,7 @@ fn every_endpoint_has_the_derived_variable_and_the_annotations() {
             .replace("cfs", "l/s"),
     );
     sign_record(&cluster, &format!("{RATING} --derived-variable Q:1@'x/%"));
-    std::thread::sleep(PROOF_EXPIRY);
+    wait_for_new_proofs(&cluster);
     let next_link = page["@iot.nextLink"]
         .as_str()
         .unwrap()
@@ -211,7 +211,7 @@ fn totals_and_exhibits_of_a_rating_and_a_counter_equal_the_command() {
             "annotate --site pump --variable volume --from {third} --meter-change --last 131 --first 2"
         ),
     );
-    std::thread::sleep(PROOF_EXPIRY);
+    wait_for_new_proofs(&cluster);
     for (site, variable, kind, from, to) in [
         ("weir", "discharge", "rate", stage_from, stage_to),
         ("pump", "volume", "counter", from, to),
@@ -288,10 +288,7 @@ fn a_remote_gateway_resends_rows_for_each_record_and_keeps_records_across_a_cras
         "../remote",
     ]);
     assert!(copy_command.status().unwrap().success());
-    let address = std::net::TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let address = allocate_gateway_address(&cluster.get_path("deployment")).unwrap();
     let start_gateway = || {
         let process = cluster.spawn_command(&[
             "gateway",
@@ -308,7 +305,7 @@ fn a_remote_gateway_resends_rows_for_each_record_and_keeps_records_across_a_cras
     let mut copies = ["", "variable=discharge"].map(FeedCopy::new);
     // Returns the number of derived rows.
     let mut assert_copies = || {
-        std::thread::sleep(PROOF_EXPIRY);
+        wait_for_new_proofs_at(address);
         let mut expected = query_all_rows(&cluster, &[]).unwrap();
         expected.sort_by_key(Value::to_string);
         for copy in &mut copies {
