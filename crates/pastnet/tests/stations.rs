@@ -161,3 +161,11 @@ fn malformed_input_leaves_the_metrics_endpoint_serving() {
         );
     }
 }
+
+#[test]
+fn log_that_cannot_be_written_stops_no_process() {
+    let cluster = Cluster::start(7, 1, &["--sample-period", "500ms"]);
+    let full_device = std::fs::File::create("/dev/full").unwrap();
+    let mut command = cluster.build_command(&["fleet", "--duration", "1s"]);
+    assert!(command.stderr(full_device).status().unwrap().success());
+}

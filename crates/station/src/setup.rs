@@ -22,6 +22,8 @@ pub fn initialize_process() {
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         .with_target(false)
+        // The report of a failed write would panic, because it also goes to stderr.
+        .log_internal_errors(false)
         .init();
 }
 
