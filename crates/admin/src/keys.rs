@@ -2,13 +2,16 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pastnet_deployment::{derive_public_key, generate_seed, write_key_file};
-use pastnet_evidence::{NamedKey, Record, RecordBody, Registry, Scope};
+use pastnet_evidence::{NamedKey, Record, RecordBody, Registry, Scope, Station};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use crate::Session;
+
+const VOID_REMEDY: &str =
+    "void only this certificate, with `key revoke --void` for the operator key that signed it";
 
 /// What a key permits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,20 +89,31 @@ impl Session {
         self.publish_changes().map(drop)
     }
 
-    /// Returns the key whose name or hexadecimal public key is `name`.
+    /// Returns the key whose hexadecimal public key, or else whose name, is `name`. Any operator key
+    /// can certify any public key as a reader under any name, so a name must not stand for another holder.
     pub fn find_key(&self, name: &str) -> Result<KeyEntry> {
-        let mut entries = list_keys(&self.get_registry());
-        entries.retain(|entry| entry.name == name || hex::encode(entry.public_key) == name);
-        let entry = entries
-            .pop()
+        let entries = list_keys(&self.get_registry());
+        if let Some(entry) = (entries.iter()).find(|entry| hex::encode(entry.public_key) == name) {
+            return Ok(entry.clone());
+        }
+        let matches = Vec::from_iter(entries.iter().filter(|entry| entry.name == name));
+        let &entry = (matches.first())
             .with_context(|| format!("no key has the name {name:?}; see `pastnet key list`"))?;
         ensure!(
-            entries
-                .iter()
-                .all(|other| other.public_key == entry.public_key),
+            (matches.iter()).all(|other| other.public_key == entry.public_key),
             "several keys have the name {name:?}; pass the public key from `pastnet key list` instead"
         );
-        Ok(entry)
+        let is_alias =
+            |other: &&KeyEntry| other.public_key == entry.public_key && other.name != name;
+        if let Some(other) = entries.iter().find(is_alias)
+            && matches.iter().all(|entry| entry.role == KeyRole::Reader)
+        {
+            bail!(
+                "the key {name:?} is also certified as {:?}; pass its public key to revoke both, or {VOID_REMEDY}",
+                other.name
+            );
+        }
+        Ok(entry.clone())
     }
 
     /// Revokes `key`. Of its known records, those for which `is_retained` returns true
@@ -110,14 +124,24 @@ impl Session {
         is_retained: impl Fn(&Record) -> bool,
         reason: &str,
     ) -> Result<()> {
-        ensure!(
-            key.public_key != derive_public_key(&*self.deployment.load_reader_key()?),
-            "this command connects with the key {:?}; install another one as reader.key first",
-            key.name
-        );
+        let registry = self.get_registry();
+        let has_key = |station: &&Station| station.transport_key == key.public_key;
+        if let Some(station) = registry.list_stations().find(has_key) {
+            bail!(
+                "the key {:?} belongs to the station {:?}, which a revocation would exclude for good; {VOID_REMEDY}",
+                key.name,
+                station.name
+            );
+        }
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
         builder.revoke_key(key.public_key, is_retained, reason)?;
-        builder.withdraw_voided_series(&self.get_registry(), reason)?;
+        builder.withdraw_voided_series(&registry, reason)?;
+        let reader_key = derive_public_key(&*self.deployment.load_reader_key()?);
+        ensure!(
+            (builder.get_registry().find_transport_peer(&reader_key)).is_some(),
+            "this revocation would end the reader key that this machine connects with; first issue \
+             another one with an operator key that stays valid, and install it as reader.key"
+        );
         self.commit_change(builder.finish())?;
         self.publish_changes().map(drop)
     }
