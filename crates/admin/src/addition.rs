@@ -52,6 +52,8 @@ impl Session {
     /// completes the publication. Needs the operator key.
     pub fn replace_sensor(&self, name: &str, new_name: &str) -> Result<()> {
         let key = self.deployment.load_operator_key()?;
+        // `new_name` and the site's other devices can be in any cell.
+        self.try_refresh_all_cells();
         let sensor = self.find_sensors(&[name.to_owned()])?[0];
         let registry = self.get_registry();
         if registry
@@ -67,6 +69,8 @@ impl Session {
 
     /// Publishes new addresses for station `name`. Needs the operator key.
     pub fn move_station(&self, name: &str, addresses: StationAddresses) -> Result<()> {
+        // The station's cell may have no quorum until its members' addresses are corrected.
+        self.try_refresh_all_cells();
         let id = self.find_station(name)?.id;
         let mut builder = self.start_change(self.deployment.load_operator_key()?)?;
         builder.add_records(vec![RecordBody::AddressChange(AddressChange {

@@ -38,6 +38,7 @@ impl Session {
             .runtime
             .block_on(async { Archive::open(location, self.deployment.get_root_fingerprint()) })?;
         let archived_registry = self.runtime.block_on(archive.load_registry())?;
+        self.try_refresh_all_cells();
         let mut report = RestoreReport {
             record_count: self.restore_records(&archived_registry)?,
             ..RestoreReport::default()

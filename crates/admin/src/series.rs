@@ -9,9 +9,6 @@ impl Session {
     /// Fetches the records of the cells that have a device of one of `sites`.
     pub fn refresh_sites(&self, sites: &[&str]) -> Result<()> {
         let is_known = |site: &&str| !self.get_registry().list_site_sensors(site).is_empty();
-        if !sites.iter().all(is_known) {
-            self.refresh_all_scopes()?;
-        }
         self.run_refresh(self.client.refresh_sites(sites))?;
         for site in sites {
             ensure!(is_known(site), "site {site:?} is not in the registry");

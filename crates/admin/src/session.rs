@@ -5,16 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_client::Client;
+use pastnet_client::{Client, list_sensor_cells};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Change, ChangeBuilder, Deployment, DeploymentEditor};
 use pastnet_evidence::{Record, RecordBody, RecordKey, Registry, Scope, Station};
-use pastnet_protocol::{SensorId, StationId};
+use pastnet_protocol::{CellId, SensorId, StationId};
 use pastnet_supervisor::{Service, start_services, stop_services};
 use tokio::runtime::Runtime;
 
 /// How long to wait for a new local station to catch up. It continues in the background.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The assumed error of a clock that no station could check. It covers a wrong time zone.
+const UNCHECKED_CLOCK_ERROR_MS: u64 = 86_400_000;
 
 /// An operator's exclusive access to one deployment. Its methods block.
 pub struct Session {
@@ -24,6 +27,8 @@ pub struct Session {
     pub(crate) runtime: Runtime,
     /// The provisional records that no quorum could be asked about. They are not published.
     pub(crate) unchecked_records: Vec<Record>,
+    /// Whether no station may be contacted.
+    is_offline: bool,
 }
 
 impl Session {
@@ -36,7 +41,8 @@ impl Session {
 
     /// Locks `deployment` for changes that a later session publishes.
     pub fn open_offline(deployment: &Deployment) -> Result<Self> {
-        let session = Self::create(deployment)?;
+        let mut session = Self::create(deployment)?;
+        session.is_offline = true;
         session.merge_records(deployment.list_provisional_records()?)?;
         Ok(session)
     }
@@ -51,6 +57,7 @@ impl Session {
             client,
             runtime,
             unchecked_records: Vec::new(),
+            is_offline: false,
         })
     }
 
@@ -80,6 +87,17 @@ impl Session {
         self.run_refresh(self.client.refresh_all_scopes())
     }
 
+    /// Asks every cell for its records. Needs a quorum of each of `required_cells`, or of any one cell
+    /// if there are none.
+    pub fn refresh_all_cells(&self, required_cells: &[CellId]) -> Result<()> {
+        self.run_refresh((self.client).refresh_all_cells(|_| Some(required_cells.to_vec())))
+    }
+
+    /// Asks every cell for its records, for an operation that must work without any quorum.
+    pub fn try_refresh_all_cells(&self) {
+        self.runtime.block_on(self.client.try_refresh_all_cells());
+    }
+
     /// Returns the definition of the station called `name`.
     pub fn find_station(&self, name: &str) -> Result<Station> {
         find_station(&self.get_registry(), name)
@@ -91,25 +109,23 @@ impl Session {
             (self.get_registry().find_sensor(name))
                 .with_context(|| format!("no sensor has the id {name:?}"))
         };
-        match names.iter().map(find_sensor).collect::<Result<Vec<_>>>() {
-            Ok(sensors) => {
-                let scopes = BTreeSet::from_iter(sensors.iter().map(|id| Scope::Cell(id.cell())));
-                self.refresh_registry(&Vec::from_iter(scopes))?;
-            }
-            Err(_) => self.refresh_all_scopes()?,
-        }
+        self.run_refresh(
+            (self.client).refresh_required_cells(|registry| list_sensor_cells(registry, names)),
+        )?;
         names.iter().map(find_sensor).collect()
     }
 
-    /// Starts a change that `key` signs.
+    /// Starts a change that `key` signs. Fails if the stations contradict this machine's clock.
     pub(crate) fn start_change(&self, key: RecordKey) -> Result<ChangeBuilder> {
+        let is_clock_checked =
+            !self.is_offline && self.runtime.block_on(self.client.check_clock())?;
         let registry = Registry::clone(&self.get_registry());
-        Ok(ChangeBuilder::new(
-            registry,
-            self.deployment.load_coverage()?,
-            key,
-            get_wall_time_ms(),
-        ))
+        let coverage = self.deployment.load_coverage()?;
+        let builder = ChangeBuilder::new(registry, coverage, key, get_wall_time_ms());
+        Ok(match is_clock_checked {
+            true => builder,
+            false => builder.with_clock_error(UNCHECKED_CLOCK_ERROR_MS),
+        })
     }
 
     /// Stores `change` locally and queues it for [`Self::publish_changes`].

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use pastnet_deployment::list_station_cells;
-use pastnet_evidence::{DeliveryLimit, Device, Record, RecordBody, RecordKey, Scope};
+use pastnet_evidence::{DeliveryLimit, Device, Record, RecordBody, RecordKey};
 use pastnet_protocol::StationId;
 
 use crate::Session;
@@ -17,7 +17,7 @@ impl Session {
 
     /// Returns the stations called `names`. Fails if one holds a slot.
     pub fn find_relays(&self, names: &[String]) -> Result<Vec<StationId>> {
-        self.refresh_registry(&[Scope::Global])?;
+        self.refresh_all_cells(&[])?;
         let find_relay = |name: &String| {
             let station = self.find_station(name)?.id;
             ensure!(

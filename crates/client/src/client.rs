@@ -1,19 +1,17 @@
 //! The asynchronous handle that commands and the gateway use.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{ReaderStore, Record, Registry, Scope};
+use pastnet_evidence::{ReaderStore, Record, Registry};
 use pastnet_protocol::StationId;
 use pastnet_transport::{Endpoint, RequestClient, TransportKey};
 
 use crate::driver::Driver;
 use crate::{
-    ClientError, Operation, PageStream, Query, ReaderOptions, RegistrySync, RegistryWriter,
-    StationFailure,
+    ClientError, Operation, PageStream, Query, ReaderOptions, RegistryWriter, StationFailure,
 };
 
 /// How long an acknowledged write still waits for the stations outside its quorums.
@@ -99,55 +97,6 @@ impl Client {
         let mut client = self.clone();
         client.transport = client.transport.with_recency(is_recent);
         PageStream::new(client, &query)
-    }
-
-    /// Fetches every acknowledged record of `scopes`; see [`RegistrySync`]. After an error,
-    /// [`Self::get_registry`] still has all that could be reached.
-    pub async fn refresh_registry(&self, scopes: &[Scope]) -> Result<Arc<Registry>, ClientError> {
-        let sync = RegistrySync::with_options(self.get_registry(), scopes.to_vec(), self.options);
-        let driver = Driver::start(self.clone(), sync)
-            .run_until(|sync| sync.poll_result().is_some())
-            .await;
-        self.merge_registry(driver.operation.get_registry());
-        driver
-            .operation
-            .poll_result()
-            .expect("the operation has ended")?;
-        Ok(self.get_registry())
-    }
-
-    /// Returns the registry with the current records of every cell that has a device of one of `sites`.
-    /// Such a cell lists all devices of the site, but only a device's own cell knows when it was there.
-    pub async fn refresh_sites(
-        &self,
-        sites: &[impl AsRef<str>],
-    ) -> Result<Arc<Registry>, ClientError> {
-        let mut refreshed_cells = BTreeSet::new();
-        loop {
-            let registry = self.get_registry();
-            let devices = (sites.iter()).flat_map(|site| registry.list_site_devices(site.as_ref()));
-            let cells = (devices.map(|id| id.cell())).filter(|cell| refreshed_cells.insert(*cell));
-            let mut scopes = Vec::from_iter(cells.map(Scope::Cell));
-            if scopes.is_empty() {
-                return Ok(registry);
-            }
-            scopes.push(Scope::Global);
-            self.refresh_registry(&scopes).await?;
-        }
-    }
-
-    /// Like [`Self::refresh_registry`] for the global records and those of every cell, including
-    /// the cells that only the fetched records define.
-    pub async fn refresh_all_scopes(&self) -> Result<Arc<Registry>, ClientError> {
-        loop {
-            let cells = self.get_registry().list_cells();
-            let cell_scopes = cells.iter().copied().map(Scope::Cell);
-            let scopes: Vec<Scope> = cell_scopes.chain([Scope::Global]).collect();
-            let result = self.refresh_registry(&scopes).await;
-            if self.get_registry().list_cells() == cells {
-                return result;
-            }
-        }
     }
 
     /// Returns once `q` slots of every affected cell have stored `records` durably; see

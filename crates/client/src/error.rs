@@ -26,6 +26,13 @@ pub enum ClientError {
     Request(StationFailure),
     #[error("the record is invalid: {0}")]
     InvalidRecord(String),
+    /// `offset_ms` is the stations' time minus this machine's.
+    #[error(
+        "this machine's clock is {:.1} s {} the stations' clocks, so nothing more was signed; correct it and repeat the command",
+        offset_ms.unsigned_abs() as f64 / 1000.0,
+        if *offset_ms < 0 { "ahead of" } else { "behind" }
+    )]
+    ClockOffset { offset_ms: i64 },
 }
 
 impl ClientError {

@@ -5,6 +5,7 @@
 //! [`rows`] writes readings as CSV, JSON Lines or Parquet.
 
 mod client;
+mod clock;
 mod driver;
 mod error;
 mod follower;
@@ -14,6 +15,7 @@ mod page;
 pub mod prefetch;
 mod preview;
 mod reader;
+mod refresh;
 mod registry;
 mod segments;
 mod sensor_map;
@@ -28,6 +30,7 @@ pub use pastnet_evidence::Reading;
 pub use pastnet_rows as rows;
 pub use preview::VerdictChanges;
 pub use reader::CellReader;
+pub use refresh::{list_sensor_cells, list_site_cells};
 pub use registry::{RegistrySync, RegistryWriter, get_station_name};
 pub use segments::SegmentDelivery;
 pub use sensor_map::SensorMap;

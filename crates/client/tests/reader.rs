@@ -6,8 +6,8 @@ use mock::{Behavior, FAULTY_BEHAVIORS, LATENCY_MS, MockCell, READINGS_PER_SEAL, 
 use pastnet_client::{ClientError, Operation, Query, ReaderOptions, VerdictChanges};
 use pastnet_evidence::test_support::{CELL, SENSOR, TestReading, create_readings};
 use pastnet_evidence::{
-    RecordBody, Revocation, SeriesEffect, SeriesEntry, SeriesRecord, StatementKind, UNCERTIFIED,
-    Verdict,
+    Device, EndOfService, Record, RecordBody, Revocation, SeriesEffect, SeriesEntry, SeriesRecord,
+    StatementKind, UNCERTIFIED, Verdict,
 };
 use pastnet_protocol::{SensorId, StationId};
 
@@ -548,4 +548,64 @@ fn untimely_certificate_is_written_back_before_its_verdict_is_shown() {
     let verdicts = Vec::from_iter(result.list_readings().map(|reading| reading.verdict));
     assert_eq!(verdicts, [Verdict::ReceivedAfterCompromise; 10]);
     assert!(cell.count_certificate_holders() >= 5);
+}
+
+#[test]
+fn record_that_only_the_reader_holds_counts_only_once_a_quorum_names_it() {
+    type AddRecord = fn(&mut MockCell) -> Record;
+    let cases: [(&str, AddRecord, u32); 5] = [
+        (
+            "declaration",
+            |cell| cell.keys.declare_sensor(TestReading::new(5).timestamp_ms),
+            5,
+        ),
+        (
+            "withdrawal",
+            |cell| {
+                let declaration = cell.keys.declare_sensor(0);
+                cell.store_record(0..7, &declaration);
+                cell.keys.withdraw_declaration(&declaration)
+            },
+            READING_COUNT,
+        ),
+        (
+            "revocation",
+            |cell| {
+                let declaration = cell.keys.declare_sensor(0);
+                cell.store_record(0..7, &declaration);
+                cell.keys.revoke_operator(&[])
+            },
+            READING_COUNT,
+        ),
+        (
+            "station declaration",
+            |cell| cell.keys.declare_stations(0..1, 0, None).remove(0),
+            READING_COUNT,
+        ),
+        (
+            "attestation of an end of service",
+            |cell| {
+                let at_ms = TestReading::new(READING_COUNT + 100).timestamp_ms;
+                let end = (cell.keys).add_operator_record(RecordBody::EndOfService(EndOfService {
+                    device: Device::Sensor(SENSOR),
+                    at_ms,
+                    reason: String::new(),
+                }));
+                cell.store_record(0..7, &end);
+                cell.keys
+                    .attest_record(&end, TestReading::new(5).timestamp_ms)
+            },
+            READING_COUNT,
+        ),
+    ];
+    for (name, add_record, tainted_index) in cases {
+        let mut template = MockCell::new(SEAL_COUNT);
+        let record = add_record(&mut template);
+        template.initial_registry = template.keys.registry.clone().into();
+        let mut cell = template.clone();
+        assert_complete(&cell.read_all(), tainted_index, name);
+        assert!(cell.count_holders(&record) >= 5, "{name}");
+        (4..7).for_each(|station| template.set_behavior(station, Behavior::Omit));
+        assert!(template.read_all().error.is_some(), "{name}");
+    }
 }

@@ -78,3 +78,19 @@ fn record_of_another_deployment_is_not_sent() {
     ));
     assert_eq!(cell.now_ms, 0);
 }
+
+#[test]
+fn optional_quorum_is_reported_without_a_retry() {
+    for (down_count, has_quorum) in [(2, true), (3, false)] {
+        let mut cell = MockCell::new(0);
+        let declaration = cell.keys.declare_sensor(START_MS);
+        cell.store_record(6..7, &declaration);
+        (0..down_count).for_each(|station| cell.set_behavior(station, Behavior::Down));
+        let registry = Arc::clone(&cell.initial_registry);
+        let mut sync = RegistrySync::new(registry, vec![Scope::Cell(CELL)]).with_optional_quorums();
+        cell.run_until(&mut sync, |sync| sync.poll_result().is_some());
+        assert_eq!(sync.list_cell_results()[&CELL].is_ok(), has_quorum);
+        assert!(sync.list_unacknowledged_records().contains(&declaration));
+        assert!(cell.now_ms < 100, "took {} ms", cell.now_ms);
+    }
+}

@@ -53,6 +53,8 @@ pub struct Change {
 pub struct ChangeBuilder {
     pub(crate) change: Change,
     pub(crate) now_ms: u64,
+    /// How far `now_ms` may be from the stations' time, beyond the clock tolerance.
+    pub(crate) clock_error_ms: u64,
     pub(crate) key: RecordKey,
 }
 
@@ -67,7 +69,17 @@ impl ChangeBuilder {
                 stations: Vec::new(),
             },
             now_ms,
+            clock_error_ms: 0,
             key,
+        }
+    }
+
+    /// Returns this builder for a clock that may be wrong by `clock_error_ms`. A recovery then leaves
+    /// completeness unproven for that much longer, and its rekey messages are dated that much earlier.
+    pub fn with_clock_error(self, clock_error_ms: u64) -> Self {
+        Self {
+            clock_error_ms,
+            ..self
         }
     }
 
@@ -81,7 +93,8 @@ impl ChangeBuilder {
         self.change
     }
 
-    /// Signs and adds `bodies`. Fails if the key lacks the authority for one of them.
+    /// Signs and adds `bodies`. Fails if the key lacks the authority for one of them. A record that
+    /// supersedes another is dated after it, even if that one's date is in the future.
     pub fn add_records(&mut self, bodies: Vec<RecordBody>) -> Result<()> {
         let registry = &self.change.registry;
         ensure!(
@@ -89,11 +102,19 @@ impl ChangeBuilder {
             "the signing key is revoked"
         );
         let fingerprint = registry.fingerprint();
-        let sign_record = |body| self.key.sign_record(&fingerprint, self.now_ms, body);
+        let sign_record = |body| {
+            let earliest_ms = (registry.get_superseded_time_ms(&body))
+                .map_or(Some(0), |time_ms| time_ms.checked_add(1))
+                .context(
+                    "the record that this one supersedes has the latest possible date; void it with \
+                     `pastnet key revoke`",
+                )?;
+            Ok((self.key).sign_record(&fingerprint, self.now_ms.max(earliest_ms), body)?)
+        };
         let records: Vec<Record> = bodies
             .into_par_iter()
             .map(sign_record)
-            .collect::<Result<_, _>>()?;
+            .collect::<Result<_>>()?;
         self.insert_records(records)
     }
 

@@ -25,6 +25,9 @@ const MAX_RECORD_ROOTS: usize = 4096;
 /// A sensor that is silent for longer does not delay the next replacement.
 const MAX_SETTLING_MS: u64 = 600_000;
 
+/// Exceeds the round trip, by which a clock that passed the check can be ahead of the stations'.
+const REKEY_TIME_MARGIN_MS: u64 = 10_000;
+
 /// One station leaving, and the new one that takes its slots and its sensors.
 #[derive(Clone, Debug)]
 pub struct Succession {
@@ -171,7 +174,7 @@ impl ChangeBuilder {
         let successors = changes.iter().map(|change| change.station).collect();
         let recovery = Recovery {
             cell,
-            at_ms: self.now_ms,
+            at_ms: self.now_ms + self.clock_error_ms,
             survivors,
             changes,
             reason: reason.to_owned(),
@@ -266,13 +269,14 @@ impl ChangeBuilder {
             .list_cell_sensors(cell)
             .map(|(sensor, _)| sensor)
             .collect();
+        // A sensor without a clock takes a message's time as a lower bound and erases its earlier keys,
+        // so that time must have passed. The new keys count only from the start of the tenure anyway.
+        let margin_ms = 2 * registry.parameters().clock_tolerance_ms + REKEY_TIME_MARGIN_MS;
+        let past_ms = self.now_ms.saturating_sub(margin_ms + self.clock_error_ms);
         let mut bodies = Vec::new();
         for (
             SlotChange {
-                slot,
-                generation,
-                since_ms,
-                ..
+                slot, generation, ..
             },
             key_epoch,
         ) in changes.into_iter().zip(first_key_epoch..)
@@ -280,7 +284,7 @@ impl ChangeBuilder {
             let secret = issuer.derive_slot_secret(registry, cell, slot)?;
             let create_message = |&sensor| RekeyMessage {
                 sensor,
-                message: seal_rekey(&rekey_secret, sensor, key_epoch, slot.0, &secret, since_ms)
+                message: seal_rekey(&rekey_secret, sensor, key_epoch, slot.0, &secret, past_ms)
                     .to_vec(),
             };
             bodies.par_extend(sensors.par_chunks(MAX_RECORD_REKEYS).map(|chunk| {

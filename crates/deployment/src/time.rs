@@ -18,6 +18,8 @@ pub fn get_wall_time_ms() -> u64 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TypedTime {
     Absolute(Timestamp),
+    /// `now`, as this machine's clock showed it.
+    Now(Timestamp),
     /// A date and time of day without an offset.
     Local(DateTime),
     /// The start of a day, which is not midnight if the clocks skip that.
@@ -29,7 +31,7 @@ impl FromStr for TypedTime {
 
     fn from_str(text: &str) -> Result<Self, String> {
         if text.eq_ignore_ascii_case("now") {
-            return Ok(Self::Absolute(Timestamp::now()));
+            return Ok(Self::Now(Timestamp::now()));
         }
         let describe_error = |error| {
             format!(
@@ -66,7 +68,7 @@ impl TypedTime {
             TimeZone::get(name).map_err(|error| error.to_string())
         };
         let timestamp = match self {
-            Self::Absolute(timestamp) => Ok(timestamp),
+            Self::Absolute(timestamp) | Self::Now(timestamp) => Ok(timestamp),
             Self::Day(date) => date
                 .to_zoned(load_zone(&date)?)
                 .map(|start| start.timestamp()),
@@ -101,7 +103,7 @@ impl TypedTime {
 /// supplies a time zone.
 pub fn parse_time_ms(text: &str) -> Result<u64, String> {
     match text.parse()? {
-        time @ TypedTime::Absolute(_) => time.resolve_ms(None),
+        time @ (TypedTime::Absolute(_) | TypedTime::Now(_)) => time.resolve_ms(None),
         _ => Err(
             "expected `now` or an RFC 3339 time with an offset, such as 2027-01-07T12:00:00Z"
                 .to_owned(),

@@ -8,8 +8,6 @@ pub use pastnet_deployment::time::{TypedTime, parse_duration, parse_duration_ms,
 use pastnet_evidence::DeliveryLimit;
 use pastnet_table::logger::DecimalSeparator;
 
-use crate::connection::Connection;
-
 const DEFAULT_DIRECTORY: &str = "deployment";
 /// Honest readings take a batch window and a witness window to arrive, and retransmissions longer.
 const MIN_DELIVERY_DELAY_MS: u64 = 60_000;
@@ -30,18 +28,6 @@ pub struct DeploymentArgument {
 }
 
 impl DeploymentArgument {
-    /// Returns `time` in Unix milliseconds. Only one without an offset needs the deployment.
-    pub fn resolve_time(&self, time: Option<TypedTime>) -> Result<Option<u64>> {
-        let zone = match time {
-            None | Some(TypedTime::Absolute(_)) => None,
-            Some(_) => Connection::open(&self.directory)
-                .context("a time without an offset needs the deployment's time zone")?
-                .find_time_zone(),
-        };
-        let time_ms = time.map(|time| time.resolve_ms(zone.as_deref()));
-        time_ms.transpose().map_err(anyhow::Error::msg)
-    }
-
     /// Returns the shell command with `words` for this deployment, if it can be quoted.
     pub fn format_command(&self, words: &[&str]) -> Option<String> {
         let option = ["--deployment", self.directory.to_str()?];
@@ -50,6 +36,12 @@ impl DeploymentArgument {
             .filter(|_| option[1] != DEFAULT_DIRECTORY);
         shlex::try_join(["pastnet"].iter().chain(words).copied().chain(option)).ok()
     }
+}
+
+/// Returns `time` in Unix milliseconds. One without an offset is in the zone called `zone`, which the
+/// caller takes from a current registry.
+pub fn resolve_time(time: Option<TypedTime>, zone: Option<&str>) -> Result<Option<u64>> {
+    (time.map(|time| time.resolve_ms(zone)).transpose()).map_err(anyhow::Error::msg)
 }
 
 /// The `--from` and `--to` options. Include them with `#[command(flatten)]`.
@@ -64,24 +56,11 @@ pub struct TimeRangeArguments {
 }
 
 impl TimeRangeArguments {
-    /// Returns the range in Unix milliseconds, with 0 and `u64::MAX` for absent bounds.
-    pub fn get_range_ms(&self, deployment: &DeploymentArgument) -> Result<std::ops::Range<u64>> {
-        self.resolve_range_ms(|time| deployment.resolve_time(time))
-    }
-
-    /// Like [`Self::get_range_ms`], with local times in the zone called `zone`.
+    /// Returns the range in Unix milliseconds, with 0 and `u64::MAX` for absent bounds, and with local
+    /// times in the zone called `zone`.
     pub fn get_zoned_range_ms(&self, zone: Option<&str>) -> Result<std::ops::Range<u64>> {
-        self.resolve_range_ms(|time| {
-            (time.map(|time| time.resolve_ms(zone)).transpose()).map_err(anyhow::Error::msg)
-        })
-    }
-
-    fn resolve_range_ms(
-        &self,
-        resolve_time: impl Fn(Option<TypedTime>) -> Result<Option<u64>>,
-    ) -> Result<std::ops::Range<u64>> {
-        let from_ms = resolve_time(self.from).context("--from")?;
-        let to_ms = resolve_time(self.to).context("--to")?;
+        let from_ms = resolve_time(self.from, zone).context("--from")?;
+        let to_ms = resolve_time(self.to, zone).context("--to")?;
         let range = from_ms.unwrap_or(0)..to_ms.unwrap_or(u64::MAX);
         ensure!(range.start <= range.end, "--from is later than --to");
         Ok(range)

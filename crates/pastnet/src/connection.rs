@@ -4,10 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use pastnet_client::{Client, ClientError, Page, Query};
+use pastnet_client::{Client, ClientError, Page, Query, list_sensor_cells, list_site_cells};
 use pastnet_deployment::Deployment;
 use pastnet_evidence::{Record, Registry};
-use pastnet_protocol::{SensorId, StationId};
+use pastnet_protocol::{CellId, SensorId, StationId};
 use tokio::runtime::Runtime;
 
 /// The workers only move bytes and handle short responses; verification has its own threads.
@@ -41,46 +41,40 @@ impl Connection {
         self.runtime.block_on(self.client.refresh_all_scopes())
     }
 
-    /// Applies `find` to the local registry, and if that gives nothing, to the stations' registry.
-    pub fn find_in_registry<T>(
+    /// See [`Client::refresh_required_cells`].
+    pub fn refresh_required_cells(
         &self,
-        description: &str,
-        find: impl Fn(&Registry) -> Option<T>,
-    ) -> Result<T> {
-        if let Some(found) = find(&self.client.get_registry()) {
-            return Ok(found);
+        list_required_cells: impl Fn(&Registry) -> Option<Vec<CellId>>,
+    ) -> Result<Arc<Registry>, ClientError> {
+        (self.runtime).block_on(self.client.refresh_required_cells(list_required_cells))
+    }
+
+    /// Fetches the records that decide which sensors `sensor_names` and `sites` select, and what they measure.
+    pub fn refresh_selection(
+        &self,
+        sensor_names: &[String],
+        sites: &[String],
+    ) -> Result<Arc<Registry>, ClientError> {
+        self.refresh_required_cells(|registry| {
+            let cells = list_sensor_cells(registry, sensor_names)?;
+            Some([cells, list_site_cells(registry, sites)?].concat())
+        })
+    }
+
+    /// Asks every cell for its records, and warns of one that has no quorum.
+    pub fn try_refresh_all_cells(&self) -> Arc<Registry> {
+        let results = self.runtime.block_on(self.client.try_refresh_all_cells());
+        if let Some(error) = results.into_values().find_map(Result::err) {
+            tracing::warn!("recently added sensors may be unknown: {error}");
         }
-        let refresh_error = self.refresh_registry().err();
-        find(&self.client.get_registry()).with_context(|| match refresh_error {
-            Some(error) => format!("{description} is not in the local registry, and {error}"),
-            None => format!("{description} is not in the registry"),
-        })
+        self.client.get_registry()
     }
 
-    /// Returns the sensor called `name`.
+    /// Returns the sensor called `name`, after it has fetched the records of its cell.
     pub fn find_sensor(&self, name: &str) -> Result<SensorId> {
-        self.find_in_registry(&format!("sensor {name:?}"), |registry| {
-            registry.find_sensor(name)
-        })
-        .map_err(|error| {
-            let hint = suggest_sensor(&self.client.get_registry(), name);
-            anyhow!("{error}{hint}")
-        })
-    }
-
-    /// Returns the name of the deployment's time zone, if it has one.
-    pub fn find_time_zone(&self) -> Option<String> {
-        self.find_in_registry("a time zone", |registry| {
-            registry.get_time_zone().map(str::to_owned)
-        })
-        .ok()
-    }
-
-    /// Returns the station called `name`.
-    pub fn find_station(&self, name: &str) -> Result<StationId> {
-        self.find_in_registry(&format!("station {name:?}"), |registry| {
-            registry.find_station(name)
-        })
+        let registry = (self.refresh_selection(&[name.to_owned()], &[]))
+            .with_context(|| format!("cannot look up sensor {name:?}"))?;
+        find_sensor(&registry, name)
     }
 
     /// Iterates over the pages of `query`; see [`pastnet_client::PageStream`].
@@ -98,8 +92,33 @@ impl Connection {
     }
 }
 
+/// Returns the sensor called `name`.
+pub fn find_sensor(registry: &Registry, name: &str) -> Result<SensorId> {
+    registry.find_sensor(name).with_context(|| {
+        let hint = suggest_sensor(registry, name);
+        format!("sensor {name:?} is not in the registry{hint}")
+    })
+}
+
+/// Returns the station called `name`.
+pub fn find_station(registry: &Registry, name: &str) -> Result<StationId> {
+    (registry.find_station(name))
+        .with_context(|| format!("station {name:?} is not in the registry"))
+}
+
+/// Adds the error of `refresh_result`, if any, to that of `result`, which used the local registry.
+pub fn add_refresh_error<T, R>(
+    result: Result<T>,
+    refresh_result: &Result<R, ClientError>,
+) -> Result<T> {
+    result.map_err(|error| match refresh_result {
+        Ok(_) => error,
+        Err(cause) => anyhow!("{error:#}\nThe local registry may be out of date: {cause}"),
+    })
+}
+
 /// Returns the end of an error message for `name`, which is not a sensor of `registry`.
-pub fn suggest_sensor(registry: &Registry, name: &str) -> String {
+fn suggest_sensor(registry: &Registry, name: &str) -> String {
     if registry.find_station(name).is_some() {
         return "; it is a station".to_owned();
     }

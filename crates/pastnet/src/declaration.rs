@@ -7,7 +7,6 @@ use anstream::println;
 use anyhow::Result;
 use pastnet_client::rows::format_timestamp;
 use pastnet_client::{Query, VerdictChanges, get_station_name};
-use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{
     Declaration, Device, Record, RecordBody, Registry, Subject, get_period_start_ms,
 };
@@ -74,37 +73,40 @@ pub fn describe_declaration(registry: &Registry, declaration: &Declaration) -> S
     description
 }
 
-/// Signs `bodies` with the operator key.
-pub fn sign_records(connection: &Connection, bodies: Vec<RecordBody>) -> Result<Vec<Record>> {
+/// Signs `bodies` with the operator key, dated `now_ms`.
+pub fn sign_records(
+    connection: &Connection,
+    bodies: Vec<RecordBody>,
+    now_ms: u64,
+) -> Result<Vec<Record>> {
     let key = connection.deployment.load_operator_key()?;
-    let (fingerprint, now_ms) = (
-        connection.deployment.get_root_fingerprint(),
-        get_wall_time_ms(),
-    );
+    let fingerprint = connection.deployment.get_root_fingerprint();
     Ok(bodies
         .into_iter()
         .map(|body| key.sign_record(&fingerprint, now_ms, body))
         .collect::<Result<_, _>>()?)
 }
 
-/// Previews the effect of `bodies`, which are declarations or withdrawals, asks for confirmation,
-/// writes them, and prints their ids.
-pub fn submit_records(
+/// Previews the effect of `records`, which are declarations or withdrawals, and asks for confirmation.
+pub fn confirm_records(
     connection: &Connection,
-    bodies: Vec<RecordBody>,
+    records: &[Record],
     is_confirmed: bool,
 ) -> Result<()> {
-    let records = sign_records(connection, bodies)?;
     let timeout = if is_confirmed {
         CONFIRMED_PREVIEW_TIMEOUT
     } else {
         INTERACTIVE_PREVIEW_TIMEOUT
     };
-    print_preview(connection, &records, timeout);
-    print_affected_exhibits(connection, &records);
-    require_confirmation("Sign and send it?", is_confirmed)?;
+    print_preview(connection, records, timeout);
+    print_affected_exhibits(connection, records);
+    require_confirmation("Sign and send it?", is_confirmed)
+}
+
+/// Writes `records` and prints their ids.
+pub fn submit_records(connection: &Connection, records: &[Record]) -> Result<()> {
     let started_at = Instant::now();
-    connection.write_records(&records)?;
+    connection.write_records(records)?;
     eprintln!(
         "Acknowledged by a quorum in {} ms.",
         started_at.elapsed().as_millis()

@@ -159,6 +159,21 @@ pub fn open_session(deployment: &Deployment, sites: &[&str]) -> Result<Session> 
     Ok(session)
 }
 
+/// Asks for confirmation, and then fetches the records that the sites of `entries` have got meanwhile.
+pub fn confirm_entries(
+    session: &Session,
+    entries: &[SeriesEntry],
+    is_confirmed: bool,
+) -> Result<()> {
+    if is_confirmed {
+        return Ok(());
+    }
+    require_confirmation("Sign and send it?", false)?;
+    session.refresh_sites(&Vec::from_iter(
+        entries.iter().map(|entry| entry.site.as_str()),
+    ))
+}
+
 /// Previews `entries`, signs them after a confirmation, and prints the ids of their records last.
 pub fn submit_entries(
     deployment: &Deployment,
@@ -169,7 +184,7 @@ pub fn submit_entries(
     entries
         .iter()
         .for_each(|entry| eprintln!("Requested: {}.", describe_entry(entry)));
-    require_confirmation("Sign and send it?", is_confirmed)?;
+    confirm_entries(session, entries, is_confirmed)?;
     let records = session.add_series_entries(entries)?;
     // An entry has one record for each cell of its site that lacked it.
     let added = records.chunk_by(|left, right| left.get_series_entry() == right.get_series_entry());

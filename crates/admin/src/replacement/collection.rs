@@ -230,7 +230,7 @@ mod tests {
             Arc::new(self.cell.registry.clone())
         }
 
-        async fn refresh_registry(&self, _: &[Scope]) -> Result<()> {
+        async fn refresh_registry(&self, _: &[CellId]) -> Result<()> {
             unreachable!("the collection reads no record")
         }
 

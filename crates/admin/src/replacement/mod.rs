@@ -14,7 +14,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Record, Registry, Scope};
+use pastnet_evidence::{Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 pub use self::procedure::{NewStation, Procedure, ReplacementOptions};
@@ -28,8 +28,9 @@ pub trait OperatorEnvironment {
     /// Fails if the connection fails or makes no progress, however long the response takes.
     async fn send_request(&self, station: StationId, request: &Request) -> Result<Response>;
     fn get_registry(&self) -> Arc<Registry>;
-    /// Fetches the acknowledged records of `scopes`.
-    async fn refresh_registry(&self, scopes: &[Scope]) -> Result<()>;
+    /// Fetches the records of other operators from every cell, since a new station needs an id that
+    /// none of them uses. Fails unless each of `cells`, or else any one cell, has a quorum.
+    async fn refresh_registry(&self, cells: &[CellId]) -> Result<()>;
     /// Adds the valid ones of `records`, which a station holds, to the registry.
     fn insert_records(&self, records: Vec<Record>);
     /// Starts a change that the root key signs.

@@ -61,8 +61,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let environment = self.environment;
         let retired = find_station(&environment.get_registry(), &new_station.retired_name)?;
         let cells = list_station_cells(&environment.get_registry(), retired.id);
-        let scopes: Vec<_> = cells.iter().copied().map(Scope::Cell).collect();
-        (environment.refresh_registry(&scopes).await)
+        (environment.refresh_registry(&cells).await)
             .context("a replacement needs a quorum; if the cell has lost it for good, use `pastnet recover-cell`")?;
         let registry = environment.get_registry();
         let is_revoked = registry.is_station_revoked(retired.id);
@@ -112,6 +111,12 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let elapsed_ms = environment.get_time_ms().saturating_sub(start_ms);
         succession.delay_ms = 2 * environment.get_registry().parameters().clock_tolerance_ms
             + elapsed_ms.min(MAX_PUBLICATION_ESTIMATE_MS);
+        // During the waits another machine may have used a station id, or added a sensor to rekey.
+        environment.refresh_registry(cells).await?;
+        ensure!(
+            list_station_cells(&environment.get_registry(), retired) == cells,
+            "another machine has replaced the station meanwhile"
+        );
         Ok(())
     }
 
@@ -146,7 +151,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
             .map(|station| find_station(&environment.get_registry(), &station.retired_name))
             .collect::<Result<_>>()?;
         let cell = find_common_cell(&environment.get_registry(), &lost)?;
-        if let Err(error) = environment.refresh_registry(&[Scope::Cell(cell)]).await {
+        if let Err(error) = environment.refresh_registry(&[cell]).await {
             tracing::info!("continuing with the survivors' records: {error:#}");
         }
         let lost_ids: Vec<StationId> = lost.iter().map(|station| station.id).collect();

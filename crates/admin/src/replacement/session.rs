@@ -7,7 +7,7 @@ use anyhow::Result;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Record, Registry, Scope};
+use pastnet_evidence::{Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -47,12 +47,16 @@ impl Session {
             rng: OsRng.unwrap_err(),
             reason,
         };
+        // The lost stations may be newer than the local registry.
+        self.try_refresh_all_cells();
         let archive = archive_location
             .map(|location| self.import_archived_records(location))
             .transpose()?;
         let (cell, mut successions) = self.block_on(procedure.prepare_recovery(new_stations))?;
         if let Some(archive) = &archive {
             self.collect_archived_statements(archive, cell, &mut successions)?;
+            // Another machine may have used a station id meanwhile.
+            self.try_refresh_all_cells();
         }
         self.commit_change(procedure.sign_recovery(cell, &successions)?)?;
         let names: Vec<String> = (successions.into_iter())
@@ -89,8 +93,8 @@ impl OperatorEnvironment for Session {
         self.get_registry()
     }
 
-    async fn refresh_registry(&self, scopes: &[Scope]) -> Result<()> {
-        self.refresh_registry(scopes)
+    async fn refresh_registry(&self, cells: &[CellId]) -> Result<()> {
+        self.refresh_all_cells(cells)
     }
 
     fn insert_records(&self, records: Vec<Record>) {

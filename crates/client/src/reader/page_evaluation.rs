@@ -1,6 +1,6 @@
 //! Applies the verdict function to all sensors of a page.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pastnet_evidence::read::{Selection, SensorRange, Summary};
 use pastnet_evidence::{
@@ -25,8 +25,7 @@ pub(super) struct PageEvaluation {
     pub(super) lacks_evidence: bool,
     /// The certified readings that fewer than `q` slots list.
     pub(super) unstable_readings: BTreeMap<ReadingKey, UnstableReading>,
-    /// The cell's own declarations, and the records that decide a total, that fewer than `q` counted
-    /// summaries name.
+    /// The records that decide a verdict or a total, and that fewer than `q` counted summaries name.
     pub(super) unacknowledged_records: Vec<Record>,
     /// The bitmap of the counted slots that do not name one of those.
     pub(super) unaware_slots: u16,
@@ -74,15 +73,10 @@ impl PageEvaluation {
             .iter()
             .map(|(_, summary)| &summary.body.record_ids[..]))
         .collect();
-        let mut listed_ids = BTreeSet::new();
-        let unacknowledged_records: Vec<Record> = (selection.sensors.iter())
-            .flat_map(|range| {
-                (registry
-                    .list_unacknowledged_declarations(range.sensor, &named_ids)
-                    .into_iter())
-                .chain(registry.list_unacknowledged_series_records(range.sensor, &named_ids))
-            })
-            .filter(|record| listed_ids.insert(record.id()))
+        let selected = selection.sensors.iter().map(|range| range.sensor);
+        let unacknowledged_records: Vec<Record> = registry
+            .list_unacknowledged_records(selection.cell, selected, &named_ids)
+            .into_iter()
             .cloned()
             .collect();
         let is_unaware = |(_, summary): &&(u8, &Summary)| {

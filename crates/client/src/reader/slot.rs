@@ -1,6 +1,8 @@
 //! The exchange with one station about one page. At most one request is pending at a time.
 
-use pastnet_evidence::read::{Request, Response, Selection, Summary, TARGET_RESPONSE_BYTES};
+use pastnet_evidence::read::{
+    Refusal, Request, Response, Selection, Summary, TARGET_RESPONSE_BYTES,
+};
 use pastnet_evidence::{Excerpt, Record};
 use pastnet_protocol::{CellId, StationId};
 
@@ -306,6 +308,13 @@ impl Slot {
     ) -> bool {
         let Some((_, request)) = self.request.take() else {
             return false;
+        };
+        let outcome = match (&request, outcome) {
+            // The station has stored the declaration; only its writer waits for the leases to end.
+            (PendingRequest::WriteBack { .. }, Err(Failure::Refused(Refusal::Leased))) => {
+                Ok(Response::Stored)
+            }
+            (_, outcome) => outcome,
         };
         let result = outcome.and_then(|response| match (request, response) {
             (

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Registry, Scope};
+use pastnet_evidence::{Hash, Record, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
 
 use super::{RecordFetch, RegistryView, list_member_stations};
@@ -16,9 +16,9 @@ type ListKey = (StationId, Scope);
 
 enum ListState {
     Requested,
-    Fetching(RecordFetch),
+    Fetching(RecordFetch, Vec<Hash>),
     Failed { retry_at_ms: u64 },
-    Complete,
+    Complete(Vec<Hash>),
 }
 
 /// Fetches every acknowledged record of some scopes.
@@ -29,6 +29,8 @@ pub struct RegistrySync {
     view: RegistryView,
     scopes: BTreeSet<Scope>,
     options: ReaderOptions,
+    /// See [`Self::with_optional_quorums`].
+    are_quorums_optional: bool,
     requests: RequestTable<ListKey>,
     lists: BTreeMap<ListKey, ListState>,
     failure_causes: BTreeMap<StationId, String>,
@@ -53,6 +55,7 @@ impl RegistrySync {
             view: RegistryView(registry),
             scopes: scopes.into_iter().collect(),
             options,
+            are_quorums_optional: false,
             requests: RequestTable::new(),
             lists: BTreeMap::new(),
             failure_causes: BTreeMap::new(),
@@ -63,9 +66,69 @@ impl RegistrySync {
         }
     }
 
+    /// Returns this operation for cells that may lack a quorum. It asks a failed member again only after
+    /// the registry has grown, and succeeds when each cell has a quorum or no pending request, or
+    /// after `quorum_timeout_ms`.
+    pub fn with_optional_quorums(self) -> Self {
+        Self {
+            are_quorums_optional: true,
+            ..self
+        }
+    }
+
+    /// Returns, for each cell of the scopes, whether a quorum has delivered its records so far.
+    pub fn list_cell_results(&self) -> BTreeMap<CellId, Result<(), ClientError>> {
+        let get_result = |cell| match self.list_incomplete_stations(cell) {
+            stations if stations.len() <= self.get_spare_count() => Ok(()),
+            stations => Err(self.create_error(cell, &stations)),
+        };
+        let cells = self.list_cells().into_iter();
+        cells.map(|cell| (cell, get_result(cell))).collect()
+    }
+
+    /// Returns the result of [`Registry::list_unacknowledged_records`] for all sensors of the cells
+    /// whose scope was fetched. `q` members may hold such a record without having answered yet.
+    pub fn list_unacknowledged_records(&self) -> Vec<Record> {
+        let (registry, mut records) = (&*self.view.0, BTreeMap::new());
+        for scope in &self.scopes {
+            let Scope::Cell(cell) = *scope else { continue };
+            let list_ids = |station| {
+                let mut ids = Vec::new();
+                for key in self.list_keys(cell, station) {
+                    if let Some(ListState::Complete(listed_ids)) = self.lists.get(&key) {
+                        ids.extend(listed_ids);
+                    }
+                }
+                ids.sort_unstable();
+                ids
+            };
+            let members = list_member_stations(registry, cell);
+            let lists: Vec<Vec<Hash>> = members.into_iter().map(list_ids).collect();
+            let lists = Vec::from_iter(lists.iter().map(Vec::as_slice));
+            let sensors = registry.list_cell_sensors(cell).map(|(sensor, _)| sensor);
+            for record in registry.list_unacknowledged_records(cell, sensors, &lists) {
+                records.insert(record.id(), record.clone());
+            }
+        }
+        records.into_values().collect()
+    }
+
     /// Returns the result once the operation has ended.
     pub fn poll_result(&self) -> Option<Result<Arc<Registry>, ClientError>> {
         Some(self.result.clone()?.map(|()| Arc::clone(&self.view.0)))
+    }
+
+    fn get_spare_count(&self) -> usize {
+        let quorum = self.view.0.parameters().quorum;
+        quorum.slot_count() - quorum.size()
+    }
+
+    fn create_error(&self, cell: CellId, stations: &[StationId]) -> ClientError {
+        let failures = stations.iter().map(|station| {
+            let cause = self.failure_causes.get(station);
+            (*station, cause.map(String::as_str))
+        });
+        ClientError::new_no_quorum(&self.view.0, cell, failures)
     }
 
     fn list_cells(&self) -> Vec<CellId> {
@@ -85,38 +148,51 @@ impl RegistrySync {
     }
 
     fn list_incomplete_stations(&self, cell: CellId) -> Vec<StationId> {
-        let is_complete = |key| matches!(self.lists.get(&key), Some(ListState::Complete));
+        let is_complete = |key| matches!(self.lists.get(&key), Some(ListState::Complete(_)));
         let mut stations = list_member_stations(&self.view.0, cell);
         stations.retain(|&station| !self.list_keys(cell, station).all(is_complete));
         stations
+    }
+
+    /// Returns whether `cell` has no quorum yet, and a request to one of its members is pending.
+    fn is_cell_awaited(&self, cell: CellId) -> bool {
+        let stations = self.list_incomplete_stations(cell);
+        let mut keys = (stations.iter()).flat_map(|station| self.list_keys(cell, *station));
+        stations.len() > self.get_spare_count()
+            && keys.any(|key| {
+                let state = self.lists.get(&key);
+                matches!(state, Some(ListState::Requested | ListState::Fetching(..)))
+            })
     }
 
     fn handle_outcome(&mut self, now_ms: u64, key: ListKey, outcome: Outcome) {
         let state = self.lists.remove(&key);
         let fetch = outcome.and_then(|response| match (state, response) {
             (Some(ListState::Requested), Response::RecordIds(ids)) => {
-                Ok(RecordFetch::new(&self.view.0, &ids))
+                Ok((RecordFetch::new(&self.view.0, &ids), ids))
             }
-            (Some(ListState::Fetching(mut fetch)), Response::Records(records)) => fetch
+            (Some(ListState::Fetching(mut fetch, ids)), Response::Records(records)) => fetch
                 .handle_records(&mut self.view, records)
-                .map(|()| fetch),
+                .map(|()| (fetch, ids)),
             _ => Err(Failure::Unexpected),
         });
         let state = match fetch {
-            Ok(mut fetch) => {
+            Ok((mut fetch, ids)) => {
                 self.failure_causes.remove(&key.0);
                 if fetch.is_complete(&self.view.0) {
-                    ListState::Complete
+                    ListState::Complete(ids)
                 } else {
                     self.requests.send(key.0, &fetch.create_request(), key);
-                    ListState::Fetching(fetch)
+                    ListState::Fetching(fetch, ids)
                 }
             }
             Err(cause) => {
                 self.failure_causes.insert(key.0, cause.to_string());
-                ListState::Failed {
-                    retry_at_ms: now_ms + self.options.retry_delay_ms,
-                }
+                let retry_at_ms = match self.are_quorums_optional {
+                    true => u64::MAX,
+                    false => now_ms + self.options.retry_delay_ms,
+                };
+                ListState::Failed { retry_at_ms }
             }
         };
         self.lists.insert(key, state);
@@ -127,9 +203,15 @@ impl RegistrySync {
             for cell in self.list_cells() {
                 for station in list_member_stations(&self.view.0, cell) {
                     for key in self.list_keys(cell, station) {
-                        self.lists.entry(key).or_insert(ListState::Failed {
+                        let state = self.lists.entry(key).or_insert(ListState::Failed {
                             retry_at_ms: now_ms,
                         });
+                        // A fetch fails if its records depend on those of another list.
+                        if let ListState::Failed { retry_at_ms } = state
+                            && self.are_quorums_optional
+                        {
+                            *retry_at_ms = now_ms;
+                        }
                     }
                 }
             }
@@ -158,8 +240,14 @@ impl Operation for RegistrySync {
         }
         self.now_ms = now_ms;
         let deadline = *(self.deadline).get_or_insert(QuorumDeadline::new(now_ms, &self.options));
-        let quorum = self.view.0.parameters().quorum;
-        let spare_count = quorum.slot_count() - quorum.size();
+        if self.are_quorums_optional {
+            self.send_due_requests(now_ms);
+            let has_ended = deadline.has_passed(now_ms, true)
+                || !(self.list_cells().into_iter()).any(|cell| self.is_cell_awaited(cell));
+            self.result = has_ended.then_some(Ok(()));
+            return;
+        }
+        let spare_count = self.get_spare_count();
         let has_failed = |stations: &[StationId]| {
             let failed = stations
                 .iter()
@@ -173,17 +261,7 @@ impl Operation for RegistrySync {
         match incomplete_cell {
             None => self.result = Some(Ok(())),
             Some((cell, stations)) if has_failed(&stations) => {
-                let failures = stations.iter().map(|station| {
-                    (
-                        *station,
-                        self.failure_causes.get(station).map(String::as_str),
-                    )
-                });
-                self.result = Some(Err(ClientError::new_no_quorum(
-                    &self.view.0,
-                    cell,
-                    failures,
-                )));
+                self.result = Some(Err(self.create_error(cell, &stations)));
             }
             Some(_) => self.send_due_requests(now_ms),
         }

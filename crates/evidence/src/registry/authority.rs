@@ -95,6 +95,28 @@ impl Registry {
         self.index.get_latest(Topic::Revocation(*key))
     }
 
+    /// Returns the latest issue time of the records that a new one with `body` must follow in order to apply.
+    pub fn get_superseded_time_ms(&self, body: &RecordBody) -> Option<u64> {
+        let get_latest = |topic| {
+            (self.index.list_records(topic).iter()).rfind(|record| self.is_record_effective(record))
+        };
+        let records = match body {
+            RecordBody::Revocation(revocation) => vec![self.get_revocation(&revocation.key)],
+            RecordBody::TimeZone(_) => vec![get_latest(Topic::TimeZone)],
+            RecordBody::AddressChange(change) => vec![
+                get_latest(Topic::AddressChange(change.station)),
+                self.stations.get_record(change.station),
+            ],
+            RecordBody::Stations(stations) => Vec::from_iter(
+                (stations.iter()).map(|station| self.stations.get_record(station.id)),
+            ),
+            _ => Vec::new(),
+        };
+        (records.into_iter().flatten())
+            .map(Record::get_issued_at_ms)
+            .max()
+    }
+
     /// Returns false if `record`'s signer is revoked and its latest revocation does not retain
     /// the record, if it rests on retired keys, or if it is an activation that no migration lists. A station should refuse such a record from a client.
     pub fn is_record_effective(&self, record: &Record) -> bool {

@@ -4,6 +4,7 @@
 //! [`Registry`] has its methods here and in `authority`, `stations` and `sensors`. The other modules
 //! each hold one type of derived state.
 
+mod acknowledgement;
 mod authority;
 mod disclosure;
 mod endorsed_record;

@@ -28,17 +28,13 @@ impl Registry {
     ) -> Vec<&Record> {
         let mut records = Vec::new();
         for record in self.list_all_series_records(sensor) {
-            let Some(stored_ms) = self.get_stored_time_ms(record, sensor.cell()) else {
+            let Some(attestation) = self.find_deciding_attestation(record, sensor.cell()) else {
                 continue;
             };
-            let attestation = (self.list_stored_times(&record.id(), sensor.cell()))
-                .filter(|(other, at_ms)| *at_ms <= stored_ms && self.is_record_effective(other))
-                .max_by_key(|(_, at_ms)| *at_ms);
             records.extend(self.get_revocation(record.get_signer()));
             // A station refuses a void record.
             if self.is_record_effective(record) {
-                records.push(record);
-                records.extend(attestation.map(|(attestation, _)| attestation));
+                records.extend([record, attestation]);
             }
         }
         records.retain(|record| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use pastnet_client::rows::SeriesFilter;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Coordinates, Sensor};
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{CellId, SensorId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -207,16 +207,12 @@ impl SensorFilter {
         gateway: &Gateway,
     ) -> ApiResult<(Arc<Catalog>, Vec<SensorId>, Attestation)> {
         let find_sensors = || gateway.find_in_catalog(|catalog| self.find_sensors(catalog));
-        let cells: BTreeSet<_> = match self.cell {
-            _ if self.has_names() => find_sensors()
-                .await?
-                .1
-                .iter()
-                .map(|sensor| sensor.cell())
-                .collect(),
-            Some(Parsed(cell)) => find_sensors()
-                .await
-                .map(|_| [pastnet_protocol::CellId(cell)].into())?,
+        let mut attestation = match self.cell {
+            _ if self.has_names() => self.attest_named_sensors(gateway).await?,
+            Some(Parsed(cell)) => {
+                find_sensors().await?;
+                gateway.replica.attest_cells([CellId(cell)]).await?
+            }
             None => {
                 let (_, attestation) = gateway.refresh_catalog().await?;
                 let (catalog, mut sensors) = find_sensors().await?;
@@ -224,10 +220,29 @@ impl SensorFilter {
                 return Ok((catalog, sensors, attestation));
             }
         };
-        let mut attestation = gateway.replica.attest_cells(cells).await?;
         attestation.merge(&attest_sites(gateway, &self.site).await?);
         let (catalog, sensors) = find_sensors().await?;
         Ok((catalog, sensors, attestation))
+    }
+
+    /// Obtains a fresh proof of the cell of each named sensor, also of one that the other filters
+    /// exclude: only its own cell knows its present variables, attributes and location.
+    async fn attest_named_sensors(&self, gateway: &Gateway) -> ApiResult<Attestation> {
+        let (mut attestation, mut attested_cells) = (Attestation::default(), BTreeSet::new());
+        let find_named_sensors = |catalog: &Catalog| {
+            self.find_sensors(catalog)?;
+            Ok(self.create_series_filter(catalog)?.sensors)
+        };
+        loop {
+            let (_, sensors) = gateway.find_in_catalog(find_named_sensors).await?;
+            let cells = (sensors.iter().map(|sensor| sensor.cell()))
+                .filter(|cell| self.cell.is_none_or(|selected| selected.0 == cell.0));
+            let cells = Vec::from_iter(cells.filter(|cell| attested_cells.insert(*cell)));
+            if cells.is_empty() {
+                return Ok(attestation);
+            }
+            attestation.merge(&gateway.replica.attest_cells(cells).await?);
+        }
     }
 }
 

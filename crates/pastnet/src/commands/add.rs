@@ -12,7 +12,7 @@ use pastnet_deployment::Deployment;
 use pastnet_deployment::import::MAX_LISTED_ROWS;
 use pastnet_evidence::{FieldValue, Registry};
 
-use crate::arguments::{DeploymentArgument, TypedTime, parse_reason};
+use crate::arguments::{DeploymentArgument, TypedTime, parse_reason, resolve_time};
 use crate::confirmation::require_confirmation;
 use crate::exhibit_list::print_exhibits;
 use crate::inventory::InventoryArguments;
@@ -89,10 +89,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .map(usize::from)
             .or(arguments.relay_only.then_some(0)),
     };
-    let from_ms = arguments
-        .deployment
-        .resolve_time(arguments.from)?
-        .unwrap_or(0);
+    let from_ms = resolve_time(arguments.from, registry.get_time_zone())?.unwrap_or(0);
     let correction = arguments.correct_past.then_some(Correction {
         from_ms,
         overwrites_amendments: arguments.overwrite_amendments,
@@ -131,9 +128,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         if !arguments.dry_run {
             require_confirmation("Sign and send it?", arguments.yes)?;
+            if !arguments.yes {
+                session.refresh_all_scopes()?;
+            }
             session.commit_update(update, &arguments.reason)?;
             // A new device's list must include those that the amendments move to its site.
             session.publish_changes()?;
+            // Another machine may have used the next ids during the wait for the attestation.
+            if station_count + sensor_count > 0 {
+                session.refresh_all_scopes()?;
+            }
         }
     }
     println!(

@@ -6,7 +6,7 @@ use anstream::println;
 use pastnet_admin::Session;
 use pastnet_deployment::Deployment;
 use pastnet_deployment::time::{format_duration, parse_time_zone_name};
-use pastnet_evidence::{DeliveryLimit, Scope};
+use pastnet_evidence::DeliveryLimit;
 
 use crate::arguments::{DeploymentArgument, parse_delivery_limit};
 
@@ -33,7 +33,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
-    session.refresh_registry(&[Scope::Global])?;
+    session.refresh_all_cells(&[])?;
     if let Some(limit) = arguments.max_delivery_delay {
         session.set_delivery_limit(limit)?;
     }

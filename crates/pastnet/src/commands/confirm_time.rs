@@ -29,6 +29,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    session.try_refresh_all_cells();
     let time_ms = get_wall_time_ms();
     let report = session.confirm_time(time_ms, arguments.timeout)?;
     for failure in &report.failures {

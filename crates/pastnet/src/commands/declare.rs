@@ -1,25 +1,28 @@
 //! `pastnet declare`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
+use futures::future::join_all;
+use pastnet_client::ClientError;
 use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::import::{
     ColumnNames, Field, MAX_LISTED_ROWS, TableKind, find_recognized_column,
 };
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::{Declaration, RecordBody, Subject, get_key_period};
-use pastnet_protocol::SensorId;
+use pastnet_evidence::{Declaration, Device, RecordBody, Registry, Subject, get_key_period};
+use pastnet_protocol::{CellId, SensorId};
 use pastnet_table::{Row, Table, abbreviate};
 
 use crate::arguments::{DeploymentArgument, TypedTime, parse_reason};
-use crate::connection::Connection;
-use crate::declaration::{describe_declaration, group_sensor_declarations, submit_records};
+use crate::connection::{Connection, add_refresh_error, find_sensor, find_station};
+use crate::declaration::{
+    confirm_records, describe_declaration, group_sensor_declarations, sign_records, submit_records,
+};
 
-const KEY_PERIOD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PRINTED_LINES: usize = 20;
 const EXAMPLES: &str = "\
 Examples:
@@ -70,10 +73,29 @@ pub struct Arguments {
     yes: bool,
 }
 
+/// A device, its compromise time, and when it last ran.
+type Compromise = (Device, u64, Option<u64>);
+
+/// What the operator has given. Its names and times get their meaning from a registry and a clock.
+struct Input<'a> {
+    arguments: &'a Arguments,
+    table: Option<Table>,
+    /// What `now` means in `table`.
+    read_at: TypedTime,
+    /// The time of each cell of the devices minus this machine's, if a quorum has told it.
+    clock_offsets_ms: BTreeMap<CellId, i64>,
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let connection = Connection::open(&arguments.deployment.directory)?;
-    let declarations = create_declarations(&connection, &arguments)?;
+    let mut input = Input::read(&connection, &arguments)?;
+    // Without a quorum it is still sent, since the stations that store it spread it later.
+    let refresh_result = input.refresh(&connection);
     let registry = connection.client.get_registry();
+    let compromises = add_refresh_error(input.resolve(&registry), &refresh_result)?;
+    let declarations = create_declarations(&connection, &compromises, &arguments.reason)?;
+    let offset_ms = input.clock_offsets_ms.values().min().copied();
+    let now_ms = get_wall_time_ms().saturating_add_signed(offset_ms.unwrap_or(0));
     for declaration in declarations.iter().take(MAX_PRINTED_LINES) {
         eprintln!("Declaring {}", describe_declaration(&registry, declaration));
     }
@@ -85,7 +107,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     if let Some(declaration) = declarations
         .iter()
-        .find(|declaration| declaration.at_ms > get_wall_time_ms())
+        .find(|declaration| declaration.at_ms > now_ms)
     {
         tracing::warn!(
             "{} is in the future; readings until then are not affected",
@@ -97,131 +119,228 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .cloned()
         .map(RecordBody::Declaration)
         .collect();
-    submit_records(&connection, bodies, arguments.yes)?;
+    let records = sign_records(&connection, bodies, now_ms)?;
+    confirm_records(&connection, &records, arguments.yes)?;
+    submit_records(&connection, &records)?;
+    if !arguments.yes || refresh_result != Ok(true) {
+        let has_clocks = (input.refresh(&connection))
+            .context("cannot check that the declaration names the present devices; repeat it")?;
+        let current = input.resolve(&connection.client.get_registry());
+        ensure!(
+            has_clocks && current.is_ok_and(|current| current == compromises),
+            "the stations do not confirm the devices or times that were declared; repeat the command, \
+             and withdraw this declaration if it is wrong"
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }
 
-fn create_declarations(connection: &Connection, arguments: &Arguments) -> Result<Vec<Declaration>> {
-    if let Some(path) = &arguments.sensors_file {
-        let sensors = read_sensors_file(connection, path, arguments)
-            .with_context(|| path.display().to_string())?;
-        return Ok(group_sensor_declarations(&sensors, &arguments.reason));
-    }
-    let at_ms = arguments
-        .deployment
-        .resolve_time(arguments.at)?
-        .context("--at is required")?;
-    let last_running_ms = arguments.deployment.resolve_time(arguments.last_running)?;
-    let sensors = arguments
-        .sensors
-        .iter()
-        .map(|name| Ok((connection.find_sensor(name)?, at_ms)));
-    let mut declarations =
-        group_sensor_declarations(&sensors.collect::<Result<Vec<_>>>()?, &arguments.reason);
-    for name in &arguments.stations {
-        let station = connection.find_station(name)?;
+fn create_declarations(
+    connection: &Connection,
+    compromises: &[Compromise],
+    reason: &str,
+) -> Result<Vec<Declaration>> {
+    let (mut sensors, mut declarations) = (Vec::new(), Vec::new());
+    for &(device, at_ms, last_running_ms) in compromises {
+        let station = match device {
+            Device::Sensor(sensor) => {
+                sensors.push((sensor, at_ms));
+                continue;
+            }
+            Device::Station(station) => station,
+        };
+        let lookup = (connection.client).find_latest_key_period(station, get_key_period(at_ms));
         let last_proven_period = match last_running_ms {
             Some(time_ms) => Some(get_key_period(time_ms)),
-            None => connection
-                .runtime
-                .block_on(connection.client.find_latest_key_period(
-                    station,
-                    get_key_period(at_ms),
-                    KEY_PERIOD_TIMEOUT,
-                )),
-        };
-        let subject = Subject::Station {
-            station,
-            last_proven_period,
+            None => connection.runtime.block_on(lookup).context(
+                "nothing was declared, because the station's latest signature is unknown; \
+                 repeat the command, or pass --last-running",
+            )?,
         };
         declarations.push(Declaration {
-            subject,
+            subject: Subject::Station {
+                station,
+                last_proven_period,
+            },
             at_ms,
-            reason: arguments.reason.clone(),
+            reason: reason.to_owned(),
         });
     }
+    declarations.extend(group_sensor_declarations(&sensors, reason));
     Ok(declarations)
 }
 
-/// Returns each row's sensor and time, or an error that names the bad rows.
-fn read_sensors_file(
-    connection: &Connection,
-    path: &Path,
-    arguments: &Arguments,
-) -> Result<Vec<(SensorId, u64)>> {
-    let registry = connection.client.get_registry();
-    let is_header = |row: &Row| match &arguments.id_column {
-        Some(name) => row.contains_name(name),
-        None => TableKind::Sensors.is_header(row, &ColumnNames::new()),
-    };
-    let is_sensor = |name: &str| registry.find_sensor(name).is_some();
-    let table = Table::read_list(path, is_header, is_sensor).context(
-        "cannot read a column of sensor ids (see --id-column) or one sensor id per line",
-    )?;
-    let id_column = if is_header(&table.header) {
-        // In a list of incidents, `id` numbers the rows and `sensor` names the sensors.
-        let sensor_column = table
-            .find_column("sensor")
-            .ok()
-            .filter(|&index| (table.rows.iter()).any(|row| is_sensor(row.get_cell(index))));
-        match (&arguments.id_column, sensor_column) {
-            (Some(name), _) => table.find_column(name)?,
-            (None, Some(index)) => index,
-            (None, None) => find_recognized_column(&table, TableKind::Sensors, Field::Id)?
-                .context("no column of sensor ids was recognized; name it with --id-column")?,
+/// Returns the cells whose verdicts a declaration of `device` can change.
+fn list_device_cells(registry: &Registry, device: Device) -> Vec<CellId> {
+    match device {
+        Device::Sensor(sensor) => vec![sensor.cell()],
+        Device::Station(station) => {
+            let cells = registry.list_cells().into_iter();
+            (cells.filter(|cell| registry.get_tenure(*cell, station).is_some())).collect()
         }
-    } else {
-        0
-    };
-    let at_column = arguments
-        .at_column
-        .as_ref()
-        .map(|name| table.find_column(name))
-        .transpose()?;
-    ensure!(!table.rows.is_empty(), "the file lists no sensor");
-    if table
-        .rows
-        .iter()
-        .any(|row| registry.find_sensor(row.get_cell(id_column)).is_none())
-        && let Err(error) = connection.refresh_registry()
-    {
-        tracing::warn!("the registry may be out of date: {error}");
     }
-    let registry = connection.client.get_registry();
-    let common_time_ms = arguments.deployment.resolve_time(arguments.at)?;
-    let zone = std::cell::LazyCell::new(|| connection.find_time_zone());
-    let parse_time = |text: &str| match text.parse()? {
-        time @ TypedTime::Absolute(_) => time.resolve_ms(None),
-        time => time.resolve_ms(zone.as_deref()),
-    };
-    let parse_row = |row: &Row| {
-        table
-            .check_row_width(row)
-            .map_err(|error| error.to_string())?;
-        let (line, name) = (row.line, row.get_cell(id_column));
-        let sensor = registry
-            .find_sensor(name)
-            .ok_or_else(|| format!("line {line}: sensor {name:?} is not in the registry"))?;
-        let row_time = at_column
-            .map(|index| parse_time(row.get_cell(index)))
-            .transpose();
-        let at_ms = row_time
-            .map_err(|error| format!("line {line}: {error}"))?
-            .or(common_time_ms);
-        Ok((sensor, at_ms.ok_or("--at is required")?))
-    };
-    let results: Vec<Result<_, String>> = table.rows.iter().map(parse_row).collect();
-    let errors: Vec<String> = results
-        .iter()
-        .filter_map(|result| result.as_ref().err())
-        .map(|error| abbreviate(error))
-        .collect();
-    if !errors.is_empty() {
-        bail!(
-            "nothing was declared, because of {} invalid rows:\n{}",
-            errors.len(),
-            errors[..errors.len().min(MAX_LISTED_ROWS)].join("\n")
+}
+
+impl<'a> Input<'a> {
+    fn read(connection: &Connection, arguments: &'a Arguments) -> Result<Self> {
+        let mut input = Self {
+            arguments,
+            table: None,
+            read_at: TypedTime::Now(jiff::Timestamp::now()),
+            clock_offsets_ms: BTreeMap::new(),
+        };
+        if let Some(path) = &arguments.sensors_file {
+            let mut table = input.read_table(&connection.client.get_registry(), path);
+            // A list without a header is recognized by a known sensor.
+            if table.is_err() && path.is_file() {
+                table = input.read_table(&connection.try_refresh_all_cells(), path);
+            }
+            input.table = Some(table.with_context(|| path.display().to_string())?);
+        }
+        Ok(input)
+    }
+
+    /// Fetches the records and the time of the devices' cells. Returns whether each has told its time.
+    fn refresh(&mut self, connection: &Connection) -> Result<bool, ClientError> {
+        let list_cells = |registry: &Registry| {
+            let devices = self.resolve(registry).ok()?.into_iter();
+            let cells = devices.flat_map(|(device, ..)| list_device_cells(registry, device));
+            Some(Vec::from_iter(BTreeSet::from_iter(cells)))
+        };
+        let refresh_result = connection.refresh_required_cells(list_cells);
+        let mut cells = list_cells(&connection.client.get_registry()).unwrap_or_default();
+        cells.retain(|cell| !self.clock_offsets_ms.contains_key(cell));
+        let measure_offset = async |cell: &CellId| {
+            let offset_ms = connection.client.measure_clock_offset_ms(*cell).await?;
+            Some((*cell, offset_ms))
+        };
+        let offsets_ms = (connection.runtime).block_on(join_all(cells.iter().map(measure_offset)));
+        let has_clocks = offsets_ms.iter().all(Option::is_some);
+        (self.clock_offsets_ms).extend(offsets_ms.into_iter().flatten());
+        refresh_result.map(|_| has_clocks)
+    }
+
+    fn resolve(&self, registry: &Registry) -> Result<Vec<Compromise>> {
+        let arguments = self.arguments;
+        let sensors = match (&self.table, &arguments.sensors_file) {
+            (Some(table), Some(path)) => {
+                (self.resolve_rows(registry, table)).with_context(|| path.display().to_string())?
+            }
+            _ => (arguments.sensors.iter())
+                .map(|name| Ok((find_sensor(registry, name)?, None)))
+                .collect::<Result<_>>()?,
+        };
+        let mut devices = Vec::from_iter(
+            (sensors.into_iter()).map(|(sensor, at_ms)| (Device::Sensor(sensor), at_ms)),
         );
+        for name in &arguments.stations {
+            devices.push((Device::Station(find_station(registry, name)?), None));
+        }
+        let create_compromise = |(device, at_ms): (Device, Option<u64>)| {
+            let resolve_time = |time: Option<TypedTime>| {
+                let time_ms = time.map(|time| self.resolve_time(registry, device, time));
+                time_ms.transpose().map_err(anyhow::Error::msg)
+            };
+            let at_ms = at_ms.or(resolve_time(arguments.at)?);
+            Ok((
+                device,
+                at_ms.context("--at is required")?,
+                resolve_time(arguments.last_running)?,
+            ))
+        };
+        devices.into_iter().map(create_compromise).collect()
     }
-    Ok(results.into_iter().flatten().collect())
+
+    /// A compromise time applies on the clocks of the device's cell, so `now` is their time.
+    fn resolve_time(
+        &self,
+        registry: &Registry,
+        device: Device,
+        time: TypedTime,
+    ) -> Result<u64, String> {
+        let time_ms = time.resolve_ms(registry.get_time_zone())?;
+        let cells = list_device_cells(registry, device);
+        let offsets_ms = (cells.iter()).filter_map(|cell| self.clock_offsets_ms.get(cell));
+        Ok(match (time, offsets_ms.min()) {
+            (TypedTime::Now(_), Some(offset_ms)) => time_ms.saturating_add_signed(*offset_ms),
+            _ => time_ms,
+        })
+    }
+
+    fn is_header(&self, row: &Row) -> bool {
+        match &self.arguments.id_column {
+            Some(name) => row.contains_name(name),
+            None => TableKind::Sensors.is_header(row, &ColumnNames::new()),
+        }
+    }
+
+    fn read_table(&self, registry: &Registry, path: &Path) -> Result<Table> {
+        let is_sensor = |name: &str| registry.find_sensor(name).is_some();
+        let table = Table::read_list(path, |row| self.is_header(row), is_sensor).context(
+            "cannot read a column of sensor ids (see --id-column) or one sensor id per line",
+        )?;
+        ensure!(!table.rows.is_empty(), "the file lists no sensor");
+        Ok(table)
+    }
+
+    fn find_id_column(&self, registry: &Registry, table: &Table) -> Result<usize> {
+        if !self.is_header(&table.header) {
+            return Ok(0);
+        }
+        // In a list of incidents, `id` numbers the rows and `sensor` names the sensors.
+        let sensor_column = table.find_column("sensor").ok().filter(|&index| {
+            (table.rows.iter()).any(|row| registry.find_sensor(row.get_cell(index)).is_some())
+        });
+        match (&self.arguments.id_column, sensor_column) {
+            (Some(name), _) => Ok(table.find_column(name)?),
+            (None, Some(index)) => Ok(index),
+            (None, None) => find_recognized_column(table, TableKind::Sensors, Field::Id)?
+                .context("no column of sensor ids was recognized; name it with --id-column"),
+        }
+    }
+
+    /// Returns each row's sensor and its own time, or an error that names the bad rows.
+    fn resolve_rows(
+        &self,
+        registry: &Registry,
+        table: &Table,
+    ) -> Result<Vec<(SensorId, Option<u64>)>> {
+        let id_column = self.find_id_column(registry, table)?;
+        let at_column = (self.arguments.at_column.as_ref())
+            .map(|name| table.find_column(name))
+            .transpose()?;
+        let parse_row = |row: &Row| {
+            table
+                .check_row_width(row)
+                .map_err(|error| error.to_string())?;
+            let (line, name) = (row.line, row.get_cell(id_column));
+            let sensor = registry
+                .find_sensor(name)
+                .ok_or_else(|| format!("line {line}: sensor {name:?} is not in the registry"))?;
+            let parse_time = |index| {
+                let time = match row.get_cell(index).parse()? {
+                    TypedTime::Now(_) => self.read_at,
+                    time => time,
+                };
+                self.resolve_time(registry, Device::Sensor(sensor), time)
+            };
+            let at_ms = (at_column.map(parse_time).transpose())
+                .map_err(|error| format!("line {line}: {error}"))?;
+            Ok((sensor, at_ms))
+        };
+        let results: Vec<Result<_, String>> = table.rows.iter().map(parse_row).collect();
+        let errors: Vec<String> = results
+            .iter()
+            .filter_map(|result| result.as_ref().err())
+            .map(|error| abbreviate(error))
+            .collect();
+        if !errors.is_empty() {
+            bail!(
+                "nothing was declared, because of {} invalid rows:\n{}",
+                errors.len(),
+                errors[..errors.len().min(MAX_LISTED_ROWS)].join("\n")
+            );
+        }
+        Ok(results.into_iter().flatten().collect())
+    }
 }

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use clap::ArgGroup;
 use pastnet_archive::Archive;
 use pastnet_deployment::Deployment;
@@ -20,7 +20,7 @@ use pastnet_verify::{Findings, Header};
 
 use crate::archive_location::find_gateway_archive;
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
-use crate::connection::{Connection, suggest_sensor};
+use crate::connection::{Connection, add_refresh_error, find_sensor};
 use crate::exhibit_list::{describe_exhibit, open_exhibit_list};
 use crate::site_arguments::{ArchiveArguments, SiteArguments};
 
@@ -96,13 +96,8 @@ pub struct Arguments {
 
 impl Arguments {
     fn find_sensors(&self, registry: &Registry) -> Result<Vec<SensorId>> {
-        let find_sensor = |name: &String| {
-            registry.find_sensor(name).with_context(|| {
-                let hint = suggest_sensor(registry, name);
-                format!("sensor {name:?} is not in the registry{hint}")
-            })
-        };
-        self.sensors.iter().map(find_sensor).collect()
+        let names = self.sensors.iter();
+        names.map(|name| find_sensor(registry, name)).collect()
     }
 
     fn create_request(&self, registry: &Registry) -> Result<ExhibitRequest> {
@@ -137,13 +132,15 @@ impl Arguments {
             client,
             runtime,
         } = &connection;
-        // A site can have a new device, in any cell, that the local registry lacks.
-        if (!self.sites.is_empty() || self.find_sensors(&client.get_registry()).is_err())
-            && let Err(error) = connection.refresh_registry()
-        {
-            tracing::warn!("recently added sensors may be unknown: {error}");
-        }
-        let request = self.create_request(&client.get_registry())?;
+        // A new site can be in any cell.
+        let sites = match self.sites.is_empty() {
+            true => Vec::new(),
+            false => self.sites.list_sites(&connection.try_refresh_all_cells())?,
+        };
+        let refresh_result = connection.refresh_selection(&self.sensors, &sites);
+        let request = self.create_request(&client.get_registry());
+        let request = add_refresh_error(request, &refresh_result)?;
+        refresh_result?;
         // Tokens are optional, so a remote archive is contacted only on request.
         let location = match &self.tokens_from {
             None => find_gateway_archive(deployment)?.filter(|path| Path::new(path).is_dir()),

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::println;
+use anyhow::Context;
 use pastnet_admin::{KeyRole, Session, list_keys};
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{Record, Scope};
+use pastnet_evidence::{Record, Registry};
 
-use crate::arguments::{DeploymentArgument, TypedTime, parse_reason};
+use crate::arguments::{DeploymentArgument, TypedTime, parse_reason, resolve_time};
 use crate::confirmation::require_confirmation;
 use crate::record_id::{format_short_id, has_id_prefix, parse_id_prefix};
 use crate::series_record::describe_entry;
@@ -82,7 +83,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 Role::Operator => KeyRole::Operator,
                 Role::Reader => KeyRole::Reader,
             };
-            session.refresh_registry(&[Scope::Global])?;
+            session.refresh_all_cells(&[])?;
             session.issue_key(role, &name, &output)?;
             println!("Wrote the key {name} to {}.", output.display());
         }
@@ -95,7 +96,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         } => {
             session.refresh_all_scopes()?;
             let key = session.find_key(&name)?;
-            let void_from = arguments.deployment.resolve_time(void_from)?;
+            let void_from = resolve_time(void_from, session.get_registry().get_time_zone())?;
             let is_retained = |record: &Record| {
                 record.get_issued_at_ms() < void_from.unwrap_or(u64::MAX)
                     && !void_ids.iter().any(|prefix| has_id_prefix(record, prefix))
@@ -120,21 +121,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 "The key's records follow. A thief can backdate one, so check each that stays."
             );
             for record in records {
-                let outcome = if is_retained(record) { "stays" } else { "void" };
-                let date = pastnet_client::rows::format_timestamp(record.get_issued_at_ms());
-                let description = match record.get_series_entry() {
-                    Some(entry) => describe_entry(entry),
-                    None => record.get_body().get_kind().to_owned(),
-                };
-                let id = format_short_id(&record.id());
-                eprintln!("  {outcome:<5} {id} {date} {description}");
+                eprintln!("{}", describe_outcome(record, is_retained(record)));
             }
             require_confirmation(&format!("Revoke the key {name} permanently?"), yes)?;
+            if !yes {
+                session.refresh_all_scopes()?;
+            }
             session.revoke_key(&key, is_retained, &reason)?;
             println!("Revoked the key {name}.");
+            (session.refresh_all_scopes())
+                .context("cannot check what the key has signed meanwhile; see `pastnet log`")?;
+            report_unlisted_records(&registry, &session.get_registry(), &key.public_key)?;
         }
         Action::List => {
-            session.refresh_registry(&[Scope::Global])?;
+            session.refresh_all_cells(&[])?;
             for key in list_keys(&session.get_registry()) {
                 let role = if key.role == KeyRole::Operator {
                     "operator"
@@ -151,4 +151,36 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn describe_outcome(record: &Record, is_retained: bool) -> String {
+    let outcome = if is_retained { "stays" } else { "void" };
+    let date = pastnet_client::rows::format_timestamp(record.get_issued_at_ms());
+    let description = match record.get_series_entry() {
+        Some(entry) => describe_entry(entry),
+        None => record.get_body().get_kind().to_owned(),
+    };
+    let id = format_short_id(&record.id());
+    format!("  {outcome:<5} {id} {date} {description}")
+}
+
+/// Fails if `key` has signed records of `current` that the registry behind the printed list lacked.
+/// The revocation does not wait for their review, since a thief could sign one after another.
+fn report_unlisted_records(
+    listed: &Registry,
+    current: &Registry,
+    key: &[u8; 32],
+) -> anyhow::Result<()> {
+    let unlisted = (current.list_records())
+        .filter(|record| record.get_signer() == key && listed.get_record(&record.id()).is_none());
+    let lines = Vec::from_iter(
+        unlisted.map(|record| describe_outcome(record, current.is_record_effective(record))),
+    );
+    anyhow::ensure!(
+        lines.is_empty(),
+        "the key is revoked, but it signed these records after the list was made:\n{}\n\
+         Repeat the command with --void for one that must not stay, and sign a genuine void one again with another key",
+        lines.join("\n")
+    );
+    Ok(())
 }

@@ -13,7 +13,7 @@ use pastnet_protocol::SensorId;
 use serde_json::json;
 
 use crate::arguments::DeploymentArgument;
-use crate::connection::Connection;
+use crate::connection::{Connection, add_refresh_error, find_sensor, find_station};
 use crate::declaration::{describe_declaration, describe_names, list_subject_names};
 use crate::record_id::format_short_id;
 use crate::series_record::describe_entry;
@@ -60,15 +60,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             registry.list_all_series_records(sensor),
         ]
     };
+    let find_sensor = |name| add_refresh_error(find_sensor(&registry, name), &refresh_result);
     let selected = match (&arguments.sensor, &arguments.site, &arguments.station) {
-        (Some(name), ..) => Some(list_sensor_records(connection.find_sensor(name)?).to_vec()),
+        (Some(name), ..) => Some(list_sensor_records(find_sensor(name)?).to_vec()),
         (_, Some(site), _) => {
             let devices = registry.list_site_sensors(site);
             ensure!(!devices.is_empty(), "site {site:?} is not in the registry");
             Some(devices.into_iter().flat_map(list_sensor_records).collect())
         }
         (.., Some(name)) => {
-            let station = connection.find_station(name)?;
+            let station = add_refresh_error(find_station(&registry, name), &refresh_result)?;
             Some(vec![
                 registry.list_station_declarations(station),
                 registry.list_service_end_records(Device::Station(station)),

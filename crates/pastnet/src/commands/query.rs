@@ -13,11 +13,11 @@ use clap::ArgGroup;
 use indicatif::{ProgressBar, ProgressStyle};
 use pastnet_client::rows::{Format, RowWriter, SensorSeries, SeriesFilter, format_timestamp};
 use pastnet_client::{ClientError, Query};
-use pastnet_evidence::Verdict;
+use pastnet_evidence::{Registry, Verdict};
 use pastnet_protocol::SensorId;
 
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
-use crate::connection::Connection;
+use crate::connection::{Connection, add_refresh_error, find_sensor};
 use crate::declaration::describe_names;
 
 const EXAMPLES: &str = "\
@@ -74,7 +74,6 @@ impl Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let range = arguments.range.get_range_ms(&arguments.deployment)?;
     let extension = arguments
         .output
         .as_ref()
@@ -85,17 +84,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         "parquet is a binary format; pass --output"
     );
     let connection = Connection::open(&arguments.deployment.directory)?;
-    // Another operator may have added sensors, whose absence would make the result incomplete.
-    let refresh_error = arguments
-        .sensors
-        .is_empty()
-        .then(|| connection.refresh_registry().err())
-        .flatten();
-    let query = Query::new(
-        list_sensors(&connection, &arguments)?,
-        range.start,
-        range.end,
-    );
+    // Another operator may have added sensors or variables, whose absence would make the result incomplete.
+    let refresh_result = match arguments.all {
+        true => connection.refresh_registry(),
+        false => connection.refresh_selection(&arguments.sensors, &arguments.sites),
+    };
+    let registry = connection.client.get_registry();
+    let range = (arguments.range).get_zoned_range_ms(registry.get_time_zone())?;
+    let sensors = add_refresh_error(list_sensors(&registry, &arguments), &refresh_result)?;
+    let query = Query::new(sensors, range.start, range.end);
     let write_all = |output: &mut (dyn Write + Send)| match write_rows(
         &connection,
         query,
@@ -103,7 +100,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         RowWriter::new(format, output)?,
     ) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => match result?.or(refresh_error) {
+        result => match result?.or(refresh_result.err()) {
             Some(error) => Err(anyhow::Error::new(error).context("the result is incomplete")),
             None => Ok(()),
         },
@@ -133,12 +130,11 @@ fn write_file(
     Ok(())
 }
 
-fn list_sensors(connection: &Connection, arguments: &Arguments) -> Result<Vec<SensorId>> {
+fn list_sensors(registry: &Registry, arguments: &Arguments) -> Result<Vec<SensorId>> {
     let names = arguments.sensors.iter();
     let mut sensors: Vec<SensorId> = names
-        .map(|name| connection.find_sensor(name))
+        .map(|name| find_sensor(registry, name))
         .collect::<Result<_>>()?;
-    let registry = connection.client.get_registry();
     if arguments.all {
         sensors.extend(registry.list_sensors().map(|(sensor, _)| sensor));
     }
@@ -156,7 +152,7 @@ fn list_sensors(connection: &Connection, arguments: &Arguments) -> Result<Vec<Se
             ..arguments.create_series_filter()
         };
         let list_variables = |sensor: &SensorId| {
-            let spans = series.select_spans(&SensorSeries::new(&registry, *sensor));
+            let spans = series.select_spans(&SensorSeries::new(registry, *sensor));
             spans.into_iter().map(|span| span.variable.name.clone())
         };
         let known = BTreeSet::from_iter(sensors.iter().flat_map(list_variables));

@@ -12,7 +12,7 @@ use pastnet_protocol::SensorId;
 use pastnet_verify::read_header;
 
 use crate::arguments::DeploymentArgument;
-use crate::connection::Connection;
+use crate::connection::{Connection, find_sensor};
 use crate::exhibit_list::open_exhibit_list;
 use crate::site_arguments::SiteArguments;
 
@@ -59,10 +59,7 @@ fn list_exhibit_sensors(connection: &Connection, exhibit: &str) -> Result<Vec<Se
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let connection = Connection::open(&arguments.deployment.directory)?;
-    if let Err(error) = connection.refresh_registry() {
-        tracing::warn!("recently added sensors may be unknown: {error}");
-    }
-    let registry = connection.client.get_registry();
+    let registry = connection.try_refresh_all_cells();
     let mut sensors = match &arguments.exhibit {
         Some(exhibit) => list_exhibit_sensors(&connection, exhibit)?,
         None => Vec::new(),
@@ -73,10 +70,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             .all(|sensor| registry.get_sensor(*sensor).is_some()),
         "the exhibit has a sensor that is not in this deployment's registry"
     );
+    let sites = arguments.sites.list_sites(&registry)?;
+    let registry = connection.refresh_selection(&arguments.sensors, &sites)?;
     for name in &arguments.sensors {
-        sensors.push(connection.find_sensor(name)?);
+        sensors.push(find_sensor(&registry, name)?);
     }
-    for site in arguments.sites.list_sites(&registry)? {
+    for site in sites {
         sensors.extend(registry.list_site_sensors(&site));
     }
     let bytes = connection

@@ -51,7 +51,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
-    session.find_station(&arguments.id)?;
+    if session.find_station(&arguments.id).is_err() {
+        session.refresh_all_cells(&[])?;
+        session.find_station(&arguments.id)?;
+    }
     require_confirmation(
         &format!("Retire station {} permanently?", arguments.id),
         arguments.yes,

@@ -49,10 +49,12 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
-    let (devices, description) = if arguments.station.is_empty() {
+    let find_sensors = || -> Result<Vec<Device>> {
         let sensors = session.find_sensors(&arguments.sensor)?;
-        let devices = Vec::from_iter(sensors.into_iter().map(Device::Sensor));
-        (devices, describe_names("sensor", &arguments.sensor))
+        Ok(sensors.into_iter().map(Device::Sensor).collect())
+    };
+    let (mut devices, description) = if arguments.station.is_empty() {
+        (find_sensors()?, describe_names("sensor", &arguments.sensor))
     } else {
         let relays = session.find_relays(&arguments.station)?;
         let unheard = session.list_sensors_heard_only_by(&relays)?;
@@ -67,6 +69,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     eprintln!("Ending the service of {description} from now on.");
     require_confirmation("Sign and send it?", arguments.yes)?;
+    if !arguments.yes && arguments.station.is_empty() {
+        devices = find_sensors()?;
+    }
     let records = session.retire_devices(&devices, &arguments.reason)?;
     if records.len() < devices.len() {
         eprintln!(

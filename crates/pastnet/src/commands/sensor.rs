@@ -10,6 +10,7 @@ use pastnet_fleet::Fleet;
 
 use super::fleet::RunArguments;
 use crate::arguments::DeploymentArgument;
+use crate::connection::Connection;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -62,6 +63,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let Some(path) = arguments.export else {
         return arguments.run.run_fleet(1, open_fleet);
     };
+    // A device must not get the keys of a voided definition or of a replaced station.
+    Connection::open(&arguments.deployment.directory)?.try_refresh_all_cells();
     let mut fleet = open_fleet()?;
     if let Some(radio) = Deployment::open(&arguments.deployment.directory)?.load_radio_settings()? {
         fleet.reconfigure(|_, config| *config = radio.configure_sensor(*config))?;

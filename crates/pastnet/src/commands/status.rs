@@ -79,7 +79,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = Client::open(&deployment)?;
     let (mut health, sampled_verdicts) = tokio::runtime::Runtime::new()?.block_on(async {
         tokio::join!(
-            collect_health(&client, arguments.timeout),
+            collect_current_health(&client, arguments.timeout),
             sample_verdicts(&client, arguments.timeout)
         )
     });
@@ -111,6 +111,19 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         DeploymentState::Degraded => 3,
         DeploymentState::Unavailable => 4,
     }))
+}
+
+/// Like [`collect_health`], also for the stations, cells and sensors that the local registry lacks.
+async fn collect_current_health(client: &Client, timeout: Duration) -> Health {
+    let record_count = client.get_registry().len();
+    let (health, _) = tokio::join!(
+        collect_health(client, timeout),
+        tokio::time::timeout(timeout, client.try_refresh_all_cells())
+    );
+    match client.get_registry().len() == record_count {
+        true => health,
+        false => collect_health(client, timeout).await,
+    }
 }
 
 fn list_remedies(deployment: &DeploymentArgument, health: &Health) -> BTreeMap<Cause, String> {

@@ -122,10 +122,7 @@ impl Arguments {
             client, runtime, ..
         } = &connection;
         // A new site can be in any cell. Only the cells of the sites' devices must have a quorum.
-        if let Err(error) = connection.refresh_registry() {
-            tracing::warn!("recently added sensors may be unknown: {error}");
-        }
-        let sites = self.sites.list_sites(&client.get_registry())?;
+        let sites = (self.sites).list_sites(&connection.try_refresh_all_cells())?;
         let registry = runtime.block_on(refresh_sites(client, &sites))?;
         let (request, offsets) = self.resolve(&registry, &sites, u64::MAX)?;
         Ok((

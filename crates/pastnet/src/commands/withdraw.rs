@@ -2,16 +2,16 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
-use pastnet_evidence::{Record, RecordBody, Withdrawal};
+use anyhow::{Context, Result, bail, ensure};
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_evidence::{Record, RecordBody, Registry, Scope, Withdrawal};
 
 use super::log::describe_record;
 use crate::arguments::{DeploymentArgument, parse_reason};
-use crate::confirmation::require_confirmation;
-use crate::connection::Connection;
-use crate::declaration::submit_records;
+use crate::connection::{Connection, add_refresh_error};
+use crate::declaration::{confirm_records, sign_records, submit_records};
 use crate::record_id::{has_id_prefix, parse_id_prefix};
-use crate::series_record::{describe_entry, open_session, print_records};
+use crate::series_record::{confirm_entries, describe_entry, open_session, print_records};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -40,22 +40,19 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let connection = Connection::open(&arguments.deployment.directory)?;
     let id = &arguments.id;
-    let records = connection.find_in_registry(&format!("record {id}"), |registry| {
-        let matches = registry
+    let refresh_result = connection.refresh_required_cells(|registry| {
+        let record = registry
             .list_records()
-            .filter(|record| has_id_prefix(record, id));
-        Some(matches.cloned().collect::<Vec<Record>>()).filter(|records| !records.is_empty())
-    })?;
-    let [record] = &records[..] else {
-        bail!(
-            "{} records have ids that start with {id}; give more digits",
-            records.len()
-        )
-    };
+            .find(|record| has_id_prefix(record, id))?;
+        Some(registry.list_affected_cells(record))
+    });
+    let registry = connection.client.get_registry();
+    let record = add_refresh_error(find_record(&registry, id), &refresh_result)?;
+    refresh_result.context("nothing was withdrawn")?;
     if let Some(entry) = record.get_series_entry() {
         let session = open_session(&connection.deployment, &[&entry.site])?;
         eprintln!("Withdrawing {}: {:?}", describe_entry(entry), entry.reason);
-        require_confirmation("Sign and send it?", arguments.yes)?;
+        confirm_entries(&session, std::slice::from_ref(entry), arguments.yes)?;
         let records = session.withdraw_series_entry(entry, &arguments.reason)?;
         print_records(&connection.deployment, &records);
         return Ok(ExitCode::SUCCESS);
@@ -66,10 +63,19 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             "record {id} is of kind {kind}; expected a declaration, an end of service or a series record"
         );
     }
-    let registry = connection.client.get_registry();
-    if !registry.is_record_in_force(record) {
-        bail!("{kind} {id} is not in force: it is withdrawn, or its signer's key is revoked");
-    }
+    // A second withdrawal of a cell's declaration would also end the cell's later ones.
+    let require_in_force = || {
+        let cells = registry.list_affected_cells(record);
+        let scopes = Vec::from_iter(cells.into_iter().map(Scope::Cell));
+        let refresh = connection.client.refresh_and_write_back(&scopes);
+        let registry = (connection.runtime.block_on(refresh)).context("nothing was withdrawn")?;
+        ensure!(
+            registry.is_record_in_force(record),
+            "{kind} {id} is not in force: it is withdrawn, or its signer's key is revoked"
+        );
+        Ok(())
+    };
+    require_in_force()?;
     eprintln!(
         "Withdrawing {}: {:?}",
         describe_record(&registry, record),
@@ -80,10 +86,28 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         scope: record.scope(),
         reason: arguments.reason,
     };
-    submit_records(
-        &connection,
-        vec![RecordBody::Withdrawal(withdrawal)],
-        arguments.yes,
-    )?;
+    // A cell ignores the forks of a sensor until the date of the withdrawal of its declaration.
+    connection
+        .runtime
+        .block_on(connection.client.check_clock())?;
+    let bodies = vec![RecordBody::Withdrawal(withdrawal)];
+    let records = sign_records(&connection, bodies, get_wall_time_ms())?;
+    confirm_records(&connection, &records, arguments.yes)?;
+    require_in_force()?;
+    submit_records(&connection, &records)?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn find_record<'a>(registry: &'a Registry, id: &str) -> Result<&'a Record> {
+    let matches = registry
+        .list_records()
+        .filter(|record| has_id_prefix(record, id));
+    match Vec::from_iter(matches)[..] {
+        [record] => Ok(record),
+        [] => bail!("record {id} is not in the registry"),
+        ref records => bail!(
+            "{} records have ids that start with {id}; give more digits",
+            records.len()
+        ),
+    }
 }

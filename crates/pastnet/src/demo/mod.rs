@@ -278,6 +278,7 @@ impl Demo {
                 .into_iter()
                 .map(RecordBody::Declaration)
                 .collect(),
+            get_wall_time_ms(),
         )?)?;
         print_text(&format!(
             "An operator signs: discharge is compromised from {}.",

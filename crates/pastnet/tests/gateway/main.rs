@@ -6,6 +6,7 @@ mod archive;
 mod common;
 mod feed;
 mod replica;
+mod selection;
 mod sensor_things;
 mod series_records;
 mod totals;

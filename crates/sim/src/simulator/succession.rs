@@ -168,8 +168,10 @@ impl OperatorEnvironment for Environment {
         self.registry.borrow().clone()
     }
 
-    async fn refresh_registry(&self, scopes: &[Scope]) -> Result<()> {
-        let sync = RegistrySync::new(self.get_registry(), scopes.to_vec());
+    /// A simulation has one operator with the root key, so the other cells hold no unknown station.
+    async fn refresh_registry(&self, cells: &[CellId]) -> Result<()> {
+        let scopes = cells.iter().copied().map(Scope::Cell).collect();
+        let sync = RegistrySync::new(self.get_registry(), scopes);
         self.run_operation(sync, RegistrySync::poll_result).await?;
         Ok(())
     }

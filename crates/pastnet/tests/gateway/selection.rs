@@ -1,0 +1,24 @@
+//! Which cells must attest a selection.
+
+use crate::common::{Cluster, wait_until};
+use crate::send_request;
+
+#[test]
+fn named_sensor_that_a_filter_excludes_needs_the_quorum_of_its_cell() {
+    let cluster = Cluster::create_empty();
+    let sensors = "id,variables,units\na,stage,m\nb,temperature,degC\n";
+    std::fs::write(cluster.get_path("sensors.csv"), sensors).unwrap();
+    cluster.run_ok(&["init", "--stations", "14", "--sensors-file", "sensors.csv"]);
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let [first_cell, cell] = ["a", "b"].map(|name| registry.find_sensor(name).unwrap().cell());
+    assert_ne!(first_cell, cell);
+    for member in &registry.get_members(cell).unwrap()[..3] {
+        cluster.kill_station(&registry.get_station(member.station).unwrap().name);
+    }
+    let get_status = |query| send_request(&cluster, &format!("/api/v1/readings?{query}")).status;
+    wait_until("only the first cell has a quorum", || {
+        [get_status("sensor=a"), get_status("sensor=b")] == [200, 503]
+    });
+    assert_eq!(get_status("sensor=a&sensor=b&variable=stage"), 503);
+}

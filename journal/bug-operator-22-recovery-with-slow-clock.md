@@ -1,0 +1,17 @@
+# A recovery with a slow clock proved lost readings absent
+
+Found by an independent tester (a model instance).
+
+**How it showed.** With the operator's clock 40 s behind, an exhibit without any of 8 acked readings was accepted as complete.
+
+**Cause.** `Recovery::at_ms` was the unchecked local time, and the verifier trusts completeness from then on.
+
+**Fix.** The clock is checked against any station that answers, also a relay or a member of another cell. If none does, no reference exists:
+`at_ms` is then a day after the local time, and the rekey messages are dated a day before it.
+
+A clock that is behind by more than a day while no station answers still has this effect. Closing that needs a time that the new members
+attest, and a new rule in both verifiers.
+
+**Test.** `tests/checks/operator-clock.sh`.
+
+**Cost.** After a recovery without any reachable station, completeness is unproven for one more day.

@@ -1,0 +1,70 @@
+#!/usr/bin/env bash
+# Runs each command that signs on a machine whose clock is an hour off. All but `declare` must refuse
+# and sign nothing, and `declare --at now` must use the time of the cell.
+set -euo pipefail
+source "$(dirname "$0")/../environment.sh"
+require_debian_packages faketime faketime
+work_directory=$(mktemp -d)
+cd "$work_directory"
+trap '"$PASTNET" down > /dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
+unset PASTNET_DEPLOYMENT
+
+# Arguments: a clock offset and those of the command.
+run_with_offset() {
+    LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1' FAKETIME=$1 FAKETIME_DONT_FAKE_MONOTONIC=1 \
+        "$PASTNET" "${@:2}"
+}
+
+# Arguments: those of the command.
+expect_refusal() {
+    for offset in +1h -1h; do
+        cp deployment/registry registry.before
+        if run_with_offset $offset "$@" > output 2>&1 || ! grep -q "this machine's clock is" output ||
+            ! cmp -s deployment/registry registry.before; then
+            echo "'$*' with the clock offset $offset was not refused before it signed:" >&2
+            cat output >&2
+            exit 1
+        fi
+    done
+}
+
+printf 'id,site,variables,units\nweir,weir,stage,m\n' > sensors.csv
+"$PASTNET" init --stations 8 --sensors-file sensors.csv > /dev/null
+"$PASTNET" up --no-gateway --timeout 120s
+"$PASTNET" key issue --role operator --name field --output field.key
+read -r -a members < <("$PASTNET" status --json |
+    python3 -c 'import json, sys; print(*json.load(sys.stdin)["cells"][0]["stations"])')
+
+for offset in +1h -1h; do
+    earliest_s=$(($(date +%s) - 60))
+    declaration=$(run_with_offset $offset declare --sensor weir --at now --reason test --yes 2> output)
+    declared_s=$(date --date "$(sed -n 's/^Declaring .* from //p' output)" +%s)
+    if [ "$declared_s" -lt $earliest_s ] || [ "$declared_s" -gt "$(date +%s)" ]; then
+        echo "'declare --at now' with the clock offset $offset used the wrong time: $(cat output)" >&2
+        exit 1
+    fi
+done
+
+expect_refusal withdraw "$declaration" --reason test --yes
+expect_refusal replace-station --id "${members[0]}" --reason test --yes
+expect_refusal replace-sensor --id weir --new-id weir-2
+expect_refusal retire --sensor weir --reason test --yes
+expect_refusal add --sensors 1
+expect_refusal add --stations 1 --relay-only
+expect_refusal move-station --id "${members[0]}" --host 127.0.0.1:9
+expect_refusal configure --time-zone UTC
+expect_refusal configure --max-delivery-delay 14d
+expect_refusal key issue --role reader --name office --output office.key
+expect_refusal key revoke --name field --reason test --yes
+expect_refusal annotate --site weir --variable stage --from 2026-01-01T00:00:00Z --to 2026-01-02T00:00:00Z \
+    --flag ice --reason test --yes
+
+# The relay is the only reference that is left.
+"$PASTNET" down "${members[@]/#/--station=}"
+expect_refusal recover-cell --lost "${members[@]}" --reason test --yes
+
+# Without any reference, completeness must stay unproven until after the true time.
+"$PASTNET" down
+run_with_offset -1h recover-cell --lost "${members[@]}" --reason test --yes
+recovered_ms=$(sed -n 's/.*"recovery":{"cell":0,"at_ms":\([0-9]*\).*/\1/p' deployment/registry)
+[ "$recovered_ms" -gt "$(date +%s)000" ]
