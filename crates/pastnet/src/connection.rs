@@ -70,11 +70,14 @@ impl Connection {
         self.client.get_registry()
     }
 
-    /// Returns the sensor called `name`, after it has fetched the records of its cell.
+    /// Returns the sensor called `name`, after it has fetched the records of its cell. Without a quorum
+    /// the local registry decides, so the caller must need one too.
     pub fn find_sensor(&self, name: &str) -> Result<SensorId> {
-        let registry = (self.refresh_selection(&[name.to_owned()], &[]))
-            .with_context(|| format!("cannot look up sensor {name:?}"))?;
-        find_sensor(&registry, name)
+        let refresh_result = self.refresh_selection(&[name.to_owned()], &[]);
+        add_refresh_error(
+            find_sensor(&self.client.get_registry(), name),
+            &refresh_result,
+        )
     }
 
     /// Iterates over the pages of `query`; see [`pastnet_client::PageStream`].

@@ -122,7 +122,8 @@ fn commands_decide_from_the_records_of_the_stations() {
     );
     run_line(
         &cluster,
-        "declare --station station-0 --station station-1 --at 2020-01-01T00:00:00Z --reason test --yes",
+        "declare --station station-0 --station station-1 --station station-2 \
+         --at 2020-01-01T00:00:00Z --reason test --yes",
     );
     run_line(&cluster, "add --stations 1 --relay-only");
     let variable = &cluster.query_rows(&["--sensor", "sensor-0"]).0[0]["variable"];
@@ -151,7 +152,7 @@ fn commands_decide_from_the_records_of_the_stations() {
             "from 2026-01-01T12:00:00.000Z",
         ),
         (
-            "declare --station station-2 --at 2020-01-01T00:00:00Z --reason test",
+            "declare --station station-3 --station station-4 --at 2020-01-01T00:00:00Z --reason test",
             false,
             "from verified to unverifiable",
         ),

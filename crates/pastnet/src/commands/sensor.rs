@@ -63,10 +63,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let Some(path) = arguments.export else {
         return arguments.run.run_fleet(1, open_fleet);
     };
+    let connection = Connection::open(&arguments.deployment.directory)?;
+    let local_sensor = connection.deployment.load_registry()?.find_sensor(name);
+    (connection.deployment).require_published_sensors(local_sensor.as_slice())?;
     // A device must not get the keys of a voided definition or of a replaced station.
-    Connection::open(&arguments.deployment.directory)?.try_refresh_all_cells();
+    connection.try_refresh_all_cells();
     let mut fleet = open_fleet()?;
-    if let Some(radio) = Deployment::open(&arguments.deployment.directory)?.load_radio_settings()? {
+    if let Some(radio) = connection.deployment.load_radio_settings()? {
         fleet.reconfigure(|_, config| *config = radio.configure_sensor(*config))?;
     }
     fleet
