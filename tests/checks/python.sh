@@ -7,7 +7,7 @@ mapfile -t requirements_files < <(git ls-files '*requirements.txt')
 activate_python_environment "${requirements_files[@]}"
 
 mapfile -t python_files < <(git ls-files '*.py')
-mapfile -t source_files < <(git ls-files '*.py' ':!*/test_*.py' ':!tests/known_bugs' && echo tests/known_bugs/run.py)
+mapfile -t source_files < <(git ls-files '*.py' ':!*/test_*.py' ':!tests/known_bugs' && echo tests/known_bugs/run_cases.py)
 ruff format --no-cache --check "${python_files[@]}"
 ruff check --no-cache "${python_files[@]}"
 mypy --cache-dir "$TOOLS_DIRECTORY/mypy" "${source_files[@]}"
