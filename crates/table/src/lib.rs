@@ -64,6 +64,10 @@ pub enum TableError {
     InvalidWorkbook(String),
     #[error("the sheets {0:?} and {1:?} both have the expected columns; hide or delete one")]
     AmbiguousSheet(String, String),
+    #[error(
+        "line {line} has several fields, and the file has no header; put one id on each line, or add a header"
+    )]
+    SeveralIdentifiers { line: usize },
     #[error("the file is empty")]
     Empty,
     #[error("line {line}: a quoted field has no closing quote")]
@@ -200,7 +204,7 @@ impl Table {
     }
 
     /// Reads a list of identifiers: a table with a header that `is_header` accepts, or else rows
-    /// without a header, of which one starts with an identifier that `is_identifier` accepts. The
+    /// of one field, of which one is an identifier that `is_identifier` accepts. The
     /// header of the latter has no names. No row with a known identifier is left in the preamble.
     pub fn read_list(
         path: &Path,
@@ -224,6 +228,9 @@ impl Table {
         // The rows before the first known identifier are misspelled identifiers.
         table.preamble.push(table.header.clone());
         table.rows.splice(..0, table.preamble.drain(..));
+        if let Some(row) = table.rows.iter().find(|row| row.count_fields() > 1) {
+            return Err(TableError::SeveralIdentifiers { line: row.line });
+        }
         table.header.cells.iter_mut().for_each(String::clear);
         Ok(table)
     }

@@ -163,6 +163,19 @@ fn list_keeps_or_names_every_known_identifier() {
         list_identifiers("typo\ns-1\ns-2\n").unwrap(),
         ["typo", "s-1", "s-2"]
     );
+    assert_eq!(list_identifiers("s-1,\ns-2,\n").unwrap(), ["s-1", "s-2"]);
+    for text in [
+        "s-1,s-2,s-3\n",
+        "s-1;s-2\ns-3;s-4\n",
+        "s-1\ts-2\n",
+        "s-1,typo\n",
+    ] {
+        let result = list_identifiers(text);
+        assert!(
+            matches!(result, Err(TableError::SeveralIdentifiers { line: 1 })),
+            "{text:?}: {result:?}"
+        );
+    }
     let result = list_identifiers("s-1\nid,at,note\ns-2,now,a\ns-3,now,b\n");
     assert!(
         matches!(

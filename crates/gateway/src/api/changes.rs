@@ -381,21 +381,29 @@ async fn select_sensors(
     if !filter.has_names() && filter.cell.is_none() {
         sensors.retain(|sensor| gateway.replica.is_served(sensor.cell()));
     }
-    let cells = (sensors.chunk_by(|first, second| first.cell() == second.cell()))
-        .map(|sensors| sensors[0].cell());
+    // Only its own cell knows a sensor's present variables, attributes and location.
+    let series = filter.create_series_filter(&catalog)?;
+    let mut cells = match filter.has_names() {
+        true => Vec::from_iter(series.sensors.iter().map(|sensor| sensor.cell())),
+        false => gateway.replica.list_cell_ids(),
+    };
+    cells.retain(|cell| filter.cell.is_none_or(|selected| selected.0 == cell.0));
+    cells.extend(sensors.iter().map(|sensor| sensor.cell()));
     let site_devices =
         (filter.site.iter()).flat_map(|site| catalog.registry.list_site_devices(site));
     let known_cells = gateway.replica.list_cell_ids().into_iter();
     let ids = BTreeSet::from_iter(
-        (cells.chain(site_devices.map(|sensor| sensor.cell())))
-            .chain(known_cells.filter(|id| cursor.cells.contains_key(id))),
+        (cells
+            .into_iter()
+            .chain(site_devices.map(|sensor| sensor.cell())))
+        .chain(known_cells.filter(|id| cursor.cells.contains_key(id))),
     );
     let cells = ids
         .into_iter()
         .map(|id| gateway.replica.get_cell(id))
         .collect::<ApiResult<_>>()?;
     let selection = RowSelection {
-        series: filter.create_series_filter(&catalog)?,
+        series,
         catalog,
         sensors,
         range_ms: cursor.from_ms..u64::MAX,

@@ -89,17 +89,17 @@ async fn handle_request(
     // A path within one datastream must not wait for other cells.
     let is_within_datastream = segments[0].id.is_some()
         && ["Datastreams", "Observations"].contains(&segments[0].name.as_str());
-    let catalog = match is_within_datastream {
+    let (catalog, catalog_attestation) = match is_within_datastream {
         true => {
             let (_, sensor) = (gateway
                 .find_in_catalog(|catalog| model::find_sensor(catalog, &segments[0])))
             .await?;
-            gateway.replica.attest_cells([sensor.cell()]).await?;
-            gateway.get_catalog()
+            let attestation = gateway.replica.attest_cells([sensor.cell()]).await?;
+            (gateway.get_catalog(), attestation)
         }
-        false => gateway.refresh_catalog().await?.0,
+        false => gateway.refresh_catalog().await?,
     };
-    let mut resolver = Resolver::new(&gateway, &catalog, &root_url);
+    let mut resolver = Resolver::new(&gateway, &catalog, catalog_attestation, &root_url);
     let resource = resolver
         .resolve_path(&segments, parameters, &format!("{root_url}/{encoded_path}"))
         .await?;

@@ -1,7 +1,7 @@
 //! Follows a resource path and builds the JSON of entities, collections and their expansions.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -34,6 +34,8 @@ pub enum Resource {
 pub struct Resolver<'a> {
     pub gateway: &'a Gateway,
     pub catalog: &'a Catalog,
+    /// The cells whose records `catalog` was brought up to date with.
+    catalog_attestation: Attestation,
     pub attestation: Attestation,
     /// The entities built and the datastreams read so far.
     pub work_count: usize,
@@ -61,10 +63,16 @@ impl OwnedEntity {
 }
 
 impl<'a> Resolver<'a> {
-    pub fn new(gateway: &'a Gateway, catalog: &'a Catalog, root_url: &'a str) -> Self {
+    pub fn new(
+        gateway: &'a Gateway,
+        catalog: &'a Catalog,
+        catalog_attestation: Attestation,
+        root_url: &'a str,
+    ) -> Self {
         Self {
             gateway,
             catalog,
+            catalog_attestation,
             attestation: Attestation::default(),
             root_url,
             work_count: 0,
@@ -216,28 +224,41 @@ impl<'a> Resolver<'a> {
         url: &str,
         relation_name: Option<&str>,
     ) -> ApiResult<Map<String, Value>> {
-        let (entities, total_count, mut has_more): (Vec<OwnedEntity>, _, _) =
-            if kind == Kind::Observation {
-                let is_of_sites = !matches!(parent, Some(Entity::Datastream(_)));
-                let datastreams = list_datastreams(self.catalog, parent);
-                let page = self
-                    .read_observations(datastreams, options, is_of_sites)
-                    .await?;
-                let entities = page.observations.into_iter();
-                let entities = entities.map(|(datastream, reading, row)| {
-                    OwnedEntity::Observation(datastream, reading, row)
-                });
-                (entities.collect(), page.total_count, page.has_more)
-            } else {
-                let entities = self.list_entities(parent, kind, options)?;
-                let page = entities.iter().skip(options.skip).take(options.top);
-                let total_count = options.has_count.then_some(entities.len() as u64);
-                (
-                    page.copied().map(OwnedEntity::Listed).collect(),
-                    total_count,
-                    options.skip + options.top < entities.len(),
-                )
-            };
+        let (entities, total_count, mut has_more): (Vec<OwnedEntity>, _, _) = if kind
+            == Kind::Observation
+        {
+            let is_of_sites = !matches!(parent, Some(Entity::Datastream(_)));
+            let datastreams = list_datastreams(self.catalog, parent);
+            let cells = BTreeSet::from_iter(
+                datastreams
+                    .iter()
+                    .map(|datastream| datastream.sensor.cell()),
+            );
+            let page = self
+                .read_observations(datastreams, options, is_of_sites)
+                .await?;
+            // A cell without a quorum can have a selected datastream that the catalog lacks.
+            for (cell, as_of_ms) in self.catalog_attestation.list_times() {
+                if is_of_sites && as_of_ms.is_none() && (parent.is_none() || cells.contains(&cell))
+                {
+                    self.attestation.add_time(cell, None);
+                }
+            }
+            let entities = page.observations.into_iter();
+            let entities = entities.map(|(datastream, reading, row)| {
+                OwnedEntity::Observation(datastream, reading, row)
+            });
+            (entities.collect(), page.total_count, page.has_more)
+        } else {
+            let entities = self.list_entities(parent, kind, options)?;
+            let page = entities.iter().skip(options.skip).take(options.top);
+            let total_count = options.has_count.then_some(entities.len() as u64);
+            (
+                page.copied().map(OwnedEntity::Listed).collect(),
+                total_count,
+                options.skip + options.top < entities.len(),
+            )
+        };
         let max_work_count = MAX_WORK_COUNT * if relation_name.is_some() { 2 } else { 1 };
         let mut values = Vec::new();
         for entity in &entities {

@@ -1,7 +1,9 @@
 //! Which cells must attest a selection.
 
+use serde_json::json;
+
 use crate::common::{Cluster, wait_until};
-use crate::send_request;
+use crate::{fetch_ok, send_request};
 
 #[test]
 fn named_sensor_that_a_filter_excludes_needs_the_quorum_of_its_cell() {
@@ -21,4 +23,10 @@ fn named_sensor_that_a_filter_excludes_needs_the_quorum_of_its_cell() {
         [get_status("sensor=a"), get_status("sensor=b")] == [200, 503]
     });
     assert_eq!(get_status("sensor=a&sensor=b&variable=stage"), 503);
+    let observations = "/sta/v1.1/Observations?$filter=Datastream/ObservedProperty/name eq 'stage'";
+    assert_eq!(send_request(&cluster, observations).status, 503);
+    for query in ["variable=stage", "sensor=a&sensor=b&variable=stage"] {
+        let changes = fetch_ok(&cluster, &format!("/api/v1/changes?{query}")).parse_json();
+        assert_eq!(changes["cells_without_quorum"], json!([cell.0.to_string()]));
+    }
 }
