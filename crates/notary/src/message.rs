@@ -93,6 +93,17 @@ pub enum PeerMessage<'a> {
         #[serde(with = "serde_bytes")]
         frames: &'a [u8],
     },
+    /// Like [`Self::Spooled`], to a substitute for an origin that does not answer.
+    Orphaned {
+        cell: CellId,
+        token: u16,
+        #[serde(with = "serde_bytes")]
+        frames: &'a [u8],
+    },
+    /// From a substitute to a relay: the origin of the frames is live, so they must go there.
+    Misdirected {
+        token: u16,
+    },
 }
 
 /// What an origin tells a relay about a broadcast frame.
@@ -136,7 +147,8 @@ pub struct SaveBatch<'a> {
     /// Odd for a backlog.
     pub number: u16,
     pub stated_time_ms: u64,
-    /// A [`crate::frame_list`], which is compressed for a backlog.
+    /// A [`crate::frame_list`], which is compressed for a backlog. A spooled frame that names another
+    /// origin than the sender is unauthenticated.
     #[serde(with = "serde_bytes")]
     pub frames: &'a [u8],
 }
@@ -260,7 +272,9 @@ impl<'a> PeerMessage<'a> {
         let Self::Cell { message, .. } = self else {
             return match self {
                 Self::Registry(_) => TrafficClass::Records,
-                Self::Backlog { .. } | Self::Spooled { .. } => TrafficClass::Repair,
+                Self::Backlog { .. } | Self::Spooled { .. } | Self::Orphaned { .. } => {
+                    TrafficClass::Repair
+                }
                 _ => TrafficClass::Save,
             };
         };

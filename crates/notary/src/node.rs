@@ -179,7 +179,9 @@ impl Node {
                 })?;
                 return Ok(());
             }
-            PeerMessage::Spooled { cell, .. } | PeerMessage::Heard { cell, .. } => cell,
+            PeerMessage::Spooled { cell, .. }
+            | PeerMessage::Orphaned { cell, .. }
+            | PeerMessage::Heard { cell, .. } => cell,
             PeerMessage::Cell { cell, ref message } => {
                 if let CellMessage::Heartbeat(heartbeat) = message
                     && let Some(notary) = self.notaries.get_mut(&cell)

@@ -217,7 +217,8 @@ impl Notary {
             {
                 self.route_message(&Context { sender, ..*context }, message)?
             }
-            PeerMessage::Spooled { token, frames, .. } => {
+            PeerMessage::Spooled { token, frames, .. }
+            | PeerMessage::Orphaned { token, frames, .. } => {
                 let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
                 let mut frames = Vec::from_iter(iterate_items(&frames).flat_map(Frame::parse));
                 let certified = Some(BlockState::Certified);

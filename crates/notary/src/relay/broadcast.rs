@@ -26,6 +26,9 @@ const FRAME_UNIT_BYTES: usize = 128;
 const MAX_SENSORS: usize = 1 << 17;
 /// The same for its fragments, of at most 709 bytes.
 const MAX_FRAGMENTED_SENSORS: usize = 2_048;
+/// An incomplete frame is discarded after this silence, which is longer than a fragment's airtime and
+/// than the delay of a repetition.
+const FRAGMENT_TIMEOUT_MS: u64 = 4_000;
 /// A batch leaves this long before the end of its cell's batch window, to arrive within it.
 const BATCH_LEAD_MS: u64 = 300;
 /// A batch of this size leaves at once.
@@ -59,7 +62,8 @@ struct Batch {
 pub struct Broadcasts {
     held: RecentMap<LinkTag, HeldFrame, MAX_HELD_FRAMES>,
     turns: RecentMap<SensorId, Turn, MAX_SENSORS>,
-    fragments: RecentMap<SensorId, Vec<u8>, MAX_FRAGMENTED_SENSORS>,
+    /// The arrival time of each sensor's last fragment, and its reassembly buffer.
+    fragments: RecentMap<SensorId, (u64, Vec<u8>), MAX_FRAGMENTED_SENSORS>,
     batches: BTreeMap<(StationId, CellId), Batch>,
     /// The packed frames of the last batch for each origin.
     last_batches: HashMap<StationId, Vec<u8>>,
@@ -76,12 +80,15 @@ impl Broadcasts {
         }
     }
 
-    /// Returns `packet`, or if it is a fragment, the frame that it completes.
-    pub fn reassemble_frame<'a>(&mut self, packet: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+    /// Returns `packet` borrowed, or if it is a fragment, the owned frame that it completes.
+    pub fn reassemble_frame<'a>(&mut self, packet: &'a [u8], now_ms: u64) -> Option<Cow<'a, [u8]>> {
         let Ok(fragment) = Fragment::parse(packet) else {
             return Some(packet.into());
         };
-        let buffer = self.fragments.refresh_entry(fragment.sensor);
+        let (arrival_ms, buffer) = self.fragments.refresh_entry(fragment.sensor);
+        if now_ms - std::mem::replace(arrival_ms, now_ms) >= FRAGMENT_TIMEOUT_MS {
+            buffer.clear();
+        }
         buffer.resize(fragment.get_buffer_bytes(), 0);
         Some(fragment.reassemble(buffer)?.to_vec().into())
     }

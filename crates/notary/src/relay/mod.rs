@@ -6,8 +6,10 @@ mod admission;
 mod broadcast;
 mod pacing;
 mod spool;
+mod substitutes;
 mod usage;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
@@ -22,7 +24,8 @@ use smallvec::SmallVec;
 use self::admission::Admission;
 use self::broadcast::Broadcasts;
 use self::pacing::{BacklogWindow, Charge};
-use self::spool::{Destination, Spool, SpooledFrame, get_destination};
+use self::spool::{Custody, Destination, Spool, SpooledFrame, get_destination};
+use self::substitutes::Substitutes;
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
 use crate::frame_list::Receiver;
 use crate::message::PeerMessage;
@@ -68,6 +71,8 @@ struct Sender {
     address: SocketAddr,
     sensor: SensorId,
     needs_fragments: bool,
+    /// Whether the frame came in fragments, which may belong to different frames.
+    is_reassembled: bool,
     origin: StationId,
 }
 
@@ -79,6 +84,7 @@ enum FrameSource {
 }
 
 struct PendingFrame {
+    /// The receiver: the origin of `destination`, or its substitute.
     origin: StationId,
     destination: Destination,
     sent_ms: u64,
@@ -101,7 +107,9 @@ pub(crate) struct Relay {
     /// For each cell, when the oldest frame since its last save was sent.
     waiting_since_ms: BTreeMap<CellId, u64>,
     spool: Spool,
-    windows: BTreeMap<Destination, BacklogWindow>,
+    substitutes: Substitutes,
+    /// By destination and receiver.
+    windows: BTreeMap<(Destination, StationId), BacklogWindow>,
     /// When to send spooled frames. It follows a run of replies, so that many share a message.
     drain_ms: u64,
     /// The encoded fresh requests that wait until `forward_ms`.
@@ -125,6 +133,7 @@ impl Relay {
             unreachable_ms: BTreeMap::new(),
             waiting_since_ms: BTreeMap::new(),
             spool: Spool::open(station.data.clone(), station.config.station)?,
+            substitutes: Substitutes::default(),
             windows: BTreeMap::new(),
             drain_ms: u64::MAX,
             held_forwards: Vec::new(),
@@ -157,7 +166,10 @@ impl Relay {
     }
 
     pub fn handle_datagram(&mut self, io: &mut RelayIo<'_>, address: SocketAddr, datagram: &[u8]) {
-        let Some(datagram) = &self.broadcasts.reassemble_frame(datagram) else {
+        let Some(datagram) = &self
+            .broadcasts
+            .reassemble_frame(datagram, io.now.monotonic_ms)
+        else {
             return;
         };
         let add_origin = |frame| Some((frame, find_origin(io, get_destination(&frame))?));
@@ -168,6 +180,7 @@ impl Relay {
             address,
             sensor: frame.sensor(),
             needs_fragments: frame.ack_request().needs_fragments,
+            is_reassembled: matches!(datagram, Cow::Owned(_)),
             origin,
         };
         if frame.mode() != FrameMode::Unicast
@@ -185,7 +198,7 @@ impl Relay {
         let origin = sender.origin;
         let (now_ms, destination) = (io.now.monotonic_ms, get_destination(frame));
         let is_backlog = is_backlog(frame, io.now.wall_ms);
-        let window = self.windows.entry(destination).or_default();
+        let window = self.windows.entry((destination, origin)).or_default();
         let is_slow = window.is_slow();
         // While frames queue, a relay on standby forwards only a quarter of the retries.
         let is_retry = frame.ack_request().is_retry;
@@ -251,7 +264,8 @@ impl Relay {
             | PeerMessage::Downlink { token, .. }
             | PeerMessage::Rejected { token }
             | PeerMessage::Duplicate { token }
-            | PeerMessage::Deferred { token } => token,
+            | PeerMessage::Deferred { token }
+            | PeerMessage::Misdirected { token } => token,
             _ => return,
         };
         let offset = usize::from(token.wrapping_sub(self.first_token));
@@ -284,14 +298,24 @@ impl Relay {
             }
             _ => {}
         }
+        let is_deferred = matches!(
+            message,
+            PeerMessage::Deferred { .. } | PeerMessage::Misdirected { .. }
+        );
+        if find_origin(io, pending.destination) == Some(origin)
+            || matches!(message, PeerMessage::Misdirected { .. })
+        {
+            self.substitutes.restore_origin(pending.destination);
+        } else if is_deferred {
+            (self.substitutes).record_failure(io, pending.destination, origin);
+        }
         match message {
-            PeerMessage::Deferred { .. } => {}
+            _ if is_deferred => {}
             PeerMessage::Rejected { .. } => self.status.invalid_frames += 1,
             // After a duplicate the other relay waits for the cell, and spools if it must.
             _ => drop(self.waiting_since_ms.remove(&pending.destination.0)),
         }
         if let Some(pending) = self.pending[offset].take() {
-            let is_deferred = matches!(message, PeerMessage::Deferred { .. });
             self.finish_pending(io, pending, !is_deferred, is_deferred);
         }
         while self.pending.front().is_some_and(Option::is_none) {
@@ -311,7 +335,11 @@ impl Relay {
         let (now_ms, destination) = (io.now.monotonic_ms, pending.destination);
         if let Some(charge) = pending.charge {
             let delay_ms = is_settled.then_some(now_ms - pending.sent_ms);
-            (self.windows.entry(destination).or_default()).record_outcome(charge, delay_ms, now_ms);
+            (self
+                .windows
+                .entry((destination, pending.origin))
+                .or_default())
+            .record_outcome(charge, delay_ms, now_ms);
             self.drain_ms = self.drain_ms.min(now_ms + DRAIN_DELAY_MS);
         }
         let retry_s = (now_ms / 1000) as u32 + RETRY_DELAY_S;
@@ -407,6 +435,9 @@ impl Relay {
                 // If the cell saved a later frame, only this origin failed, and the sensor has tried another.
                 let since_ms = self.waiting_since_ms.get(&pending.destination.0);
                 let is_cell_silent = since_ms.is_some_and(|since_ms| *since_ms <= pending.sent_ms);
+                if let FrameSource::Spool(_) = pending.source {
+                    (self.substitutes).record_failure(io, pending.destination, pending.origin);
+                }
                 self.finish_pending(io, pending, false, is_cell_silent);
             }
         }
@@ -432,19 +463,24 @@ impl Relay {
             window_length: sensor.window_length,
             witness_length: parameters.witness_length,
         });
-        if !self.spool.append(frame, layout, retry_s) {
+        let Some(custody) = self
+            .spool
+            .append(frame, layout, sender.is_reassembled, retry_s)
+        else {
             self.status.dropped_frames += 1;
             return false;
+        };
+        if custody == Custody::Confirmed {
+            let mut receipt = [0; MAX_REPLY_BYTES];
+            let length = encode_custody_receipt(frame, &mut receipt);
+            self.receipts
+                .push((sender.address, receipt[..length].to_vec()));
         }
-        let mut receipt = [0; MAX_REPLY_BYTES];
-        let length = encode_custody_receipt(frame, &mut receipt);
-        self.receipts
-            .push((sender.address, receipt[..length].to_vec()));
         self.commit_ms = (self.commit_ms).min(io.now.monotonic_ms + SPOOL_COMMIT_DELAY_MS);
         true
     }
 
-    /// Sends each origin one message with as many spooled frames as its window allows, if that is due.
+    /// Sends each origin or its substitute one message with as many spooled frames as its window allows, if that is due.
     /// See [`Spool::take_frames`] for `find_state`.
     pub fn drain_spool(
         &mut self,
@@ -461,7 +497,11 @@ impl Relay {
         destinations.retain(|_| self.pending.len() < MAX_PENDING_FRAMES);
         for destinations in destinations.chunk_by(|left, right| left.0 == right.0) {
             let get_quota = |&key| {
-                let window = self.windows.entry(key).or_default();
+                let receiver = self
+                    .substitutes
+                    .find_receiver(io, key)
+                    .unwrap_or(io.station);
+                let window = self.windows.entry((key, receiver)).or_default();
                 (key, window.get_spool_quota(now_ms))
             };
             let quotas = destinations.iter().map(get_quota).collect();
@@ -470,17 +510,27 @@ impl Relay {
                 self.drain_ms = now_ms + DRAIN_DELAY_MS;
             }
             for (destination @ (cell, _), (entries, frames)) in lists {
-                let origin = find_origin(io, destination).unwrap_or(io.station);
+                let receiver = self
+                    .substitutes
+                    .find_receiver(io, destination)
+                    .unwrap_or(io.station);
                 let (token, charge) = (self.get_next_token(), Some(Charge::Spooled(frames.len())));
                 let source = FrameSource::Spool(entries);
-                self.push_pending(now_ms, origin, destination, charge, source);
+                self.push_pending(now_ms, receiver, destination, charge, source);
                 let frames = &compress_backlog(&frames, Receiver::Origin);
-                let message = PeerMessage::Spooled {
-                    cell,
-                    token,
-                    frames,
+                let message = match find_origin(io, destination) == Some(receiver) {
+                    true => PeerMessage::Spooled {
+                        cell,
+                        token,
+                        frames,
+                    },
+                    false => PeerMessage::Orphaned {
+                        cell,
+                        token,
+                        frames,
+                    },
                 };
-                io.outbox.send(origin, &message);
+                io.outbox.send(receiver, &message);
             }
         }
     }
@@ -494,7 +544,8 @@ impl Relay {
         source: FrameSource,
     ) {
         if let Some(charge) = charge {
-            (self.windows.entry(destination).or_default()).record_message(charge, sent_ms);
+            (self.windows.entry((destination, origin)).or_default())
+                .record_message(charge, sent_ms);
         }
         self.pending.push_back(Some(PendingFrame {
             origin,

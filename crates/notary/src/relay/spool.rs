@@ -42,13 +42,22 @@ pub struct SpooledFrame {
     location: Location,
 }
 
+/// How sure the spool is that it holds a block as its sensor sent it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Custody {
+    /// It came in one reassembled frame. A relay cannot tell whether the fragments belong together.
+    Tentative,
+    /// It came in one packet, or in two reassembled frames, which are both kept.
+    Confirmed,
+}
+
 pub struct Spool {
     station: StationId,
     log: Log,
     /// The frames that are not in flight.
     queues: BTreeMap<Destination, BTreeSet<SpooledFrame>>,
     /// Hashes of the latest blocks, which a sensor repeats in ever different frames until their ack.
-    block_hashes: RecentMap<u64, (), MAX_GENERATION_BLOCKS>,
+    block_hashes: RecentMap<u64, Custody, MAX_GENERATION_BLOCKS>,
     frame_count: usize,
     frame_bytes: u64,
 }
@@ -80,14 +89,15 @@ impl Spool {
         self.frame_count
     }
 
-    /// Appends `frame` unless the spool has taken all its blocks before. They are durable after
-    /// [`Self::commit`], and due at `retry_s`. Returns false if the spool is full.
+    /// Appends `frame` unless the custody of all its blocks is confirmed. They are durable after
+    /// [`Self::commit`], and due at `retry_s`. Returns `None` if the spool is full.
     pub fn append(
         &mut self,
         frame: &Frame<'_>,
         layout: Option<WindowLayout>,
+        is_reassembled: bool,
         retry_s: u32,
-    ) -> bool {
+    ) -> Option<Custody> {
         let mut hashes = Vec::new();
         let result = layout.map(|layout| {
             frame.decode_blocks(&layout, |block| {
@@ -95,22 +105,30 @@ impl Spool {
                 hashes.push(compute_hash((source, block.reading, block.witnesses)));
             })
         });
-        let is_known = |hash| self.block_hashes.contains_key(hash);
-        if result == Some(Ok(())) && hashes.iter().all(is_known) {
-            return true;
+        let mut get_custody = |hash: &u64| self.block_hashes.get_mut(*hash).copied();
+        // The least custody of the blocks, or `None` if one is new.
+        let previous = (hashes.iter().map(&mut get_custody).min().flatten())
+            .filter(|_| result == Some(Ok(())));
+        if previous == Some(Custody::Confirmed) {
+            return previous;
         }
         if self.frame_count >= MAX_FRAMES || self.frame_bytes >= MAX_BYTES {
-            return false;
+            return None;
         }
+        let select_custody = |is_known: bool| match is_known || !is_reassembled {
+            true => Custody::Confirmed,
+            false => Custody::Tentative,
+        };
         for hash in hashes {
-            self.block_hashes.insert(hash, (), 0);
+            let custody = select_custody(self.block_hashes.contains_key(&hash));
+            self.block_hashes.insert(hash, custody, 0);
         }
         let location = self.log.append(frame.as_bytes());
         let entry = create_entry(self.station, frame, location);
         self.requeue_frame(get_destination(frame), entry, retry_s);
         self.frame_count += 1;
         self.frame_bytes += u64::from(location.length());
-        true
+        Some(select_custody(previous.is_some()))
     }
 
     pub fn commit(&mut self) -> Result<()> {
@@ -254,7 +272,11 @@ mod tests {
                 .finish(&LinkKey([0; 16]))
                 .length;
             assert_eq!(length, FRAME_BYTES);
-            assert!(spool.append(&Frame::parse(&buffer[..length]).unwrap(), None, 0));
+            let frame = Frame::parse(&buffer[..length]).unwrap();
+            assert_eq!(
+                spool.append(&frame, None, false, 0),
+                Some(Custody::Confirmed)
+            );
         }
         spool
     }

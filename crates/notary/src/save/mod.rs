@@ -7,6 +7,7 @@ mod origin;
 mod pacing;
 mod rekey;
 mod saver;
+mod spooled;
 mod streamed;
 #[cfg(test)]
 mod tests;

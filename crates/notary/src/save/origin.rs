@@ -2,15 +2,15 @@
 
 use pastnet_evidence::SlotId;
 use pastnet_protocol::{
-    Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES,
-    MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, StationId, encode_ack,
-    encode_gap_report, encode_negative_ack,
+    Frame, FrameMode, LinkTag, MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share,
+    StationId, encode_ack, encode_gap_report, encode_negative_ack,
 };
 use smallvec::SmallVec;
 
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, get_relay_rank};
+use super::spooled::{convert_orphaned_frame, remove_request};
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver, is_hedged};
 use crate::backlog::{BACKLOG_FRAME_BYTES, compress_backlog};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
@@ -220,11 +220,19 @@ impl Origin {
         self.add_frame(io, frame);
     }
 
-    /// Adds the authentic ones of a relay's spooled `frames` to the next batch.
+    /// Adds to the next batch the authentic ones of a relay's spooled `frames`, and the orphaned ones,
+    /// whose origin is dead or replaced.
     pub fn handle_spooled(&mut self, io: &mut OriginIo<'_>, token: u16, frames: &[Frame<'_>]) {
         let (context, relay) = (io.context, io.relay);
         if self.is_queueing(context) {
             return io.reply(PeerMessage::Deferred { token });
+        }
+        let is_misdirected = |frame: &Frame<'_>| {
+            let origin = SlotId(frame.origin());
+            origin != context.membership.slot && context.live_slots.contains(origin)
+        };
+        if frames.iter().any(is_misdirected) {
+            return io.reply(PeerMessage::Misdirected { token });
         }
         // One batch must hold all of them.
         if self.next.frames.len() >= MAX_BATCH_BYTES / 2
@@ -235,8 +243,19 @@ impl Origin {
         let (number, initial_count, mut is_deferred) =
             (self.next.number, self.next.frame_count, false);
         for frame in frames {
+            let is_orphaned =
+                frame.origin() != context.membership.slot.0 || !io.saver.rekeys.has_own_keys(frame);
+            let ledger = io.ledger;
+            if is_orphaned {
+                is_deferred |= !(context.is_ready()
+                    && self.has_capacity(context)
+                    && convert_orphaned_frame(context, ledger, frame, |frame| {
+                        self.add_frame(io, frame)
+                    }));
+                continue;
+            }
             match self.authenticate_frame(io, frame) {
-                Some(true) => remove_request(io.ledger, frame, |frame| self.add_frame(io, frame)),
+                Some(true) => remove_request(ledger, frame, |frame| self.add_frame(io, frame)),
                 is_authentic => is_deferred |= is_authentic.is_none(),
             }
         }
@@ -518,34 +537,6 @@ impl Origin {
         }
         has_all_responses
             || (batch.spool_routes.is_empty() && batch.requests.iter().all(Option::is_none))
-    }
-}
-
-/// Passes the blocks of `frame` to `use_frame` as streamed frames, which are shorter in a list and need
-/// no shares. One frame suffices unless `frame` is full, and a malformed one has no blocks.
-fn remove_request(ledger: &Ledger, frame: &Frame<'_>, mut use_frame: impl FnMut(&Frame<'_>)) {
-    let mut blocks = Vec::new();
-    let Some(series) = ledger.get_series(frame.sensor()).filter(|series| {
-        (frame.decode_blocks(&series.layout(), |block| blocks.push(block))).is_ok()
-    }) else {
-        return;
-    };
-    let header = FrameHeader {
-        sensor: frame.sensor(),
-        origin: frame.origin(),
-        key_epoch: frame.key_epoch(),
-        mode: FrameMode::Streamed(GapCheck(0)),
-        ..FrameHeader::default()
-    };
-    let mut buffer = [0; MAX_FRAME_BYTES];
-    while !blocks.is_empty() {
-        let mut writer = FrameWriter::new(&mut buffer, header);
-        let block_count = (blocks.iter())
-            .take_while(|block| writer.push(**block))
-            .count();
-        blocks.drain(..block_count.max(1));
-        let length = writer.finish(series.link_key()).length;
-        (Frame::parse(&buffer[..length]).iter()).for_each(&mut use_frame);
     }
 }
 

@@ -18,8 +18,7 @@ use crate::context::{Actions, SlotIo};
 use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Series, Source};
 use crate::message::{CellMessage, SaveBatch};
 use crate::packed::{iterate_items, push_item};
-use crate::store::LogRecord;
-use crate::store::Store;
+use crate::store::{LogRecord, Store, push_stored_block};
 use crate::{Now, Result};
 
 /// An honest sensor has one block per index, so an origin needs to supply only one.
@@ -96,8 +95,10 @@ impl Saver {
             };
             may_share && wall_ms.saturating_sub(stated_time_ms) <= max_lateness_ms
         };
-        let parse_frame =
-            |bytes| (Frame::parse(bytes).ok()).filter(|frame| frame.origin() == origin.0);
+        let is_allowed = |frame: &Frame<'_>| {
+            frame.origin() == origin.0 || (batch.is_backlog() && !frame.requests_ack())
+        };
+        let parse_frame = |bytes| Frame::parse(bytes).ok().filter(is_allowed);
         let parsed: Vec<Option<Frame<'_>>> = iterate_items(frames).map(parse_frame).collect();
         let get_access = |frame_index: usize| {
             let frame = parsed.get(frame_index)?.as_ref()?;
@@ -117,6 +118,10 @@ impl Saver {
             let request_index = is_request.then_some(request_count);
             request_count += u16::from(is_request);
             let is_spooled = batch.is_backlog() && !is_request;
+            if let Some(frame) = frame.filter(|frame| frame.origin() != origin.0) {
+                has_refused_spooled |= !self.store_orphaned_frame(store, &frame, origin, arrival);
+                continue;
+            }
             let admission = frame.as_ref().map_or(Admission::Refused, |frame| {
                 self.admit_frame(store, frame, arrival)
             });
@@ -296,6 +301,39 @@ impl Saver {
             true => (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, limit, now_ms),
             false => Admission::Refused,
         }
+    }
+
+    /// Stores and logs the blocks of a `frame` that the substitute `sender` could not authenticate. They
+    /// count as its repairs, so a forgery takes no origin's quota and incriminates none. Returns false
+    /// if they are refused.
+    fn store_orphaned_frame(
+        &mut self,
+        store: &mut Store,
+        frame: &Frame<'_>,
+        sender: SlotId,
+        arrival: Arrival,
+    ) -> bool {
+        let (ledger, sensor) = (store.ledger(), frame.sensor());
+        let is_valid = ledger.get_series(sensor).is_some_and(|series| {
+            series.is_defined()
+                && ledger.has_spare_repair_capacity(sender, sensor)
+                && self.decode_frame(frame, series.layout(), arrival.stored_s)
+                && self.drop_sealed_blocks(store, series, Some(sender))
+        });
+        if !is_valid {
+            return false;
+        }
+        let mut record = Vec::new();
+        for block in &mut self.blocks {
+            block.source = Source::Repair(sender);
+            push_stored_block(&mut record, sensor, block);
+        }
+        let (limit, now_ms) = (Some(MAX_PER_ORIGIN_AND_INDEX), arrival.monotonic_ms);
+        let admission = (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, limit, now_ms);
+        if admission == Admission::Stored {
+            store.append_record(&LogRecord::Blocks(&record));
+        }
+        admission != Admission::Refused
     }
 
     /// Fills `self.blocks`. Returns false if `frame` is malformed.

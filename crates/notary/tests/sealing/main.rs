@@ -5,6 +5,7 @@ mod catch_up;
 mod cell;
 mod clock;
 mod conflicts;
+mod custody;
 mod golden;
 mod lora;
 mod loss;

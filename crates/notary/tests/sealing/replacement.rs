@@ -22,7 +22,7 @@ const RETIRING: usize = 6;
 const INDEX: u32 = 9000;
 
 /// Stops the retiring station and gives its revocation to the others.
-fn revoke_retiring_station(cell: &mut TestCell) {
+pub fn revoke_retiring_station(cell: &mut TestCell) {
     cell.stations[RETIRING].node = None;
     let provisioned = &cell.provisioned;
     let mut builder = ChangeBuilder::new(
@@ -77,7 +77,7 @@ fn replace_retiring_station(cell: &mut TestCell, receivers: Range<usize>) {
     put_records(cell, receivers, &records);
 }
 
-fn put_records(cell: &mut TestCell, receivers: Range<usize>, records: &[Record]) {
+pub fn put_records(cell: &mut TestCell, receivers: Range<usize>, records: &[Record]) {
     let records = records.to_vec();
     let request = Request::PutRecords { records };
     for station_index in receivers {

@@ -41,7 +41,7 @@ impl Adversary {
                 let frames = batch.expand_frames().unwrap_or_default();
                 iterate_items(&frames).for_each(|frame| self.observe_frame(registry, frame));
             }
-            PeerMessage::Spooled { frames, .. } => {
+            PeerMessage::Spooled { frames, .. } | PeerMessage::Orphaned { frames, .. } => {
                 let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
                 iterate_items(&frames).for_each(|frame| self.observe_frame(registry, frame));
             }

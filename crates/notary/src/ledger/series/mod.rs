@@ -5,6 +5,7 @@ mod anomalies;
 pub mod compact;
 pub mod forks;
 mod key_proof;
+pub mod orphans;
 mod packing;
 pub mod prefetch;
 pub mod pruning;

@@ -1,0 +1,74 @@
+//! Converts spooled frames to streamed ones, which are shorter in a list and need no shares.
+
+use pastnet_protocol::{
+    BlockRef, Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, MAX_FRAME_BYTES,
+};
+
+use crate::context::Context;
+use crate::ledger::{Ledger, OrphanAction, Series};
+
+/// Passes the blocks of the authentic `frame` to `use_frame`. One frame suffices unless `frame` is full.
+pub fn remove_request(ledger: &Ledger, frame: &Frame<'_>, use_frame: impl FnMut(&Frame<'_>)) {
+    if let Some((series, blocks)) = decode_blocks(ledger, frame) {
+        encode_frames(series, frame, frame.origin(), &blocks, use_frame);
+    }
+}
+
+/// Passes to `use_frame` the blocks to store of a `frame` whose link tag this slot cannot check. Returns
+/// false if the relay must offer the frame again.
+pub fn convert_orphaned_frame(
+    context: &Context<'_>,
+    ledger: &Ledger,
+    frame: &Frame<'_>,
+    use_frame: impl FnMut(&Frame<'_>),
+) -> bool {
+    let Some((series, mut blocks)) = decode_blocks(ledger, frame) else {
+        return true;
+    };
+    let mut is_complete = true;
+    blocks.retain(|block| {
+        let action = ledger.classify_orphan(frame.sensor(), block.reading, context.now.wall_ms);
+        is_complete &= action != OrphanAction::Defer;
+        action == OrphanAction::Store
+    });
+    // Any origin but this slot marks the frames as unauthenticated.
+    let origin = u8::from(context.membership.slot.0 == 0);
+    encode_frames(series, frame, origin, &blocks, use_frame);
+    is_complete
+}
+
+/// Returns `None` if the sensor is unknown or `frame` is malformed.
+fn decode_blocks<'a, 'b>(
+    ledger: &'a Ledger,
+    frame: &Frame<'b>,
+) -> Option<(&'a Series, Vec<BlockRef<'b>>)> {
+    let (series, mut blocks) = (ledger.get_series(frame.sensor())?, Vec::new());
+    (frame.decode_blocks(&series.layout(), |block| blocks.push(block))).ok()?;
+    Some((series, blocks))
+}
+
+fn encode_frames(
+    series: &Series,
+    source: &Frame<'_>,
+    origin: u8,
+    mut blocks: &[BlockRef<'_>],
+    mut use_frame: impl FnMut(&Frame<'_>),
+) {
+    let header = FrameHeader {
+        sensor: source.sensor(),
+        origin,
+        key_epoch: source.key_epoch(),
+        mode: FrameMode::Streamed(GapCheck(0)),
+        ..FrameHeader::default()
+    };
+    let mut buffer = [0; MAX_FRAME_BYTES];
+    while !blocks.is_empty() {
+        let mut writer = FrameWriter::new(&mut buffer, header);
+        let block_count = (blocks.iter())
+            .take_while(|block| writer.push(**block))
+            .count();
+        blocks = &blocks[block_count.max(1)..];
+        let length = writer.finish(series.link_key()).length;
+        (Frame::parse(&buffer[..length]).iter()).for_each(&mut use_frame);
+    }
+}
