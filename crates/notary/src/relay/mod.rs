@@ -343,6 +343,7 @@ impl Relay {
             self.drain_ms = self.drain_ms.min(now_ms + DRAIN_DELAY_MS);
         }
         let retry_s = (now_ms / 1000) as u32 + RETRY_DELAY_S;
+        let is_cell_silent = self.is_cell_silent(&pending);
         match pending.source {
             FrameSource::Radio(sender, frame) => {
                 self.pending_bytes -= frame.len();
@@ -352,7 +353,9 @@ impl Relay {
             }
             FrameSource::Spool(entries) => entries.into_iter().for_each(|entry| match is_settled {
                 true => self.spool.remove_frame(entry),
-                false => self.spool.requeue_frame(destination, entry, retry_s),
+                // The frame is not the cause of an outage.
+                false if is_cell_silent => self.spool.restore_frame(destination, entry),
+                false => self.spool.retry_frame(destination, entry, retry_s),
             }),
         }
     }
@@ -433,8 +436,7 @@ impl Relay {
             if let Some(pending) = self.pop_pending() {
                 self.status.timed_out_frames += 1;
                 // If the cell saved a later frame, only this origin failed, and the sensor has tried another.
-                let since_ms = self.waiting_since_ms.get(&pending.destination.0);
-                let is_cell_silent = since_ms.is_some_and(|since_ms| *since_ms <= pending.sent_ms);
+                let is_cell_silent = self.is_cell_silent(&pending);
                 if let FrameSource::Spool(_) = pending.source {
                     (self.substitutes).record_failure(io, pending.destination, pending.origin);
                 }
@@ -555,6 +557,12 @@ impl Relay {
             charge,
             source,
         }));
+    }
+
+    /// Returns true if a frame from the radio has awaited a save by the cell since before `pending` was sent.
+    fn is_cell_silent(&self, pending: &PendingFrame) -> bool {
+        (self.waiting_since_ms.get(&pending.destination.0))
+            .is_some_and(|since_ms| *since_ms <= pending.sent_ms)
     }
 
     fn get_next_token(&self) -> u16 {

@@ -23,6 +23,8 @@ const MAX_GARBAGE_BYTES: u64 = 4 << 20;
 const MAX_GENERATION_BLOCKS: usize = 1 << 17;
 /// The most frames that one call of [`Spool::take_frames`] reads.
 const MAX_EXAMINED_FRAMES: usize = 1024;
+/// The failures after which a frame keeps its position. Congestion rarely causes more.
+const MAX_RESTORED_FAILURES: u8 = 2;
 
 /// A cell and the slot that a frame addresses.
 pub type Destination = (CellId, SlotId);
@@ -33,13 +35,14 @@ type FrameList = (Vec<SpooledFrame>, Vec<u8>);
 /// A spooled frame. The order of the fields is the order of delivery.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SpooledFrame {
-    /// The monotonic second of the next attempt, or 0 before the first.
+    /// The monotonic second of the next attempt, or 0 while the frame has its first position.
     retry_s: u32,
     /// A hash of the sensor and of this station. The relays that spooled the same frames thus work on
     /// different sensors, and each skips what the others have delivered. A sensor's frames leave
     /// together, so that its windows have no holes and its readings share a leaf.
     sensor_rank: u32,
     location: Location,
+    failure_count: u8,
 }
 
 /// How sure the spool is that it holds a block as its sensor sent it.
@@ -143,7 +146,7 @@ impl Spool {
     }
 
     /// Takes the next frames of one cell's destinations, in their common order, until one of `quotas`
-    /// that [`Quota::is_awaited`] is used up. The caller must remove or requeue them. `find_state`
+    /// that [`Quota::is_awaited`] is used up. The caller must remove, restore or retry them. `find_state`
     /// tells what this station's own notary holds. Also returns whether to call again soon.
     pub fn take_frames(
         &mut self,
@@ -200,9 +203,23 @@ impl Spool {
         }
     }
 
+    /// Puts a frame back at its position, so that its sensor's readings arrive without holes.
+    pub fn restore_frame(&mut self, destination: Destination, entry: SpooledFrame) {
+        self.queues.entry(destination).or_default().insert(entry);
+    }
+
+    /// Puts back a frame that a working cell has not saved. After [`MAX_RESTORED_FAILURES`] it waits until `retry_s`.
+    pub fn retry_frame(&mut self, destination: Destination, mut entry: SpooledFrame, retry_s: u32) {
+        entry.failure_count = entry.failure_count.saturating_add(1);
+        match entry.failure_count <= MAX_RESTORED_FAILURES {
+            true => self.restore_frame(destination, entry),
+            false => self.requeue_frame(destination, entry, retry_s),
+        }
+    }
+
     /// Puts a frame back. It follows all untried frames, so that it cannot block them.
-    pub fn requeue_frame(&mut self, destination: Destination, entry: SpooledFrame, retry_s: u32) {
-        (self.queues.entry(destination).or_default()).insert(SpooledFrame { retry_s, ..entry });
+    fn requeue_frame(&mut self, destination: Destination, entry: SpooledFrame, retry_s: u32) {
+        self.restore_frame(destination, SpooledFrame { retry_s, ..entry });
     }
 
     /// Rewrites the log without the settled frames if they dominate it and none is in flight.
@@ -236,6 +253,7 @@ fn create_entry(station: StationId, frame: &Frame<'_>, location: Location) -> Sp
         retry_s: 0,
         sensor_rank: compute_hash((station, frame.sensor())) as u32,
         location,
+        failure_count: 0,
     }
 }
 
@@ -315,6 +333,26 @@ mod tests {
         assert_eq!((first.len(), &first), (5, &second));
         assert_ne!(take(1, [(5, true), (20, true)])[0], first);
         assert_eq!(take(0, [(0, false), (20, true)])[1].len(), 20);
+    }
+
+    #[test]
+    fn failing_frame_keeps_its_position_twice_and_then_blocks_no_other() {
+        let (mut spool, destination) = (fill_spool(0), (CellId(0), SlotId(0)));
+        let locations = [(); 4].map(|()| {
+            let quota = Quota {
+                byte_count: 1,
+                is_awaited: false,
+            };
+            let (lists, _) =
+                spool.take_frames(vec![(destination, quota)], 9, |_| Some(BlockState::Missing));
+            let entry = lists[&destination].0[0];
+            spool.retry_frame(destination, entry, 5);
+            entry.location
+        });
+        assert_eq!(
+            locations.map(|location| location == locations[0]),
+            [true, true, true, false]
+        );
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Converts spooled frames to streamed ones, which are shorter in a list and need no shares.
 
 use pastnet_protocol::{
-    BlockRef, Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, MAX_FRAME_BYTES,
+    BlockRef, Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES,
 };
 
 use crate::context::Context;
@@ -69,6 +69,8 @@ fn encode_frames(
             .count();
         blocks = &blocks[block_count.max(1)..];
         let length = writer.finish(series.link_key()).length;
+        // No slot checks the link tag, and zeros compress.
+        buffer[length - size_of::<LinkTag>()..length].fill(0);
         (Frame::parse(&buffer[..length]).iter()).for_each(&mut use_frame);
     }
 }
