@@ -11,8 +11,8 @@ acknowledged declaration. Two of the three stood for captured members, so one su
 
 - A crash between the two syncs leaves records beyond the mark. The next process confirmed them as duplicates, without a commit. It now raises and
   syncs the marks when it opens its logs.
-- An empty disk counted its records from 0 again, which lowered the mark. A backup of the earlier, longer log then passed as intact. A log
-  that is shorter than its mark now continues 2^32 above it.
+- An empty disk counted its records from 0 again, which lowered the mark. A backup of the earlier, longer log then passed as intact.
+  [A log](bug-history-1-remounted-disk.md) that is shorter than its mark now continues 2^32 above it.
 
 **Why the rules for stale disks still hold.** They are unchanged: a disk is stale if its log is damaged or shorter than its mark. What changed is that
 at every moment `confirmed records <= durable mark <= durable log`, and that no mark decreases.

@@ -9,10 +9,10 @@ survivors. A plain `replace-station` lost readings too, in 3 of 4 runs.
 it cannot match, for a forgery by the origin.
 
 **Fix.** A successor treats a spooled frame of an earlier key epoch as [a substitute](bug-storage-3-spooled-for-a-dead-origin.md) does. It counts a mismatching window against an origin
-only after an earlier window of that sensor has matched its own keys.
+only if that window is dated after the sensor's first valid witness for its own keys.
 
 Readings from before their sensor had the keys of `q` present members are delivered, and still cannot verify.
 
 **Test.** `spooled_readings_verify_after_their_origin_is_replaced_and_incriminate_nobody`, which fails without either part.
 
-**Cost.** That of the substitutes. After a restart, a successor reports no mismatching window of a sensor until it has vouched for one.
+**Cost.** That of the substitutes.

@@ -4,7 +4,7 @@ use pastnet_evidence::SlotSet;
 
 use super::Series;
 use crate::ledger::Rules;
-use crate::ledger::row::{Row, Source};
+use crate::ledger::row::Source;
 
 /// A reading is early if it follows its predecessor by less than the sample period over this.
 const EARLY_DIVISOR: u64 = 4;
@@ -20,14 +20,11 @@ pub(super) struct ScheduleWatch {
     early_count: u32,
     /// The timestamp of the latest reading that was off the schedule, or 0.
     off_schedule_ms: u64,
-    /// The earliest timestamp of a reading that was vouched for since the start.
-    earliest_ms: Option<u64>,
 }
 
 impl ScheduleWatch {
     #[inline]
     pub fn record_reading(&mut self, timestamp_ms: u64, sample_period_ms: u64) {
-        self.earliest_ms = Some(timestamp_ms.min(self.earliest_ms.unwrap_or(u64::MAX)));
         let step_ms = timestamp_ms.abs_diff(std::mem::replace(&mut self.previous_ms, timestamp_ms));
         self.early_count = match step_ms < sample_period_ms / EARLY_DIVISOR {
             true => self.early_count.saturating_add(1),
@@ -68,15 +65,11 @@ impl Series {
         }
         let refuted = (self.rows.iter())
             .filter(|row| self.is_refuted_block(row, rules) || self.is_conflict(row));
-        // Until its rekeying, a sensor computes a successor's witnesses with the predecessor's keys.
-        let has_own_keys = |rows: &&[Row]| {
-            rules.tenure_start_ms == 0
-                || (self.schedule.earliest_ms).is_some_and(|time_ms| time_ms < rows[0].timestamp_ms)
-        };
         let mismatched = (self.open_windows.iter())
             .filter(|window| self.has_mismatch(window.first_index))
             .map(|window| self.get_rows(window.first_index, window.last_index))
-            .filter(has_own_keys)
+            // Until its rekeying, a sensor computes a successor's witnesses with the predecessor's keys.
+            .filter(|rows| rows[0].timestamp_ms >= self.key_proof.get_start_ms(rules))
             .filter(|rows| {
                 (rows.iter()).all(|row| row.source == rows[0].source && !rules.is_binding(row))
             });
