@@ -4,7 +4,7 @@ mod mock;
 
 use mock::{Behavior, FAULTY_BEHAVIORS, LATENCY_MS, MockCell, READINGS_PER_SEAL, ReadResult};
 use pastnet_client::{ClientError, Operation, Query, ReaderOptions, VerdictChanges};
-use pastnet_evidence::test_support::{CELL, SENSOR, TestReading, create_readings};
+use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestReading, create_readings};
 use pastnet_evidence::{
     Device, EndOfService, Record, RecordBody, Revocation, SeriesEffect, SeriesEntry, SeriesRecord,
     StatementKind, UNCERTIFIED, Verdict,
@@ -607,5 +607,21 @@ fn record_that_only_the_reader_holds_counts_only_once_a_quorum_names_it() {
         assert!(cell.count_holders(&record) >= 5, "{name}");
         (4..7).for_each(|station| template.set_behavior(station, Behavior::Omit));
         assert!(template.read_all().error.is_some(), "{name}");
+    }
+}
+
+#[test]
+fn stations_with_a_wrong_clock_do_not_lower_the_as_of_time() {
+    for (wrong_clock_count, honest_latency_ms) in [(1, 100), (2, 100), (1, 8_000)] {
+        let mut cell = MockCell::new(0);
+        for station in &mut cell.stations[..wrong_clock_count] {
+            station.clock_lag_ms = 5_000;
+        }
+        for station in &mut cell.stations[5..] {
+            station.latency_ms = honest_latency_ms;
+        }
+        let result = cell.read_all();
+        assert_eq!(result.error, None);
+        assert!(result.pages[0].as_of_ms >= START_MS, "{honest_latency_ms}");
     }
 }

@@ -43,7 +43,7 @@ pub(super) struct HeldSummary {
     pub(super) extent: Extent,
     /// The summary shows every record that the station had stored by this time.
     pub(super) requested_at_ms: u64,
-    received_at_ms: u64,
+    pub(super) received_at_ms: u64,
     /// `None` once the registry holds every listed record.
     missing_records: Option<RecordFetch>,
 }

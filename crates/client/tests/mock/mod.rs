@@ -74,6 +74,8 @@ pub const FAULTY_BEHAVIORS: [Behavior; 14] = {
 pub struct MockStation {
     pub behavior: Behavior,
     pub latency_ms: u64,
+    /// Is subtracted from the as-of time of its summaries.
+    pub clock_lag_ms: u64,
     pub registry: Registry,
     /// The most sealed leaves in one response.
     pub page_leaf_count: usize,
@@ -134,6 +136,7 @@ impl MockCell {
         let station = MockStation {
             behavior: Behavior::Honest,
             latency_ms: LATENCY_MS,
+            clock_lag_ms: 0,
             registry: keys.registry.clone(),
             page_leaf_count: 4,
             has_certificates: true,
@@ -441,7 +444,7 @@ impl MockCell {
         SummaryBody {
             nonce,
             selection,
-            as_of_ms: START_MS + self.now_ms,
+            as_of_ms: START_MS + self.now_ms - station.clock_lag_ms,
             complete,
             record_ids,
             listings,

@@ -118,7 +118,8 @@ impl Archiver {
         Ok(covered_until_ms.max(main_range_ms.end))
     }
 
-    /// Repeats the checkpoints that have a summary which no longer counts since its signer was replaced.
+    /// Repeats the checkpoints that have a summary which no longer counts since its signer was replaced,
+    /// and those of earlier releases whose as-of time precedes their end.
     async fn renew_checkpoints(&self, cell: CellId, checkpoints: &[CheckpointId]) -> Result<()> {
         let registry = self.gateway.client.get_registry();
         // The list ascends, so the latest checkpoint of each range and seal remains.
@@ -126,21 +127,24 @@ impl Archiver {
             .iter()
             .map(|id| ((id.first_ms, id.last_ms, id.seal_root), id))
             .collect();
-        for id in latest
-            .into_values()
-            .filter(|id| is_near_replacement(&registry, cell, id.as_of_ms))
-        {
+        for id in latest.into_values() {
+            let is_incomplete = (id.as_of_ms..get_wall_time_ms()).contains(&id.last_ms);
+            if !is_incomplete && !is_near_replacement(&registry, cell, id.as_of_ms) {
+                continue;
+            }
             let pages = self.archive.read_checkpoint(cell, id).await?.pages;
             let mut signatures = pages
                 .iter()
                 .flat_map(|page| &page.summaries)
                 .map(|summary| &summary.signature);
             // A replacement lists no summary, so any root gives the same answer.
-            if signatures.any(|signature| {
-                registry
-                    .get_signer_tenure(cell, signature, &Hash::default())
-                    .is_none()
-            }) {
+            if is_incomplete
+                || signatures.any(|signature| {
+                    registry
+                        .get_signer_tenure(cell, signature, &Hash::default())
+                        .is_none()
+                })
+            {
                 let sensors: BTreeSet<SensorId> = pages
                     .iter()
                     .flat_map(|page| &page.ranges)
@@ -198,6 +202,10 @@ impl Archiver {
                 });
             }
         }
+        ensure!(
+            as_of_ms >= to_ms,
+            "the quorum's as_of_ms {as_of_ms} precedes the checkpoint's to_ms {to_ms}; check the stations' clocks"
+        );
         // A checkpoint is usable only with every seal and record that its summaries list.
         if !self.has_seals(cell, first_ms..to_ms, &needed_roots).await? {
             self.copy_segments(cell, first_ms).await?;

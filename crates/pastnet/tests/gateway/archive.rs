@@ -276,3 +276,38 @@ fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
     cluster.run_ok(&["restore"]);
     assert_eq!(query_counts(), expected);
 }
+
+#[test]
+fn checkpoint_whose_as_of_time_precedes_its_end_is_repeated() {
+    let cluster = start_cluster();
+    let (cell, root) = (CellId(0), cluster.open_deployment().get_root_fingerprint());
+    wait_until_archived(&cluster, &root.to_string());
+    stop_gateway(&cluster, common::Signal::KILL);
+    let location = cluster.get_path("deployment/gateway/archive");
+    let archive = Archive::open(location.to_str().unwrap(), root).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let list_ids = || (runtime.block_on(archive.list_checkpoints(cell, 0..u64::MAX))).unwrap();
+    let read_checkpoint = |id| {
+        (
+            id,
+            runtime
+                .block_on(archive.read_checkpoint(cell, &id))
+                .unwrap(),
+        )
+    };
+    let checkpoints = Vec::from_iter(list_ids().into_iter().map(read_checkpoint));
+    fs::remove_dir_all(location.join(format!("v1/{root}/cell-0/checkpoints"))).unwrap();
+    for (id, checkpoint) in &checkpoints {
+        let mut id = *id;
+        id.as_of_ms = id.last_ms - 600_000;
+        (runtime.block_on(archive.save_checkpoint(cell, &id, checkpoint))).unwrap();
+    }
+
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    wait_until("every checkpoint is repeated", || {
+        let ids = list_ids();
+        checkpoints.iter().all(|(old, _)| {
+            (ids.iter()).any(|id| id.seal_root == old.seal_root && id.as_of_ms > id.last_ms)
+        })
+    });
+}

@@ -1,5 +1,6 @@
 //! The state of one page, from its first requests until it is complete.
 
+mod as_of;
 mod narrowing;
 mod no_quorum;
 mod requests;
@@ -441,7 +442,7 @@ impl PageFetch {
                 .any(|(key, unstable)| unstable.listing_slots != 0 && write_back.is_required(key))
     }
 
-    /// Returns whether there is a quorum and no further response could improve a verdict.
+    /// Returns whether there is a quorum and no further response could improve a verdict or the as-of time.
     fn is_evaluation_final(&self, session: &Session) -> bool {
         let (Some(evaluation), Some(_)) = (&self.evaluation, &self.write_back) else {
             return false;
@@ -457,6 +458,7 @@ impl PageFetch {
         evaluation.has_quorum
             && !self.is_write_back_open()
             && !evaluation.lacks_evidence
+            && !self.is_as_of_lagging(session)
             && (!session.keep_evidence
                 || undeclared_count > usize::from(registry.parameters().quorum.k))
     }
@@ -480,7 +482,7 @@ impl PageFetch {
         };
         // A failed write-back loses the page's quorum, unless a shorter page gains slots.
         let is_quorum_at_risk = self.is_write_back_required() && !self.has_short_summary();
-        let wait_ms = match is_quorum_at_risk {
+        let wait_ms = match is_quorum_at_risk || self.is_as_of_lagging(session) {
             true => session.options.page_timeout_ms,
             false => STRAGGLER_HEDGE_DELAYS * self.get_hedge_delay_ms(session),
         };
