@@ -90,7 +90,9 @@ impl Archive {
 
     /// Loads and verifies all archived records.
     pub async fn load_registry(&self) -> Result<Registry> {
-        let names = self.store.list_objects(REGISTRY_DIRECTORY).await?;
+        let mut names = self.store.list_objects(REGISTRY_DIRECTORY).await?;
+        // Desktops and S3 consoles leave files of their own, such as `._NAME.record`.
+        names.retain(|name| name.ends_with(".record") && !name.starts_with('.'));
         ensure!(
             !names.is_empty(),
             "the archive has no registry with root fingerprint {}",

@@ -160,3 +160,19 @@ async fn tokens_of_two_gateways_for_one_seal_are_both_kept() {
     stored.sort();
     assert_eq!(stored, expected);
 }
+
+#[tokio::test]
+async fn foreign_file_in_the_registry_directory_is_ignored() {
+    let registry = open_golden_archive().load_registry().await.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let archive = open_archive(directory.path().to_str().unwrap());
+    archive.save_registry(&registry).await.unwrap();
+    for name in [".DS_Store", "Thumbs.db", "._0a.record"] {
+        std::fs::write(
+            directory.path().join(format!("v1/{ROOT}/registry/{name}")),
+            "x",
+        )
+        .unwrap();
+    }
+    assert_eq!(archive.load_registry().await.unwrap().len(), registry.len());
+}

@@ -38,6 +38,11 @@ impl FromStr for TypedTime {
                 "expected `now`, a date, or a time such as 2027-01-07T12:00:00Z or `2027-01-07 12:00`: {error}"
             )
         };
+        // A spreadsheet's format `h:mm` writes one digit for the hours before 10.
+        let text = match text.split_once(' ') {
+            Some((date, time)) if time.find(':') == Some(1) => &format!("{date} 0{time}"),
+            _ => text,
+        };
         let pieces = Pieces::parse(text).map_err(describe_error)?;
         match (
             pieces.offset(),
@@ -172,6 +177,7 @@ mod tests {
         let boise = Some("America/Boise");
         for (text, zone, expected) in [
             ("2027-01-07", boise, "2027-01-07T07:00:00Z"),
+            ("2027-01-03 8:00", boise, "2027-01-03T15:00:00Z"),
             ("2027-07-07 12:30", boise, "2027-07-07T18:30:00Z"),
             ("2026-11-01T01:30-07", boise, "2026-11-01T08:30:00Z"),
             (

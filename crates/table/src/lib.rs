@@ -393,13 +393,20 @@ fn is_comment(row: &Row, header: &Row) -> bool {
 }
 
 fn describe_missing_header(rows: &[Row], typical_width: usize) -> TableError {
-    let likely_header = rows
-        .iter()
-        .find(|row| row.count_fields() >= typical_width && !row.is_toa5_environment_row());
+    let likely_header = rows.iter().find(|row| {
+        row.count_fields() >= typical_width
+            && !row.is_toa5_environment_row()
+            && !row.get_cell(0).starts_with("# ")
+    });
     match likely_header.or(rows.first()) {
         Some(row) => TableError::HeaderNotFound {
             line: row.line,
-            columns: row.describe_cells(),
+            columns: match row.count_fields() == 1 && row.get_cell(0).contains(' ') {
+                true => {
+                    row.describe_cells() + "; spaces separate no columns, so use tabs or commas"
+                }
+                false => row.describe_cells(),
+            },
         },
         None => TableError::Empty,
     }

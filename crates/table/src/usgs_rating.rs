@@ -89,10 +89,13 @@ impl UsgsHeader {
         &self,
         points: &[(Decimal, Decimal)],
     ) -> Result<Vec<(Decimal, Decimal)>, SeriesFileError> {
-        let (offsets, breakpoints) = (
+        let (mut offsets, breakpoints) = (
             self.list_numbers("OFFSET")?,
             self.list_numbers("BREAKPOINT")?,
         );
+        if breakpoints.is_empty() {
+            offsets.dedup();
+        }
         if breakpoints.len() != offsets.len().saturating_sub(1) {
             return Err(SeriesFileError::File(format!(
                 "the file has {} offsets and {} breakpoints; expected one breakpoint between each two offsets",

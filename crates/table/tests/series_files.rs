@@ -354,3 +354,23 @@ fn column_that_could_change_an_annotation_is_refused() {
     let text = "site,variable,from,to,reason,flag,Author,\nweir,stage,a,b,ice,x,W.,\n";
     assert_eq!(parse_annotations(text).unwrap().len(), 1);
 }
+
+#[test]
+fn equal_offsets_need_no_breakpoint() {
+    let text = USGS_RATING.replace(OFFSET_LINE, "OFFSET1=2.0 OFFSET2=2.00");
+    let options = create_options(None);
+    assert_eq!(
+        parse_rating(&text, &options),
+        parse_rating(USGS_RATING, &options)
+    );
+}
+
+#[test]
+fn rating_whose_tabs_became_spaces_is_refused_with_that_cause() {
+    let error =
+        parse_rating(&USGS_RATING.replace('\t', "    "), &create_options(None)).unwrap_err();
+    assert!(
+        error.contains("line 35") && error.contains("spaces"),
+        "{error}"
+    );
+}
