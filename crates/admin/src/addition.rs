@@ -21,7 +21,7 @@ pub struct Addition {
 
 impl Session {
     /// Commits `addition` unless `is_dry_run`, and returns the resulting plan. Stations need the
-    /// root and authority keys; sensors alone need only the operator key.
+    /// root and authority keys; sensors need the operator key.
     pub fn add_to_deployment(
         &self,
         mut addition: Addition,
@@ -38,6 +38,10 @@ impl Session {
         let stations = builder.add_stations(&addition.inventory.stations, &mut rng)?;
         let mut placement_rng = create_placement_rng(&addition.inventory.stations);
         builder.add_cells(&stations, addition.cell_count, &mut placement_rng)?;
+        if !addition.inventory.sensors.is_empty() {
+            // A root-signed definition would displace any sensor that has its number.
+            builder.set_key(self.deployment.load_operator_key()?);
+        }
         builder.add_sensors(&addition.inventory.sensors)?;
         require_distinct_addresses(&builder)?;
         let change = builder.finish();

@@ -7,6 +7,7 @@ mod addition;
 mod attestation;
 mod keys;
 mod outbox;
+mod publication;
 mod replacement;
 mod restore;
 mod series;

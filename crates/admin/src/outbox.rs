@@ -1,131 +1,308 @@
-//! Checks queued definitions against those that other machines have published since.
+//! Checks the queued changes against the records that other machines have published since.
 //!
 //! Ids are consecutive, so a machine that was offline can give a sensor or station an id that is
-//! in use. Publishing that definition would leave the other sensor undefined, or replace the other
-//! station's key.
+//! in use. A failed write may have reached some stations, so a queued record may also be published.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, ensure};
 use pastnet_client::Client;
-use pastnet_deployment::{Coverage, SensorSpec, UnpublishedChange};
-use pastnet_evidence::{Record, RecordBody, Registry, Scope, Sensor};
-use pastnet_protocol::SensorId;
+use pastnet_deployment::{
+    Change, ChangeBuilder, QueuedSensors, UnpublishedChange, list_defined_sensors, list_new_cells,
+};
+use pastnet_evidence::{Device, Record, RecordBody, Registry, Scope, Sensor, Station, Subject};
+use pastnet_protocol::{CellId, SensorId, StationId};
 
 use crate::Session;
 
-fn defines_stations(record: &Record) -> bool {
-    record.get_superseded_id().is_none() && matches!(record.get_body(), RecordBody::Stations(_))
+/// The ids that a discarded change had assigned. They now mean something else, or nothing.
+#[derive(Default)]
+struct DiscardedIds {
+    stations: BTreeSet<StationId>,
+    cells: BTreeSet<CellId>,
+    sensors: HashSet<SensorId>,
 }
 
-/// Returns whether `record` is unpublished and assigns an id that `published` assigns otherwise.
-fn has_id_collision(published: &Registry, record: &Record) -> bool {
-    if published.get_record(&record.id()).is_some() || record.get_superseded_id().is_some() {
-        return false;
+impl DiscardedIds {
+    fn is_named_by(&self, record: &Record) -> bool {
+        let has_station = |station| self.stations.contains(station);
+        let has_sensor = |sensor| self.sensors.contains(sensor);
+        let has_id = match record.get_body() {
+            // The ids of cells have no gaps.
+            RecordBody::Cells(_) => !self.cells.is_empty(),
+            RecordBody::Stations(stations) => stations.iter().any(|it| has_station(&it.id)),
+            RecordBody::AddressChange(change) => has_station(&change.station),
+            RecordBody::Amendment(body) => body.sensors.iter().any(|it| has_sensor(&it.sensor)),
+            RecordBody::Series(series) => series.sensors.iter().any(has_sensor),
+            RecordBody::Sites(list) => {
+                (list.sites.iter().flat_map(|it| &it.devices)).any(has_sensor)
+            }
+            RecordBody::EndOfService(end) => match &end.device {
+                Device::Sensor(sensor) => has_sensor(sensor),
+                Device::Station(station) => has_station(station),
+            },
+            RecordBody::Declaration(declaration) => match &declaration.subject {
+                Subject::Sensors(sensors) => sensors.iter().any(has_sensor),
+                Subject::Station { station, .. } => has_station(station),
+            },
+            _ => false,
+        };
+        has_id || matches!(record.scope(), Scope::Cell(cell) if self.cells.contains(&cell))
     }
-    match record.get_body() {
-        RecordBody::Sensors(batch) => published.list_scope_records(record.scope()).any(
-            |other| matches!(other.get_body(), RecordBody::Sensors(other) if other.overlaps(batch)),
-        ),
-        RecordBody::Stations(stations) => stations.iter().any(|station| {
-            let other = published.get_station(station.id);
-            other.is_some_and(|other| other.signing_root != station.signing_root)
-        }),
-        RecordBody::Cells(cells) => cells
-            .iter()
-            .any(|cell| published.get_members(cell.id).is_some()),
-        _ => false,
-    }
+}
+
+/// Iterates over the stations that `records` define or amend.
+pub(crate) fn list_stations<'a>(
+    records: impl IntoIterator<Item = &'a Record>,
+) -> impl Iterator<Item = &'a Station> {
+    records
+        .into_iter()
+        .flat_map(|record| match record.get_body() {
+            RecordBody::Stations(stations) => stations.as_slice(),
+            _ => &[],
+        })
+}
+
+/// Returns the records of those of `changes` that add sensors.
+fn list_addition_records(changes: &[UnpublishedChange]) -> Vec<Record> {
+    let additions = changes.iter().filter(|change| change.adds_sensors());
+    Vec::from_iter(additions.flat_map(|change| change.records.clone()))
+}
+
+/// Returns whether `record` defines stations or cells.
+pub(crate) fn is_topology_record(record: &Record) -> bool {
+    matches!(
+        record.get_body(),
+        RecordBody::Stations(_) | RecordBody::Cells(_)
+    )
+}
+
+/// Returns whether a definition in `registry` gives the id of `station` its signing root.
+pub(crate) fn has_station(registry: &Registry, station: &Station) -> bool {
+    (registry.list_signing_roots(station.id)).any(|root| *root == station.signing_root)
+}
+
+/// Returns whether `records` give other keys to a station of `published`, or define one of its cells.
+fn has_id_collision(published: &Registry, records: &[Record]) -> bool {
+    list_new_cells(records).any(|cell| published.get_members(cell).is_some())
+        || list_stations(records).any(|station| {
+            published.get_station(station.id).is_some() && !has_station(published, station)
+        })
+}
+
+/// Describes `records` as the kinds of record that they are, such as "2 series, 1 sites".
+fn describe_records(records: &[Record]) -> String {
+    let mut kinds = Vec::from_iter(records.iter().map(|record| record.get_body().get_kind()));
+    kinds.sort_unstable();
+    let counts = kinds.chunk_by(|left, right| left == right);
+    Vec::from_iter(counts.map(|kinds| format!("{} {}", kinds.len(), kinds[0]))).join(", ")
+}
+
+/// The records that stay in each queued change, oldest change first, and why others do not.
+#[derive(Default)]
+struct Revision {
+    remaining: Vec<Vec<Record>>,
+    causes: Vec<String>,
 }
 
 impl Session {
-    /// Gives new ids to the queued sensors if one of theirs is in use, and discards a queued change
-    /// of stations whose ids are. Without a quorum, the provisional records stay unchecked.
+    /// Discards the queued records that can no longer be published, and gives new ids to the queued
+    /// sensors whose ids are in use. Fails once if it has discarded something. Without a quorum, the
+    /// provisional records stay unchecked.
     pub(crate) fn check_outbox(&mut self) -> Result<()> {
-        let provisional = self.deployment.list_provisional_records()?;
         let changes = self.deployment.list_unpublished_changes()?;
-        let queued = Vec::from_iter(changes.iter().flat_map(|change| &change.records));
-        let has_stations = queued.iter().any(|record| defines_stations(record));
-        if provisional.is_empty() && !has_stations {
+        if changes.is_empty() {
             return Ok(());
         }
-        let queued_ids: HashSet<_> = queued.iter().map(|record| record.id()).collect();
+        let (published, refresh_result) = self.fetch_published_records(&changes)?;
+        let mut causes = self.discard_unusable_records(&published, &changes)?;
+        let result = refresh_result.and_then(|()| self.renumber_sensors(&published));
+        self.client = Client::open(&self.deployment)?;
+        self.client.merge_registry(&published);
+        let mut provisional = self.deployment.list_provisional_records()?;
+        match result {
+            Ok(more_causes) => causes.extend(more_causes),
+            Err(error) => {
+                self.unchecked_cause = Some(format!("{error:#}"));
+                // Their ids stay reserved, so that this session's new stations get others.
+                provisional.retain(is_topology_record);
+            }
+        }
+        self.merge_records(provisional)?;
+        ensure!(
+            causes.is_empty(),
+            "{}\nThis command has done nothing else; run it again",
+            causes.join("\n")
+        );
+        Ok(())
+    }
+
+    /// Returns what is known without `changes`, after every cell was asked, and an error unless a
+    /// quorum has confirmed which ids are in use.
+    fn fetch_published_records(
+        &self,
+        changes: &[UnpublishedChange],
+    ) -> Result<(Arc<Registry>, Result<()>)> {
+        let queued = Vec::from_iter(changes.iter().flat_map(|change| change.records.clone()));
+        let queued_ids = HashSet::<_>::from_iter(queued.iter().map(Record::id));
         let local = self.get_registry();
-        let earlier = local
-            .list_records()
-            .filter(|record| !queued_ids.contains(&record.id()));
+        let earlier = (local.list_records()).filter(|record| !queued_ids.contains(&record.id()));
         let mut published = Registry::new(local.fingerprint());
         published.insert_valid(earlier.cloned().collect());
         let client = self.client.with_unstored_registry(published);
-        // A recovery defines stations for a cell that has no quorum, so this may fail.
-        if has_stations {
-            drop(
-                self.runtime
-                    .block_on(client.refresh_registry(&[Scope::Global])),
-            );
+        // A recovery is for a cell that has no quorum.
+        if !changes.iter().any(UnpublishedChange::is_provisional) {
+            self.runtime.block_on(client.try_refresh_all_cells());
+            return Ok((client.get_registry(), Ok(())));
         }
-        let scopes = Vec::from_iter(provisional.iter().map(Record::scope));
-        let is_checked = scopes.is_empty()
-            || self
-                .runtime
-                .block_on(client.refresh_registry(&scopes))
-                .is_ok();
-        let published = client.get_registry();
+        let new_cells = BTreeSet::from_iter(list_new_cells(&queued));
+        let additions = list_addition_records(changes);
+        let result = self.run_refresh(client.refresh_all_cells(|registry| {
+            let sensors = additions.iter().flat_map(list_defined_sensors);
+            let devices = sensors.flat_map(|(id, sensor)| {
+                (registry.list_site_devices(&sensor.site).into_iter()).chain([id])
+            });
+            let cells = BTreeSet::from_iter(devices.map(|device| device.cell()));
+            let mut known_cells = registry.list_cells();
+            known_cells.retain(|cell| cells.contains(cell) && !new_cells.contains(cell));
+            Some(known_cells)
+        }));
+        Ok((client.get_registry(), result))
+    }
 
-        let collides = |change: &UnpublishedChange| {
-            change
-                .records
-                .iter()
-                .any(|record| has_id_collision(&published, record))
-        };
-        if !changes.iter().any(collides) {
-            match is_checked {
-                true => self.merge_records(provisional)?,
-                false => self.unchecked_records = provisional,
-            }
-            return Ok(());
-        }
-        let is_addition = |change: &UnpublishedChange| {
-            change
-                .records
-                .iter()
-                .any(|record| provisional.contains(record) || defines_stations(record))
-        };
-        let additions = Vec::from_iter(changes.into_iter().filter(is_addition));
-        let mut discarded =
-            Vec::from_iter(additions.iter().flat_map(|change| change.records.clone()));
-        discarded.retain(|record| published.get_record(&record.id()).is_none());
-        if discarded.iter().any(defines_stations) {
-            self.discard_local_stations(&discarded)?;
-            self.editor.discard_changes(additions, &discarded)?;
-            bail!(
-                "another machine has used the ids of the stations or sensors that were queued here, so \
-                 the queued additions are discarded; repeat their commands, and destroy any bundle of theirs"
-            );
-        }
-        // The quorum must also show which numbers are free in the other cells.
-        self.refresh_all_scopes()?;
-        let coverage = self.deployment.load_coverage()?;
-        let key = self.deployment.load_operator_key()?;
-        self.editor.discard_changes(additions, &discarded)?;
-        self.client = Client::open(&self.deployment)?;
-        let mut builder = self.start_change(key)?;
-        let mut specs = Vec::new();
-        for (id, sensor) in list_defined_sensors(&discarded) {
-            if builder.get_registry().find_sensor(&sensor.name).is_some() {
+    /// Discards the records of revoked keys, the changes whose station or cell ids are in use, and the
+    /// records that name those ids. Returns a message for each.
+    fn discard_unusable_records(
+        &self,
+        published: &Registry,
+        changes: &[UnpublishedChange],
+    ) -> Result<Vec<String>> {
+        let (mut revision, mut discarded_ids) = (Revision::default(), DiscardedIds::default());
+        for change in changes {
+            let records = &change.records;
+            let is_stored = |record: &Record| published.get_record(&record.id()).is_some();
+            let topology = Vec::from_iter(records.iter().filter(|it| is_topology_record(it)));
+            // Gossip spreads what one station has stored, so those stations must keep their keys.
+            let is_discarded = !topology.iter().any(|record| is_stored(record))
+                && (topology.iter()).all(|record| record.get_superseded_id().is_none())
+                && (has_id_collision(published, records)
+                    || !topology.is_empty()
+                        && records.iter().any(|it| discarded_ids.is_named_by(it)));
+            if is_discarded {
+                let mut names = Vec::new();
+                for station in list_stations(records).filter(|it| !has_station(published, it)) {
+                    self.retire_unpublished_station(published, station)?;
+                    discarded_ids.stations.insert(station.id);
+                    names.push(station.name.as_str());
+                }
+                discarded_ids.cells.extend(list_new_cells(records));
+                revision.causes.push(format!(
+                    "another machine has used the ids of the queued stations {names:?}, so their change \
+                     is discarded ({}); repeat its command, and destroy any bundle of theirs",
+                    describe_records(records)
+                ));
+                revision.remaining.push(Vec::new());
                 continue;
             }
-            match sensor.predecessor {
-                Some(predecessor) => drop(builder.replace_sensor(predecessor, &sensor.name)?),
-                None => specs.push(create_spec(&local, &coverage, id, sensor)),
-            }
+            let is_void = |record: &Record| !published.is_record_effective(record);
+            let records =
+                revision.discard_records(records, is_void, "their signing key is revoked");
+            // New sensors get another cell instead.
+            let is_orphan = |record: &Record| {
+                !change.adds_sensors() && !is_stored(record) && discarded_ids.is_named_by(record)
+            };
+            let records =
+                revision.discard_records(&records, is_orphan, "their stations are discarded");
+            revision.remaining.push(records);
         }
-        builder.add_sensors(&specs)?;
-        tracing::info!(
-            "another machine has used the ids of the queued sensors, so they have new ones"
-        );
-        self.commit_change(builder.finish())
+        if !revision.causes.is_empty() {
+            self.commit_revision(published, changes, &revision, None)?;
+        }
+        Ok(revision.causes)
+    }
+
+    /// Erases the keys of `station`, unless they are in `published` or the directory is another station's.
+    fn retire_unpublished_station(&self, published: &Registry, station: &Station) -> Result<()> {
+        let is_published = list_stations(published.list_scope_records(Scope::Global))
+            .any(|other| other.signing_root == station.signing_root);
+        let directory = self.deployment.open_station(&station.name);
+        match !is_published && directory.is_ok_and(|directory| directory.station == station.id) {
+            true => self.retire_local_station(&station.name),
+            false => Ok(()),
+        }
+    }
+
+    /// Replaces the queued additions of sensors by one new change, if another machine has used one of
+    /// their numbers or names, or if one joins a site, whose devices and ratings may have changed.
+    /// Returns a message for whatever it had to discard.
+    fn renumber_sensors(&self, published: &Registry) -> Result<Vec<String>> {
+        let changes = self.deployment.list_unpublished_changes()?;
+        let records = changes.iter().flat_map(|change| &change.records);
+        let mut registry = published.clone();
+        registry.insert_all(Vec::from_iter(
+            records.filter(|record| is_topology_record(record)).cloned(),
+        ))?;
+        let additions = list_addition_records(&changes);
+        let sensors = QueuedSensors::new(&registry, &additions);
+        let joins_site = |(id, sensor): &(SensorId, &Sensor)| {
+            (registry.list_site_devices(&sensor.site).iter()).any(|device| device != id)
+        };
+        if sensors.displaced.is_empty() && !sensors.kept.iter().any(joins_site) {
+            return Ok(Vec::new());
+        }
+        let discarded_ids = DiscardedIds {
+            sensors: sensors.displaced.iter().map(|(id, _)| *id).collect(),
+            ..DiscardedIds::default()
+        };
+        let mut revision = Revision::default();
+        for change in &changes {
+            let is_orphan = |record: &Record| {
+                published.get_record(&record.id()).is_none() && discarded_ids.is_named_by(record)
+            };
+            let mut records = change.records.clone();
+            if change.adds_sensors() {
+                records.retain(is_topology_record);
+            }
+            let records =
+                revision.discard_records(&records, is_orphan, "their sensors have new ids");
+            registry.insert_all(records.clone())?;
+            revision.remaining.push(records);
+        }
+        let repeat_sensors = || -> Result<ChangeBuilder> {
+            let key = self.deployment.load_operator_key()?;
+            let mut builder = self.start_change_from(registry.clone(), key)?;
+            builder.repeat_sensors(&sensors.kept)?;
+            Ok(builder)
+        };
+        let mut builder = repeat_sensors().context("cannot sign the queued sensors again")?;
+        if let Err(error) = builder.renumber_sensors(&self.get_registry(), &sensors.displaced) {
+            let names = Vec::from_iter(sensors.displaced.iter().map(|(_, sensor)| &sensor.name));
+            (revision.causes).push(format!(
+                "the queued sensors {names:?} are discarded: {error:#}"
+            ));
+            builder = repeat_sensors()?;
+        }
+        self.commit_revision(published, &changes, &revision, Some(&builder.finish()))?;
+        if !sensors.displaced.is_empty() {
+            tracing::info!(
+                "another machine has used the numbers or names of {} queued sensors; each has a new \
+                 number, or is skipped if its name exists",
+                sensors.displaced.len()
+            );
+        }
+        Ok(revision.causes)
+    }
+
+    fn commit_revision(
+        &self,
+        published: &Registry,
+        changes: &[UnpublishedChange],
+        revision: &Revision,
+        replacement: Option<&Change>,
+    ) -> Result<()> {
+        let remaining = Vec::from_iter(changes.iter().zip(&revision.remaining));
+        (self.editor).revise_outbox(published, &remaining, replacement)
     }
 
     /// Adds `records`, which the local registry file already holds, to the client's registry.
@@ -137,40 +314,24 @@ impl Session {
         }
         Ok(())
     }
-
-    fn discard_local_stations(&self, records: &[Record]) -> Result<()> {
-        for record in records {
-            if let RecordBody::Stations(stations) = record.get_body() {
-                stations
-                    .iter()
-                    .try_for_each(|station| self.retire_local_station(&station.name))?;
-            }
-        }
-        Ok(())
-    }
 }
 
-fn list_defined_sensors(records: &[Record]) -> Vec<(SensorId, &Sensor)> {
-    let mut sensors = Vec::new();
-    for record in records {
-        if let RecordBody::Sensors(batch) = record.get_body() {
-            let entries = batch.list_ids().zip(&batch.sensors);
-            sensors.extend(entries.filter_map(|(id, sensor)| Some((id, sensor.as_ref()?))));
+impl Revision {
+    /// Returns `records` without those for which `is_discarded` returns true, and notes `cause` for them.
+    fn discard_records(
+        &mut self,
+        records: &[Record],
+        is_discarded: impl Fn(&Record) -> bool,
+        cause: &str,
+    ) -> Vec<Record> {
+        let (discarded, remaining): (Vec<_>, Vec<_>) =
+            records.iter().cloned().partition(is_discarded);
+        if !discarded.is_empty() {
+            self.causes.push(format!(
+                "queued records are discarded ({}), because {cause}; repeat their command",
+                describe_records(&discarded)
+            ));
         }
-    }
-    sensors
-}
-
-fn create_spec(
-    registry: &Registry,
-    coverage: &Coverage,
-    id: SensorId,
-    sensor: &Sensor,
-) -> SensorSpec {
-    let stations = coverage.get_audible_stations(id).iter();
-    let names = stations.filter_map(|station| Some(registry.get_station(*station)?.name.clone()));
-    SensorSpec {
-        audible_stations: names.collect(),
-        ..SensorSpec::from(sensor)
+        remaining
     }
 }

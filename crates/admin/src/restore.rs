@@ -1,11 +1,14 @@
 //! Restoring cells from the archive.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use pastnet_archive::{Archive, CheckpointId};
 use pastnet_client::SegmentDelivery;
+use pastnet_deployment::list_new_cells;
+use pastnet_evidence::Record;
 use pastnet_evidence::read::{Request, Response, SegmentId};
-use pastnet_evidence::{Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 use crate::Session;
@@ -13,7 +16,7 @@ use crate::Session;
 /// What a restore found and did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RestoreReport {
-    /// Archived registry records that the deployment lacked.
+    /// Registry records that some member lacked.
     pub record_count: usize,
     /// Archived seals, each of which a quorum of its cell now holds.
     pub seal_count: usize,
@@ -23,11 +26,13 @@ pub struct RestoreReport {
     pub failures: Vec<String>,
     /// The same for each checkpoint of certificates that no seal can replace.
     pub certificate_failures: Vec<String>,
+    /// One message for each cell whose restore could not be completed.
+    pub cell_failures: Vec<String>,
 }
 
 impl Session {
-    /// Gives the running members of every cell the archived records, seals and unsealable
-    /// certificates that they lack.
+    /// Gives the running members of every cell the archived or local records, and the archived seals
+    /// and unsealable certificates, that they lack. A cell that fails does not stop the others.
     /// Stations verify each seal, and repeating the call is harmless. `on_seal` reports progress.
     pub fn restore_from_archive(
         &self,
@@ -39,35 +44,28 @@ impl Session {
             .block_on(async { Archive::open(location, self.deployment.get_root_fingerprint()) })?;
         let archived_registry = self.runtime.block_on(archive.load_registry())?;
         self.try_refresh_all_cells();
-        let mut report = RestoreReport {
-            record_count: self.restore_records(&archived_registry)?,
-            ..RestoreReport::default()
-        };
+        self.client.merge_archived_records(&archived_registry);
+        let changes = self.deployment.list_unpublished_changes()?.into_iter();
+        let queued = Vec::from_iter(changes.flat_map(|change| change.records));
+        let queued_cells = Vec::from_iter(list_new_cells(&queued));
+        let (mut report, mut restored_ids) = (RestoreReport::default(), HashSet::new());
         for cell in self.get_registry().list_cells() {
-            self.runtime
-                .block_on(self.restore_cell(&archive, cell, &mut report, &mut on_seal))?;
+            if queued_cells.contains(&cell) {
+                continue;
+            }
+            let result = self.runtime.block_on(async {
+                // The records are first, because a seal without them gives wrong verdicts.
+                let records = (self.client.restore_records(cell, &queued).await).context(
+                    "cannot restore its records; start its members, or run `pastnet recover-cell` first",
+                )?;
+                restored_ids.extend(records.iter().map(Record::id));
+                self.restore_cell(&archive, cell, &mut report, &mut on_seal).await
+            });
+            (report.cell_failures)
+                .extend(result.err().map(|error| format!("cell {cell}: {error:#}")));
         }
+        report.record_count = restored_ids.len();
         Ok(report)
-    }
-
-    fn restore_records(&self, archived_registry: &Registry) -> Result<usize> {
-        let mut registry = Registry::clone(&self.get_registry());
-        let new_records =
-            registry.insert_all(archived_registry.list_records().cloned().collect())?;
-        if !new_records.is_empty() {
-            // The records are stored locally only after the write, so that a rerun repeats it.
-            let client = self.client.with_unstored_registry(registry.clone());
-            let effective: Vec<Record> = new_records
-                .iter()
-                .filter(|record| registry.is_record_effective(record))
-                .cloned()
-                .collect();
-            self.runtime
-                .block_on(client.write_records(effective))
-                .context("cannot publish the archived registry records")?;
-            self.client.merge_registry(&registry.into());
-        }
-        Ok(new_records.len())
     }
 
     async fn restore_cell(

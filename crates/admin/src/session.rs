@@ -1,20 +1,19 @@
 //! The local lock, the connections and the publication that all operations share.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_client::{Client, list_sensor_cells};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_deployment::{Change, ChangeBuilder, Deployment, DeploymentEditor};
-use pastnet_evidence::{Record, RecordBody, RecordKey, Registry, Scope, Station};
+use pastnet_deployment::{Change, ChangeBuilder, Deployment, DeploymentEditor, StationDirectory};
+use pastnet_evidence::{Hash, Record, RecordKey, Registry, Scope, Station};
 use pastnet_protocol::{CellId, SensorId, StationId};
-use pastnet_supervisor::{Service, start_services, stop_services};
+use pastnet_supervisor::{Service, stop_services};
 use tokio::runtime::Runtime;
 
-/// How long to wait for a new local station to catch up. It continues in the background.
-const START_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::outbox::list_stations;
 
 /// The assumed error of a clock that no station could check. It covers a wrong time zone.
 const UNCHECKED_CLOCK_ERROR_MS: u64 = 86_400_000;
@@ -25,14 +24,16 @@ pub struct Session {
     pub(crate) editor: DeploymentEditor,
     pub(crate) client: Client,
     pub(crate) runtime: Runtime,
-    /// The provisional records that no quorum could be asked about. They are not published.
-    pub(crate) unchecked_records: Vec<Record>,
+    /// Why the ids of the provisional changes could not be checked. Those are then not published.
+    pub(crate) unchecked_cause: Option<String>,
+    /// The ids of the records that this session has committed.
+    pub(crate) committed_records: RefCell<HashSet<Hash>>,
     /// Whether no station may be contacted.
     is_offline: bool,
 }
 
 impl Session {
-    /// Locks `deployment`. It contacts stations only to check the ids of queued definitions.
+    /// Locks `deployment`. It contacts stations only to check the queued changes.
     pub fn open(deployment: &Deployment) -> Result<Self> {
         let mut session = Self::create(deployment)?;
         session.check_outbox()?;
@@ -56,7 +57,8 @@ impl Session {
             editor,
             client,
             runtime,
-            unchecked_records: Vec::new(),
+            unchecked_cause: None,
+            committed_records: RefCell::default(),
             is_offline: false,
         })
     }
@@ -105,21 +107,31 @@ impl Session {
 
     /// Returns the sensors called `names`, after it has fetched their cells' records.
     pub fn find_sensors(&self, names: &[String]) -> Result<Vec<SensorId>> {
-        let find_sensor = |name: &String| {
-            (self.get_registry().find_sensor(name))
-                .with_context(|| format!("no sensor has the id {name:?}"))
-        };
         self.run_refresh(
             (self.client).refresh_required_cells(|registry| list_sensor_cells(registry, names)),
         )?;
-        names.iter().map(find_sensor).collect()
+        let mut sensors = Vec::new();
+        for name in names {
+            let named = self.get_registry().list_named_sensors(name);
+            ensure!(!named.is_empty(), "no sensor has the id {name:?}");
+            sensors.extend(named);
+        }
+        Ok(sensors)
     }
 
     /// Starts a change that `key` signs. Fails if the stations contradict this machine's clock.
     pub(crate) fn start_change(&self, key: RecordKey) -> Result<ChangeBuilder> {
+        self.start_change_from(Registry::clone(&self.get_registry()), key)
+    }
+
+    /// Like [`Self::start_change`], for a change to `registry`.
+    pub(crate) fn start_change_from(
+        &self,
+        registry: Registry,
+        key: RecordKey,
+    ) -> Result<ChangeBuilder> {
         let is_clock_checked =
             !self.is_offline && self.runtime.block_on(self.client.check_clock())?;
-        let registry = Registry::clone(&self.get_registry());
         let coverage = self.deployment.load_coverage()?;
         let builder = ChangeBuilder::new(registry, coverage, key, get_wall_time_ms());
         Ok(match is_clock_checked {
@@ -130,7 +142,17 @@ impl Session {
 
     /// Stores `change` locally and queues it for [`Self::publish_changes`].
     pub(crate) fn commit_change(&self, change: Change) -> Result<()> {
-        self.editor.commit(&change)?;
+        self.commit_prepared_change(change, |_| Ok(()))
+    }
+
+    /// Like [`Self::commit_change`], through [`DeploymentEditor::commit_prepared`].
+    pub(crate) fn commit_prepared_change(
+        &self,
+        change: Change,
+        prepare_station: impl Fn(&StationDirectory) -> Result<()>,
+    ) -> Result<()> {
+        self.editor.commit_prepared(&change, prepare_station)?;
+        (self.committed_records.borrow_mut()).extend(change.records.iter().map(Record::id));
         self.client.merge_registry(&Arc::new(change.registry));
         Ok(())
     }
@@ -149,66 +171,8 @@ impl Session {
         Ok(records)
     }
 
-    /// Completes every committed change, and returns how many there were: stops and retires the
-    /// local stations that were replaced, starts the new local ones, and writes the records to a
-    /// quorum of each affected cell and awaits their attestation. A change without a quorum stays queued, and the result is an
-    /// error once the others are done.
-    pub fn publish_changes(&self) -> Result<usize> {
-        let changes = self.deployment.list_unpublished_changes()?;
-        let change_count = changes.len();
-        self.retire_local_stations()?;
-        let records: Vec<&Record> = changes.iter().flat_map(|change| &change.records).collect();
-        let services = self.list_new_services(&records)?;
-        let executable = std::env::current_exe()?;
-        let mut failures = Vec::new();
-        // New stations are admitted only once the records arrive, and a new cell has a quorum only
-        // once its stations run, so the two steps proceed together.
-        let outcome = std::thread::scope(|scope| -> Result<_> {
-            let start = scope.spawn(|| start_services(&executable, &services, START_TIMEOUT));
-            for change in changes {
-                if change
-                    .records
-                    .iter()
-                    .any(|record| self.unchecked_records.contains(record))
-                {
-                    failures.push(
-                        "no quorum has confirmed that the new sensors' ids are free".to_owned(),
-                    );
-                    continue;
-                }
-                match self
-                    .runtime
-                    .block_on(self.client.write_records(change.records.clone()))
-                {
-                    Ok(()) => change.remove()?,
-                    Err(error) => failures.push(error.to_string()),
-                }
-            }
-            start
-                .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })?;
-        for name in outcome.catching_up {
-            tracing::warn!("station {name} is still catching up");
-        }
-        failures.extend(
-            (self
-                .await_attestations()
-                .context("a record does not apply yet"))
-            .err()
-            .map(|error| format!("{error:#}")),
-        );
-        ensure!(
-            failures.is_empty(),
-            "a change is stored locally but not acknowledged: {}\n\
-             Start the missing stations, including any new ones, and run `pastnet publish`",
-            failures.join("\n")
-        );
-        Ok(change_count)
-    }
-
     /// Stops and moves away the directories of stations that are revoked and hold no slot.
-    fn retire_local_stations(&self) -> Result<()> {
+    pub(crate) fn retire_local_stations(&self) -> Result<()> {
         let registry = self.get_registry();
         for station in registry.list_stations() {
             let is_retired = registry.is_key_revoked(&station.transport_key)
@@ -229,7 +193,7 @@ impl Session {
     }
 
     /// Returns the local stations that `records` define for the first time.
-    fn list_new_services(&self, records: &[&Record]) -> Result<Vec<Service>> {
+    pub(crate) fn list_new_services(&self, records: &[&Record]) -> Result<Vec<Service>> {
         let registry = self.get_registry();
         let (new_records, earlier_records): (Vec<&Record>, Vec<&Record>) = registry
             .list_scope_records(Scope::Global)
@@ -250,9 +214,5 @@ pub(crate) fn find_station(registry: &Registry, name: &str) -> Result<Station> {
 }
 
 fn list_defined_stations(records: &[&Record]) -> BTreeSet<StationId> {
-    let definitions = records.iter().flat_map(|record| match record.get_body() {
-        RecordBody::Stations(stations) => stations.as_slice(),
-        _ => &[],
-    });
-    definitions.map(|station| station.id).collect()
+    (list_stations(records.iter().copied()).map(|station| station.id)).collect()
 }

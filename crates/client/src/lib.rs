@@ -17,6 +17,7 @@ mod preview;
 mod reader;
 mod refresh;
 mod registry;
+mod restore;
 mod segments;
 mod sensor_map;
 mod stream;

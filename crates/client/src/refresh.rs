@@ -152,8 +152,13 @@ impl Client {
 
 /// Returns the cells of the sensors called `names`, or `None` if `registry` lacks one.
 pub fn list_sensor_cells(registry: &Registry, names: &[impl AsRef<str>]) -> Option<Vec<CellId>> {
-    let find_cell = |name| Some(registry.find_sensor(AsRef::as_ref(name))?.cell());
-    names.iter().map(find_cell).collect()
+    let mut cells = Vec::new();
+    for name in names {
+        let sensors = registry.list_named_sensors(name.as_ref());
+        sensors.first()?;
+        cells.extend(sensors.iter().map(|sensor| sensor.cell()));
+    }
+    Some(cells)
 }
 
 /// Returns the cells of the devices of `sites`, or `None` if `registry` lacks one of the sites.

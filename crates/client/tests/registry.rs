@@ -7,7 +7,8 @@ use std::sync::Arc;
 use mock::{Behavior, FAULTY_BEHAVIORS, MockCell};
 use pastnet_client::{ClientError, RegistrySync, RegistryWriter};
 use pastnet_evidence::test_support::{CELL, START_MS, TestCell};
-use pastnet_evidence::{Record, Registry, Scope};
+use pastnet_evidence::{AddressChange, Record, RecordBody, Registry, Scope};
+use pastnet_protocol::StationId;
 
 fn write_records(
     cell: &mut MockCell,
@@ -92,5 +93,32 @@ fn optional_quorum_is_reported_without_a_retry() {
         assert_eq!(sync.list_cell_results()[&CELL].is_ok(), has_quorum);
         assert!(sync.list_unacknowledged_records().contains(&declaration));
         assert!(cell.now_ms < 100, "took {} ms", cell.now_ms);
+    }
+}
+
+#[test]
+fn station_records_need_a_quorum() {
+    let template = MockCell::new(0);
+    let keys = &template.keys;
+    // Station 0 is a member, and station 8 is a relay.
+    for id in [0, 8].map(StationId) {
+        let station = keys.registry.get_station(id).unwrap();
+        let change = AddressChange {
+            station: id,
+            addresses: Some(station.get_addresses()),
+        };
+        let bodies = [
+            RecordBody::Stations(vec![station.clone()]),
+            RecordBody::AddressChange(change),
+        ];
+        for record in bodies.map(|body| keys.sign_record(&keys.root_key, body)) {
+            for (silent_count, is_acknowledged) in [(2, true), (3, false)] {
+                let mut cell = template.clone();
+                (0..silent_count).for_each(|station| cell.set_behavior(station, Behavior::Silent));
+                let registry = Arc::clone(&cell.initial_registry);
+                let result = write_records(&mut cell, registry, vec![record.clone()]);
+                assert_eq!(result.is_ok(), is_acknowledged, "{result:?}");
+            }
+        }
     }
 }

@@ -49,7 +49,10 @@ pub struct Change {
     pub stations: Vec<StationKeys>,
 }
 
-/// Accumulates a [`Change`] under one signing key. After an error the builder must be discarded.
+/// Accumulates a [`Change`]. After an error the builder must be discarded.
+///
+/// A new station and the record that gives it a slot must have one issue time, by which the registry
+/// tells the station from another that has its id.
 pub struct ChangeBuilder {
     pub(crate) change: Change,
     pub(crate) now_ms: u64,
@@ -86,6 +89,11 @@ impl ChangeBuilder {
     /// Returns the registry including the records added so far.
     pub fn get_registry(&self) -> &Registry {
         &self.change.registry
+    }
+
+    /// Signs the following records with `key`.
+    pub fn set_key(&mut self, key: RecordKey) {
+        self.key = key;
     }
 
     /// Returns the accumulated change.
@@ -296,6 +304,16 @@ impl ChangeBuilder {
 
     /// Ends the service of those of `devices` that are in service, from now on.
     pub fn end_service(&mut self, devices: &[Device], reason: &str) -> Result<()> {
+        self.end_service_at(devices, reason, self.now_ms)
+    }
+
+    /// Like [`Self::end_service`], for the readings from `at_ms` on.
+    pub(crate) fn end_service_at(
+        &mut self,
+        devices: &[Device],
+        reason: &str,
+        at_ms: u64,
+    ) -> Result<()> {
         let registry = &self.change.registry;
         let mut seen = HashSet::new();
         let in_service = devices.iter().filter(|device| {
@@ -305,7 +323,7 @@ impl ChangeBuilder {
         let create_body = |device: &Device| {
             RecordBody::EndOfService(EndOfService {
                 device: *device,
-                at_ms: self.now_ms,
+                at_ms,
                 reason: reason.to_owned(),
             })
         };
@@ -381,9 +399,18 @@ impl ChangeBuilder {
             });
         self.add_records(batches.map(RecordBody::Sensors).collect())?;
         let devices = Vec::from_iter(sites.into_iter().zip(ids.iter().copied()));
-        self.continue_series(&devices, self.now_ms)?;
-        self.add_site_lists(devices)?;
+        self.add_site_records(devices, self.now_ms)?;
         Ok(ids)
+    }
+
+    /// Signs the series records and the device lists for `devices`, which join their sites at `since_ms`.
+    pub(crate) fn add_site_records(
+        &mut self,
+        devices: Vec<(String, SensorId)>,
+        since_ms: u64,
+    ) -> Result<()> {
+        self.continue_series(&devices, since_ms)?;
+        self.add_site_lists(devices)
     }
 }
 

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::{allocate_gateway_address, allocate_station_addresses};
 use crate::coverage::Coverage;
 use crate::issuer::SensorIssuer;
+use crate::outbox::exclude_records;
 use crate::planner::{PlanReport, RadioSettings};
 use crate::provision::provision_reproducibly;
 use crate::registry_file::{REGISTRY_FILE, append_records, read_records};
@@ -211,10 +212,16 @@ impl Deployment {
         self.load_registry_without(&[])
     }
 
+    /// Like [`Self::load_registry`], without the provisional records. They may yet be discarded, so
+    /// nothing may be read, archived or proved under them.
+    pub fn load_published_registry(&self) -> Result<Registry> {
+        self.load_registry_without(&self.list_provisional_records()?)
+    }
+
     fn load_registry_without(&self, excluded: &[Record]) -> Result<Registry> {
         let path = self.directory.join(REGISTRY_FILE);
         let mut records = read_records(&path)?;
-        records.retain(|record| !excluded.contains(record));
+        exclude_records(&mut records, excluded);
         Registry::from_records(self.get_root_fingerprint(), records)
             .with_context(|| format!("{} holds an invalid record", path.display()))
     }
@@ -361,9 +368,8 @@ impl ReaderStore for Deployment {
         self.load_reader_key()
     }
 
-    /// A provisional definition could contradict a published one, and so hide its readings.
     fn load_registry(&self) -> Result<Registry> {
-        self.load_registry_without(&self.list_provisional_records()?)
+        self.load_published_registry()
     }
 
     fn save_records(&self, records: &[Record]) -> Result<()> {
@@ -390,8 +396,8 @@ pub(crate) fn write_stations(
     registry: &Registry,
     issuer: &SensorIssuer,
     lora: Option<LoraSettings>,
-) -> Result<()> {
-    stations.par_iter().try_for_each(|keys| {
+) -> Result<Vec<StationDirectory>> {
+    let write_station = |keys: &StationKeys| {
         let is_local = registry
             .get_station(keys.station)
             .is_some_and(|station| station.is_local());
@@ -414,6 +420,8 @@ pub(crate) fn write_stations(
             registry,
             issuer,
             &OsFileSystem::open(directory.get_keys_directory())?,
-        )
-    })
+        )?;
+        Ok(directory)
+    };
+    stations.par_iter().map(write_station).collect()
 }

@@ -4,15 +4,15 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_evidence::{Record, encode_records};
+use pastnet_evidence::{Record, Registry, encode_records};
 use pastnet_storage::{FileSystem, OsFileSystem};
 
 use crate::change::Change;
 use crate::deployment::{COVERAGE_FILE, Deployment, assign_local_addresses, write_stations};
 use crate::outbox::{OUTBOX_DIRECTORY, UnpublishedChange};
-use crate::registry_file::{REGISTRY_FILE, remove_records};
+use crate::registry_file::REGISTRY_FILE;
 use crate::spec::StationSpec;
-use crate::transaction::{Transaction, rename_durably};
+use crate::transaction::{DISCARDED_FILE, Transaction, rename_durably};
 use pastnet_storage::StationDirectory;
 use pastnet_storage::config_files::{list_directory, read_file};
 
@@ -35,6 +35,7 @@ impl DeploymentEditor {
             deployment: deployment.clone(),
         };
         editor.erase_retired_keys()?;
+        editor.remove_empty_changes()?;
         Ok(editor)
     }
 
@@ -46,10 +47,31 @@ impl DeploymentEditor {
     /// Atomically stores `change` and queues its records in the outbox. New stations need the
     /// authority key.
     pub fn commit(&self, change: &Change) -> Result<()> {
-        let staging = self.transaction.open_staging()?;
+        self.commit_prepared(change, |_| Ok(()))
+    }
+
+    /// Like [`Self::commit`], and the commit includes what `prepare_station` writes to the directory of
+    /// each new station.
+    pub fn commit_prepared(
+        &self,
+        change: &Change,
+        prepare_station: impl Fn(&StationDirectory) -> Result<()>,
+    ) -> Result<()> {
+        let stations = self.stage_change(&self.transaction.open_staging()?, change)?;
+        stations.iter().try_for_each(prepare_station)?;
+        self.transaction.commit()
+    }
+
+    /// Returns the staged directories of the new stations.
+    fn stage_change(
+        &self,
+        staging: &OsFileSystem,
+        change: &Change,
+    ) -> Result<Vec<StationDirectory>> {
+        let mut stations = Vec::new();
         if !change.stations.is_empty() {
-            write_stations(
-                &staging,
+            stations = write_stations(
+                staging,
                 &change.stations,
                 &change.registry,
                 &self.deployment.load_issuer()?,
@@ -65,17 +87,48 @@ impl DeploymentEditor {
             staging.replace_file(&format!("{OUTBOX_DIRECTORY}/{number:012}"), &records)?;
         }
         staging.replace_file(COVERAGE_FILE, &change.coverage.encode()?)?;
-        self.transaction.commit()
+        Ok(stations)
     }
 
-    /// Removes `changes` from the outbox, and their unpublished `records` from the local registry.
-    pub fn discard_changes(
+    /// Atomically reduces each change of `revisions` to the records beside it, and commits
+    /// `replacement`. The other records leave the local registry too, unless `published` has them.
+    pub fn revise_outbox(
         &self,
-        changes: Vec<UnpublishedChange>,
-        records: &[Record],
+        published: &Registry,
+        revisions: &[(&UnpublishedChange, &Vec<Record>)],
+        replacement: Option<&Change>,
     ) -> Result<()> {
-        remove_records(self.deployment.get_directory(), records)?;
-        changes.into_iter().try_for_each(UnpublishedChange::remove)
+        let staging = self.transaction.open_staging()?;
+        let mut discarded = Vec::new();
+        for (change, remaining) in revisions {
+            let name = change.path.file_name().unwrap_or_default().display();
+            staging.replace_file(
+                &format!("{OUTBOX_DIRECTORY}/{name}"),
+                &encode_records(*remaining),
+            )?;
+            discarded.extend(change.records.iter().filter(|record| {
+                !remaining.contains(record) && published.get_record(&record.id()).is_none()
+            }));
+        }
+        staging.replace_file(DISCARDED_FILE, &encode_records(discarded))?;
+        if let Some(change) = replacement {
+            // The change can depend on records that were fetched for it.
+            self.deployment
+                .save_records(&Vec::from_iter(published.list_records().cloned()))?;
+            self.stage_change(&staging, change)?;
+        }
+        self.transaction.commit()?;
+        self.remove_empty_changes()
+    }
+
+    fn remove_empty_changes(&self) -> Result<()> {
+        let directory = self.deployment.get_directory().join(OUTBOX_DIRECTORY);
+        for name in list_directory(&directory)? {
+            if fs::metadata(directory.join(&name))?.len() == 0 {
+                fs::remove_file(directory.join(name))?;
+            }
+        }
+        Ok(())
     }
 
     /// Moves the directory of a stopped station to `retired/`, where `up` ignores it, and erases

@@ -17,6 +17,7 @@ mod outbox;
 mod planner;
 mod provision;
 mod registry_file;
+mod renumbering;
 mod safety;
 mod series;
 mod spec;
@@ -32,12 +33,13 @@ pub use deployment::Deployment;
 pub use editor::DeploymentEditor;
 pub use geography::{MAX_RADIO_RANGE_KM, list_distant_sensors};
 pub use issuer::{SensorIssuer, create_sensor_config};
-pub use outbox::UnpublishedChange;
+pub use outbox::{UnpublishedChange, list_new_cells};
 pub use pastnet_evidence::{SigningHistory, get_exposure_limit, list_station_cells};
 pub use pastnet_storage::config_files::{Seed, generate_seed, read_key_file, write_key_file};
 pub use pastnet_storage::{ListenAddresses, LoraSettings, StationDirectory};
 pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport, RadioPlan, RadioSettings};
 pub use provision::{Provisioned, create_placement_rng, provision};
+pub use renumbering::{QueuedSensors, list_defined_sensors};
 pub use spec::{
     DeploymentSpec, Inventory, SensorClass, SensorSpec, StationAddresses, StationSpec, check_name,
     find_next_sensor_number, find_next_station_number, generate_sensors, generate_stations,

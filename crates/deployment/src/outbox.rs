@@ -1,13 +1,15 @@
 //! The committed changes that no quorum has acknowledged yet.
 
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_evidence::{Record, RecordBody, Scope, decode_records};
-use pastnet_protocol::SensorId;
+use pastnet_evidence::{Record, RecordBody, Registry, Scope, decode_records};
+use pastnet_protocol::{CellId, SensorId};
 
 use crate::deployment::Deployment;
+use crate::renumbering::list_defined_sensors;
 use pastnet_storage::config_files::{list_directory, read_file};
 
 pub(crate) const OUTBOX_DIRECTORY: &str = "outbox";
@@ -15,10 +17,32 @@ pub(crate) const OUTBOX_DIRECTORY: &str = "outbox";
 /// The records of one change.
 pub struct UnpublishedChange {
     pub records: Vec<Record>,
-    path: PathBuf,
+    pub(crate) path: PathBuf,
 }
 
 impl UnpublishedChange {
+    fn has_new_record(&self, has_kind: impl Fn(&RecordBody) -> bool) -> bool {
+        let mut records = self.records.iter();
+        records.any(|record| record.get_superseded_id().is_none() && has_kind(record.get_body()))
+    }
+
+    /// Returns whether the change defines new sensors.
+    pub fn adds_sensors(&self) -> bool {
+        self.has_new_record(|body| matches!(body, RecordBody::Sensors(_)))
+    }
+
+    /// Returns whether the change only adds or amends stations, cells and sensors. Another machine may
+    /// have published others under their ids. A revocation or a change of members is never provisional,
+    /// because no reader may go on trusting the retired station.
+    pub fn is_provisional(&self) -> bool {
+        let retires_station = |body: &RecordBody| {
+            matches!(body, RecordBody::Revocation(_)) || !body.get_slot_changes().is_empty()
+        };
+        let defines_stations = |body: &RecordBody| matches!(body, RecordBody::Stations(_));
+        self.adds_sensors()
+            || self.has_new_record(defines_stations) && !self.has_new_record(retires_station)
+    }
+
     /// Removes the change from the outbox.
     pub fn remove(self) -> Result<()> {
         fs::remove_file(&self.path)
@@ -42,44 +66,78 @@ impl Deployment {
             };
             let records = decode_records(&bytes)
                 .with_context(|| format!("cannot parse {}", path.display()))?;
-            changes.push(UnpublishedChange { records, path });
+            // An interrupted revision of the outbox can leave an empty file.
+            if !records.is_empty() {
+                changes.push(UnpublishedChange { records, path });
+            }
         }
         Ok(changes)
     }
 
-    /// Returns the queued definitions of new sensors in existing cells. Their ids are provisional:
-    /// another machine may have published other sensors under them.
+    /// Returns the records of the changes that are [`UnpublishedChange::is_provisional`].
     pub fn list_provisional_records(&self) -> Result<Vec<Record>> {
-        let changes = self.list_unpublished_changes()?;
-        let mut records = Vec::from_iter(changes.into_iter().flat_map(|change| change.records));
-        records.retain(|record| record.get_superseded_id().is_none());
-        let mut new_scopes = Vec::new();
-        for record in &records {
-            if let RecordBody::Cells(cells) = record.get_body() {
-                new_scopes.extend(cells.iter().map(|cell| Scope::Cell(cell.id)));
-            }
-        }
-        records.retain(|record| {
-            matches!(record.get_body(), RecordBody::Sensors(_))
-                && !new_scopes.contains(&record.scope())
-        });
-        Ok(records)
+        let changes = self.list_unpublished_changes()?.into_iter();
+        let changes = changes.filter(UnpublishedChange::is_provisional);
+        Ok(changes.flat_map(|change| change.records).collect())
     }
 
-    /// Fails if the id of one of `sensors` is provisional. Keys derive from the id, so such a sensor
-    /// could receive the keys of another.
-    pub fn require_published_sensors(&self, sensors: &[SensorId]) -> Result<()> {
-        for record in self.list_provisional_records()? {
-            if let RecordBody::Sensors(batch) = record.get_body() {
-                for (id, sensor) in batch.list_ids().zip(batch.sensors.iter().flatten()) {
-                    ensure!(
-                        !sensors.contains(&id),
-                        "sensor {:?} gets its keys once a quorum has stored it; run `pastnet publish`",
-                        sensor.name
-                    );
-                }
+    /// Fails if a sensor called `name` is queued.
+    pub fn require_unqueued_name(&self, name: &str) -> Result<()> {
+        let provisional = self.list_provisional_records()?;
+        let mut sensors = provisional.iter().flat_map(list_defined_sensors);
+        require_confirmation(sensors.all(|(_, sensor)| sensor.name != name), name)
+    }
+
+    /// Fails if another definition can still take the id of one of `sensors`. Keys derive from the id,
+    /// so such a sensor could receive the keys of another.
+    pub fn require_published_sensors(
+        &self,
+        registry: &Registry,
+        sensors: &[SensorId],
+    ) -> Result<()> {
+        let provisional = self.list_provisional_records()?;
+        let provisional =
+            HashMap::<_, _>::from_iter(provisional.iter().flat_map(list_defined_sensors));
+        for id in sensors {
+            if let Some(sensor) = registry.get_original_sensor(*id) {
+                let is_queued = provisional.get(id) == Some(&sensor);
+                require_confirmation(
+                    registry.is_sensor_confirmed(*id) && !is_queued,
+                    &sensor.name,
+                )?;
             }
         }
         Ok(())
     }
+}
+
+fn require_confirmation(is_confirmed: bool, name: &str) -> Result<()> {
+    ensure!(
+        is_confirmed,
+        "sensor {name:?} gets its keys once its cell has attested it; run `pastnet publish`"
+    );
+    Ok(())
+}
+
+/// Iterates over the cells that `records` define for the first time.
+pub fn list_new_cells(records: &[Record]) -> impl Iterator<Item = CellId> {
+    let cells = records.iter().flat_map(|record| match record.get_body() {
+        RecordBody::Cells(cells) if record.get_superseded_id().is_none() => cells.as_slice(),
+        _ => &[],
+    });
+    cells.map(|cell| cell.id)
+}
+
+/// Removes from `records` those of `excluded`, and those that are invalid without them: their
+/// withdrawals, and the records that their cells made.
+pub(crate) fn exclude_records(records: &mut Vec<Record>, excluded: &[Record]) {
+    let scopes = BTreeSet::from_iter(list_new_cells(excluded).map(Scope::Cell));
+    let mut ids = HashSet::<_>::from_iter(excluded.iter().map(Record::id));
+    let orphans =
+        (records.iter()).filter(|it| it.get_claim().is_some() && scopes.contains(&it.scope()));
+    ids.extend(orphans.map(Record::id));
+    records.retain(|record| {
+        let parent_id = record.get_body().get_parent_id();
+        !ids.contains(&record.id()) && parent_id.is_none_or(|id| !ids.contains(&id))
+    });
 }

@@ -11,6 +11,8 @@ use anyhow::{Context, Result};
 use pastnet_evidence::{Record, decode_records, encode_records};
 use pastnet_storage::{FileSystem, OsFileSystem};
 
+use crate::outbox::exclude_records;
+
 pub(crate) const REGISTRY_FILE: &str = "registry";
 
 pub(crate) fn read_records(path: &Path) -> Result<Vec<Record>> {
@@ -48,13 +50,13 @@ fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     bytes.split_inclusive(|byte| *byte == b'\n')
 }
 
-/// Durably removes `records`, which must never have been published.
+/// Durably removes `records`, which no station is known to hold, and the records that depend on them.
 pub(crate) fn remove_records(directory: &Path, records: &[Record]) -> Result<()> {
     let remove = || -> Result<()> {
         let mut file = File::open(directory.join(REGISTRY_FILE))?;
         file.lock()?;
         let mut remaining = decode_records(&read_complete_lines(&mut file)?)?;
-        remaining.retain(|record| !records.contains(record));
+        exclude_records(&mut remaining, records);
         Ok(OsFileSystem::open(directory)?
             .replace_file(REGISTRY_FILE, &encode_records(&remaining))?)
     };

@@ -2,7 +2,7 @@
 //!
 //! New files are written under `.staging`, in the layout of the deployment. Renaming that directory
 //! to `.committed` is the commit point, after which the files move into place and new
-//! records are appended to the registry. The next transaction
+//! records are appended to the registry, or discarded ones removed. The next transaction
 //! finishes a committed one and discards an uncommitted one, whose keys nobody has received.
 
 use std::fs::{self, File, TryLockError};
@@ -12,11 +12,13 @@ use anyhow::{Context, Result, bail};
 use pastnet_storage::OsFileSystem;
 
 use crate::deployment::CONFIG_FILE;
-use crate::registry_file::{REGISTRY_FILE, append_records};
+use crate::registry_file::{REGISTRY_FILE, append_records, read_records, remove_records};
 use pastnet_storage::config_files::{list_directory, read_file};
 
 const STAGING_DIRECTORY: &str = ".staging";
 const COMMITTED_DIRECTORY: &str = ".committed";
+/// The staged file of the records to remove from the registry.
+pub(crate) const DISCARDED_FILE: &str = "discarded";
 
 /// The exclusive right to change a deployment directory.
 pub(crate) struct Transaction {
@@ -39,16 +41,22 @@ impl Transaction {
             directory: directory.to_owned(),
             _lock: lock,
         };
-        let staging_directory = directory.join(STAGING_DIRECTORY);
-        if staging_directory.exists() {
-            fs::remove_dir_all(staging_directory)?;
-        }
+        transaction.remove_staging()?;
         transaction.install_committed_files()?;
         Ok(transaction)
     }
 
-    /// Returns the directory that receives the transaction's files.
+    fn remove_staging(&self) -> Result<()> {
+        let staging_directory = self.directory.join(STAGING_DIRECTORY);
+        if staging_directory.exists() {
+            fs::remove_dir_all(staging_directory)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the empty directory that receives the transaction's files.
     pub fn open_staging(&self) -> Result<OsFileSystem> {
+        self.remove_staging()?;
         Ok(OsFileSystem::open(self.directory.join(STAGING_DIRECTORY))?)
     }
 
@@ -63,6 +71,12 @@ impl Transaction {
 
     fn install_committed_files(&self) -> Result<()> {
         let committed_directory = self.directory.join(COMMITTED_DIRECTORY);
+        // This is first, because readers ignore a provisional record only while the outbox has it.
+        let discarded_path = committed_directory.join(DISCARDED_FILE);
+        if discarded_path.exists() {
+            remove_records(&self.directory, &read_records(&discarded_path)?)?;
+            fs::remove_file(&discarded_path)?;
+        }
         if committed_directory.exists() {
             merge_directory(&committed_directory, &self.directory)?;
         }

@@ -123,14 +123,24 @@ fn compute_key_root(number: u32, key_and_path: &[Hash]) -> Option<Hash> {
 
 /// Checks the audit paths of `signature` and returns the Ed25519 verifications that remain: the
 /// epoch key's, then the period key's.
-fn list_checks(signing_root: &Hash, digest: &Hash, signature: &Signature) -> Option<[Check; 2]> {
+fn list_checks(registry: &Registry, digest: &Hash, signature: &Signature) -> Result<[Check; 2]> {
+    let station = signature.station;
+    (registry.get_station(station)).ok_or(Error::UnknownStation(station))?;
+    let is_root = |root| registry.list_signing_roots(station).any(|it| *it == root);
+    parse_key_proof(digest, signature)
+        .and_then(|(root, checks)| is_root(root).then_some(checks))
+        .ok_or(Error::InvalidSignature(station))
+}
+
+/// Returns the signing root that the audit paths of `signature` imply, and the result of [`list_checks`].
+fn parse_key_proof(digest: &Hash, signature: &Signature) -> Option<(Hash, [Check; 2])> {
     if signature.key_proof.len() != KEY_PROOF_BYTES {
         return None;
     }
     let (paths, epoch_signature) = signature.key_proof.split_last_chunk::<64>()?;
     let (period_part, epoch_part) = paths.as_chunks::<32>().0.split_at(1 + TREE_HEIGHT);
     let epoch_message = hash_epoch_message(&compute_key_root(signature.period, period_part)?);
-    (compute_key_root(signature.period / TREE_WIDTH, epoch_part)? == *signing_root).then_some([
+    let checks = [
         Check {
             public_key: epoch_part[0],
             message: epoch_message,
@@ -141,7 +151,11 @@ fn list_checks(signing_root: &Hash, digest: &Hash, signature: &Signature) -> Opt
             message: *digest,
             signature: signature.bytes,
         },
-    ])
+    ];
+    Some((
+        compute_key_root(signature.period / TREE_WIDTH, epoch_part)?,
+        checks,
+    ))
 }
 
 /// Verifies [`Signature`]s. It remembers a bounded number of valid Ed25519 signatures, so a seal
@@ -182,16 +196,11 @@ impl SignatureVerifier {
         digest: &Hash,
         signature: &Signature,
     ) -> Result<()> {
-        let station = signature.station;
-        let definition = registry
-            .get_station(station)
-            .ok_or(Error::UnknownStation(station))?;
-        let checks = list_checks(&definition.signing_root, digest, signature);
-        for check in checks.ok_or(Error::InvalidSignature(station))? {
+        for check in list_checks(registry, digest, signature)? {
             let cache_key = check.get_cache_key();
             if !self.is_cached(&cache_key) {
                 if !check.is_valid() {
-                    return Err(Error::InvalidSignature(station));
+                    return Err(Error::InvalidSignature(signature.station));
                 }
                 self.remember_check(cache_key);
             }
@@ -211,14 +220,8 @@ impl SignatureVerifier {
             return items.iter().map(verify_item).collect();
         }
         let list_item_checks = |(digest, signature): &(Hash, &Signature)| {
-            let station = signature.station;
-            let definition = registry
-                .get_station(station)
-                .ok_or(Error::UnknownStation(station))?;
-            let checks = list_checks(&definition.signing_root, digest, signature);
-            Ok(checks
-                .ok_or(Error::InvalidSignature(station))?
-                .map(|check| (check.get_cache_key(), check)))
+            let checks = list_checks(registry, digest, signature)?;
+            Ok(checks.map(|check| (check.get_cache_key(), check)))
         };
         let item_checks: Vec<Result<_>> = items.par_iter().map(list_item_checks).collect();
         let mut seen_keys = HashSet::new();

@@ -263,7 +263,7 @@ fn load_devices(
         .filter(|&sensor| !states.contains_key(&sensor) && !is_retired(sensor))
         .collect();
     if !new_sensors.is_empty() {
-        deployment.require_published_sensors(&new_sensors)?;
+        deployment.require_published_sensors(registry, &new_sensors)?;
         let (issuer, wall_ms) = (deployment.load_issuer()?, get_wall_time_ms());
         let issue_state = |sensor| {
             // Keys from the machine's time would be useless until then if its clock is ahead.

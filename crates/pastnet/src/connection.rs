@@ -96,11 +96,21 @@ impl Connection {
 }
 
 /// Returns the sensor called `name`.
-pub fn find_sensor(registry: &Registry, name: &str) -> Result<SensorId> {
+fn find_sensor(registry: &Registry, name: &str) -> Result<SensorId> {
     registry.find_sensor(name).with_context(|| {
         let hint = suggest_sensor(registry, name);
         format!("sensor {name:?} is not in the registry{hint}")
     })
+}
+
+/// Returns every sensor that has one of `names`; see [`Registry::list_named_sensors`].
+pub fn list_named_sensors(registry: &Registry, names: &[String]) -> Result<Vec<SensorId>> {
+    let mut sensors = Vec::new();
+    for name in names {
+        find_sensor(registry, name)?;
+        sensors.extend(registry.list_named_sensors(name));
+    }
+    Ok(sensors)
 }
 
 /// Returns the station called `name`.

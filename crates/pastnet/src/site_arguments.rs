@@ -93,7 +93,7 @@ impl ArchiveArguments {
     ) -> Result<(Archive, Arc<Registry>)> {
         let mut registry = match self.root {
             Some(root) => Registry::new(root),
-            None => Deployment::open(deployment_directory)?.load_registry()?,
+            None => Deployment::open(deployment_directory)?.load_published_registry()?,
         };
         let archive = Archive::open(location, registry.fingerprint())?;
         registry.insert_all(

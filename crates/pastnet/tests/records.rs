@@ -213,30 +213,10 @@ fn retirement_is_logged_and_can_be_withdrawn() {
     assert_eq!(get_counts(), (2, 8));
 }
 
-/// Returns a machine with the keys and records of `cluster`, and none of its stations.
-fn create_laptop(cluster: &Cluster) -> Cluster {
-    let laptop = Cluster::create_empty();
-    for name in [
-        "deployment.toml",
-        "registry",
-        "coverage",
-        "reader.key",
-        "operator/operator.key",
-        "authority/authority.key",
-        "root/root.key",
-    ] {
-        let [source, target] =
-            [cluster, &laptop].map(|machine| machine.get_path("deployment").join(name));
-        fs::create_dir_all(target.parent().unwrap()).unwrap();
-        fs::copy(source, target).unwrap();
-    }
-    laptop
-}
-
 #[test]
 fn offline_addition_never_takes_a_published_id() {
     let office = Cluster::start(7, 1, &FAST_PARAMETERS);
-    let laptop = create_laptop(&office);
+    let laptop = office.create_second_machine();
     let add_sensor = |machine: &Cluster, name: &str, options: &[&str]| {
         fs::write(
             machine.get_path("new.csv"),

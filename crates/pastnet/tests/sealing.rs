@@ -146,3 +146,50 @@ fn cell_that_lost_every_station_is_restored_from_the_archive() {
     assert!(cluster.run_ok(&["restore"]).starts_with("Restored 1 of"));
     cluster.assert_all_verified(&history);
 }
+
+#[test]
+fn restore_sends_known_records_to_each_cell_that_has_a_quorum() {
+    let office = Cluster::start(14, 2, &PARAMETERS);
+    let vault = office.create_second_machine();
+    let registry = office.open_deployment().load_registry().unwrap();
+    let list_members = |cell| {
+        let members = registry.get_members(CellId(cell)).unwrap().iter();
+        Vec::from_iter(members.map(|it| registry.get_station(it.station).unwrap().name.as_str()))
+    };
+    let (id, sensor) = registry.list_cell_sensors(CellId(1)).next().unwrap();
+    let time = "2020-01-01T00:00:00Z";
+    office.run_ok(&[
+        "declare",
+        "--sensor",
+        &sensor.name,
+        "--at",
+        time,
+        "--reason",
+        "Stolen",
+        "--yes",
+    ]);
+    let location = office.get_path("archive");
+    std::fs::create_dir(&location).unwrap();
+    let location = location.to_str().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let archive = Archive::open(location, registry.fingerprint()).unwrap();
+        let registry = office.open_deployment().load_registry().unwrap();
+        archive.save_registry(&registry).await.unwrap();
+    });
+    (list_members(1).iter()).for_each(|name| office.kill_station(name));
+    let recovery = ["recover-cell", "--reason", "flood", "--yes", "--lost"];
+    vault.run_ok(&[&recovery[..], &list_members(1)].concat());
+    let records = vault.open_deployment().load_registry().unwrap();
+    let records = Vec::from_iter(records.list_records().cloned());
+    office.open_deployment().save_records(&records).unwrap();
+    (list_members(0)[..3].iter()).for_each(|name| office.kill_station(name));
+
+    let error = office.run_failing(&["restore", "--archive", location]);
+    assert!(
+        error.contains("1 cells were not restored:\ncell 0"),
+        "{error}"
+    );
+    vault.run_command(&["log", "--sensor", &sensor.name]);
+    let registry = vault.open_deployment().load_registry().unwrap();
+    assert!(registry.get_compromise_time_ms(id).is_some());
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use pastnet_archive::Archive;
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_deployment::{Succession, get_exposure_limit};
+use pastnet_deployment::{Change, Succession, get_exposure_limit};
 use pastnet_evidence::SignatureVerifier;
 use pastnet_protocol::CellId;
 use pastnet_storage::{
@@ -22,33 +22,31 @@ impl Session {
             .runtime
             .block_on(async { Archive::open(location, self.deployment.get_root_fingerprint()) })?;
         let archived_registry = self.runtime.block_on(archive.load_registry())?;
-        self.client.merge_registry(&archived_registry.into());
+        self.client.merge_archived_records(&archived_registry);
         Ok(archive)
     }
 
-    /// Lists the archived segments of `cell` in the catalogs of the new stations `names`, which
+    /// Commits `change` with the archived segments of `cell` in the catalogs of its new stations, which
     /// then refuse the reads that need one until it is restored. They also get the archive's
     /// version 1 `.unsigned` files, which a running station cannot authenticate.
-    pub(crate) fn prepare_successor_stores(
+    pub(crate) fn commit_with_catalogs(
         &self,
+        change: Change,
         archive: &Archive,
         cell: CellId,
-        names: &[String],
     ) -> Result<()> {
         let ids = self
             .runtime
             .block_on(archive.list_segments(cell, 0..u64::MAX))?;
         let legacy_files = self.runtime.block_on(archive.read_legacy_segments(cell))?;
         let directory = get_segment_directory(cell);
-        for name in names {
-            let data =
-                OsFileSystem::open(self.deployment.open_station(name)?.get_data_directory())?;
+        self.commit_prepared_change(change, |station| {
+            let data = OsFileSystem::open(station.get_data_directory())?;
             for (path, bytes) in &legacy_files {
                 data.replace_file(&format!("{directory}/{path}"), bytes)?;
             }
-            SegmentStore::open(Arc::new(data), &directory).add_to_catalog(&ids)?;
-        }
-        Ok(())
+            Ok(SegmentStore::open(Arc::new(data), &directory).add_to_catalog(&ids)?)
+        })
     }
 
     /// Adds the archived seals and unsealable certificates of `cell` to the history of each lost station.

@@ -7,7 +7,7 @@ use anyhow::Result;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Record, Registry};
+use pastnet_evidence::{Record, RecordBody, Registry};
 use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -58,13 +58,14 @@ impl Session {
             // Another machine may have used a station id meanwhile.
             self.try_refresh_all_cells();
         }
-        self.commit_change(procedure.sign_recovery(cell, &successions)?)?;
+        let change = procedure.sign_recovery(cell, &successions)?;
+        match &archive {
+            Some(archive) => self.commit_with_catalogs(change, archive, cell)?,
+            None => self.commit_change(change)?,
+        }
         let names: Vec<String> = (successions.into_iter())
             .map(|succession| succession.successor.name)
             .collect();
-        if let Some(archive) = &archive {
-            self.prepare_successor_stores(archive, cell, &names)?;
-        }
         self.block_on(OperatorEnvironment::publish_changes(self, &[cell]))?;
         Ok(names)
     }
@@ -111,22 +112,20 @@ impl OperatorEnvironment for Session {
         self.commit_change(change)
     }
 
-    /// Tolerates that changes to other cells than `cells` stay queued.
+    /// Tolerates that other changes than those of the members of `cells` stay queued.
     async fn publish_changes(&self, cells: &[CellId]) -> Result<()> {
-        let Err(error) = self.publish_changes() else {
-            return Ok(());
-        };
         let registry = self.get_registry();
-        let changes = self.deployment.list_unpublished_changes()?;
-        let records = changes.iter().flat_map(|change| &change.records);
-        let mut affected_cells = records.flat_map(|record| registry.list_affected_cells(record));
-        if changes.is_empty()
-            || cells.is_empty()
-            || affected_cells.any(|cell| cells.contains(&cell))
-        {
-            return Err(error);
-        }
-        tracing::warn!("{error:#}");
-        Ok(())
+        let is_required = |record: &Record| {
+            let retires_station = match record.get_body() {
+                RecordBody::Revocation(body) => {
+                    (registry.list_stations()).any(|it| it.transport_key == body.key)
+                }
+                body => !body.get_slot_changes().is_empty(),
+            };
+            let affected_cells = registry.list_affected_cells(record);
+            retires_station
+                && (cells.is_empty() || affected_cells.iter().any(|it| cells.contains(it)))
+        };
+        self.publish_required_changes(is_required, cells).map(drop)
     }
 }

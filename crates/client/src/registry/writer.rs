@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use pastnet_evidence::read::{Refusal, Request, Response, TARGET_RESPONSE_BYTES};
-use pastnet_evidence::{Record, RecordBody, Registry, Scope};
+use pastnet_evidence::{Record, RecordBody, Registry, Scope, list_station_cells};
 use pastnet_protocol::{CellId, StationId};
 
 use super::list_member_stations;
@@ -22,15 +22,16 @@ struct Upload {
 }
 
 /// Sends records to every station that holds their scope, and succeeds once `q` slots of each
-/// affected cell have stored them durably. Gossip brings them to the stations that did not answer.
+/// affected cell, or else of any one cell, have stored them durably. Gossip brings them to the stations that did not answer.
 pub struct RegistryWriter {
     registry: Arc<Registry>,
     options: ReaderOptions,
     /// The tag is the station and the number of records in the request.
     requests: RequestTable<(StationId, usize)>,
     uploads: BTreeMap<StationId, Upload>,
-    /// Each of these member lists needs a quorum.
+    /// Each of these member lists needs a quorum, or any one of them if `is_any_cell_enough`.
     member_lists: BTreeSet<(CellId, Vec<StationId>)>,
+    is_any_cell_enough: bool,
     deadline: Option<QuorumDeadline>,
     now_ms: u64,
     result: Option<Result<(), ClientError>>,
@@ -53,6 +54,7 @@ impl RegistryWriter {
             requests: RequestTable::with_priority(true),
             uploads: BTreeMap::new(),
             member_lists: BTreeSet::new(),
+            is_any_cell_enough: false,
             deadline: None,
             now_ms: 0,
             result: None,
@@ -62,6 +64,15 @@ impl RegistryWriter {
             Err(error) => writer.result = Some(Err(error)),
         }
         writer
+    }
+
+    /// Returns this operation for records that need a quorum of `cell` only. The others still receive them.
+    pub fn with_required_cell(self, cell: CellId) -> Self {
+        Self {
+            member_lists: [(cell, list_member_stations(&self.registry, cell))].into(),
+            is_any_cell_enough: false,
+            ..self
+        }
     }
 
     /// Returns the result once it is known. After a success the operation may still be driven, to
@@ -93,10 +104,15 @@ impl RegistryWriter {
 
     fn plan_uploads(&mut self, previous_registry: &Registry, records: Vec<Record>) {
         let registry = &*self.registry;
-        let cells: BTreeSet<CellId> = records
+        let mut cells: BTreeSet<CellId> = records
             .iter()
             .flat_map(|record| list_required_cells(registry, record))
             .collect();
+        // The records are about stations without slots. They are global, so every cell receives them.
+        if cells.is_empty() && !records.is_empty() {
+            self.is_any_cell_enough = true;
+            cells.extend(registry.list_cells());
+        }
         for cell in cells {
             let members = list_member_stations(registry, cell);
             // A reader that has not seen a replacement still asks the previous members.
@@ -177,7 +193,7 @@ impl RegistryWriter {
 
     fn compute_result(&self, deadline: QuorumDeadline) -> Option<Result<(), ClientError>> {
         let quorum_size = self.registry.parameters().quorum.size();
-        let mut is_complete = true;
+        let (mut incomplete_count, mut errors) = (0, Vec::new());
         for (cell, members) in &self.member_lists {
             let failures = members.iter().filter_map(|station| {
                 let upload = self
@@ -187,18 +203,21 @@ impl RegistryWriter {
                 Some((*station, upload.failure_cause.as_deref()))
             });
             if members.len() - failures.clone().count() < quorum_size {
-                is_complete = false;
+                incomplete_count += 1;
                 let failed = failures.clone().filter(|(_, cause)| cause.is_some());
                 if deadline.has_passed(self.now_ms, members.len() - failed.count() < quorum_size) {
-                    return Some(Err(ClientError::new_no_quorum(
-                        &self.registry,
-                        *cell,
-                        failures,
-                    )));
+                    errors.push(ClientError::new_no_quorum(&self.registry, *cell, failures));
                 }
             }
         }
-        is_complete.then_some(Ok(()))
+        let spare_count = match self.is_any_cell_enough {
+            true => self.member_lists.len().saturating_sub(1),
+            false => 0,
+        };
+        match errors.len() > spare_count {
+            true => Some(Err(errors.swap_remove(0))),
+            false => (incomplete_count <= spare_count).then_some(Ok(())),
+        }
     }
 }
 
@@ -241,19 +260,13 @@ impl Operation for RegistryWriter {
 
 /// Returns the cells that need a quorum for `record`.
 fn list_required_cells(registry: &Registry, record: &Record) -> Vec<CellId> {
-    // A station definition changes no verdict, and a cell without a quorum may be waiting for it.
-    if matches!(
-        record.get_body(),
-        RecordBody::Stations(_) | RecordBody::AddressChange(_)
-    ) {
-        return Vec::new();
+    match record.get_body() {
+        RecordBody::Stations(stations) => (stations.iter())
+            .flat_map(|station| list_station_cells(registry, station.id))
+            .collect(),
+        RecordBody::AddressChange(change) => list_station_cells(registry, change.station),
+        _ => registry.list_affected_cells(record),
     }
-    let mut cells = registry.list_affected_cells(record);
-    // The declaration of a station without slots must still be stored somewhere.
-    if cells.is_empty() {
-        cells.extend(registry.list_cells().first());
-    }
-    cells
 }
 
 /// Puts each record's dependencies in front of it, since a station rejects a record whose

@@ -14,7 +14,7 @@ pub const MAX_BACKHAUL_ADDRESSES: usize = 4;
 const MAX_ADDRESS_BYTES: usize = 259;
 
 /// A base station. A later definition may change everything but `signing_root`, on which the
-/// station's past signatures depend. If its entry is withheld, only `id` and `signing_root` are
+/// station's past signatures depend; [`crate::Registry`] keeps the root that holds a slot. If its entry is withheld, only `id` and `signing_root` are
 /// known, and `name` is `#` and the id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Station {

@@ -221,7 +221,7 @@ impl Registry {
         let scopes = [Scope::Global, Scope::Cell(cell)].into_iter();
         let records = scopes.flat_map(|scope| self.list_scope_records(scope));
         records.filter(move |record| {
-            record.get_body().needs_stored_time()
+            (record.get_body().needs_stored_time() || self.awaits_sensor_attestation(record))
                 && self.is_record_in_force(record)
                 && self.get_stored_time_ms(record, cell).is_none()
         })

@@ -61,41 +61,37 @@ pub(super) struct Membership {
     pub(super) records: Vec<Record>,
     pub(super) members: Vec<Member>,
     pub(super) tenures: Vec<Tenure>,
+    /// For each of `tenures`, the issue time of the record that started it.
+    tenure_times_ms: Vec<u64>,
 }
 
 impl Membership {
     pub(super) fn derive(cell: CellId, mut records: Vec<Record>) -> Self {
         records.sort_by_key(Record::get_precedence);
         let mut membership = Self::default();
-        let definition = records
-            .iter()
-            .rev()
-            .find_map(|record| match record.get_body() {
-                RecordBody::Cells(cells) => cells.iter().find(|definition| definition.id == cell),
-                _ => None,
-            });
-        for (slot, &station) in definition
-            .iter()
-            .flat_map(|cell| &cell.stations)
-            .enumerate()
-        {
-            let member = Member {
-                station,
-                generation: 0,
-                since_ms: 0,
-            };
-            membership.members.push(member);
-            membership.start_tenure(SlotId(slot as u8), member);
+        let definition = (records.iter().rev())
+            .find_map(|record| Some((record, find_cell_stations(record, cell)?)));
+        if let Some((record, stations)) = definition {
+            for (slot, &station) in stations.iter().enumerate() {
+                let member = Member {
+                    station,
+                    generation: 0,
+                    since_ms: 0,
+                };
+                membership.members.push(member);
+                membership.start_tenure(record, SlotId(slot as u8), member);
+            }
         }
         // Of two changes to one slot and generation the later record applies, so that the root
         // key can reissue a replacement with more listed roots.
-        let mut changes: Vec<&SlotChange> = (records.iter().rev())
-            .flat_map(|record| record.get_body().get_slot_changes())
-            .collect();
-        changes.sort_by_key(|change| (change.generation, change.slot));
-        for change in changes {
+        let mut changes = Vec::from_iter(records.iter().rev().flat_map(|record| {
+            let changes = record.get_body().get_slot_changes().iter();
+            changes.map(move |change| (record, change))
+        }));
+        changes.sort_by_key(|(_, change)| (change.generation, change.slot));
+        for (record, change) in changes {
             if let Some(roots) = collect_listed_roots(change, &records) {
-                membership.apply_change(change, roots);
+                membership.apply_change(record, change, roots);
             }
         }
         Self {
@@ -104,8 +100,27 @@ impl Membership {
         }
     }
 
+    /// Iterates over the records of `cell` that give `station` a slot, and yields for each whether it
+    /// is without effect, and its issue time.
+    pub(super) fn list_slot_times(
+        &self,
+        cell: CellId,
+        station: StationId,
+    ) -> impl Iterator<Item = (bool, u64)> {
+        let index = (self.tenures.iter()).position(|tenure| tenure.station == station);
+        let tenure_time_ms = index.map(|index| self.tenure_times_ms[index]);
+        let gives_slot = move |record: &&Record| {
+            let mut changes = record.get_body().get_slot_changes().iter();
+            changes.any(|change| change.station == station)
+                || find_cell_stations(record, cell).is_some_and(|ids| ids.contains(&station))
+        };
+        let times_ms = (self.records.iter().filter(gives_slot)).map(Record::get_issued_at_ms);
+        times_ms.map(move |time_ms| (Some(time_ms) != tenure_time_ms, time_ms))
+    }
+
     fn start_tenure(
         &mut self,
+        record: &Record,
         slot: SlotId,
         Member {
             station,
@@ -113,6 +128,7 @@ impl Membership {
             since_ms,
         }: Member,
     ) {
+        self.tenure_times_ms.push(record.get_issued_at_ms());
         self.tenures.push(Tenure {
             slot,
             generation,
@@ -125,7 +141,7 @@ impl Membership {
         });
     }
 
-    fn apply_change(&mut self, change: &SlotChange, roots: BTreeSet<Hash>) {
+    fn apply_change(&mut self, record: &Record, change: &SlotChange, roots: BTreeSet<Hash>) {
         if self
             .tenures
             .iter()
@@ -156,8 +172,17 @@ impl Membership {
             since_ms: change.since_ms,
         };
         self.members[usize::from(change.slot)] = member;
-        self.start_tenure(change.slot, member);
+        self.start_tenure(record, change.slot, member);
     }
+}
+
+/// Returns the first holders of the slots of `cell`, if `record` defines it.
+fn find_cell_stations(record: &Record, cell: CellId) -> Option<&[StationId]> {
+    let RecordBody::Cells(cells) = record.get_body() else {
+        return None;
+    };
+    let definition = cells.iter().find(|definition| definition.id == cell)?;
+    Some(&definition.stations)
 }
 
 /// Returns `None` while `records` lack one of the root lists of `change`.

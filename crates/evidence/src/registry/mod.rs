@@ -155,7 +155,7 @@ impl Registry {
                 self.migration_ms = Some(issued_at_ms.min(self.migration_ms.unwrap_or(u64::MAX)));
             }
             RecordBody::Revocation(revocation) => {
-                self.rebuild_sensor_tables(&revocation.key);
+                self.rebuild_sensor_tables(|_, record| *record.get_signer() == revocation.key);
                 for station in Vec::from_iter(self.list_stations().map(|station| station.id)) {
                     self.update_addresses(station);
                 }
@@ -163,6 +163,7 @@ impl Registry {
             RecordBody::AddressChange(change) => self.update_addresses(change.station),
             RecordBody::Stations(stations) => {
                 self.stations.add_record(record, stations);
+                self.resolve_station_collisions();
                 (stations.iter()).for_each(|station| self.update_addresses(station.id));
             }
             RecordBody::Cells(cells) => {
@@ -172,7 +173,23 @@ impl Registry {
             RecordBody::RootList(list) => self.apply_membership(list.cell, record),
             RecordBody::Recovery(recovery) => self.apply_membership(recovery.cell, record),
             RecordBody::Sensors(batch) => self.apply_sensors(batch.first_sensor.cell(), record),
+            RecordBody::Attestation(attestation) => {
+                self.apply_attested_sensors(&attestation.records)
+            }
             _ => {}
+        }
+        // These can void an attestation, or list a void one.
+        if matches!(
+            body,
+            RecordBody::Cells(_)
+                | RecordBody::Replacement(_)
+                | RecordBody::RootList(_)
+                | RecordBody::Recovery(_)
+                | RecordBody::Migration(_)
+        ) {
+            self.rebuild_sensor_tables(|registry, record| {
+                (registry.index.get_latest(Topic::StoredTime(record.id()))).is_some()
+            });
         }
         // These can be frequent, and change no description.
         if !matches!(
@@ -268,17 +285,12 @@ impl Registry {
         ids.extend(membership_records.into_iter().flatten().map(Record::id));
         let stations = self.list_tenures(cell).iter().map(|tenure| tenure.station);
         let station_records =
-            (stations.clone()).filter_map(|station| self.stations.get_record(station));
+            (stations.clone()).flat_map(|station| self.stations.list_records(station));
         let table = self.sensor_tables.get(&cell).into_iter();
         let definitions = table.flat_map(|table| table.list_covering_records(sensors));
         let site_lists =
             (sensors.iter()).flat_map(|sensor| self.index.list_records(Topic::SiteList(*sensor)));
-        ids.extend(
-            station_records
-                .chain(definitions)
-                .chain(site_lists)
-                .map(Record::id),
-        );
+        ids.extend(station_records.chain(site_lists).map(Record::id));
         let sensor_records = sensors.iter().flat_map(|sensor| {
             (self.list_sensor_declarations(*sensor).iter())
                 .chain(self.list_service_end_records(Device::Sensor(*sensor)))
@@ -286,6 +298,7 @@ impl Registry {
                 .chain(self.list_all_series_records(*sensor))
         });
         let parents = sensor_records
+            .chain(definitions)
             .chain(stations.flat_map(|station| self.list_station_declarations(station)))
             .chain(self.index.list_records(Topic::DeliveryLimit));
         for id in parents.map(Record::id) {

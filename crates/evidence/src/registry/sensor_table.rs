@@ -6,16 +6,25 @@ use std::hash::{BuildHasher, RandomState};
 use pastnet_protocol::SensorId;
 
 use super::Registry;
-use crate::{Record, RecordBody, Sensor, SensorBatch};
+use crate::{Hash, Record, RecordBody, Sensor, SensorBatch};
 
-/// Which batch defines a sensor. The latest root-signed one applies. Without one, all effective
-/// operator batches must agree, so that a stolen operator key cannot relabel readings.
+/// What a batch rests on, in ascending order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Authority {
+    Operator,
+    /// An operator's batch that the cell has attested. Any two quorums share an honest slot, which
+    /// endorses no batch that another contradicts, so attested batches agree.
+    Attestation,
+    Root,
+}
+
+/// Which batch defines a sensor. Only the effective batches of the highest authority count. Of the
+/// root key's the latest applies. Others must agree, so that a stolen key cannot relabel readings.
 #[derive(Clone, Copy, Debug)]
 enum SensorDefinition {
     Missing,
-    ByRoot(u32),
-    ByOperator(u32),
-    Ambiguous,
+    Defined(Authority, u32),
+    Ambiguous(Authority),
 }
 
 /// The sensors of one cell.
@@ -25,6 +34,8 @@ pub(super) struct SensorTable {
     records: Vec<Record>,
     /// By sensor number; the values index `records`.
     definitions: Vec<SensorDefinition>,
+    /// The index in `records` of each record id.
+    indices: HashMap<Hash, u32>,
 }
 
 fn get_batch(record: &Record) -> &SensorBatch {
@@ -42,10 +53,8 @@ impl SensorTable {
 
     pub fn get_sensor(&self, number: usize) -> Option<&Sensor> {
         match *self.definitions.get(number)? {
-            SensorDefinition::ByRoot(index) | SensorDefinition::ByOperator(index) => {
-                self.get_entry(index, number)
-            }
-            SensorDefinition::Missing | SensorDefinition::Ambiguous => None,
+            SensorDefinition::Defined(_, index) => self.get_entry(index, number),
+            SensorDefinition::Missing | SensorDefinition::Ambiguous(_) => None,
         }
     }
 
@@ -78,16 +87,33 @@ impl SensorTable {
         ends.max().unwrap_or(0) as u32
     }
 
-    pub fn is_defined_by_operator(&self, number: usize) -> bool {
-        matches!(self.definitions[number], SensorDefinition::ByOperator(_))
+    /// Returns the authority of the definition of `number`, if it has one.
+    pub fn get_authority(&self, number: usize) -> Option<Authority> {
+        match *self.definitions.get(number)? {
+            SensorDefinition::Defined(authority, _) => Some(authority),
+            SensorDefinition::Missing | SensorDefinition::Ambiguous(_) => None,
+        }
     }
 
-    pub fn add_record(&mut self, record: &Record, is_root: bool, is_effective: bool) {
-        let index = self.records.len() as u32;
-        self.records.push(record.clone());
-        if !is_effective {
+    /// Returns whether each entry of `batch` is the definition of its sensor, and some entry rests on
+    /// an operator key alone.
+    pub fn needs_attestation(&self, batch: &SensorBatch) -> bool {
+        let mut entries = batch.get_numbers().zip(&batch.sensors);
+        (batch.get_numbers()).any(|number| self.get_authority(number) == Some(Authority::Operator))
+            && entries.all(|(number, entry)| {
+                self.get_authority(number).is_some() && self.get_sensor(number) == entry.as_ref()
+            })
+    }
+
+    /// Adds `record`, or raises its authority. `authority` is `None` unless it is effective.
+    pub fn add_record(&mut self, record: &Record, authority: Option<Authority>) {
+        let index = *self.indices.entry(record.id()).or_insert_with(|| {
+            self.records.push(record.clone());
+            self.records.len() as u32 - 1
+        });
+        let Some(authority) = authority else {
             return;
-        }
+        };
         let numbers = get_batch(record).get_numbers();
         self.definitions.resize(
             self.definitions.len().max(numbers.end),
@@ -95,20 +121,21 @@ impl SensorTable {
         );
         for number in numbers {
             self.definitions[number] = match self.definitions[number] {
-                SensorDefinition::ByRoot(current)
-                    if !is_root
-                        || !super::supersedes(record, self.records.get(current as usize)) =>
+                SensorDefinition::Defined(other, _) if other > authority => continue,
+                SensorDefinition::Ambiguous(other) if other >= authority => continue,
+                SensorDefinition::Defined(Authority::Root, current)
+                    if !super::supersedes(record, self.records.get(current as usize)) =>
                 {
                     continue;
                 }
-                _ if is_root => SensorDefinition::ByRoot(index),
-                SensorDefinition::Missing => SensorDefinition::ByOperator(index),
-                SensorDefinition::ByOperator(current)
-                    if self.get_entry(current, number) == self.get_entry(index, number) =>
+                SensorDefinition::Defined(other, current)
+                    if other == authority
+                        && authority != Authority::Root
+                        && self.get_entry(current, number) != self.get_entry(index, number) =>
                 {
-                    continue;
+                    SensorDefinition::Ambiguous(authority)
                 }
-                _ => SensorDefinition::Ambiguous,
+                _ => SensorDefinition::Defined(authority, index),
             };
         }
     }

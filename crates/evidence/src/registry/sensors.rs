@@ -1,5 +1,6 @@
 //! What the records say about sensors: their descriptions over time, their sites, their service and their compromise.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
@@ -7,7 +8,7 @@ use pastnet_protocol::{CellId, SensorId};
 
 use super::index::Topic;
 use super::sensor_history::{SensorHistories, SensorHistory};
-use super::sensor_table::{SensorIndex, SensorTable};
+use super::sensor_table::{Authority, SensorIndex};
 use super::series::{StoredSeriesRecord, resolve_records};
 use super::{Registry, SensorChange};
 use crate::{CompromiseProof, Device, EndOfService, Hash, Record, RecordBody, Sensor, Site};
@@ -21,27 +22,61 @@ pub(super) struct SensorViews {
 
 impl Registry {
     pub(super) fn apply_sensors(&mut self, cell: CellId, record: &Record) {
-        let is_root = self.is_root_key(record.get_signer());
-        let is_effective = self.is_record_effective(record);
+        let authority = self.is_record_effective(record).then(|| {
+            if self.is_root_key(record.get_signer()) {
+                Authority::Root
+            } else if self.get_stored_time_ms(record, cell).is_some() {
+                Authority::Attestation
+            } else {
+                Authority::Operator
+            }
+        });
         let table = self.sensor_tables.entry(cell).or_default();
-        Arc::make_mut(table).add_record(record, is_root, is_effective);
+        Arc::make_mut(table).add_record(record, authority);
     }
 
-    /// Derives again the tables that hold a record signed by `revoked_key`.
-    pub(super) fn rebuild_sensor_tables(&mut self, revoked_key: &[u8; 32]) {
-        let is_affected = |_: &CellId, table: &mut Arc<SensorTable>| {
-            table
-                .list_records()
-                .iter()
-                .any(|record| record.get_signer() == revoked_key)
-        };
-        let affected: Vec<_> = self.sensor_tables.extract_if(.., is_affected).collect();
-        for (cell, table) in affected {
+    /// Raises the authority of the sensor records among `ids`, which a cell has attested.
+    pub(super) fn apply_attested_sensors(&mut self, ids: &[Hash]) {
+        for id in ids {
+            if let Some(record) = self.records.get(id).cloned()
+                && let RecordBody::Sensors(batch) = record.get_body()
+            {
+                self.apply_sensors(batch.first_sensor.cell(), &record);
+            }
+        }
+    }
+
+    /// Derives again the tables that hold a record for which `is_affected` returns true.
+    pub(super) fn rebuild_sensor_tables(&mut self, is_affected: impl Fn(&Self, &Record) -> bool) {
+        let mut tables = self.sensor_tables.clone();
+        tables.retain(|_, table| (table.list_records().iter()).any(|it| is_affected(self, it)));
+        for (cell, table) in tables {
+            self.sensor_tables.remove(&cell);
             table
                 .list_records()
                 .iter()
                 .for_each(|record| self.apply_sensors(cell, record));
         }
+    }
+
+    /// Returns whether `record` defines sensors that its cell is still to attest. A cell attests no
+    /// definition that another contradicts.
+    pub(super) fn awaits_sensor_attestation(&self, record: &Record) -> bool {
+        let RecordBody::Sensors(batch) = record.get_body() else {
+            return false;
+        };
+        (self.sensor_tables.get(&batch.first_sensor.cell()))
+            .is_some_and(|table| table.needs_attestation(batch))
+    }
+
+    fn get_sensor_authority(&self, sensor: SensorId) -> Option<Authority> {
+        (self.sensor_tables.get(&sensor.cell())?).get_authority(sensor.number() as usize)
+    }
+
+    /// Returns whether the definition of `sensor` is root-signed or attested, so that no operator's
+    /// definition of its number can displace it.
+    pub fn is_sensor_confirmed(&self, sensor: SensorId) -> bool {
+        self.get_sensor_authority(sensor) > Some(Authority::Operator)
     }
 
     /// Returns the definition of `sensor` before any amendment, or `None` if it has none or
@@ -86,18 +121,18 @@ impl Registry {
             .get_or_init(|| SensorIndex::new(self))
     }
 
-    /// Returns the id of the sensor called `name`. Of several, a root-signed one is preferred,
-    /// and then the lowest id.
+    /// Returns the first of [`Self::list_named_sensors`].
     pub fn find_sensor(&self, name: &str) -> Option<SensorId> {
-        let is_by_operator = |id: &SensorId| {
-            self.sensor_tables[&id.cell()].is_defined_by_operator(id.number() as usize)
-        };
-        (self.get_sensor_index().list_name_candidates(name))
-            .filter(|id| {
-                self.get_sensor(*id)
-                    .is_some_and(|sensor| sensor.name == name)
-            })
-            .min_by_key(is_by_operator)
+        self.list_named_sensors(name).first().copied()
+    }
+
+    /// Returns the sensors called `name`: the root-signed ones, the attested ones and the others, each
+    /// by id. There are several if machines added one name to different cells at the same time.
+    pub fn list_named_sensors(&self, name: &str) -> Vec<SensorId> {
+        let mut sensors = Vec::from_iter(self.get_sensor_index().list_name_candidates(name));
+        sensors.retain(|id| (self.get_sensor(*id)).is_some_and(|sensor| sensor.name == name));
+        sensors.sort_by_key(|id| Reverse(self.get_sensor_authority(*id)));
+        sensors
     }
 
     /// Returns the sensors that have served at `site`, in order of installation.

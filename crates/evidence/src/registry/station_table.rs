@@ -6,9 +6,9 @@ use std::sync::Arc;
 use pastnet_protocol::StationId;
 
 use super::supersedes;
-use crate::{Record, RecordBody, Station};
+use crate::{Hash, Record, RecordBody, Station};
 
-/// The latest definition of a station.
+/// One definition of a station.
 #[derive(Clone, Debug)]
 struct StationDefinition {
     record: Record,
@@ -26,6 +26,10 @@ impl StationDefinition {
         }
     }
 
+    fn get_root(&self) -> &Hash {
+        &self.get_original().signing_root
+    }
+
     fn get_station(&self) -> &Station {
         self.moved.as_deref().unwrap_or_else(|| self.get_original())
     }
@@ -33,26 +37,84 @@ impl StationDefinition {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct StationTable {
+    /// The definitions that apply.
     definitions: BTreeMap<StationId, StationDefinition>,
+    /// All definitions, in ascending order of precedence.
+    candidates: BTreeMap<StationId, Vec<StationDefinition>>,
+    /// For each id that has several signing roots, the definitions that were issued with a slot.
+    slot_holders: BTreeMap<StationId, Vec<StationDefinition>>,
     /// Every station that any definition gave the key.
     transport_keys: HashMap<[u8; 32], BTreeSet<StationId>>,
 }
 
 impl StationTable {
-    /// Adds the `stations` that `record` defines. The caller then calls [`Self::set_addresses`].
+    /// Adds the `stations` that `record` defines. The caller then calls [`Self::select_definition`]
+    /// for each colliding id, and [`Self::set_addresses`].
     pub fn add_record(&mut self, record: &Record, stations: &[Station]) {
         for (index, station) in stations.iter().enumerate() {
             let holders = self.transport_keys.entry(station.transport_key);
             holders.or_default().insert(station.id);
-            if supersedes(record, self.get_record(station.id)) {
-                let definition = StationDefinition {
-                    record: record.clone(),
-                    index,
-                    moved: None,
-                };
-                self.definitions.insert(station.id, definition);
+            let definition = StationDefinition {
+                record: record.clone(),
+                index,
+                moved: None,
+            };
+            if (self.get_station(station.id))
+                .is_some_and(|other| other.signing_root != station.signing_root)
+            {
+                self.slot_holders.entry(station.id).or_default();
             }
+            if supersedes(record, self.get_record(station.id)) {
+                self.definitions.insert(station.id, definition.clone());
+            }
+            let candidates = self.candidates.entry(station.id).or_default();
+            candidates.push(definition);
+            candidates.sort_by_key(|candidate| candidate.record.get_precedence());
         }
+    }
+
+    /// Returns the ids that have definitions with different signing roots.
+    pub fn list_colliding_ids(&self) -> Vec<StationId> {
+        self.slot_holders.keys().copied().collect()
+    }
+
+    /// Selects among the definitions of the colliding id `station`. `slot_times_ms` has the issue
+    /// times of the records that give it a slot, in order of preference. One change defines a station
+    /// and its slot at one time, so the latest definition with the root of that change applies.
+    pub fn select_definition(&mut self, station: StationId, slot_times_ms: &[u64]) {
+        let candidates = &self.candidates[&station];
+        let holders = slot_times_ms.iter().flat_map(|time_ms| {
+            (candidates.iter()).filter(|candidate| candidate.record.get_issued_at_ms() == *time_ms)
+        });
+        let holders = Vec::from_iter(holders.cloned());
+        let selected = candidates.iter().rfind(|candidate| {
+            (holders.first()).is_none_or(|holder| holder.get_root() == candidate.get_root())
+        });
+        self.definitions
+            .extend(selected.map(|definition| (station, definition.clone())));
+        self.slot_holders.insert(station, holders);
+    }
+
+    /// Iterates over the definition of `station` that applies, and those of its id that were issued
+    /// with a slot.
+    fn list_valid_definitions(
+        &self,
+        station: StationId,
+    ) -> impl Iterator<Item = &StationDefinition> {
+        let holders = self.slot_holders.get(&station).into_iter().flatten();
+        self.definitions.get(&station).into_iter().chain(holders)
+    }
+
+    /// Iterates over the roots under which a signature of `station` is valid.
+    pub fn list_signing_roots(&self, station: StationId) -> impl Iterator<Item = &Hash> {
+        self.list_valid_definitions(station)
+            .map(StationDefinition::get_root)
+    }
+
+    /// Iterates over the records that determine the definition and the signing roots of `station`.
+    pub fn list_records(&self, station: StationId) -> impl Iterator<Item = &Record> {
+        self.list_valid_definitions(station)
+            .map(|definition| &definition.record)
     }
 
     /// Applies `change`, the latest effective address change of `station`, unless its definition is later.
@@ -69,7 +131,7 @@ impl StationTable {
             .map(|addresses| Arc::new(definition.get_original().clone().with_addresses(addresses)));
     }
 
-    /// Returns the record with the latest definition of `station`.
+    /// Returns the record with the definition of `station` that applies.
     pub fn get_record(&self, station: StationId) -> Option<&Record> {
         Some(&self.definitions.get(&station)?.record)
     }

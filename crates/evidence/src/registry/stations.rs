@@ -1,5 +1,6 @@
 //! What the records say about stations: their definitions, their slots, and which of their signatures count.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pastnet_protocol::{CellId, StationId};
@@ -30,6 +31,25 @@ impl Registry {
             .rfind(|record| self.is_record_effective(record))
             .cloned();
         self.stations.set_addresses(station, latest);
+    }
+
+    /// Selects again among the definitions of each id that has several signing roots. A tenure takes
+    /// precedence over a slot that another record overrides, and then the earlier one.
+    pub(super) fn resolve_station_collisions(&mut self) {
+        for station in self.stations.list_colliding_ids() {
+            let times = (self.memberships.iter())
+                .flat_map(|(cell, membership)| membership.list_slot_times(*cell, station));
+            let times_ms = BTreeSet::from_iter(times).into_iter();
+            let times_ms = Vec::from_iter(times_ms.map(|(_, time_ms)| time_ms));
+            self.stations.select_definition(station, &times_ms);
+            self.update_addresses(station);
+        }
+    }
+
+    /// Iterates over the roots under which a signature of `station` is valid. There are several only
+    /// if different stations were each issued with this id and a slot. They then count as one station.
+    pub fn list_signing_roots(&self, station: StationId) -> impl Iterator<Item = &Hash> {
+        self.stations.list_signing_roots(station)
     }
 
     /// Returns the definition of `station`, with its present addresses.
@@ -112,6 +132,7 @@ impl Registry {
         let membership = self.memberships.entry(cell).or_default();
         let records = membership.records.iter().chain([record]).cloned().collect();
         *membership = Arc::new(Membership::derive(cell, records));
+        self.resolve_station_collisions();
     }
 
     fn get_membership(&self, cell: CellId) -> Option<&Membership> {

@@ -132,10 +132,14 @@ impl SensorFilter {
 
     /// Returns the filter of the selected sensors' rows.
     pub fn create_series_filter(&self, catalog: &Catalog) -> ApiResult<SeriesFilter> {
-        let sensors = self.sensor.iter().map(|name| find_sensor(catalog, name));
+        let mut sensors = Vec::new();
+        for name in &self.sensor {
+            find_sensor(catalog, name)?;
+            sensors.extend(catalog.registry.list_named_sensors(name));
+        }
         Ok(SeriesFilter {
             sites: self.site.iter().cloned().collect(),
-            sensors: sensors.collect::<ApiResult<_>>()?,
+            sensors: sensors.into_iter().collect(),
             variables: self.variable.iter().cloned().collect(),
         })
     }

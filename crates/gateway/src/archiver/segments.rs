@@ -95,6 +95,12 @@ impl Archiver {
         ids: &[SegmentId],
         stations: &[StationId],
     ) -> Result<()> {
+        if !ids.is_empty() {
+            // A cell that has lost seals may have lost the declarations that taint their readings.
+            let client = &self.gateway.client;
+            client.merge_archived_records(&self.archive.load_registry().await?);
+            client.restore_records(cell, &[]).await?;
+        }
         let (mut stations, mut refused_count) = (stations.to_vec(), 0);
         let k = self.gateway.client.get_registry().parameters().quorum.k;
         for &id in ids {

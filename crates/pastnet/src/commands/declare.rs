@@ -18,7 +18,7 @@ use pastnet_protocol::{CellId, SensorId};
 use pastnet_table::{Row, Table, abbreviate};
 
 use crate::arguments::{DeploymentArgument, TypedTime, parse_reason};
-use crate::connection::{Connection, add_refresh_error, find_sensor, find_station};
+use crate::connection::{Connection, add_refresh_error, find_station, list_named_sensors};
 use crate::declaration::{
     confirm_records, describe_declaration, group_sensor_declarations, sign_records, submit_records,
 };
@@ -226,9 +226,9 @@ impl<'a> Input<'a> {
             (Some(table), Some(path)) => {
                 (self.resolve_rows(registry, table)).with_context(|| path.display().to_string())?
             }
-            _ => (arguments.sensors.iter())
-                .map(|name| Ok((find_sensor(registry, name)?, None)))
-                .collect::<Result<_>>()?,
+            _ => (list_named_sensors(registry, &arguments.sensors)?.into_iter())
+                .map(|sensor| (sensor, None))
+                .collect(),
         };
         let mut devices = Vec::from_iter(
             (sensors.into_iter()).map(|(sensor, at_ms)| (Device::Sensor(sensor), at_ms)),
@@ -314,21 +314,27 @@ impl<'a> Input<'a> {
                 .check_row_width(row)
                 .map_err(|error| error.to_string())?;
             let (line, name) = (row.line, row.get_cell(id_column));
-            let sensor = registry
-                .find_sensor(name)
-                .ok_or_else(|| format!("line {line}: sensor {name:?} is not in the registry"))?;
-            let parse_time = |index| {
-                let time = match row.get_cell(index).parse()? {
-                    TypedTime::Now(_) => self.read_at,
-                    time => time,
+            let sensors = registry.list_named_sensors(name);
+            if sensors.is_empty() {
+                return Err(format!(
+                    "line {line}: sensor {name:?} is not in the registry"
+                ));
+            }
+            let resolve_sensor = |sensor| {
+                let parse_time = |index| {
+                    let time = match row.get_cell(index).parse()? {
+                        TypedTime::Now(_) => self.read_at,
+                        time => time,
+                    };
+                    self.resolve_time(registry, Device::Sensor(sensor), time)
                 };
-                self.resolve_time(registry, Device::Sensor(sensor), time)
+                let at_ms = (at_column.map(parse_time).transpose())
+                    .map_err(|error| format!("line {line}: {error}"))?;
+                Ok((sensor, at_ms))
             };
-            let at_ms = (at_column.map(parse_time).transpose())
-                .map_err(|error| format!("line {line}: {error}"))?;
-            Ok((sensor, at_ms))
+            sensors.into_iter().map(resolve_sensor).collect()
         };
-        let results: Vec<Result<_, String>> = table.rows.iter().map(parse_row).collect();
+        let results: Vec<Result<Vec<_>, String>> = table.rows.iter().map(parse_row).collect();
         let errors: Vec<String> = results
             .iter()
             .filter_map(|result| result.as_ref().err())
@@ -341,6 +347,6 @@ impl<'a> Input<'a> {
                 errors[..errors.len().min(MAX_LISTED_ROWS)].join("\n")
             );
         }
-        Ok(results.into_iter().flatten().collect())
+        Ok(results.into_iter().flatten().flatten().collect())
     }
 }

@@ -20,7 +20,7 @@ use pastnet_verify::{Findings, Header};
 
 use crate::archive_location::find_gateway_archive;
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
-use crate::connection::{Connection, add_refresh_error, find_sensor};
+use crate::connection::{Connection, add_refresh_error, list_named_sensors};
 use crate::exhibit_list::{describe_exhibit, open_exhibit_list};
 use crate::site_arguments::{ArchiveArguments, SiteArguments};
 
@@ -96,8 +96,7 @@ pub struct Arguments {
 
 impl Arguments {
     fn find_sensors(&self, registry: &Registry) -> Result<Vec<SensorId>> {
-        let names = self.sensors.iter();
-        names.map(|name| find_sensor(registry, name)).collect()
+        list_named_sensors(registry, &self.sensors)
     }
 
     fn create_request(&self, registry: &Registry) -> Result<ExhibitRequest> {

@@ -13,7 +13,7 @@ use pastnet_protocol::SensorId;
 use serde_json::json;
 
 use crate::arguments::DeploymentArgument;
-use crate::connection::{Connection, add_refresh_error, find_sensor, find_station};
+use crate::connection::{Connection, add_refresh_error, find_station, list_named_sensors};
 use crate::declaration::{describe_declaration, describe_names, list_subject_names};
 use crate::record_id::format_short_id;
 use crate::series_record::describe_entry;
@@ -60,9 +60,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             registry.list_all_series_records(sensor),
         ]
     };
-    let find_sensor = |name| add_refresh_error(find_sensor(&registry, name), &refresh_result);
     let selected = match (&arguments.sensor, &arguments.site, &arguments.station) {
-        (Some(name), ..) => Some(list_sensor_records(find_sensor(name)?).to_vec()),
+        (Some(name), ..) => {
+            let sensors = list_named_sensors(&registry, std::slice::from_ref(name));
+            let sensors = add_refresh_error(sensors, &refresh_result)?;
+            Some(sensors.into_iter().flat_map(list_sensor_records).collect())
+        }
         (_, Some(site), _) => {
             let devices = registry.list_site_sensors(site);
             ensure!(!devices.is_empty(), "site {site:?} is not in the registry");

@@ -17,7 +17,7 @@ use pastnet_evidence::{Registry, Verdict};
 use pastnet_protocol::SensorId;
 
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
-use crate::connection::{Connection, add_refresh_error, find_sensor};
+use crate::connection::{Connection, add_refresh_error, list_named_sensors};
 use crate::declaration::describe_names;
 
 const EXAMPLES: &str = "\
@@ -131,10 +131,7 @@ fn write_file(
 }
 
 fn list_sensors(registry: &Registry, arguments: &Arguments) -> Result<Vec<SensorId>> {
-    let names = arguments.sensors.iter();
-    let mut sensors: Vec<SensorId> = names
-        .map(|name| find_sensor(registry, name))
-        .collect::<Result<_>>()?;
+    let mut sensors = list_named_sensors(registry, &arguments.sensors)?;
     if arguments.all {
         sensors.extend(registry.list_sensors().map(|(sensor, _)| sensor));
     }

@@ -12,7 +12,7 @@ use pastnet_protocol::SensorId;
 use pastnet_verify::read_header;
 
 use crate::arguments::DeploymentArgument;
-use crate::connection::{Connection, find_sensor};
+use crate::connection::{Connection, list_named_sensors};
 use crate::exhibit_list::open_exhibit_list;
 use crate::site_arguments::SiteArguments;
 
@@ -72,9 +72,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     );
     let sites = arguments.sites.list_sites(&registry)?;
     let registry = connection.refresh_selection(&arguments.sensors, &sites)?;
-    for name in &arguments.sensors {
-        sensors.push(find_sensor(&registry, name)?);
-    }
+    sensors.extend(list_named_sensors(&registry, &arguments.sensors)?);
     for site in sites {
         sensors.extend(registry.list_site_sensors(&site));
     }

@@ -46,16 +46,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "Restored {} of {} seals and {} registry records.",
         report.restored_count, report.seal_count, report.record_count
     );
-    ensure!(
-        report.failures.is_empty(),
-        "{} seals were not restored:\n{}",
-        report.failures.len(),
-        report.failures.join("\n")
-    );
-    ensure!(
-        report.certificate_failures.is_empty(),
-        "some certificates were not restored:\n{}",
-        report.certificate_failures.join("\n")
-    );
+    let mut messages = Vec::new();
+    for (subject, failures) in [
+        ("cells", &report.cell_failures),
+        ("seals", &report.failures),
+        ("checkpoints of certificates", &report.certificate_failures),
+    ] {
+        if !failures.is_empty() {
+            let (count, lines) = (failures.len(), failures.join("\n"));
+            messages.push(format!("{count} {subject} were not restored:\n{lines}"));
+        }
+    }
+    ensure!(messages.is_empty(), "{}", messages.join("\n"));
     Ok(ExitCode::SUCCESS)
 }

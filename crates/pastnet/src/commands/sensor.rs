@@ -64,8 +64,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         return arguments.run.run_fleet(1, open_fleet);
     };
     let connection = Connection::open(&arguments.deployment.directory)?;
-    let local_sensor = connection.deployment.load_registry()?.find_sensor(name);
-    (connection.deployment).require_published_sensors(local_sensor.as_slice())?;
+    connection.deployment.require_unqueued_name(name)?;
     // A device must not get the keys of a voided definition or of a replaced station.
     connection.try_refresh_all_cells();
     let mut fleet = open_fleet()?;

@@ -61,6 +61,26 @@ impl Cluster {
         cluster
     }
 
+    /// Returns a machine with the keys and records of this one, and none of its stations.
+    pub fn create_second_machine(&self) -> Self {
+        let laptop = Self::create_empty();
+        for name in [
+            "deployment.toml",
+            "registry",
+            "coverage",
+            "reader.key",
+            "operator/operator.key",
+            "authority/authority.key",
+            "root/root.key",
+        ] {
+            let [source, target] =
+                [self, &laptop].map(|machine| machine.get_path("deployment").join(name));
+            std::fs::create_dir_all(target.parent().unwrap()).unwrap();
+            std::fs::copy(source, target).unwrap();
+        }
+        laptop
+    }
+
     /// Starts every station that is not running, and waits until all serve.
     pub fn start_stations(&self) {
         self.run_ok(&["up", "--no-gateway", "--timeout", "120s"]);

@@ -1,0 +1,134 @@
+//! Signs queued sensors again after another machine has used their numbers or names.
+
+use std::collections::{BTreeSet, HashSet};
+
+use anyhow::{Context, Result};
+use pastnet_evidence::{Device, Record, RecordBody, Registry, Sensor, SensorBatch};
+use pastnet_protocol::SensorId;
+
+use crate::change::{ChangeBuilder, split_entries};
+use crate::spec::SensorSpec;
+
+/// The sensors of some queued records, each with its provisional id, in the order of the records.
+#[derive(Default)]
+pub struct QueuedSensors<'a> {
+    /// Those that keep their ids.
+    pub kept: Vec<(SensorId, &'a Sensor)>,
+    /// Those whose number, name or predecessor is taken, or whose cell does not exist.
+    pub displaced: Vec<(SensorId, &'a Sensor)>,
+}
+
+/// Iterates over the sensors that `record` defines.
+pub fn list_defined_sensors(record: &Record) -> impl Iterator<Item = (SensorId, &Sensor)> {
+    let batch = match record.get_body() {
+        RecordBody::Sensors(batch) => Some(batch),
+        _ => None,
+    };
+    let entries = (batch.into_iter()).flat_map(|batch| batch.list_ids().zip(&batch.sensors));
+    entries.filter_map(|(id, sensor)| Some((id, sensor.as_ref()?)))
+}
+
+impl<'a> QueuedSensors<'a> {
+    /// Compares the sensors of `records` with `published`, which holds those of `records` that a
+    /// station has stored.
+    pub fn new(published: &Registry, records: &'a [Record]) -> Self {
+        let mut used_ids = HashSet::new();
+        for record in published.list_records() {
+            if let RecordBody::Sensors(batch) = record.get_body() {
+                used_ids.extend(batch.list_ids());
+            }
+        }
+        let (mut kept_names, mut displaced_ids) = (HashSet::new(), HashSet::new());
+        let mut sensors = Self::default();
+        for (id, sensor) in records.iter().flat_map(list_defined_sensors) {
+            let is_published = published.get_original_sensor(id) == Some(sensor);
+            let is_free = published.get_members(id.cell()).is_some()
+                && (is_published || !used_ids.contains(&id))
+                && (published.list_named_sensors(&sensor.name).iter()).all(|other| *other == id)
+                && !kept_names.contains(&sensor.name)
+                && sensor.predecessor.is_none_or(|predecessor| {
+                    !displaced_ids.contains(&predecessor)
+                        && (published.get_successor(predecessor)).is_none_or(|other| other == id)
+                });
+            if is_free || is_published && published.is_sensor_confirmed(id) {
+                used_ids.insert(id);
+                kept_names.insert(&sensor.name);
+                sensors.kept.push((id, sensor));
+            } else {
+                displaced_ids.insert(id);
+                sensors.displaced.push((id, sensor));
+            }
+        }
+        sensors
+    }
+}
+
+impl ChangeBuilder {
+    /// Defines `sensors` again under their ids, and derives their other records from the present
+    /// registry. The entries stay the same, because a station may hold the earlier records.
+    pub fn repeat_sensors(&mut self, sensors: &[(SensorId, &Sensor)]) -> Result<()> {
+        let mut sensors = sensors.to_vec();
+        sensors.sort_by_key(|(id, _)| *id);
+        let runs = sensors
+            .chunk_by(|(left, _), (right, _)| left.cell() == right.cell() && left.0 + 1 == right.0);
+        let chunks = runs.flat_map(|run| split_entries(run, |(_, sensor)| &sensor.attributes));
+        let create_body = |chunk: &[(SensorId, &Sensor)]| {
+            let entries = chunk.iter().map(|(_, sensor)| Sensor::clone(sensor));
+            RecordBody::Sensors(SensorBatch::new(chunk[0].0, entries))
+        };
+        self.add_records(chunks.map(create_body).collect())?;
+        for (_, sensor) in &sensors {
+            let devices = Vec::from_iter(sensor.predecessor.map(Device::Sensor));
+            let reason = format!("Replaced by {}", sensor.name);
+            self.end_service_at(&devices, &reason, sensor.installed_at_ms)?;
+        }
+        let devices = sensors
+            .iter()
+            .map(|(id, sensor)| (sensor.site.clone(), *id));
+        let times_ms = sensors.iter().map(|(_, sensor)| sensor.installed_at_ms);
+        self.add_site_records(devices.collect(), times_ms.min().unwrap_or(self.now_ms))
+    }
+
+    /// Adds under new ids those of `sensors` whose names are free. `local` is the registry in which
+    /// they were queued.
+    pub fn renumber_sensors(
+        &mut self,
+        local: &Registry,
+        sensors: &[(SensorId, &Sensor)],
+    ) -> Result<()> {
+        let mut names = BTreeSet::new();
+        let (mut specs, mut replacements) = (Vec::new(), Vec::new());
+        let registry = self.get_registry();
+        for (id, sensor) in sensors {
+            if registry.find_sensor(&sensor.name).is_some() || !names.insert(&sensor.name) {
+                continue;
+            }
+            if let Some(predecessor) = sensor.predecessor {
+                let queued = sensors.iter().find(|(id, _)| *id == predecessor);
+                let name = queued.map(|(_, sensor)| &sensor.name);
+                replacements.push((predecessor, name, &sensor.name));
+                continue;
+            }
+            let stations = self.change.coverage.get_audible_stations(*id).iter();
+            let stations = stations.filter_map(|station| local.get_station(*station));
+            let names = stations.map(|station| station.name.clone());
+            specs.push(SensorSpec {
+                audible_stations: Vec::from_iter(
+                    names.filter(|name| registry.find_station(name).is_some()),
+                ),
+                ..SensorSpec::from(*sensor)
+            });
+        }
+        self.add_sensors(&specs)?;
+        for (predecessor, queued_name, name) in replacements {
+            let predecessor = match queued_name {
+                Some(name) => self.get_registry().find_sensor(name),
+                None => Some(predecessor),
+            };
+            let predecessor =
+                predecessor.with_context(|| format!("the predecessor of {name:?} is undefined"))?;
+            self.replace_sensor(predecessor, name)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,247 @@
+//! Queued changes of one operator's machine, while another publishes, on real processes.
+
+mod common;
+
+use std::fs;
+
+use common::Cluster;
+use pastnet_client::Client;
+use pastnet_deployment::{ChangeBuilder, DeploymentEditor, time::get_wall_time_ms};
+use pastnet_evidence::read::{Request, Response};
+use pastnet_evidence::{ReaderStore, Record, RecordBody, Registry, Sensor, SensorBatch};
+use pastnet_protocol::{CellId, SensorId};
+
+const FAST_PARAMETERS: [&str; 4] = ["--sample-period", "200ms", "--testimony-interval", "500ms"];
+
+fn add_sensors(machine: &Cluster, names: &[&str], options: &[&str]) {
+    let rows = names.iter().map(|name| format!("{name},{name},200ms\n"));
+    let table = format!("id,site,sample period\n{}", String::from_iter(rows));
+    fs::write(machine.get_path("new.csv"), table).unwrap();
+    machine.run_ok(&[&["add", "--sensors-file", "new.csv"], options].concat());
+}
+
+fn list_queued_records(machine: &Cluster) -> Vec<Record> {
+    let changes = machine.open_deployment().list_unpublished_changes();
+    Vec::from_iter((changes.unwrap().into_iter()).flat_map(|change| change.records))
+}
+
+/// Returns the registry of `machine` with the stations' records.
+fn fetch_registry(machine: &Cluster) -> Registry {
+    machine.run_ok(&["log"]);
+    machine.open_deployment().load_registry().unwrap()
+}
+
+/// Stores `records` on the members of `cell`, as gossip does after a write that reached a minority.
+fn put_records(machine: &Cluster, cell: CellId, records: &[Record]) {
+    let request = Request::PutRecords {
+        records: records.to_vec(),
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::open(&machine.open_deployment()).unwrap();
+        for member in client.get_registry().get_members(cell).unwrap() {
+            let response = client.request(member.station, &request).await.unwrap();
+            assert_eq!(response, Response::Stored);
+        }
+    });
+}
+
+#[test]
+fn minority_write_does_not_displace_an_attested_sensor() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let laptop = office.create_second_machine();
+    add_sensors(&laptop, &["spring", "well"], &["--offline"]);
+    add_sensors(&office, &["weir"], &[]);
+    let history = office.run_fleet("1s");
+    put_records(&laptop, CellId(0), &list_queued_records(&laptop));
+    assert_eq!(
+        fetch_registry(&office).find_sensor("weir"),
+        Some(SensorId(1))
+    );
+    office.assert_all_verified(&history);
+    // The cell never attests the record of this sensor, because it also has the number of "weir".
+    let export = ["sensor", "--id", "well", "--export", "well.state"];
+    assert!(office.run_failing(&export).contains("pastnet publish"));
+
+    laptop.run_ok(&["publish"]);
+    let registry = fetch_registry(&office);
+    let ids = ["weir", "well", "spring"].map(|name| registry.list_named_sensors(name));
+    assert_eq!(ids, [1, 2, 3].map(|id| vec![SensorId(id)]));
+    laptop.run_ok(&export);
+    office.assert_all_verified(&history);
+}
+
+#[test]
+fn queued_sensor_is_skipped_if_another_cell_has_its_name() {
+    let office = Cluster::start(14, 2, &FAST_PARAMETERS);
+    let laptop = office.create_second_machine();
+    add_sensors(&laptop, &["device"], &["--offline"]);
+    let registry = laptop.open_deployment().load_registry().unwrap();
+    let queued = registry.find_sensor("device").unwrap();
+    let mut sensors = registry.list_sensors();
+    let (_, old) = sensors.find(|(id, _)| id.cell() != queued.cell()).unwrap();
+    office.run_ok(&["replace-sensor", "--id", &old.name, "--new-id", "device"]);
+    let queued_records = list_queued_records(&laptop);
+    laptop.run_ok(&["publish"]);
+    let count_sensors = || fetch_registry(&office).list_named_sensors("device").len();
+    assert_eq!(count_sensors(), 1);
+
+    // A write that reached a minority can still duplicate the name.
+    put_records(&laptop, queued.cell(), &queued_records);
+    assert_eq!(count_sensors(), 2);
+    let declare = "declare --sensor device --at 2020-01-01T00:00:00Z --reason Stolen --yes";
+    office.run_ok(&Vec::from_iter(declare.split(' ')));
+    let registry = fetch_registry(&office);
+    for sensor in registry.list_named_sensors("device") {
+        assert!(registry.get_compromise_time_ms(sensor).is_some());
+    }
+}
+
+#[test]
+fn collision_discards_only_its_own_change() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let laptop = office.create_second_machine();
+    // An amendment of all members stays queued if they stop during its command.
+    let deployment = office.open_deployment();
+    let registry = deployment.load_registry().unwrap();
+    let mut stations = Vec::from_iter(registry.list_stations().cloned());
+    (stations.iter_mut()).for_each(|station| station.region = "amended".to_owned());
+    let (coverage, key) = (deployment.load_coverage(), deployment.load_root_key());
+    let mut builder = ChangeBuilder::new(
+        registry,
+        coverage.unwrap(),
+        key.unwrap(),
+        get_wall_time_ms(),
+    );
+    builder.define_stations(&stations).unwrap();
+    let editor = DeploymentEditor::open(&deployment).unwrap();
+    editor.commit(&builder.finish()).unwrap();
+    drop(editor);
+    let relay = ["add", "--stations", "1", "--relay-only"];
+    office.run_ok(&[&relay[..], &["--offline"]].concat());
+    add_sensors(&office, &["spring"], &["--offline"]);
+    // The gateway and the archive must not learn a station that may yet be discarded.
+    let reader_registry = ReaderStore::load_registry(&deployment).unwrap();
+    assert_eq!(reader_registry.list_stations().count(), 7);
+    laptop.run_ok(&relay);
+    add_sensors(&laptop, &["weir"], &[]);
+
+    let error = office.run_failing(&["publish"]);
+    assert!(error.contains(r#"stations ["station-7"]"#), "{error}");
+    assert_eq!(deployment.list_local_stations().unwrap().len(), 7);
+    office.run_ok(&["publish"]);
+    let registry = fetch_registry(&laptop);
+    assert!(registry.list_stations().take(7).eq(&stations));
+    assert_eq!(registry.find_sensor("spring"), Some(SensorId(2)));
+    laptop.run_ok(&["down"]);
+}
+
+#[test]
+fn change_stays_queued_until_a_quorum_holds_it() {
+    let office = Cluster::initialize(7, 1, &FAST_PARAMETERS);
+    let laptop = office.create_second_machine();
+    office.run_ok(&["add", "--stations", "1", "--relay-only", "--offline"]);
+    office.run_failing(&["publish"]);
+    assert_eq!(list_queued_records(&office).len(), 1);
+    office.start_stations();
+    office.run_ok(&["publish"]);
+    assert_eq!(list_queued_records(&office), []);
+    assert!(fetch_registry(&laptop).find_station("station-7").is_some());
+}
+
+#[test]
+fn change_of_a_revoked_key_is_discarded() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let laptop = office.create_second_machine();
+    add_sensors(&laptop, &["spring"], &["--offline"]);
+    office.run_ok(&[
+        "key", "revoke", "--name", "operator", "--reason", "Left", "--yes",
+    ]);
+    let error = laptop.run_failing(&["publish"]);
+    assert!(error.contains("signing key is revoked"), "{error}");
+    assert_eq!(list_queued_records(&laptop), []);
+    laptop.run_ok(&["publish"]);
+}
+
+#[test]
+fn queued_cell_does_not_block_a_replacement() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let listeners = [(); 7].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let rows = listeners.iter().enumerate().map(|(index, listener)| {
+        format!(
+            "mast-{index},localhost:{}\n",
+            listener.local_addr().unwrap().port()
+        )
+    });
+    fs::write(
+        office.get_path("hosts.csv"),
+        format!("id,host\n{}", String::from_iter(rows)),
+    )
+    .unwrap();
+    office.run_ok(&["add", "--stations-file", "hosts.csv", "--offline"]);
+    office.run_ok(&[
+        "replace-station",
+        "--id",
+        "station-0",
+        "--reason",
+        "Lightning",
+        "--yes",
+    ]);
+    let is_cell = |record: &Record| matches!(record.get_body(), RecordBody::Cells(_));
+    assert!(list_queued_records(&office).iter().any(is_cell));
+}
+
+#[test]
+fn failed_renumbering_keeps_the_queued_sensors() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let laptop = office.create_second_machine();
+    add_sensors(&laptop, &["spring"], &["--offline"]);
+    add_sensors(&office, &["weir"], &[]);
+    // No transaction can create its directory.
+    let staging_path = laptop.get_path("deployment/.staging");
+    std::os::unix::fs::symlink("missing/directory", &staging_path).unwrap();
+    laptop.run_failing(&["publish"]);
+    fs::remove_file(staging_path).unwrap();
+    laptop.run_ok(&["publish"]);
+    assert_eq!(
+        fetch_registry(&office).find_sensor("spring"),
+        Some(SensorId(2))
+    );
+}
+
+#[test]
+fn queued_sensor_gets_the_present_device_list_of_its_site() {
+    let office = Cluster::start(14, 2, &FAST_PARAMETERS);
+    let laptop = office.create_second_machine();
+    let add_meters = |machine: &Cluster, rows: &str, options: &[&str]| {
+        fs::write(machine.get_path("new.csv"), format!("id,site\n{rows}")).unwrap();
+        machine.run_ok(&[&["add", "--sensors-file", "new.csv"], options].concat());
+    };
+    add_meters(&laptop, "second,canal\n", &["--offline"]);
+    let registry = laptop.open_deployment().load_registry().unwrap();
+    let second = registry.find_sensor("second").unwrap();
+    // The other machine's meter is in the other cell, so that no number collides.
+    let deployment = office.open_deployment();
+    let first = SensorId::new(CellId(1 - second.cell().0), 1);
+    let meter = Sensor {
+        name: "first".to_owned(),
+        ..registry.get_sensor(second).unwrap().clone()
+    };
+    let body = RecordBody::Sensors(SensorBatch::new(first, [meter]));
+    let key = deployment.load_operator_key().unwrap();
+    let record = key.sign_record(&registry.fingerprint(), get_wall_time_ms(), body);
+    put_records(&office, first.cell(), &[record.unwrap()]);
+
+    laptop.run_ok(&["publish"]);
+    let registry = fetch_registry(&office);
+    for device in [first, second] {
+        assert_eq!(
+            registry
+                .list_device_lists(device)
+                .next()
+                .unwrap()
+                .devices
+                .len(),
+            2
+        );
+    }
+}
