@@ -358,3 +358,13 @@ fn a_verdict_that_a_withdrawal_restores_is_not_pending_in_a_complete_range() {
         );
     }
 }
+
+#[test]
+fn evidence_of_one_timestamp_is_followed_in_parts() {
+    let mut cell = MockCell::with_oversized_timestamp();
+    let mut replica = Replica::new(&mut cell);
+    replica.catch_up(&mut cell);
+    let verified =
+        (replica.readings.values()).filter(|reading| reading.verdict == Verdict::Verified);
+    assert_eq!(verified.count(), 15_010);
+}

@@ -46,6 +46,14 @@ fn honest_cell_sends_each_page_of_evidence_once() {
 }
 
 #[test]
+fn evidence_of_one_timestamp_is_read_in_parts() {
+    let result = MockCell::with_oversized_timestamp().read_all();
+    assert_eq!(result.error, None);
+    let verified = (result.list_readings()).filter(|reading| reading.verdict == Verdict::Verified);
+    assert_eq!(verified.count(), 15_010);
+}
+
+#[test]
 fn any_two_faulty_stations_hide_nothing_and_cause_no_timeout() {
     let mut template = MockCell::new(SEAL_COUNT);
     // The declaration and the certificates are on the smallest quorum that includes both faults.

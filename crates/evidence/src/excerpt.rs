@@ -80,6 +80,16 @@ pub struct Excerpt {
 }
 
 impl Excerpt {
+    /// Returns the approximate size, in memory and in a message.
+    pub fn get_size_bytes(&self) -> usize {
+        let signatures = (self.signatures.iter())
+            .map(|signature| size_of_val(signature) + signature.key_proof.len());
+        size_of_val(self)
+            + self.leaf.len()
+            + size_of_val(&self.proof[..])
+            + signatures.sum::<usize>()
+    }
+
     /// Returns the sensor that the leaf names, without validating the leaf.
     pub fn get_sensor(&self) -> Option<SensorId> {
         crate::get_leaf_sensor(&self.leaf)

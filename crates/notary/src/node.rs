@@ -265,7 +265,9 @@ impl Node {
                 (self.leases).grant_lease(&*self.station.data, now, record_count, lease_ms)?;
                 cell
             }
-            Request::Evidence { ref selection } => selection.cell,
+            Request::Evidence { ref selection } | Request::MoreEvidence { ref selection, .. } => {
+                selection.cell
+            }
             Request::WriteBack { cell, .. }
             | Request::ListStatements(StatementQuery { cell, .. })
             | Request::ListSegments { cell, .. }

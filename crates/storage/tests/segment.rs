@@ -257,6 +257,31 @@ fn pages_hold_exactly_the_overlapping_leaves() {
 }
 
 #[test]
+fn another_sensors_old_timestamp_in_every_segment_does_not_enlarge_a_page() {
+    let store = SegmentStore::open(Arc::new(MemoryFileSystem::new(0)), "segments");
+    let expected = Vec::from_iter((1..=100).map(|day| create_leaf(0, [day * DAY_MS])));
+    for leaf in &expected {
+        let leaves = [leaf.clone(), create_leaf(1, [5])];
+        store.insert(&create_signed_segment(&leaves)).unwrap();
+    }
+    let (mut range, mut actual) = (
+        SensorRange::new(SensorId::new(CELL, 0), 0, u64::MAX),
+        Vec::new(),
+    );
+    while range.from_ms < range.to_ms {
+        let page = store
+            .begin_scan(30_000)
+            .unwrap()
+            .find_leaves(range)
+            .unwrap();
+        assert!(page.sealed.len() < 12 && page.until_ms > range.from_ms);
+        actual.extend(page.sealed.into_iter().map(|leaf| leaf.bytes));
+        range.from_ms = page.until_ms;
+    }
+    assert_eq!(actual, expected);
+}
+
+#[test]
 fn unsigned_and_uncertified_leaves_have_no_excerpts() {
     let sensor = SensorId::new(CELL, 0);
     let certified_leaf = create_leaf(0, [5]);

@@ -70,7 +70,7 @@ impl Evidence {
                     .get_size_bytes()
                     .div_ceil(Arc::strong_count(testimony))
             }
-            Self::Excerpt(excerpt) => crate::reader::get_size_bytes(&excerpt.0),
+            Self::Excerpt(excerpt) => excerpt.0.get_size_bytes(),
         }
     }
 

@@ -3,14 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::Record;
 use pastnet_evidence::read::{
     Cursor, EvidenceBundle, Listing, Request, Selection, SensorRange, TARGET_RESPONSE_BYTES,
 };
+use pastnet_evidence::{Excerpt, Record};
 
 use super::ranges::OpenRange;
 use super::{CellFollower, Pending, Proof};
-use crate::reader::{MAX_EVIDENCE_RESPONSES, estimate_transfer_ms, get_remainder, get_size_bytes};
+use crate::reader::{EvidenceTransfer, MAX_EVIDENCE_BYTES, estimate_transfer_ms};
 
 /// For this long, a slot that failed or was overtaken as a source of evidence is asked last.
 const AVOIDANCE_MS: u64 = 60_000;
@@ -22,9 +22,10 @@ const MAX_UNDELIVERED_EXCESS: i64 = 4;
 
 /// A pending request for evidence.
 pub(super) struct EvidenceRequest {
-    pub selection: Selection,
+    transfer: EvidenceTransfer,
     pub is_recent: bool,
-    response_count: u32,
+    /// The unverified parts of one page. They enter the pool together, or each would evict the previous one.
+    parts: Vec<Excerpt>,
 }
 
 impl CellFollower {
@@ -183,18 +184,17 @@ impl CellFollower {
             slot.evidence_due_ms[usize::from(is_recent)] = Some(due_ms);
             let cell = self.cell;
             let request = EvidenceRequest {
-                selection: Selection { cell, sensors },
+                transfer: EvidenceTransfer::new(Selection { cell, sensors }),
                 is_recent,
-                response_count: 0,
+                parts: Vec::new(),
             };
             self.send_evidence_request(slot_index, request);
         }
     }
 
     fn send_evidence_request(&mut self, slot_index: usize, request: EvidenceRequest) {
-        let selection = request.selection.clone();
-        let pending = Pending::Evidence(request);
-        self.send_request(slot_index, &Request::Evidence { selection }, pending);
+        let message = request.transfer.create_request();
+        self.send_request(slot_index, &message, Pending::Evidence(request));
     }
 
     /// Completes `request` with its response, or without one after a failure.
@@ -204,19 +204,24 @@ impl CellFollower {
         mut request: EvidenceRequest,
         response: Option<(EvidenceBundle, Cursor)>,
     ) {
-        let selection = request.selection.clone();
+        let (selection, mut may_continue) = (request.transfer.remainder.clone(), false);
         if let Some((bundle, complete)) = response {
-            let (registry, excerpts) = (&self.view.0, bundle.into_vec());
-            (self.pool).add_excerpts(registry, &mut self.verifier, &mut self.ranges, excerpts);
-            request.selection = get_remainder(&selection, complete);
-            request.response_count += 1;
+            may_continue = request
+                .transfer
+                .record_response(bundle.len(), complete)
+                .is_ok();
+            request.parts.extend(bundle.into_vec());
+            let sizes = request.parts.iter().map(Excerpt::get_size_bytes);
+            may_continue &= sizes.sum::<usize>() <= MAX_EVIDENCE_BYTES;
+            if !may_continue || request.transfer.remainder != selection {
+                let (registry, excerpts) = (&self.view.0, std::mem::take(&mut request.parts));
+                (self.pool).add_excerpts(registry, &mut self.verifier, &mut self.ranges, excerpts);
+            }
         }
-        let is_complete = request.selection.sensors.is_empty();
-        let is_continued = !is_complete
-            && request.selection != selection
-            && request.response_count < MAX_EVIDENCE_RESPONSES;
+        let is_complete = request.transfer.is_complete();
+        let is_continued = !is_complete && may_continue;
         let done_count = match is_continued {
-            true => selection.sensors.len() - request.selection.sensors.len(),
+            true => selection.sensors.len() - request.transfer.remainder.sensors.len(),
             false => selection.sensors.len(),
         };
         for &range in &selection.sensors[..done_count] {
@@ -287,7 +292,10 @@ impl CellFollower {
             for range in ranges {
                 let start = excerpts.len();
                 excerpts.extend(self.pool.list_write_back_excerpts(range));
-                size_bytes += excerpts[start..].iter().map(get_size_bytes).sum::<usize>();
+                size_bytes += excerpts[start..]
+                    .iter()
+                    .map(Excerpt::get_size_bytes)
+                    .sum::<usize>();
                 if size_bytes > TARGET_RESPONSE_BYTES {
                     break;
                 }

@@ -26,18 +26,6 @@ fn get_key(excerpt: &Excerpt) -> ExcerptKey {
     (excerpt.statement, excerpt.leaf_index, signers.collect())
 }
 
-/// Returns the approximate size of `excerpt`, in memory and in a request.
-pub(crate) fn get_size_bytes(excerpt: &Excerpt) -> usize {
-    let signatures = excerpt
-        .signatures
-        .iter()
-        .map(|signature| size_of_val(signature) + signature.key_proof.len());
-    size_of_val(excerpt)
-        + excerpt.leaf.len()
-        + size_of_val(&excerpt.proof[..])
-        + signatures.sum::<usize>()
-}
-
 #[derive(Default)]
 pub(super) struct EvidencePool {
     excerpts: BTreeMap<SensorId, Vec<VerifiedExcerpt>>,
@@ -70,7 +58,7 @@ impl EvidencePool {
             if let Some(sensor) = excerpt.get_sensor()
                 && self.keys.insert(get_key(&excerpt))
             {
-                size_bytes += get_size_bytes(&excerpt);
+                size_bytes += excerpt.get_size_bytes();
                 self.excerpts.entry(sensor).or_default().push(excerpt);
             }
         }

@@ -5,6 +5,7 @@
 //! once, so that several pages are in flight.
 
 mod evidence_pool;
+mod evidence_transfer;
 mod extent;
 mod page_evaluation;
 mod page_fetch;
@@ -19,10 +20,9 @@ use pastnet_protocol::{CellId, StationId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-pub(crate) use self::evidence_pool::{estimate_transfer_ms, get_size_bytes};
-pub(crate) use self::extent::get_remainder;
+pub(crate) use self::evidence_pool::estimate_transfer_ms;
+pub(crate) use self::evidence_transfer::{EvidenceTransfer, MAX_EVIDENCE_BYTES};
 use self::page_fetch::PageFetch;
-pub(crate) use self::slot::MAX_EVIDENCE_RESPONSES;
 use crate::operation::{RequestTable, decode_outcome};
 use crate::registry::RegistryView;
 use crate::{ClientError, Operation, OutgoingRequest, Page, Query, ReaderOptions};

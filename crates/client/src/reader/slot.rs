@@ -6,16 +6,13 @@ use pastnet_evidence::read::{
 use pastnet_evidence::{Excerpt, Record};
 use pastnet_protocol::{CellId, StationId};
 
-use super::evidence_pool::{EvidencePool, get_size_bytes};
-use super::extent::{Extent, get_remainder};
+use super::evidence_pool::EvidencePool;
+use super::evidence_transfer::{EvidenceTransfer, MAX_EVIDENCE_BYTES};
+use super::extent::Extent;
 use super::{Session, StationRecord};
 use crate::operation::{Failure, Outcome};
 use crate::registry::RecordFetch;
 
-/// The most evidence that one station may add to one page, as expanded in memory.
-const MAX_EVIDENCE_BYTES: usize = 128 << 20;
-/// The most responses over which one station may spread the evidence of one page.
-pub(crate) const MAX_EVIDENCE_RESPONSES: u32 = 64;
 /// The most times that one station is given a page's write-back.
 const MAX_WRITE_BACK_ROUNDS: u32 = 4;
 /// A slot that has not delivered what it listed this often is no longer awaited.
@@ -28,10 +25,7 @@ enum PendingRequest {
         sent_at_ms: u64,
     },
     Records,
-    Evidence {
-        selection: Selection,
-        response_count: u32,
-    },
+    Evidence(EvidenceTransfer),
     WriteBack {
         excerpt_count: usize,
     },
@@ -160,9 +154,7 @@ impl Slot {
     pub(super) fn abandon_request(&mut self) {
         match self.request.take() {
             Some((_, PendingRequest::Summary { .. })) => self.summary_due_at_ms = Some(0),
-            Some((_, PendingRequest::Evidence { .. })) => {
-                self.evidence = EvidenceState::NotRequested
-            }
+            Some((_, PendingRequest::Evidence(_))) => self.evidence = EvidenceState::NotRequested,
             _ => {}
         }
     }
@@ -232,7 +224,7 @@ impl Slot {
         self.evidence = EvidenceState::Requested {
             started_at_ms: session.now_ms,
         };
-        self.send_evidence_request(session, selection, 0);
+        self.send_evidence_request(session, EvidenceTransfer::new(selection));
     }
 
     /// Returns when the next part of a write-back may be sent, unless a summary must come first or
@@ -275,7 +267,7 @@ impl Slot {
         let mut size_bytes = 0;
         let has_capacity = |excerpt: &&Excerpt| {
             let has_capacity = size_bytes < TARGET_RESPONSE_BYTES;
-            size_bytes += get_size_bytes(excerpt);
+            size_bytes += excerpt.get_size_bytes();
             has_capacity
         };
         let unsent = excerpts.iter().skip(self.written_back_count);
@@ -346,29 +338,19 @@ impl Slot {
                     None => Ok(false),
                 }
             }
-            (
-                PendingRequest::Evidence {
-                    selection,
-                    response_count,
-                },
-                Response::Evidence { excerpts, complete },
-            ) => {
-                if self.evidence_bytes > MAX_EVIDENCE_BYTES
-                    || response_count >= MAX_EVIDENCE_RESPONSES
-                {
+            (PendingRequest::Evidence(mut transfer), Response::Evidence { excerpts, complete }) => {
+                if self.evidence_bytes > MAX_EVIDENCE_BYTES {
                     return Err(Failure::Rejected(
                         "its evidence exceeds the limits of one page",
                     ));
                 }
+                let result = transfer.record_response(excerpts.len(), complete);
                 self.evidence_bytes += pool.insert(session, page, excerpts.into_vec());
-                let remainder = get_remainder(&selection, complete);
-                if remainder == selection {
-                    return Err(Failure::Rejected("its evidence cursor does not advance"));
-                }
-                if remainder.sensors.is_empty() {
+                result.map_err(Failure::Rejected)?;
+                if transfer.is_complete() {
                     self.evidence = EvidenceState::Received;
                 } else {
-                    self.send_evidence_request(session, remainder, response_count + 1);
+                    self.send_evidence_request(session, transfer);
                 }
                 Ok(self.evidence == EvidenceState::Received)
             }
@@ -421,23 +403,9 @@ impl Slot {
         Ok(())
     }
 
-    fn send_evidence_request(
-        &mut self,
-        session: &mut Session,
-        selection: Selection,
-        response_count: u32,
-    ) {
-        let request = Request::Evidence {
-            selection: selection.clone(),
-        };
-        self.send_request(
-            session,
-            &request,
-            PendingRequest::Evidence {
-                selection,
-                response_count,
-            },
-        );
+    fn send_evidence_request(&mut self, session: &mut Session, transfer: EvidenceTransfer) {
+        let request = transfer.create_request();
+        self.send_request(session, &request, PendingRequest::Evidence(transfer));
     }
 
     fn send_request(&mut self, session: &mut Session, request: &Request, pending: PendingRequest) {

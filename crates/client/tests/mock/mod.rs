@@ -79,6 +79,8 @@ pub struct MockStation {
     pub registry: Registry,
     /// The most sealed leaves in one response.
     pub page_leaf_count: usize,
+    /// The most excerpts in one response. A page with more takes several.
+    pub part_excerpt_count: usize,
     /// Whether the station holds the certificates of the unsealed readings.
     pub has_certificates: bool,
     /// If set, the next summary lists this many certificates at most, and later ones list none.
@@ -139,6 +141,7 @@ impl MockCell {
             clock_lag_ms: 0,
             registry: keys.registry.clone(),
             page_leaf_count: 4,
+            part_excerpt_count: usize::MAX,
             has_certificates: true,
             certificate_limit: None,
             listed_delay_s: 0,
@@ -158,6 +161,20 @@ impl MockCell {
             max_lease_ms: 0,
             responses: BTreeMap::new(),
         }
+    }
+
+    /// Creates honest stations that hold ten certified readings, and then three seals of 5,000 readings
+    /// with one timestamp. Each excerpt takes a response of its own.
+    pub fn with_oversized_timestamp() -> Self {
+        let mut cell = Self::new(0);
+        for first_index in [10, 5010, 10_010] {
+            let mut readings = create_readings(first_index..first_index + 5000);
+            let timestamp_ms = TestReading::new(10).timestamp_ms;
+            (readings.iter_mut()).for_each(|reading| reading.timestamp_ms = timestamp_ms);
+            cell.seals.push(cell.keys.sign_seal(0..5, &readings));
+        }
+        (cell.stations.iter_mut()).for_each(|station| station.part_excerpt_count = 1);
+        cell
     }
 
     /// Makes `station` faulty, and faster than the honest ones so that readers prefer it.
@@ -334,7 +351,16 @@ impl MockCell {
                 Response::Summary(summary)
             }
             (_, Request::Poll(poll)) => self.create_update(station, &poll),
-            (_, Request::Evidence { selection, .. }) => self.create_evidence(station, &selection),
+            (_, Request::Evidence { selection, .. }) => {
+                self.create_evidence(station, &selection, 0)
+            }
+            (
+                _,
+                Request::MoreEvidence {
+                    selection,
+                    skipped_count,
+                },
+            ) => self.create_evidence(station, &selection, skipped_count),
             (_, request) => self.stations[station].answer_request(request, &self.testimony),
         };
         Some(Some(response.encode()))
@@ -489,10 +515,15 @@ impl MockCell {
         Response::Update(update.into())
     }
 
-    fn create_evidence(&mut self, index: usize, selection: &Selection) -> Response {
+    fn create_evidence(
+        &mut self,
+        index: usize,
+        selection: &Selection,
+        skipped_count: usize,
+    ) -> Response {
         self.evidence_request_count += 1;
         let station = &self.stations[index];
-        let complete = self.compute_cursor(
+        let mut complete = self.compute_cursor(
             index,
             selection,
             station.behavior == Behavior::EndlessEvidence,
@@ -515,6 +546,11 @@ impl MockCell {
             {
                 excerpts.extend(self.testimony.clone());
             }
+        }
+        excerpts.drain(..skipped_count.min(excerpts.len()));
+        if excerpts.len() > station.part_excerpt_count {
+            excerpts.truncate(station.part_excerpt_count);
+            complete = Cursor::default();
         }
         match station.behavior {
             Behavior::Omit => excerpts.clear(),

@@ -217,6 +217,26 @@ pub enum Request {
         cell: CellId,
         to_ms: u64,
     },
+    /// Continues a [`Response::Evidence`] whose cursor did not advance, because the evidence of one
+    /// timestamp exceeds a response. `skipped_count` excerpts of `selection` have been received.
+    MoreEvidence {
+        #[serde(with = "wire::selection")]
+        selection: Selection,
+        skipped_count: usize,
+    },
+}
+
+impl Request {
+    /// Returns the request for the evidence of `selection` after its first `skipped_count` excerpts.
+    pub fn new_evidence(selection: Selection, skipped_count: usize) -> Self {
+        match skipped_count {
+            0 => Self::Evidence { selection },
+            _ => Self::MoreEvidence {
+                selection,
+                skipped_count,
+            },
+        }
+    }
 }
 
 /// Names a stored segment.

@@ -23,7 +23,10 @@ impl Request {
     /// Parses the wire form and validates the selection, if there is one.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let request = decode_message("request", bytes)?;
-        if let Self::Summary { selection, .. } | Self::Evidence { selection, .. } = &request {
+        if let Self::Summary { selection, .. }
+        | Self::Evidence { selection }
+        | Self::MoreEvidence { selection, .. } = &request
+        {
             selection.validate()?;
         }
         Ok(request)

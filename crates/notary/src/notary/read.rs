@@ -30,8 +30,11 @@ impl Notary {
             Request::Poll(poll) => Ok((self.sessions)
                 .handle_poll(io, &poll)
                 .map_or_else(Response::Refused, |update| Response::Update(update.into()))),
-            Request::Evidence { selection } => (io.collect_evidence(&selection))
-                .map(|(excerpts, complete)| Response::Evidence { excerpts, complete }),
+            Request::Evidence { selection } => io.collect_evidence(&selection),
+            Request::MoreEvidence {
+                selection,
+                skipped_count,
+            } => io.collect_evidence_part(&selection, skipped_count),
             Request::WriteBack { excerpts, .. } => {
                 let is_stored = read::store_certificates(io, excerpts)?;
                 let reason = format!("no excerpt is valid testimony of cell {cell}");

@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::io;
 
 use pastnet_evidence::read::{
-    Cursor, EvidenceBundle, Listing, Selection, SensorRange, Summary, SummaryBody,
+    Cursor, EvidenceBundle, Listing, Response, Selection, SensorRange, Summary, SummaryBody,
     TARGET_RESPONSE_BYTES,
 };
-use pastnet_evidence::{UNCERTIFIED, encode_leaf_entries, hash_leaf, list_leaf_entries};
+use pastnet_evidence::{Excerpt, UNCERTIFIED, encode_leaf_entries, hash_leaf, list_leaf_entries};
 use pastnet_protocol::SensorId;
 use pastnet_storage::{Leaf, SegmentScan};
 
@@ -40,6 +40,8 @@ const EVIDENCE_BUDGET_BYTES: usize = 2 * SUMMARY_BUDGET_BYTES;
 const BUNDLE_RATIO: usize = 8;
 /// Testimony padded by a hostile signer can exceed its estimate. A page above this is cut shorter.
 const MAX_EVIDENCE_BYTES: usize = 3 * TARGET_RESPONSE_BYTES;
+/// The size of each part of a page that cannot be cut. It exceeds that of any one excerpt.
+const MAX_PART_BYTES: usize = 2 * TARGET_RESPONSE_BYTES;
 
 impl SlotIo<'_> {
     /// Lists and signs as much of `selection` as fits one page.
@@ -103,31 +105,70 @@ impl SlotIo<'_> {
     }
 
     /// Returns the seals and certificates of `selection`, and how much of it they cover.
-    pub fn collect_evidence(&self, selection: &Selection) -> io::Result<(EvidenceBundle, Cursor)> {
-        let mut budget_bytes = EVIDENCE_BUDGET_BYTES;
-        loop {
-            let (mut seals, mut ranges) = (Vec::new(), Vec::new());
-            let complete = self.scan_selection(selection, budget_bytes, |scan, range| {
-                let page = scan.find_excerpts(range)?;
-                let range = SensorRange::new(range.sensor, range.from_ms, page.until_ms);
-                let unsealed = self.list_unsealed(range, &page.uncertified);
-                seals.extend(page.excerpts);
-                ranges.push(range);
-                for point in find_contradictions(self.store, range, &unsealed)? {
-                    let mut scan = self.store.segments().begin_scan(budget_bytes)?;
-                    seals.extend(scan.find_excerpts(point)?.excerpts);
-                    ranges.push(point);
-                }
-                Ok(range.to_ms)
+    pub fn collect_evidence(&self, selection: &Selection) -> io::Result<Response> {
+        let (mut budget_bytes, mut previous) = (EVIDENCE_BUDGET_BYTES, None);
+        while budget_bytes > 1 {
+            let mut excerpts = EvidenceBundle::default();
+            let complete = self.visit_evidence(selection, budget_bytes, |found| {
+                excerpts.add_excerpts(found)
             })?;
-            seals.extend(read_kept_testimony(self, &seals)?);
-            let mut bundle = EvidenceBundle::from(seals);
-            visit_certificates(self, &ranges, |excerpts| bundle.add_excerpts(excerpts));
-            if bundle.estimate_size_bytes() <= MAX_EVIDENCE_BYTES || budget_bytes == 1 {
-                return Ok((bundle, complete));
+            if excerpts.estimate_size_bytes() <= MAX_EVIDENCE_BYTES {
+                return Ok(Response::Evidence { excerpts, complete });
+            } else if previous.replace(complete) == Some(complete) {
+                break;
             }
             budget_bytes = budget_bytes.div_ceil(4);
         }
+        self.collect_evidence_part(selection, 0)
+    }
+
+    /// Returns the evidence of the shortest page of `selection`, after its first `skipped_count`
+    /// excerpts. The cursor advances only if the rest fits one response.
+    pub fn collect_evidence_part(
+        &self,
+        selection: &Selection,
+        skipped_count: usize,
+    ) -> io::Result<Response> {
+        let (mut excerpts, mut count, mut size_bytes) = (EvidenceBundle::default(), 0, 0);
+        let mut complete = self.visit_evidence(selection, 1, |mut found| {
+            found.retain(|excerpt| {
+                count += 1;
+                size_bytes += usize::from(count > skipped_count) * excerpt.get_size_bytes();
+                count > skipped_count && size_bytes <= MAX_PART_BYTES
+            });
+            excerpts.add_excerpts(found);
+        })?;
+        if size_bytes > MAX_PART_BYTES {
+            complete = Cursor::default();
+        }
+        Ok(Response::Evidence { excerpts, complete })
+    }
+
+    /// Calls `visit` with the seals and then the certificates of one page of `selection`, and returns its end.
+    fn visit_evidence(
+        &self,
+        selection: &Selection,
+        budget_bytes: usize,
+        mut visit: impl FnMut(Vec<Excerpt>),
+    ) -> io::Result<Cursor> {
+        let (mut seals, mut ranges) = (Vec::new(), Vec::new());
+        let complete = self.scan_selection(selection, budget_bytes, |scan, range| {
+            let page = scan.find_excerpts(range)?;
+            let range = SensorRange::new(range.sensor, range.from_ms, page.until_ms);
+            let unsealed = self.list_unsealed(range, &page.uncertified);
+            seals.extend(page.excerpts);
+            ranges.push(range);
+            for point in find_contradictions(self.store, range, &unsealed)? {
+                let mut scan = self.store.segments().begin_scan(budget_bytes)?;
+                seals.extend(scan.find_excerpts(point)?.excerpts);
+                ranges.push(point);
+            }
+            Ok(range.to_ms)
+        })?;
+        seals.extend(read_kept_testimony(self, &seals)?);
+        visit(seals);
+        visit_certificates(self, &ranges, visit);
+        Ok(complete)
     }
 
     /// Calls `visit` for the ranges of `selection` until `budget_bytes` of evidence are covered.

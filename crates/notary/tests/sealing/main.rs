@@ -11,6 +11,7 @@ mod lora;
 mod loss;
 mod negative_acks;
 mod overload;
+mod paging;
 mod redundancy;
 mod rekey;
 mod replacement;

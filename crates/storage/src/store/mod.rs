@@ -2,6 +2,7 @@
 
 mod catalog;
 mod name;
+mod page;
 mod scan;
 
 use std::cell::RefCell;

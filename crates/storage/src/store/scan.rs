@@ -8,6 +8,7 @@ use pastnet_evidence::Excerpt;
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::read::SensorRange;
 
+use super::page::PageBuilder;
 use super::{Partition, SegmentStore};
 use crate::{Leaf, SegmentReader};
 
@@ -165,7 +166,8 @@ impl<'a> SegmentScan<'a> {
     }
 
     /// Visits segments by lowest timestamp, so that the results are complete up to that of the
-    /// first segment left out.
+    /// first segment left out. Any sensor can lower that timestamp, so the page also ends at the
+    /// first of this sensor's own leaves that exceeds the budget.
     fn find<T>(
         &mut self,
         from_ms: u64,
@@ -174,17 +176,18 @@ impl<'a> SegmentScan<'a> {
     ) -> io::Result<(Vec<T>, u64)> {
         let mut partitions = self.cache.partitions.clone();
         partitions.retain(|partition| partition.overlaps(from_ms, to_ms));
-        let (mut matches, mut until_ms) = (Vec::new(), to_ms);
+        let mut page = PageBuilder::new(from_ms, to_ms, self.budget_bytes);
         'buckets: for bucket in partitions.chunk_by(|a, b| a.first_bucket == b.first_bucket) {
             for id in self.list_overlapping(bucket, from_ms, to_ms)? {
                 if self.is_exhausted() && id.first_ms > from_ms {
-                    until_ms = id.first_ms;
+                    page.truncate(id.first_ms);
                     break 'buckets;
                 }
+                let mut cost_bytes = LOOKUP_COST_BYTES;
                 let result = match self.cache.readers.get_mut(&id) {
                     Some(reader) => self.store.record_damage(&id, look_up(reader))?,
                     None => self.store.read_segment(&id, |mut reader| {
-                        self.charge(SEGMENT_COST_BYTES);
+                        cost_bytes += SEGMENT_COST_BYTES;
                         let result = look_up(&mut reader)?;
                         if self.cache.readers.len() < MAX_OPEN_SEGMENTS {
                             self.cache.readers.insert(id, reader);
@@ -192,18 +195,14 @@ impl<'a> SegmentScan<'a> {
                         Ok(result)
                     })?,
                 };
-                self.charge(
-                    LOOKUP_COST_BYTES + result.as_ref().map_or(0, |found| found.size_bytes),
-                );
-                matches.extend(
-                    result.filter(|found| found.last_ms >= from_ms && found.first_ms < to_ms),
-                );
+                cost_bytes += result.as_ref().map_or(0, |found| found.size_bytes);
+                self.charge(cost_bytes);
+                if let Some(found) = result.filter(|found| found.last_ms >= from_ms) {
+                    page.insert(found.first_ms, cost_bytes, found.item);
+                }
             }
         }
-        let matches = matches
-            .into_iter()
-            .filter(|found| found.first_ms < until_ms);
-        Ok((matches.map(|found| found.item).collect(), until_ms))
+        Ok(page.finish())
     }
 
     fn list_overlapping(
