@@ -1,7 +1,7 @@
 //! Derives slot secrets and sensor keys from the authority key.
 
 use anyhow::{Context, Result};
-use pastnet_evidence::{Registry, SlotId};
+use pastnet_evidence::{Registry, SlotId, Tenure};
 use pastnet_protocol::{CellId, RekeySecret, SensorId, SlotSecret};
 use pastnet_sensor::{CellSecrets, Sensor, SensorConfig};
 
@@ -64,18 +64,26 @@ impl SensorIssuer {
         cell: CellId,
         slot: SlotId,
     ) -> Result<SlotSecret> {
-        let member = registry
-            .get_members(cell)
-            .and_then(|members| members.get(usize::from(slot)));
-        let (member, station) = member
-            .and_then(|member| Some((member, registry.get_station(member.station)?)))
-            .with_context(|| format!("slot {slot} of cell {cell} has no holder"))?;
+        let tenure = (registry.list_tenures(cell).iter()).rfind(|tenure| tenure.slot == slot);
+        let tenure = tenure.with_context(|| format!("slot {slot} of cell {cell} has no holder"))?;
+        self.derive_tenure_secret(registry, cell, tenure)
+    }
+
+    /// Like [`Self::derive_slot_secret`], for the past or present holder of `tenure`.
+    pub(crate) fn derive_tenure_secret(
+        &self,
+        registry: &Registry,
+        cell: CellId,
+        tenure: &Tenure,
+    ) -> Result<SlotSecret> {
+        let station = (registry.get_station(tenure.station))
+            .with_context(|| format!("station {} has no record", tenure.station))?;
         Ok(SlotSecret(self.derive_secret(
             "pastnet slot secret v1",
             &[
                 &cell.0.to_le_bytes(),
-                &[slot.0],
-                &member.generation.to_le_bytes(),
+                &[tenure.slot.0],
+                &tenure.generation.to_le_bytes(),
                 &station.signing_root,
             ],
         )))

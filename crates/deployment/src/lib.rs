@@ -17,6 +17,7 @@ mod outbox;
 mod planner;
 mod provision;
 mod registry_file;
+mod rekeys;
 mod renumbering;
 mod safety;
 mod series;

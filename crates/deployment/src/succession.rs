@@ -4,29 +4,21 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{
-    Record, RecordBody, Recovery, Registry, RekeyMessage, Rekeys, Replacement, Revocation,
-    RootList, SigningHistory, SlotChange, Station, get_exposure_limit, get_key_period,
-    list_station_cells,
+    Record, RecordBody, Recovery, Registry, Replacement, Revocation, RootList, SigningHistory,
+    SlotChange, Station, get_exposure_limit, get_key_period, list_station_cells,
 };
-use pastnet_protocol::{CellId, StationId, seal_rekey};
+use pastnet_protocol::{CellId, StationId};
 use rand::CryptoRng;
-use rayon::prelude::*;
 
 use crate::change::ChangeBuilder;
 use crate::issuer::{SensorIssuer, get_key_epoch};
 use crate::spec::StationSpec;
-
-/// Keeps a record of rekey messages at about 300 KB.
-const MAX_RECORD_REKEYS: usize = 1024;
 
 /// About 270 KB, so that the changes of all slots fit into one recovery record.
 const MAX_RECORD_ROOTS: usize = 4096;
 
 /// A sensor that is silent for longer does not delay the next replacement.
 const MAX_SETTLING_MS: u64 = 600_000;
-
-/// Exceeds the round trip, by which a clock that passed the check can be ahead of the stations'.
-const REKEY_TIME_MARGIN_MS: u64 = 10_000;
 
 /// One station leaving, and the new one that takes its slots and its sensors.
 #[derive(Clone, Debug)]
@@ -260,42 +252,18 @@ impl ChangeBuilder {
         cell: CellId,
         body: RecordBody,
     ) -> Result<()> {
+        self.add_missing_rekeys(issuer, cell)?;
         let first_key_epoch = get_key_epoch(self.get_registry(), cell);
         let changes = body.get_slot_changes().to_vec();
         self.add_records(vec![body])?;
-        let registry = self.get_registry();
-        let rekey_secret = issuer.derive_rekey_secret(cell);
-        let sensors: Vec<_> = registry
-            .list_cell_sensors(cell)
-            .map(|(sensor, _)| sensor)
-            .collect();
-        // A sensor without a clock takes a message's time as a lower bound and erases its earlier keys,
-        // so that time must have passed. The new keys count only from the start of the tenure anyway.
-        let margin_ms = 2 * registry.parameters().clock_tolerance_ms + REKEY_TIME_MARGIN_MS;
-        let past_ms = self.now_ms.saturating_sub(margin_ms + self.clock_error_ms);
-        let mut bodies = Vec::new();
-        for (
-            SlotChange {
-                slot, generation, ..
-            },
-            key_epoch,
-        ) in changes.into_iter().zip(first_key_epoch..)
-        {
-            let secret = issuer.derive_slot_secret(registry, cell, slot)?;
-            let create_message = |&sensor| RekeyMessage {
-                sensor,
-                message: seal_rekey(&rekey_secret, sensor, key_epoch, slot.0, &secret, past_ms)
-                    .to_vec(),
-            };
-            bodies.par_extend(sensors.par_chunks(MAX_RECORD_REKEYS).map(|chunk| {
-                RecordBody::Rekeys(Rekeys {
-                    cell,
-                    slot,
-                    generation,
-                    messages: chunk.iter().map(create_message).collect(),
-                })
-            }));
+        for (change, key_epoch) in changes.into_iter().zip(first_key_epoch..) {
+            let tenure = self
+                .get_registry()
+                .get_tenure(cell, change.station)
+                .cloned();
+            let tenure = tenure.context("the new station has not taken its slot")?;
+            self.add_rekeys(issuer, (cell, &tenure), key_epoch, |_| true)?;
         }
-        self.add_records(bodies)
+        Ok(())
     }
 }

@@ -66,6 +66,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let registry = environment.get_registry();
         let is_revoked = registry.is_station_revoked(retired.id);
         if is_revoked && list_station_cells(&registry, retired.id).is_empty() {
+            self.publish_missing_rekeys(retired.id).await?;
             environment.publish_changes(&[]).await?;
             return find_successor_name(&registry, &retired);
         }
@@ -75,6 +76,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         if !cells.is_empty() {
             // A stale member waits for this replacement once the station is revoked.
             if !options.skips_wait && !is_revoked {
+                self.publish_missing_rekeys(retired.id).await?;
                 for cell in &cells {
                     wait_until_replaceable(environment, *cell, retired.id, options.timeout).await?;
                 }
@@ -87,6 +89,25 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         environment.commit_change(self.sign_replacement(&succession)?)?;
         environment.publish_changes(&cells).await?;
         Ok(succession.successor.name)
+    }
+
+    /// Publishes the messages that sensors lack for earlier replacements in the cells of `station`.
+    async fn publish_missing_rekeys(&self, station: StationId) -> Result<()> {
+        let (registry, mut builder) = (
+            self.environment.get_registry(),
+            self.environment.start_change()?,
+        );
+        let mut cells = registry.list_cells();
+        cells.retain(|cell| registry.get_tenure(*cell, station).is_some());
+        for cell in &cells {
+            builder.add_missing_rekeys(self.issuer, *cell)?;
+        }
+        let change = builder.finish();
+        if change.records.is_empty() {
+            return Ok(());
+        }
+        self.environment.commit_change(change)?;
+        self.environment.publish_changes(&cells).await
     }
 
     /// Revokes the retiring station, and completes `succession` with what `cells` hold of its signatures.

@@ -1,0 +1,85 @@
+//! Builds the records that carry the keys of a slot's new holder to the sensors.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use pastnet_evidence::{RecordBody, RekeyMessage, Rekeys, Scope, Tenure};
+use pastnet_protocol::{CellId, SensorId, get_rekey_epoch, seal_rekey};
+use rayon::prelude::*;
+
+use crate::change::ChangeBuilder;
+use crate::issuer::{SensorIssuer, get_key_epoch};
+
+/// Keeps a record of rekey messages at about 300 KB.
+const MAX_RECORD_REKEYS: usize = 1024;
+
+/// Exceeds the round trip, by which a clock that passed the check can be ahead of the stations'.
+const REKEY_TIME_MARGIN_MS: u64 = 10_000;
+
+impl ChangeBuilder {
+    /// Adds the messages that the earlier slot changes of `cell` made for too few sensors. A sensor that
+    /// was defined later may have been issued from an older registry. Needs the root key.
+    pub fn add_missing_rekeys(&mut self, issuer: &SensorIssuer, cell: CellId) -> Result<()> {
+        let registry = self.get_registry();
+        let (mut key_epochs, mut existing) = (BTreeMap::new(), BTreeSet::new());
+        for record in registry.list_scope_records(Scope::Cell(cell)) {
+            let RecordBody::Rekeys(rekeys) = record.get_body() else {
+                continue;
+            };
+            for entry in &rekeys.messages {
+                if let Some(key_epoch) = get_rekey_epoch(&entry.message) {
+                    key_epochs.insert((rekeys.slot, rekeys.generation), key_epoch);
+                    existing.insert((entry.sensor, key_epoch));
+                }
+            }
+        }
+        let mut tenures = registry.list_tenures(cell).to_vec();
+        tenures.retain(|tenure| tenure.generation > 0);
+        tenures.sort_by_key(|tenure| (tenure.since_ms, tenure.slot, tenure.generation));
+        // A change to a cell without sensors has no record that names its epoch.
+        let mut unnamed_epochs = (0..get_key_epoch(registry, cell))
+            .filter(|key_epoch| key_epochs.values().all(|named| named != key_epoch));
+        for tenure in &tenures {
+            let named_epoch = key_epochs.get(&(tenure.slot, tenure.generation)).copied();
+            if let Some(key_epoch) = named_epoch.or_else(|| unnamed_epochs.next()) {
+                let is_missing = |sensor| !existing.contains(&(sensor, key_epoch));
+                self.add_rekeys(issuer, (cell, tenure), key_epoch, is_missing)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a message with the keys of `tenure` for each sensor of `cell` that `is_selected` accepts.
+    pub(crate) fn add_rekeys(
+        &mut self,
+        issuer: &SensorIssuer,
+        (cell, tenure): (CellId, &Tenure),
+        key_epoch: u16,
+        is_selected: impl Fn(SensorId) -> bool,
+    ) -> Result<()> {
+        let registry = self.get_registry();
+        let sensors = registry.list_cell_sensors(cell).map(|(sensor, _)| sensor);
+        let sensors = Vec::from_iter(sensors.filter(|sensor| is_selected(*sensor)));
+        // A sensor without a clock takes a message's time as a lower bound and erases its earlier keys,
+        // so that time must have passed. The new keys count only from the start of the tenure anyway.
+        let margin_ms = 2 * registry.parameters().clock_tolerance_ms + REKEY_TIME_MARGIN_MS;
+        let past_ms = self.now_ms.saturating_sub(margin_ms + self.clock_error_ms);
+        let (slot, generation) = (tenure.slot, tenure.generation);
+        let rekey_secret = issuer.derive_rekey_secret(cell);
+        let secret = issuer.derive_tenure_secret(registry, cell, tenure)?;
+        let create_message = |&sensor| RekeyMessage {
+            sensor,
+            message: seal_rekey(&rekey_secret, sensor, key_epoch, slot.0, &secret, past_ms)
+                .to_vec(),
+        };
+        let bodies = sensors.par_chunks(MAX_RECORD_REKEYS).map(|chunk| {
+            RecordBody::Rekeys(Rekeys {
+                cell,
+                slot,
+                generation,
+                messages: chunk.iter().map(create_message).collect(),
+            })
+        });
+        self.add_records(bodies.collect())
+    }
+}

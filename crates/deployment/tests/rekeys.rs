@@ -1,0 +1,80 @@
+//! Every sensor can follow its cell's replacements, from whichever registry it was issued.
+
+use pastnet_deployment::{
+    ChangeBuilder, DeploymentSpec, SensorClass, SensorSpec, SigningHistory, Succession, provision,
+};
+use pastnet_evidence::{RecordBody, Registry, Scope};
+use pastnet_protocol::{CellId, StationId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+const START_MS: u64 = 1_800_000_000_000;
+const CELL: CellId = CellId(0);
+
+#[test]
+fn sensor_that_a_replacement_did_not_know_gets_its_messages_with_the_next() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let class = SensorClass {
+        count: 1,
+        ..SensorClass::default()
+    };
+    let spec = DeploymentSpec::generate_with_classes(7, &[class]);
+    let provisioned = provision(&spec, &mut random, START_MS).unwrap();
+    let (issuer, key) = (&provisioned.issuer, &provisioned.root_key);
+    let start_change = |registry: &Registry| {
+        ChangeBuilder::new(
+            registry.clone(),
+            provisioned.coverage.clone(),
+            key.clone(),
+            START_MS,
+        )
+    };
+    let mut replace_station = |registry: &Registry, id| {
+        let (mut builder, name) = (start_change(registry), format!("successor-{id}"));
+        let retired = registry.get_station(StationId(id)).unwrap();
+        let succession = Succession::new(retired, &name, SigningHistory::default());
+        (builder.replace_station(issuer, &succession, "test", &mut random)).unwrap();
+        builder.finish().registry
+    };
+
+    let mut builder = start_change(&provisioned.registry);
+    let (_, first) = provisioned.registry.list_sensors().next().unwrap();
+    let added = SensorSpec {
+        name: "added".to_owned(),
+        site: "added".to_owned(),
+        ..SensorSpec::from(first)
+    };
+    builder.add_sensors(&[added]).unwrap();
+    let addition = builder.finish();
+    let id = addition.registry.find_sensor("added").unwrap();
+    let mut sensor = issuer
+        .issue_state(&addition.registry, id, START_MS)
+        .unwrap();
+
+    // The order of the epochs is not that of the slots, and one slot changes twice.
+    let mut registry = provisioned.registry.clone();
+    for station in [4, 1, 7] {
+        registry = replace_station(&registry, station);
+    }
+    registry.insert_all(addition.records).unwrap();
+    let registry = replace_station(&registry, 2);
+
+    for _ in 0..4 {
+        for record in registry.list_scope_records(Scope::Cell(CELL)) {
+            if let RecordBody::Rekeys(rekeys) = record.get_body() {
+                for entry in &rekeys.messages {
+                    sensor.handle_datagram(0, &entry.message, |_| {});
+                }
+            }
+        }
+    }
+    let expected = issuer.issue_state(&registry, id, START_MS).unwrap();
+    assert_eq!(sensor.key_epoch(), 4);
+    for slot in 0..7 {
+        let [actual, expected] = [&sensor, &expected].map(|state| state.get_slot_keys(slot));
+        assert!((actual.link_key, actual.time_chain) == (expected.link_key, expected.time_chain));
+    }
+    let mut builder = start_change(&registry);
+    builder.add_missing_rekeys(issuer, CELL).unwrap();
+    assert!(builder.finish().records.is_empty());
+}
