@@ -13,6 +13,8 @@ pub struct SigningHistory {
     periods: BTreeMap<(CellId, Hash), u32>,
     /// The members whose whole list is included.
     sources: BTreeSet<(CellId, StationId)>,
+    /// Signatures of earlier key periods stay valid, also if none is known.
+    earliest_exposure: Option<u32>,
 }
 
 impl SigningHistory {
@@ -48,6 +50,7 @@ impl SigningHistory {
     /// Adds the statements of `other`, a history of the same station.
     pub fn merge(&mut self, other: Self) {
         self.sources.extend(other.sources);
+        self.earliest_exposure = self.earliest_exposure.max(other.earliest_exposure);
         (other.periods.into_iter()).for_each(|(key, period)| self.add_root(key, period));
     }
 
@@ -60,6 +63,11 @@ impl SigningHistory {
         self.periods.len()
     }
 
+    /// Raises the first period of [`Self::get_exposure`] to `period`, within its limit.
+    pub fn set_earliest_exposure(&mut self, period: u32) {
+        self.earliest_exposure = Some(period);
+    }
+
     /// Returns the latest key period in which the station is proven to have signed.
     pub fn get_latest_period(&self) -> Option<u32> {
         self.periods.values().copied().max()
@@ -69,7 +77,8 @@ impl SigningHistory {
     /// roots of `cell` that were signed from that period on. A station that is not known to have
     /// signed anything gets `default_period`.
     pub fn get_exposure(&self, cell: CellId, limit: u32, default_period: u32) -> (u32, Vec<Hash>) {
-        let first_period = (self.get_latest_period().unwrap_or(default_period)).min(limit);
+        let period = self.get_latest_period().max(self.earliest_exposure);
+        let first_period = period.unwrap_or(default_period).min(limit);
         let roots = (self.periods.iter())
             .filter(|((other, _), period)| *other == cell && **period >= first_period)
             .map(|((_, root), _)| *root);

@@ -5,6 +5,7 @@
 
 mod archived_statements;
 mod collection;
+mod last_running;
 mod procedure;
 mod readiness;
 mod session;

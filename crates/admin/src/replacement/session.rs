@@ -12,6 +12,7 @@ use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
+use super::last_running::apply_last_running_time;
 use super::{NewStation, OperatorEnvironment, Procedure, ReplacementOptions};
 use crate::Session;
 
@@ -33,13 +34,14 @@ impl Session {
     }
 
     /// Replaces the lost members of a cell without a quorum, and returns the successors' names.
-    /// All other members must answer. The seals in the archive, if one is given, stay valid. Needs
-    /// the root and authority keys.
+    /// All other members must answer. The seals in the archive, if one is given, stay valid, and so
+    /// do older ones than `last_running_ms` if it lacks them. Needs the root and authority keys.
     pub fn recover_cell(
         &self,
         new_stations: &[NewStation],
         reason: &str,
         archive_location: Option<&str>,
+        last_running_ms: Option<u64>,
     ) -> Result<Vec<String>> {
         let mut procedure = Procedure {
             environment: self,
@@ -58,6 +60,8 @@ impl Session {
             // Another machine may have used a station id meanwhile.
             self.try_refresh_all_cells();
         }
+        let (registry, now_ms) = (self.get_registry(), get_wall_time_ms());
+        apply_last_running_time(&registry, &mut successions, last_running_ms, now_ms)?;
         let change = procedure.sign_recovery(cell, &successions)?;
         match &archive {
             Some(archive) => self.commit_with_catalogs(change, archive, cell)?,

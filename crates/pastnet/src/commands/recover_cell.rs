@@ -5,9 +5,10 @@ use std::process::ExitCode;
 use anstream::println;
 use pastnet_admin::{NewStation, Session};
 use pastnet_deployment::Deployment;
+use pastnet_deployment::time::TypedTime;
 
 use crate::archive_location::find_gateway_archive;
-use crate::arguments::{DeploymentArgument, parse_reason};
+use crate::arguments::{DeploymentArgument, parse_reason, resolve_time};
 use crate::confirmation::require_confirmation;
 
 /// Rebuild a cell that has lost its quorum for good
@@ -32,6 +33,10 @@ pub struct Arguments {
     /// local gateway's archive, if there is one]
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
+    /// When the lost stations stopped. Required if their newest signature in the archive and on the
+    /// survivors is from before the previous hour
+    #[arg(long, value_name = "TIME")]
+    last_running: Option<TypedTime>,
     /// Skip the confirmation
     #[arg(long)]
     yes: bool,
@@ -44,6 +49,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         location => location,
     };
     let session = Session::open(&deployment)?;
+    let last_running_ms = resolve_time(
+        arguments.last_running,
+        session.get_registry().get_time_zone(),
+    )?;
     let question = format!(
         "Retire {} permanently, and give up the proof that the cell's history is complete?",
         arguments.lost.join(", ")
@@ -58,7 +67,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     println!(
         "{}",
         session
-            .recover_cell(&new_stations, &arguments.reason, archive.as_deref())?
+            .recover_cell(
+                &new_stations,
+                &arguments.reason,
+                archive.as_deref(),
+                last_running_ms
+            )?
             .join("\n")
     );
     Ok(ExitCode::SUCCESS)

@@ -85,7 +85,7 @@ fn perform_succession(
                 at_ms: get_wall_time_ms(),
             });
         }
-        session.recover_cell(&successors, "scenario", None)?;
+        session.recover_cell(&successors, "scenario", None, None)?;
     } else {
         for successor in &successors {
             session.replace_station(successor, "scenario", OPTIONS)?;
