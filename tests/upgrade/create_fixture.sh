@@ -75,6 +75,8 @@ if is_release_at_least 0.4.0; then
     offset_start=$(replay_values gauge 9.0 9.0)
     gauge_end=$(replay_values gauge 1.2 1.1 1.0)
     for value in 970 980 990 0 10 20; do series_end=$(replay_values meter $value); done
+    # The synthetic readings that follow must not border on the range of the total.
+    replay_values meter 30
     weir=(--site weir --variable stage --yes)
     "$binary" rating add "${weir[@]}" --coefficient 2 --exponent 1.5 --max-stage 5 --unit m3/s --from "$series_start" --to "$gauge_end" --reason survey
     "$binary" rating shift "${weir[@]}" --shift -0.05 --from "$shift_start" --to "$exclusion_start" --reason silt
@@ -89,7 +91,6 @@ if is_release_at_least 0.4.0; then
     "$binary" exhibit --site pump --total volume --kind counter "${range[@]}" --output exhibit-counter
     echo "total --site weir --variable discharge ${range[*]}" > total-rating.arguments
     echo "total --site pump --variable volume --kind counter ${range[*]}" > total-counter.arguments
-    for name in total-rating total-counter; do xargs "$binary" < $name.arguments > $name.csv; done
     python3 "$script_directory/update_feed_copy.py" "$(< gateway_url.txt)" feed.json
     rm added.csv values.csv field-team.key
 fi
@@ -101,6 +102,9 @@ timeout --signal KILL 3.2 "$binary" sensor --id sensor-5 || true
 sleep 4
 "$binary" exhibit --sensor sensor-4 --sensor sensor-4b --output exhibit-unsealed
 "$binary" query --all > rows.csv
+for arguments in total-*.arguments; do
+    if [ -f "$arguments" ]; then xargs "$binary" < "$arguments" > "${arguments%.*}.csv"; fi
+done
 "$binary" status --json > status.json || true
 "$binary" down
 grep -q ,tainted, rows.csv
