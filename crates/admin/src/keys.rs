@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use pastnet_deployment::{derive_public_key, generate_seed, write_key_file};
+use pastnet_deployment::{derive_public_key, generate_seed, list_series_sites, write_key_file};
 use pastnet_evidence::{NamedKey, Record, RecordBody, Registry, Scope, Station};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -135,7 +135,21 @@ impl Session {
         }
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
         builder.revoke_key(key.public_key, is_retained, reason)?;
-        builder.withdraw_voided_series(&registry, reason)?;
+        for entry in builder.withdraw_voided_series(&registry, reason)? {
+            tracing::warn!(
+                "withdrawing the copies of a void record of {:?} at site {:?}: {:?}",
+                entry.variable,
+                entry.site,
+                entry.reason
+            );
+        }
+        // An operator can withdraw only the copies that an operator key has signed.
+        if let Ok(operator_key) = self.deployment.load_operator_key()
+            && !(builder.get_registry()).is_key_revoked(&operator_key.get_public_key())
+        {
+            builder.set_key(operator_key);
+        }
+        builder.complete_series(&list_series_sites(builder.get_registry()))?;
         let reader_key = derive_public_key(&*self.deployment.load_reader_key()?);
         ensure!(
             (builder.get_registry().find_transport_peer(&reader_key)).is_some(),

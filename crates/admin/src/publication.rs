@@ -11,6 +11,7 @@ use pastnet_supervisor::start_services;
 
 use crate::Session;
 use crate::outbox::{has_station, is_topology_record, list_stations};
+use crate::series::list_changed_sites;
 
 /// How long to wait for a new local station to catch up. It continues in the background.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -25,15 +26,27 @@ fn list_attesting_cells(registry: &Registry, records: &[Record]) -> Vec<CellId> 
 impl Session {
     /// Completes every committed change, and returns how many there were: stops and retires the
     /// local stations that were replaced, starts the new local ones, and writes the records to a
-    /// quorum of each affected cell and awaits their attestation.
+    /// quorum of each affected cell and awaits their attestation. It then completes the series
+    /// records of the sites that they change.
     ///
     /// A change without a quorum stays queued. The result is then an error once the others are done,
     /// unless this session has committed changes and those are complete.
     pub fn publish_changes(&self) -> Result<usize> {
-        match self.committed_records.borrow().is_empty() {
-            true => self.publish_required_changes(|_| true, &self.get_registry().list_cells()),
-            false => self.publish_required_changes(|_| false, &[]),
-        }
+        let (registry, changes) = (
+            self.get_registry(),
+            self.deployment.list_unpublished_changes()?,
+        );
+        let has_committed = !self.committed_records.borrow().is_empty();
+        let change_count = match has_committed {
+            false => self.publish_required_changes(|_| true, &registry.list_cells())?,
+            true => self.publish_required_changes(|_| false, &[])?,
+        };
+        let queued = self.deployment.list_unpublished_changes()?;
+        let published = (changes.iter())
+            .filter(|change| queued.iter().all(|other| other.records != change.records));
+        let sites = list_changed_sites(published.flat_map(|change| &change.records), &registry);
+        self.complete_published_series(&sites, &registry)?;
+        Ok(change_count)
     }
 
     /// Like [`Self::publish_changes`], but fails for this session's changes, for those with a record

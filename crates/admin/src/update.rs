@@ -1,11 +1,12 @@
 //! Compares an edited table with the registry, and signs the differences.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::{Result, ensure};
 use pastnet_deployment::import::{Field, TableColumns};
-use pastnet_deployment::{Coverage, SensorSpec, StationSpec};
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::{Coverage, SensorAmendments, SensorSpec, SeriesAmendment, StationSpec};
 use pastnet_evidence::{
     AddressChange, FieldValue, RecordBody, Registry, Sensor, SensorAmendment, Station,
 };
@@ -61,8 +62,7 @@ pub struct Update {
     /// The number of fields that are as in the table at present, but not throughout the correction.
     pub kept_count: usize,
     correction: Option<Correction>,
-    /// By `corrected_from_ms` and sensor.
-    amendments: BTreeMap<Option<u64>, BTreeMap<SensorId, Vec<FieldValue>>>,
+    amendments: SensorAmendments,
     audible_stations: Vec<(SensorId, Vec<StationId>)>,
     address_changes: Vec<AddressChange>,
     stations: Vec<Station>,
@@ -74,6 +74,16 @@ impl Update {
         self.amendments.iter().flat_map(|(from_ms, sensors)| {
             (sensors.iter()).filter_map(|(id, values)| Some((*id, (*from_ms)?, values.as_slice())))
         })
+    }
+
+    /// Calls [`SeriesAmendment::plan`] for the amendments.
+    pub fn plan_series(&self, registry: &Registry, keeps_records: bool) -> Result<SeriesAmendment> {
+        SeriesAmendment::plan(
+            registry,
+            &self.amendments,
+            get_wall_time_ms(),
+            keeps_records,
+        )
     }
 
     fn add_difference(
@@ -364,13 +374,14 @@ impl Session {
     }
 
     /// Commits `update`. A correction of the past and a station's changed definition need the root
-    /// key, and everything else the operator key.
-    pub fn commit_update(&self, update: Update, reason: &str) -> Result<()> {
+    /// key, and everything else the operator key. Fails if [`Update::plan_series`] does.
+    pub fn commit_update(&self, update: Update, keeps_records: bool, reason: &str) -> Result<()> {
+        let series = update.plan_series(&self.get_registry(), keeps_records)?;
         let operator_key = self.deployment.load_operator_key()?;
         let needs_root_key = update.correction.is_some() || !update.stations.is_empty();
         let key = match needs_root_key {
             true => self.deployment.load_root_key()?,
-            false => operator_key,
+            false => operator_key.clone(),
         };
         let mut builder = self.start_change(key)?;
         builder.define_stations(&update.stations)?;
@@ -387,6 +398,10 @@ impl Session {
                 (sensors.into_iter()).map(|(sensor, changes)| SensorAmendment { sensor, changes });
             builder.amend_sensors(amendments.collect(), corrected_from_ms, reason)?;
         }
+        builder.rename_series(&series, reason)?;
+        // An operator can then withdraw the copies together with their originals.
+        builder.set_key(operator_key);
+        builder.continue_moved_series(&series)?;
         let mut change = builder.finish();
         for (sensor, stations) in update.audible_stations {
             change

@@ -11,7 +11,7 @@ use crate::change::{ChangeBuilder, split_entries};
 
 impl ChangeBuilder {
     /// Signs `amendments`, and the device lists of the sites that they move sensors to.
-    /// `corrected_from_ms` needs the root key.
+    /// `corrected_from_ms` needs the root key. [`crate::SeriesAmendment`] has their series records.
     pub fn amend_sensors(
         &mut self,
         mut amendments: Vec<SensorAmendment>,
@@ -40,7 +40,6 @@ impl ChangeBuilder {
                 }
             }
         }
-        self.continue_series(&moved, corrected_from_ms.unwrap_or(self.now_ms))?;
         self.add_site_lists(moved)
     }
 

@@ -4,6 +4,7 @@
 //! time as arguments. [`Deployment`] stores their results. `docs/operations.md` has the layout.
 
 mod addresses;
+mod amended_series;
 mod change;
 mod coverage;
 mod deployment;
@@ -21,6 +22,7 @@ mod rekeys;
 mod renumbering;
 mod safety;
 mod series;
+mod site_series;
 mod spec;
 mod station_keys;
 mod succession;
@@ -28,6 +30,7 @@ pub mod time;
 mod transaction;
 
 pub use addresses::allocate_gateway_address;
+pub use amended_series::{SensorAmendments, SeriesAmendment};
 pub use change::{Change, ChangeBuilder};
 pub use coverage::Coverage;
 pub use deployment::Deployment;
@@ -41,6 +44,10 @@ pub use pastnet_storage::{ListenAddresses, LoraSettings, StationDirectory};
 pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport, RadioPlan, RadioSettings};
 pub use provision::{Provisioned, create_placement_rng, provision};
 pub use renumbering::{QueuedSensors, list_defined_sensors};
+pub use series::{has_root_record, list_series_conflicts};
+pub use site_series::{
+    SeriesConflict, SiteSeries, describe_unused_records, list_series_sites, require_no_conflicts,
+};
 pub use spec::{
     DeploymentSpec, Inventory, SensorClass, SensorSpec, StationAddresses, StationSpec, check_name,
     find_next_sensor_number, find_next_station_number, generate_sensors, generate_stations,

@@ -1,6 +1,6 @@
 //! Builds the records of ratings, shifts and annotations, and keeps them on all devices of a site.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
 use anyhow::{Result, ensure};
@@ -8,23 +8,10 @@ use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SeriesEntry, 
 use pastnet_protocol::SensorId;
 
 use crate::change::ChangeBuilder;
-
-/// Returns the series records in force that name `site`, each once, in stored order.
-fn list_site_records<'a>(registry: &'a Registry, site: &str) -> Vec<(&'a Record, &'a SeriesEntry)> {
-    let sensors = registry.list_site_sensors(site).into_iter();
-    let mut records =
-        Vec::from_iter(sensors.flat_map(|sensor| registry.list_series_records(sensor)));
-    records.retain(|stored| stored.entry.site == site && stored.withdrawal.is_none());
-    records.sort_by_key(|stored| {
-        (
-            stored.stored_ms,
-            stored.record.get_issued_at_ms(),
-            stored.record.id(),
-        )
-    });
-    records.dedup_by_key(|stored| stored.record.id());
-    Vec::from_iter(records.iter().map(|stored| (stored.record, stored.entry)))
-}
+use crate::site_series::{
+    AmendedSensors, DeviceRecord, SeriesConflict, SiteSeries, are_equivalent, list_active_records,
+    list_device_records, require_no_conflicts,
+};
 
 /// Returns whether the later of two entries can replace the earlier one.
 fn are_competing(left: &SeriesEntry, right: &SeriesEntry) -> bool {
@@ -35,73 +22,188 @@ fn are_competing(left: &SeriesEntry, right: &SeriesEntry) -> bool {
         && (&left.site, left.from_ms) == (&right.site, right.from_ms)
 }
 
-impl ChangeBuilder {
-    /// Signs `entry` for the devices of its site, in one record for each cell. It signs nothing for a
-    /// device on which an equal entry is in force, so that a repeated offset does not add up.
-    pub fn add_series_entry(&mut self, entry: &SeriesEntry) -> Result<()> {
-        let sensors = self.change.registry.list_site_sensors(&entry.site);
-        ensure!(
-            !sensors.is_empty(),
-            "site {:?} is not in the registry",
-            entry.site
-        );
-        self.sign_missing_entry(entry, sensors)
-    }
+/// Returns the sensors that a record of `entry` names, whether it is in force or not.
+fn list_entry_sensors(registry: &Registry, entry: &SeriesEntry) -> BTreeSet<SensorId> {
+    let sensors = (registry.list_records()).flat_map(|record| match record.get_body() {
+        RecordBody::Series(series) if series.entry.as_ref() == Some(entry) => &series.sensors[..],
+        _ => &[],
+    });
+    sensors.copied().collect()
+}
 
-    /// Withdraws `entry` from every device of its site.
-    pub fn withdraw_series_entry(&mut self, entry: &SeriesEntry, reason: &str) -> Result<()> {
-        let registry = &self.change.registry;
-        let is_root = registry.is_root_key(&self.key.get_public_key());
-        let mut bodies = Vec::new();
-        for (record, other) in list_site_records(registry, &entry.site) {
-            if let RecordBody::Series(series) = record.get_body()
-                && other == entry
-            {
-                ensure!(
-                    is_root || !registry.is_root_key(record.get_signer()),
-                    "only the root key may withdraw a record of the root key"
-                );
-                bodies.push(RecordBody::Series(SeriesRecord {
-                    sensors: series.sensors.clone(),
-                    entry: Some(SeriesEntry {
-                        effect: SeriesEffect::Withdrawal(record.id()),
-                        reason: reason.to_owned(),
-                        ..entry.clone()
-                    }),
-                }));
+/// Returns, in stored order, the records in force of `sensors` whose entry `is_selected`, each with
+/// those of `sensors` for which it is in force.
+pub(crate) fn list_selected_records(
+    registry: &Registry,
+    sensors: BTreeSet<SensorId>,
+    is_selected: impl Fn(&SeriesEntry) -> bool,
+) -> Vec<(Record, Vec<SensorId>)> {
+    let mut records = BTreeMap::new();
+    for sensor in sensors {
+        for item in list_active_records(registry, sensor) {
+            if is_selected(item.entry) {
+                let create_value = || (item.record.clone(), Vec::new());
+                (records
+                    .entry(item.get_order())
+                    .or_insert_with(create_value)
+                    .1)
+                    .push(sensor);
             }
         }
-        ensure!(
-            !bodies.is_empty(),
-            "the record is not in force: it is withdrawn, is a withdrawal, awaits its cell's \
-             attestation, or its signer's key is revoked"
-        );
-        self.add_records(bodies)
+    }
+    records.into_values().collect()
+}
+
+fn list_entry_records(registry: &Registry, entry: &SeriesEntry) -> Vec<(Record, Vec<SensorId>)> {
+    list_selected_records(registry, list_entry_sensors(registry, entry), |other| {
+        other == entry
+    })
+}
+
+/// Returns whether the root key has signed a record of `entry` that is in force.
+pub fn has_root_record(registry: &Registry, entry: &SeriesEntry) -> bool {
+    (list_entry_records(registry, entry).iter())
+        .any(|(record, _)| registry.is_root_key(record.get_signer()))
+}
+
+/// Returns the record that [`ChangeBuilder::rename_series_record`] has signed in place of `record`.
+fn find_renamed_record<'a>(
+    registry: &'a Registry,
+    sensor: SensorId,
+    record: &Record,
+) -> Option<DeviceRecord<'a>> {
+    let entry = record.get_series_entry()?;
+    let is_root = |record: &Record| registry.is_root_key(record.get_signer());
+    let withdrawal = registry
+        .list_all_series_records(sensor)
+        .iter()
+        .find(|other| {
+            let effect = other.get_series_entry().map(|entry| &entry.effect);
+            is_root(other) && effect == Some(&SeriesEffect::Withdrawal(record.id()))
+        })?;
+    list_device_records(registry, sensor)
+        .into_iter()
+        .find(|item| {
+            let other = item.entry;
+            is_root(item.record)
+                && item.record.get_issued_at_ms() == withdrawal.get_issued_at_ms()
+                && (other.from_ms, &other.effect) == (entry.from_ms, &entry.effect)
+                && (&other.site, &other.variable) != (&entry.site, &entry.variable)
+        })
+}
+
+/// Returns the entry to withdraw if the first record of `entry` is void: `entry`, under its present names.
+fn find_voided_entry(
+    previous: &Registry,
+    registry: &Registry,
+    entry: &SeriesEntry,
+) -> Option<SeriesEntry> {
+    let mut records = Vec::new();
+    for sensor in list_entry_sensors(registry, entry) {
+        for item in list_device_records(registry, sensor) {
+            if item.entry == entry
+                && previous.is_record_effective(item.record)
+                && (!item.is_withdrawn
+                    || find_renamed_record(registry, sensor, item.record).is_some())
+            {
+                records.push((item, sensor));
+            }
+        }
+    }
+    let (mut item, sensor) = (records.into_iter()).min_by_key(|(item, _)| item.get_order())?;
+    if registry.is_record_effective(item.record) {
+        return None;
+    }
+    while let Some(renamed) = find_renamed_record(registry, sensor, item.record) {
+        item = renamed;
+    }
+    (!item.is_withdrawn).then(|| item.entry.clone())
+}
+
+impl ChangeBuilder {
+    /// Signs each of `entries` for the devices of its site, in one record for each cell. It signs
+    /// nothing for a device on which an equal entry is in force, so that a repeated offset does not
+    /// add up. Fails if that makes an entry ambiguous.
+    pub fn add_series_entries(&mut self, entries: &[SeriesEntry]) -> Result<()> {
+        let sites = BTreeSet::from_iter(entries.iter().map(|entry| entry.site.clone()));
+        self.change_series(&sites, |builder| {
+            (entries.iter()).try_for_each(|entry| builder.sign_missing_entry(entry))
+        })
     }
 
-    /// Withdraws the copies, made by [`Self::continue_series`], of the entries whose records were
-    /// effective in `previous` and are now void.
-    pub fn withdraw_voided_series(&mut self, previous: &Registry, reason: &str) -> Result<()> {
+    /// Withdraws `entry` from every device. Fails if an entry that then applies again is ambiguous.
+    pub fn withdraw_series_entry(&mut self, entry: &SeriesEntry, reason: &str) -> Result<()> {
+        let records = list_entry_records(&self.change.registry, entry);
+        ensure!(
+            !records.is_empty(),
+            "the record is not in force: it is withdrawn, is a withdrawal, or its signer's key is revoked"
+        );
+        self.change_series(&[entry.site.clone()].into(), |builder| {
+            builder.withdraw_records(records, reason)
+        })
+    }
+
+    /// Withdraws the copies of the entries whose first record was effective in `previous` and is now
+    /// void. A void copy leaves its original in force. Returns the entries that had copies.
+    pub fn withdraw_voided_series(
+        &mut self,
+        previous: &Registry,
+        reason: &str,
+    ) -> Result<Vec<SeriesEntry>> {
         let mut entries = Vec::new();
         for record in previous.list_records() {
             if let Some(entry) = record.get_series_entry()
                 && previous.is_record_effective(record)
                 && !self.change.registry.is_record_effective(record)
                 && !entries.contains(&entry)
-                && (list_site_records(&self.change.registry, &entry.site).iter())
-                    .any(|(_, other)| *other == entry)
             {
                 entries.push(entry);
             }
         }
-        (entries.into_iter()).try_for_each(|entry| self.withdraw_series_entry(entry, reason))
+        let mut withdrawn = Vec::new();
+        for entry in entries {
+            if let Some(entry) = find_voided_entry(previous, &self.change.registry, entry) {
+                let copies = list_entry_records(&self.change.registry, &entry);
+                withdrawn.extend((!copies.is_empty()).then_some(entry));
+                self.withdraw_records(copies, reason)?;
+            }
+        }
+        Ok(withdrawn)
     }
 
-    /// Repeats, for `devices` that join their sites at `since_ms`, the entries that last beyond it.
+    /// Gives every device of `sites` the entries of its site that are not ambiguous, once each.
+    pub fn complete_series(&mut self, sites: &BTreeSet<String>) -> Result<()> {
+        for site in sites {
+            let series = SiteSeries::new(&self.change.registry, site);
+            let (copies, duplicates) = (
+                series.list_missing_copies(),
+                series.list_duplicate_offsets(),
+            );
+            let duplicates = (duplicates.into_iter()).map(|(record, id)| (record, vec![id]));
+            self.withdraw_records(duplicates.collect(), "An equal offset is in force")?;
+            for (entry, devices) in copies {
+                self.sign_entry(&entry, devices)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats, for `devices` that join their sites at `since_ms`, the entries that affect their
+    /// readings. Fails if one of those is ambiguous.
     pub(crate) fn continue_series(
         &mut self,
         devices: &[(String, SensorId)],
         since_ms: u64,
+    ) -> Result<()> {
+        self.continue_amended_series(devices, since_ms, &AmendedSensors::new())
+    }
+
+    /// Like [`Self::continue_series`], for devices that have the descriptions of `amended`.
+    pub(crate) fn continue_amended_series(
+        &mut self,
+        devices: &[(String, SensorId)],
+        since_ms: u64,
+        amended: &AmendedSensors,
     ) -> Result<()> {
         let is_series = |record: &Record| matches!(record.get_body(), RecordBody::Series(_));
         if !self.change.registry.list_records().any(is_series) {
@@ -111,41 +213,93 @@ impl ChangeBuilder {
         for (site, device) in devices {
             site_devices.entry(site).or_default().push(*device);
         }
-        for (site, devices) in site_devices {
-            let records = list_site_records(&self.change.registry, site).into_iter();
-            let mut entries = Vec::from_iter(records.map(|(_, entry)| entry.clone()));
-            entries.retain(|entry| {
-                entry.to_ms.is_none_or(|to_ms| to_ms > since_ms)
-                    && !matches!(entry.effect, SeriesEffect::MeterChange { .. })
-            });
-            for entry in entries {
-                self.sign_missing_entry(&entry, devices.clone())?;
+        for (site, joining) in site_devices {
+            let series =
+                SiteSeries::with_amendments(&self.change.registry, site, amended, &joining);
+            let conflicts = series.list_conflicts();
+            require_no_conflicts((conflicts.iter()).filter(|conflict| conflict.end_ms > since_ms))?;
+            for (entry, mut devices) in series.list_missing_copies() {
+                devices.retain(|device| joining.contains(device));
+                self.sign_entry(&entry, devices)?;
             }
         }
         Ok(())
     }
 
-    fn sign_missing_entry(
+    /// Replaces `record` by one with `entry`, for `sensors`. The new record and the withdrawal have one
+    /// issue time, by which [`find_renamed_record`] links them.
+    pub(crate) fn rename_series_record(
         &mut self,
+        (record, sensors): (Record, Vec<SensorId>),
         entry: &SeriesEntry,
-        mut sensors: Vec<SensorId>,
+        reason: &str,
+    ) -> Result<()> {
+        self.withdraw_records(vec![(record, sensors.clone())], reason)?;
+        self.sign_entry(entry, sensors)
+    }
+
+    /// Calls `build`, which changes the entries of `sites`, and completes their devices' entries.
+    fn change_series(
+        &mut self,
+        sites: &BTreeSet<String>,
+        build: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let previous = list_series_conflicts(&self.change.registry, sites);
+        build(self)?;
+        let conflicts = list_series_conflicts(&self.change.registry, sites);
+        require_no_conflicts((conflicts.iter()).filter(|conflict| !previous.contains(conflict)))?;
+        self.complete_series(sites)
+    }
+
+    fn withdraw_records(
+        &mut self,
+        records: Vec<(Record, Vec<SensorId>)>,
+        reason: &str,
     ) -> Result<()> {
         let registry = &self.change.registry;
-        sensors.retain(|sensor| {
-            let stored = registry.list_series_records(*sensor);
-            let is_withdrawn = |record: &Record| {
-                (stored.iter()).any(|other| other.record == record && other.withdrawal.is_some())
-            };
-            // A record that awaits its attestation counts too.
-            let mut records = registry.list_all_series_records(*sensor).iter().rev();
-            let latest = records.find_map(|record| {
-                record
-                    .get_series_entry()
-                    .filter(|other| *other == entry || are_competing(other, entry))
-                    .filter(|_| registry.is_record_effective(record) && !is_withdrawn(record))
+        let is_root = registry.is_root_key(&self.key.get_public_key());
+        let mut bodies = Vec::new();
+        for (record, sensors) in records {
+            ensure!(
+                is_root || !registry.is_root_key(record.get_signer()),
+                "only the root key may withdraw a record of the root key"
+            );
+            let entry = record.get_series_entry().map(|entry| SeriesEntry {
+                effect: SeriesEffect::Withdrawal(record.id()),
+                reason: reason.to_owned(),
+                ..entry.clone()
             });
-            latest != Some(entry)
+            bodies.push(RecordBody::Series(SeriesRecord { sensors, entry }));
+        }
+        match bodies.is_empty() {
+            true => Ok(()),
+            false => self.add_records(bodies),
+        }
+    }
+
+    fn sign_missing_entry(&mut self, entry: &SeriesEntry) -> Result<()> {
+        let registry = &self.change.registry;
+        let mut sensors = registry.list_site_sensors(&entry.site);
+        ensure!(
+            !sensors.is_empty(),
+            "site {:?} is not in the registry",
+            entry.site
+        );
+        // The devices that lack the entry get the same digits as the others.
+        let mut existing = None;
+        sensors.retain(|sensor| {
+            let records = list_active_records(registry, *sensor);
+            let latest = (records.iter().map(|item| item.entry))
+                .rfind(|other| are_equivalent(other, entry) || are_competing(other, entry))
+                .filter(|latest| are_equivalent(latest, entry));
+            existing = existing.or(latest);
+            latest.is_none()
         });
+        let entry = existing.unwrap_or(entry).clone();
+        self.sign_entry(&entry, sensors)
+    }
+
+    fn sign_entry(&mut self, entry: &SeriesEntry, mut sensors: Vec<SensorId>) -> Result<()> {
         sensors.sort_unstable();
         let cells = sensors.chunk_by(|left, right| left.cell() == right.cell());
         let create_body = |sensors: &[SensorId]| {
@@ -159,4 +313,9 @@ impl ChangeBuilder {
         self.now_ms += 1;
         Ok(())
     }
+}
+
+/// Returns the ambiguous entries of `sites`.
+pub fn list_series_conflicts(registry: &Registry, sites: &BTreeSet<String>) -> Vec<SeriesConflict> {
+    Vec::from_iter((sites.iter()).flat_map(|site| SiteSeries::new(registry, site).list_conflicts()))
 }

@@ -159,19 +159,13 @@ pub fn open_session(deployment: &Deployment, sites: &[&str]) -> Result<Session> 
     Ok(session)
 }
 
-/// Asks for confirmation, and then fetches the records that the sites of `entries` have got meanwhile.
-pub fn confirm_entries(
-    session: &Session,
-    entries: &[SeriesEntry],
-    is_confirmed: bool,
-) -> Result<()> {
+/// Asks for confirmation, and then fetches the records that `sites` have got meanwhile.
+pub fn confirm_entries(session: &Session, sites: &[&str], is_confirmed: bool) -> Result<()> {
     if is_confirmed {
         return Ok(());
     }
     require_confirmation("Sign and send it?", false)?;
-    session.refresh_sites(&Vec::from_iter(
-        entries.iter().map(|entry| entry.site.as_str()),
-    ))
+    session.refresh_sites(sites)
 }
 
 /// Previews `entries`, signs them after a confirmation, and prints the ids of their records last.
@@ -184,11 +178,12 @@ pub fn submit_entries(
     entries
         .iter()
         .for_each(|entry| eprintln!("Requested: {}.", describe_entry(entry)));
-    confirm_entries(session, entries, is_confirmed)?;
+    let sites = Vec::from_iter(entries.iter().map(|entry| entry.site.as_str()));
+    confirm_entries(session, &sites, is_confirmed)?;
     let records = session.add_series_entries(entries)?;
     // An entry has one record for each cell of its site that lacked it.
     let added = records.chunk_by(|left, right| left.get_series_entry() == right.get_series_entry());
-    let skipped_count = entries.len() - added.count();
+    let skipped_count = entries.len().saturating_sub(added.count());
     if skipped_count > 0 {
         eprintln!("{skipped_count} had already been added.");
     }

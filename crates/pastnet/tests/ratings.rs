@@ -6,6 +6,9 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use common::{Cluster, parse_json_lines};
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::{ChangeBuilder, DeploymentEditor};
+use pastnet_evidence::{SeriesEffect, SeriesEntry};
 
 const RANGE: &str = "--from 2020-01-01T00:00:00Z --to 2099-01-01T00:00:00Z";
 
@@ -291,4 +294,76 @@ fn record_of_a_site_in_two_cells_counts_once_and_reaches_an_old_registry() {
     }
     fs::write(&registry_path, &old_registry).unwrap();
     assert_eq!(query_values(&cluster, "stage"), ["1.0,offset,4.0"; 2]);
+}
+
+/// Adds a rating that doubles the stage at site `weir`, and returns its id.
+fn add_doubling_rating(cluster: &Cluster) -> String {
+    let formula = "--exponent 1 --max-stage 9 --unit cfs --coefficient 2";
+    sign_record(
+        cluster,
+        &format!("rating add --site weir --variable stage {RANGE} {formula}"),
+    )
+}
+
+#[test]
+fn corrections_keep_a_rating_or_are_refused() {
+    let cluster = start_cluster();
+    add_doubling_rating(&cluster);
+    let correct = "add --sensors-file typo.csv --update --correct-past --yes";
+    fs::write(
+        cluster.get_path("typo.csv"),
+        "id,variables,units\na,stage,m\n",
+    )
+    .unwrap();
+    let error = cluster.run_failing(&split_words(correct));
+    assert!(error.contains("has stages in \"ft\""), "{error}");
+
+    fs::write(
+        cluster.get_path("typo.csv"),
+        "id,variables,units\na,level,ft\n",
+    )
+    .unwrap();
+    cluster.run_ok(&split_words(correct));
+    assert_eq!(query_values(&cluster, "discharge")[0], "2,,2");
+
+    // The root key has signed the renamed rating.
+    let (rows, _) = cluster.query_rows(&split_words("--sensor a --variable discharge"));
+    sign_record(
+        &cluster,
+        &format!("withdraw {}", rows[0]["rating"].as_str().unwrap()),
+    );
+    let (rows, _) = cluster.query_rows(&split_words("--sensor a"));
+    assert!(rows.iter().all(|row| row["variable"] == "level"));
+}
+
+#[test]
+fn queued_offset_reaches_a_device_that_was_added_meanwhile() {
+    let cluster = start_cluster();
+    let deployment = cluster.open_deployment();
+    let registry = deployment.load_registry().unwrap();
+    cluster.run_ok(&split_words("replace-sensor --id a --new-id b"));
+    cluster.run_ok(&split_words("replay stage.csv --sensor b --column stage"));
+
+    // A machine that does not know device b signs an offset.
+    let (coverage, key) = (
+        deployment.load_coverage().unwrap(),
+        deployment.load_operator_key().unwrap(),
+    );
+    let mut builder = ChangeBuilder::new(registry, coverage, key, get_wall_time_ms());
+    let entry = SeriesEntry {
+        site: "weir".to_owned(),
+        variable: "stage".to_owned(),
+        from_ms: 0,
+        to_ms: None,
+        effect: SeriesEffect::Offset("1".parse().unwrap()),
+        reason: "drift".to_owned(),
+    };
+    builder.add_series_entries(&[entry]).unwrap();
+    (DeploymentEditor::open(&deployment)
+        .unwrap()
+        .commit(&builder.finish()))
+    .unwrap();
+    cluster.run_ok(&split_words("configure --time-zone UTC"));
+    let values = query_values(&cluster, "stage");
+    assert_eq!([&values[0], &values[3]], ["1.0,offset,2.0"; 2]);
 }

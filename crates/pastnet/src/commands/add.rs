@@ -58,6 +58,9 @@ pub struct Arguments {
     /// Give every field of the table to the earlier readings, also where an amendment gave them another value
     #[arg(long, requires = "correct_past")]
     overwrite_amendments: bool,
+    /// Amend although ratings, shifts or annotations then lose readings or apply to another unit
+    #[arg(long, requires = "update")]
+    keep_records: bool,
     /// Why; it becomes part of the permanent record
     #[arg(long, value_name = "TEXT", requires = "update", default_value = "The table was edited", value_parser = parse_reason)]
     reason: String,
@@ -115,6 +118,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 None => println!("{difference}"),
             }
         }
+        let series = update.plan_series(&registry, arguments.keep_records)?;
+        for ((old_site, old_variable), (site, variable)) in series.list_renames() {
+            println!(
+                "The records of {old_variable:?} at site {old_site:?} are signed again for {variable:?} at site {site:?}."
+            );
+        }
         print_corrected_exhibits(&deployment, &registry, &update);
         match arguments.correct_past {
             true if from_ms == 0 => println!("This describes past and future readings.\n"),
@@ -131,7 +140,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             if !arguments.yes {
                 session.refresh_all_scopes()?;
             }
-            session.commit_update(update, &arguments.reason)?;
+            session.commit_update(update, arguments.keep_records, &arguments.reason)?;
             // A new device's list must include those that the amendments move to its site.
             session.publish_changes()?;
             // Another machine may have used the next ids during the wait for the attestation.

@@ -11,7 +11,8 @@ use crate::arguments::DeploymentArgument;
 /// Complete changes that are stored locally but that the stations have not acknowledged
 ///
 /// Run it after an interrupted command, after `add --offline`, and after starting the stations of a
-/// new or recovered cell on their hosts.
+/// new or recovered cell on their hosts. It also gives each device the ratings, shifts and annotations
+/// of its site that it lacks, and fails if one of them is ambiguous.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  pastnet publish")]
 pub struct Arguments {
@@ -22,5 +23,6 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
     println!("Published {} changes.", session.publish_changes()?);
+    session.complete_all_series()?;
     Ok(ExitCode::SUCCESS)
 }

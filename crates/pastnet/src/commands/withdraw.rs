@@ -50,9 +50,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let record = add_refresh_error(find_record(&registry, id), &refresh_result)?;
     refresh_result.context("nothing was withdrawn")?;
     if let Some(entry) = record.get_series_entry() {
-        let session = open_session(&connection.deployment, &[&entry.site])?;
+        // A correction can have left the site without a device.
+        let has_device = !registry.list_site_sensors(&entry.site).is_empty();
+        let sites = Vec::from_iter(has_device.then_some(entry.site.as_str()));
+        let session = open_session(&connection.deployment, &sites)?;
         eprintln!("Withdrawing {}: {:?}", describe_entry(entry), entry.reason);
-        confirm_entries(&session, std::slice::from_ref(entry), arguments.yes)?;
+        confirm_entries(&session, &sites, arguments.yes)?;
         let records = session.withdraw_series_entry(entry, &arguments.reason)?;
         print_records(&connection.deployment, &records);
         return Ok(ExitCode::SUCCESS);

@@ -1,0 +1,524 @@
+//! Series records through new devices, amendments, concurrent changes and revocations.
+
+use anyhow::Result;
+use pastnet_deployment::{
+    ChangeBuilder, Coverage, SensorAmendments, SeriesAmendment, SiteSeries,
+    describe_unused_records, list_series_conflicts,
+};
+use pastnet_evidence::test_support::{CELL, START_MS, TestCell};
+use pastnet_evidence::{
+    Curve, FieldValue, NamedKey, Rating, Record, RecordBody, RecordKey, Registry, SeriesEffect,
+    SeriesEntry,
+};
+use pastnet_protocol::SensorId;
+
+const SITE: &str = "site of sensor-0";
+const DEVICE: SensorId = SensorId::new(CELL, 0);
+const HOUR_MS: u64 = 3_600_000;
+
+/// A cell that attests each change at once. Changes are a second apart.
+struct Fixture {
+    cell: TestCell,
+    now_ms: u64,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self {
+            cell: TestCell::new(0),
+            now_ms: START_MS + 600_000,
+        }
+    }
+
+    fn sign_change(
+        &mut self,
+        registry: &Registry,
+        key: &RecordKey,
+        build: impl FnOnce(&mut ChangeBuilder) -> Result<()>,
+    ) -> Result<Vec<Record>> {
+        self.now_ms += 1000;
+        let mut builder = ChangeBuilder::new(
+            registry.clone(),
+            Coverage::default(),
+            key.clone(),
+            self.now_ms,
+        );
+        build(&mut builder)?;
+        Ok(builder.finish().records)
+    }
+
+    fn publish_records(&mut self, records: Vec<Record>) {
+        self.cell.registry.insert_all(records.clone()).unwrap();
+        for record in records
+            .iter()
+            .filter(|it| it.get_body().needs_stored_time())
+        {
+            self.cell.attest_record(record, self.now_ms);
+        }
+    }
+
+    fn apply_change_with_key(
+        &mut self,
+        key: &RecordKey,
+        build: impl FnOnce(&mut ChangeBuilder) -> Result<()>,
+    ) -> Result<()> {
+        let records = self.sign_change(&self.cell.registry.clone(), key, build)?;
+        self.publish_records(records);
+        Ok(())
+    }
+
+    fn apply_change(&mut self, build: impl FnOnce(&mut ChangeBuilder) -> Result<()>) -> Result<()> {
+        self.apply_change_with_key(&self.cell.operator_key.clone(), build)
+    }
+
+    /// Publishes a change that a machine with `registry` has signed.
+    fn apply_stale_change(
+        &mut self,
+        registry: &Registry,
+        build: impl FnOnce(&mut ChangeBuilder) -> Result<()>,
+    ) {
+        let records = self.sign_change(registry, &self.cell.operator_key.clone(), build);
+        self.publish_records(records.unwrap());
+    }
+
+    fn add_entries(&mut self, entries: &[SeriesEntry]) {
+        (self.apply_change(|builder| builder.add_series_entries(entries))).unwrap();
+    }
+
+    fn withdraw_entry(&mut self, entry: &SeriesEntry) -> Result<()> {
+        self.apply_change(|builder| builder.withdraw_series_entry(entry, "wrong"))
+    }
+
+    fn replace_sensor(&mut self, sensor: SensorId, name: &str) -> SensorId {
+        (self.apply_change(|builder| builder.replace_sensor(sensor, name).map(drop))).unwrap();
+        self.cell.registry.find_sensor(name).unwrap()
+    }
+
+    fn replace_stale_sensor(&mut self, registry: &Registry) -> SensorId {
+        self.apply_stale_change(registry, |builder| {
+            builder.replace_sensor(DEVICE, "new").map(drop)
+        });
+        self.cell.registry.find_sensor("new").unwrap()
+    }
+
+    fn complete_series(&mut self) {
+        (self.apply_change(|builder| builder.complete_series(&[SITE.to_owned()].into()))).unwrap();
+        assert!(SiteSeries::new(&self.cell.registry, SITE).is_complete());
+    }
+
+    fn amend_sensor(
+        &mut self,
+        sensor: SensorId,
+        value: FieldValue,
+        corrected_from_ms: Option<u64>,
+        keeps_records: bool,
+    ) -> Result<()> {
+        let changes = vec![value];
+        let amendments =
+            SensorAmendments::from([(corrected_from_ms, [(sensor, changes.clone())].into())]);
+        let series =
+            SeriesAmendment::plan(&self.cell.registry, &amendments, self.now_ms, keeps_records)?;
+        self.apply_change_with_key(&self.cell.root_key.clone(), |builder| {
+            let amendment = pastnet_evidence::SensorAmendment { sensor, changes };
+            builder.amend_sensors(vec![amendment], corrected_from_ms, "typo")?;
+            builder.rename_series(&series, "typo")?;
+            builder.continue_moved_series(&series)
+        })
+    }
+
+    fn issue_operator_key(&mut self) -> RecordKey {
+        let key = RecordKey::from_seed(&[9; 32]);
+        self.cell.add_root_record(RecordBody::Operator(NamedKey {
+            name: "stolen".to_owned(),
+            key: key.get_public_key(),
+        }));
+        key
+    }
+
+    fn void_key(&mut self, key: &RecordKey) {
+        let previous = self.cell.registry.clone();
+        let result = self.apply_change_with_key(&self.cell.root_key.clone(), |builder| {
+            builder.revoke_key(key.get_public_key(), |_| false, "stolen")?;
+            builder.withdraw_voided_series(&previous, "stolen")?;
+            builder.complete_series(&[SITE.to_owned()].into())
+        });
+        result.unwrap();
+    }
+
+    /// Returns the entries that a reader applies to `sensor`, in stored order.
+    fn list_entries(&self, sensor: SensorId) -> Vec<SeriesEntry> {
+        let records = self.cell.registry.list_series_records(sensor).into_iter();
+        let in_force = records.filter(|stored| stored.withdrawal.is_none());
+        in_force.map(|stored| stored.entry.clone()).collect()
+    }
+}
+
+fn create_entry(effect: SeriesEffect) -> SeriesEntry {
+    SeriesEntry {
+        site: SITE.to_owned(),
+        variable: "stage".to_owned(),
+        from_ms: START_MS,
+        to_ms: None,
+        effect,
+        reason: "survey".to_owned(),
+    }
+}
+
+fn create_offset(text: &str) -> SeriesEntry {
+    create_entry(SeriesEffect::Offset(text.parse().unwrap()))
+}
+
+fn create_shift(text: &str, from_ms: u64) -> SeriesEntry {
+    SeriesEntry {
+        from_ms,
+        ..create_entry(SeriesEffect::Shift(text.parse().unwrap()))
+    }
+}
+
+fn create_rating(coefficient: &str, stage_unit: &str) -> SeriesEntry {
+    let parse_decimal = |text: &str| text.parse().unwrap();
+    create_entry(SeriesEffect::Rating(Rating {
+        variable: "discharge".to_owned(),
+        unit: "m3/s".to_owned(),
+        stage_unit: stage_unit.to_owned(),
+        source: String::new(),
+        curve: Curve::Power {
+            coefficient: parse_decimal(coefficient),
+            exponent: parse_decimal("1"),
+            offset: parse_decimal("0"),
+            max_stage: parse_decimal("9"),
+        },
+    }))
+}
+
+fn create_unit(unit: &str) -> FieldValue {
+    FieldValue::Unit(0, unit.to_owned())
+}
+
+fn create_site(site: &str) -> FieldValue {
+    FieldValue::Site(site.to_owned())
+}
+
+#[track_caller]
+fn assert_refused(result: Result<()>, expected: &str) {
+    let message = format!("{:#}", result.unwrap_err());
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn records_follow_a_corrected_site_and_variable() {
+    let mut fixture = Fixture::new();
+    let mut entries = vec![
+        create_rating("2", "m"),
+        create_entry(SeriesEffect::Exclude),
+        create_entry(SeriesEffect::MeterChange {
+            last: None,
+            first: None,
+        }),
+        SeriesEntry {
+            variable: "discharge".to_owned(),
+            ..create_offset("1")
+        },
+    ];
+    fixture.add_entries(&entries);
+    fixture
+        .amend_sensor(DEVICE, create_site("weir"), Some(0), false)
+        .unwrap();
+    (entries.iter_mut()).for_each(|entry| entry.site = "weir".to_owned());
+    assert_eq!(fixture.list_entries(DEVICE), entries);
+
+    let variable = FieldValue::Variable(0, "level".to_owned());
+    fixture
+        .amend_sensor(DEVICE, variable, Some(0), false)
+        .unwrap();
+    entries.rotate_right(1);
+    (entries[1..].iter_mut()).for_each(|entry| entry.variable = "level".to_owned());
+    assert_eq!(fixture.list_entries(DEVICE), entries);
+    assert!(describe_unused_records(&fixture.cell.registry).is_empty());
+}
+
+#[test]
+fn amendment_that_an_entry_cannot_follow_is_refused() {
+    let mut fixture = Fixture::new();
+    let entries = [create_entry(SeriesEffect::Exclude)];
+    fixture.add_entries(&entries);
+    for (value, corrected_from_ms) in [
+        (create_site("weir"), None),
+        (create_site("weir"), Some(START_MS + 1)),
+        (create_site("site of sensor-1"), Some(0)),
+        (FieldValue::Variable(0, "level".to_owned()), None),
+    ] {
+        let result = fixture.amend_sensor(DEVICE, value, corrected_from_ms, false);
+        assert_refused(result, "--keep-records");
+    }
+    fixture
+        .amend_sensor(DEVICE, create_site("site of sensor-1"), Some(0), true)
+        .unwrap();
+    assert_eq!(fixture.list_entries(DEVICE), entries);
+    assert_eq!(describe_unused_records(&fixture.cell.registry).len(), 1);
+    fixture.withdraw_entry(&entries[0]).unwrap();
+    assert_eq!(fixture.list_entries(DEVICE), []);
+}
+
+#[test]
+fn rename_needs_every_device_of_the_site() {
+    let mut fixture = Fixture::new();
+    fixture.add_entries(&[create_offset("1")]);
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    let result = fixture.amend_sensor(successor, create_site("weir"), Some(0), false);
+    assert_refused(result, "all its sensors");
+}
+
+#[test]
+fn rating_does_not_follow_a_device_to_an_existing_site() {
+    let mut fixture = Fixture::new();
+    let (other, other_site) = (SensorId::new(CELL, 1), "site of sensor-1");
+    fixture.add_entries(&[create_rating("2", "m")]);
+    let sensors =
+        [(DEVICE, other_site), (other, SITE)].map(|(id, site)| (id, vec![create_site(site)]));
+    let exchange = SensorAmendments::from([(Some(0), sensors.into())]);
+    let result = SeriesAmendment::plan(&fixture.cell.registry, &exchange, fixture.now_ms, false);
+    assert_refused(result.map(drop), "--keep-records");
+
+    let variable = FieldValue::Variable(0, "temperature".to_owned());
+    fixture
+        .amend_sensor(other, variable, Some(0), false)
+        .unwrap();
+    assert_refused(
+        fixture.amend_sensor(DEVICE, create_site(other_site), Some(0), false),
+        "--keep-records",
+    );
+}
+
+#[test]
+fn measured_variable_cannot_take_the_name_of_a_derived_one() {
+    let mut fixture = Fixture::new();
+    fixture.add_entries(&[create_rating("2", "m")]);
+    let variable = FieldValue::Variable(0, "discharge".to_owned());
+    assert_refused(
+        fixture.amend_sensor(DEVICE, variable, Some(0), false),
+        "would be a measured",
+    );
+}
+
+#[test]
+fn unit_cannot_change_under_a_lasting_shift() {
+    let mut fixture = Fixture::new();
+    fixture.add_entries(&[create_rating("2", "m"), create_shift("-0.10", START_MS)]);
+    assert_refused(
+        fixture.amend_sensor(DEVICE, create_unit("ft"), None, true),
+        "shift of 0",
+    );
+    fixture
+        .amend_sensor(DEVICE, create_unit("metres"), None, false)
+        .unwrap();
+
+    let zero_shift = create_shift("0", fixture.now_ms);
+    fixture.add_entries(std::slice::from_ref(&zero_shift));
+    fixture
+        .amend_sensor(DEVICE, create_unit("ft"), None, false)
+        .unwrap();
+    assert_refused(fixture.withdraw_entry(&zero_shift), "units");
+    let result = fixture.apply_change(|builder| builder.add_series_entries(&[create_offset("1")]));
+    assert_refused(result, "units");
+    fixture.add_entries(&[create_shift("-0.33", fixture.now_ms)]);
+}
+
+#[test]
+fn device_with_another_unit_cannot_join_a_lasting_offset() {
+    let mut fixture = Fixture::new();
+    let other = SensorId::new(CELL, 1);
+    fixture.add_entries(&[create_offset("1")]);
+    fixture
+        .amend_sensor(other, create_unit("ft"), Some(0), false)
+        .unwrap();
+    assert_refused(
+        fixture.amend_sensor(other, create_site(SITE), None, true),
+        "units",
+    );
+}
+
+#[test]
+fn unit_correction_is_refused_if_the_rating_can_have_the_mistyped_unit() {
+    for (stage_unit, is_accepted) in [("m", false), ("ft", true)] {
+        let mut fixture = Fixture::new();
+        fixture.add_entries(&[create_rating("2", stage_unit)]);
+        let result = fixture.amend_sensor(DEVICE, create_unit("ft"), Some(0), false);
+        assert_eq!(result.is_ok(), is_accepted, "{result:?}");
+    }
+}
+
+#[test]
+fn offset_with_other_trailing_zeros_is_not_added_again() {
+    let mut fixture = Fixture::new();
+    fixture.add_entries(&[create_offset("0.50")]);
+    fixture.add_entries(&[create_offset("0.5")]);
+    assert_eq!(fixture.list_entries(DEVICE), [create_offset("0.50")]);
+}
+
+#[test]
+fn device_gets_an_entry_that_its_machine_did_not_know() {
+    let mut fixture = Fixture::new();
+    let stale = fixture.cell.registry.clone();
+    let entries = [create_rating("2", "m"), create_offset("1")];
+    fixture.add_entries(&entries);
+    let successor = fixture.replace_stale_sensor(&stale);
+    assert_eq!(fixture.list_entries(successor), []);
+
+    // Both machines sign the missing copies.
+    let stale = fixture.cell.registry.clone();
+    fixture.complete_series();
+    assert_eq!(fixture.list_entries(successor), entries);
+    fixture.apply_stale_change(&stale, |builder| {
+        builder.complete_series(&[SITE.to_owned()].into())
+    });
+    fixture.complete_series();
+    let mut offsets = fixture.list_entries(successor);
+    offsets.retain(|entry| *entry == entries[1]);
+    assert_eq!(offsets.len(), 1);
+}
+
+#[test]
+fn device_gets_an_entry_that_awaits_its_attestation() {
+    let mut fixture = Fixture::new();
+    let entries = [create_rating("2", "m")];
+    let (registry, key) = (
+        fixture.cell.registry.clone(),
+        fixture.cell.operator_key.clone(),
+    );
+    let records = fixture.sign_change(&registry, &key, |builder| {
+        builder.add_series_entries(&entries)
+    });
+    fixture.cell.registry.insert_all(records.unwrap()).unwrap();
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    assert_eq!(fixture.list_entries(successor), entries);
+}
+
+#[test]
+fn copy_of_a_withdrawn_entry_is_reported_and_does_not_spread() {
+    let mut fixture = Fixture::new();
+    let entry = create_offset("1");
+    fixture.add_entries(std::slice::from_ref(&entry));
+    let stale = fixture.cell.registry.clone();
+    fixture.withdraw_entry(&entry).unwrap();
+    let successor = fixture.replace_stale_sensor(&stale);
+    fixture.complete_series();
+    assert_eq!(fixture.list_entries(DEVICE), []);
+    let result =
+        fixture.apply_change(|builder| builder.replace_sensor(successor, "newer").map(drop));
+    assert_refused(result, "withdrawn for sensor \"sensor-0\"");
+    let sensors = [DEVICE, successor].map(|id| (id, vec![create_site("weir")]));
+    let amendments = SensorAmendments::from([(Some(0), sensors.into())]);
+    let result = SeriesAmendment::plan(&fixture.cell.registry, &amendments, fixture.now_ms, false);
+    assert_refused(result.map(drop), "withdrawn for sensor");
+
+    fixture.withdraw_entry(&entry).unwrap();
+    assert_eq!(fixture.list_entries(successor), []);
+    assert_eq!(
+        list_series_conflicts(&fixture.cell.registry, &[SITE.to_owned()].into()),
+        []
+    );
+}
+
+#[test]
+fn late_copy_does_not_win_a_tie() {
+    let mut fixture = Fixture::new();
+    let ratings = [create_rating("1", "m"), create_rating("2", "m")];
+    fixture.add_entries(&ratings[..1]);
+    let stale = fixture.cell.registry.clone();
+    fixture.add_entries(&ratings[1..]);
+    let successor = fixture.replace_stale_sensor(&stale);
+    fixture.complete_series();
+    assert_eq!(fixture.list_entries(DEVICE), ratings);
+    assert_eq!(fixture.list_entries(successor), ratings);
+}
+
+#[test]
+fn replacements_get_only_the_tied_rating_that_applies() {
+    let mut fixture = Fixture::new();
+    let ratings = [create_rating("1", "m"), create_rating("2", "m")];
+    fixture.add_entries(&ratings);
+    let mut device = DEVICE;
+    for name in ["b", "c", "d"] {
+        device = fixture.replace_sensor(device, name);
+        assert_eq!(fixture.list_entries(device), ratings[1..]);
+    }
+    fixture.withdraw_entry(&ratings[1]).unwrap();
+    assert_eq!(fixture.list_entries(device), ratings[..1]);
+}
+
+#[test]
+fn replacement_gets_the_ended_shift_that_supersedes_a_lasting_one() {
+    let mut fixture = Fixture::new();
+    let to_ms = Some(START_MS + 2000);
+    let entries = [
+        create_shift("1", START_MS),
+        SeriesEntry {
+            to_ms,
+            ..create_shift("2", START_MS + 1000)
+        },
+        SeriesEntry {
+            to_ms,
+            ..create_offset("3")
+        },
+        SeriesEntry {
+            to_ms: Some(START_MS + HOUR_MS),
+            ..create_offset("4")
+        },
+    ];
+    fixture.add_entries(&entries);
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    assert_eq!(
+        fixture.list_entries(successor),
+        [0, 1, 3].map(|index| entries[index].clone())
+    );
+}
+
+#[test]
+fn void_copy_leaves_its_original_in_force() {
+    let mut fixture = Fixture::new();
+    let (entries, key) = ([create_offset("1")], fixture.issue_operator_key());
+    fixture.add_entries(&entries);
+    let result = fixture.apply_change_with_key(&key, |builder| {
+        builder.replace_sensor(DEVICE, "new").map(drop)
+    });
+    result.unwrap();
+    fixture.void_key(&key);
+    assert_eq!(fixture.list_entries(DEVICE), entries);
+}
+
+#[test]
+fn void_withdrawal_restores_the_entry_for_a_device_that_joined_meanwhile() {
+    let mut fixture = Fixture::new();
+    let (entries, key) = ([create_offset("1")], fixture.issue_operator_key());
+    fixture.add_entries(&entries);
+    let result = fixture.apply_change_with_key(&key, |builder| {
+        builder.withdraw_series_entry(&entries[0], "stolen")
+    });
+    result.unwrap();
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    fixture.void_key(&key);
+    assert_eq!(fixture.list_entries(successor), entries);
+}
+
+#[test]
+fn void_entry_does_not_survive_under_a_corrected_name() {
+    let mut fixture = Fixture::new();
+    let key = fixture.issue_operator_key();
+    let result = fixture.apply_change_with_key(&key, |builder| {
+        builder.add_series_entries(&[create_offset("1")])
+    });
+    result.unwrap();
+    for site in ["weir", "upper weir"] {
+        fixture
+            .amend_sensor(DEVICE, create_site(site), Some(0), false)
+            .unwrap();
+    }
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    assert_eq!(fixture.list_entries(successor).len(), 1);
+    fixture.void_key(&key);
+    assert_eq!(
+        [DEVICE, successor].map(|id| fixture.list_entries(id).len()),
+        [0, 0]
+    );
+}
