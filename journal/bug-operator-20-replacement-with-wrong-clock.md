@@ -11,7 +11,8 @@ fewer.
 clock passes if the median of `q` members of some cell agrees within the tolerance and the round trip. Without such a cell, the median of
 all that answer decides. `declare` never refuses, and takes `now` from its cell.
 
-`add --offline` asks no station and stays unchecked. A tenure that was already signed with a future date lasts until that date.
+`add --offline` asks no station, so `publish` signs a sensor again that is dated in the future.
+ A tenure that was already signed with a future date lasts until that date.
 
 **Test.** `tests/checks/operator-clock.sh`.
 

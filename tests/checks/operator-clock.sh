@@ -59,6 +59,15 @@ expect_refusal key revoke --name field --reason test --yes
 expect_refusal annotate --site weir --variable stage --from 2026-01-01T00:00:00Z --to 2026-01-02T00:00:00Z \
     --flag ice --reason test --yes
 
+# An offline addition is dated again when it is published.
+printf 'id\nspring\n' > new.csv
+run_with_offset +1h add --sensors-file new.csv --offline
+expect_refusal publish
+"$PASTNET" publish
+installed_at=$("$PASTNET" list sensors --format jsonl | sed -n '/"spring"/s/.*"installed_at":"\([^"]*\)".*/\1/p')
+[ -n "$installed_at" ]
+[ "$(date --date "$installed_at" +%s)" -le "$(date +%s)" ]
+
 # The relay is the only reference that is left.
 "$PASTNET" down "${members[@]/#/--station=}"
 expect_refusal recover-cell --lost "${members[@]}" --reason test --yes

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_client::Client;
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{
     Change, ChangeBuilder, QueuedSensors, UnpublishedChange, list_defined_sensors, list_new_cells,
 };
@@ -234,7 +235,8 @@ impl Session {
     }
 
     /// Replaces the queued additions of sensors by one new change, if another machine has used one of
-    /// their numbers or names, or if one joins a site, whose devices and ratings may have changed.
+    /// their numbers or names, if one is dated in the future, or if one joins a site,
+    /// whose devices and ratings may have changed.
     /// Returns a message for whatever it had to discard.
     fn renumber_sensors(&self, published: &Registry) -> Result<Vec<String>> {
         let changes = self.deployment.list_unpublished_changes()?;
@@ -244,7 +246,11 @@ impl Session {
             records.filter(|record| is_topology_record(record)).cloned(),
         ))?;
         let additions = list_addition_records(&changes);
-        let sensors = QueuedSensors::new(&registry, &additions);
+        // `add --offline` could not check the clock that dated them.
+        if !additions.is_empty() {
+            self.runtime.block_on(self.client.check_clock())?;
+        }
+        let sensors = QueuedSensors::new(&registry, &additions, get_wall_time_ms());
         let joins_site = |(id, sensor): &(SensorId, &Sensor)| {
             (registry.list_site_devices(&sensor.site).iter()).any(|device| device != id)
         };
@@ -286,8 +292,8 @@ impl Session {
         self.commit_revision(published, &changes, &revision, Some(&builder.finish()))?;
         if !sensors.displaced.is_empty() {
             tracing::info!(
-                "another machine has used the numbers or names of {} queued sensors; each has a new \
-                 number, or is skipped if its name exists",
+                "another machine has used the numbers or names of {} queued sensors, or they were dated in \
+                 the future; each has a new number, or is skipped if its name exists",
                 sensors.displaced.len()
             );
         }

@@ -14,7 +14,8 @@ use crate::spec::SensorSpec;
 pub struct QueuedSensors<'a> {
     /// Those that keep their ids.
     pub kept: Vec<(SensorId, &'a Sensor)>,
-    /// Those whose number, name or predecessor is taken, or whose cell does not exist.
+    /// Those whose number, name or predecessor is taken, whose cell does not exist, or whose
+    /// installation time is in the future.
     pub displaced: Vec<(SensorId, &'a Sensor)>,
 }
 
@@ -30,8 +31,9 @@ pub fn list_defined_sensors(record: &Record) -> impl Iterator<Item = (SensorId, 
 
 impl<'a> QueuedSensors<'a> {
     /// Compares the sensors of `records` with `published`, which holds those of `records` that a
-    /// station has stored.
-    pub fn new(published: &Registry, records: &'a [Record]) -> Self {
+    /// station has stored. `now_ms` is a time that the stations confirm.
+    pub fn new(published: &Registry, records: &'a [Record], now_ms: u64) -> Self {
+        let latest_ms = now_ms + 2 * published.parameters().clock_tolerance_ms;
         let mut used_ids = HashSet::new();
         for record in published.list_records() {
             if let RecordBody::Sensors(batch) = record.get_body() {
@@ -43,7 +45,7 @@ impl<'a> QueuedSensors<'a> {
         for (id, sensor) in records.iter().flat_map(list_defined_sensors) {
             let is_published = published.get_original_sensor(id) == Some(sensor);
             let is_free = published.get_members(id.cell()).is_some()
-                && (is_published || !used_ids.contains(&id))
+                && (is_published || !used_ids.contains(&id) && sensor.installed_at_ms <= latest_ms)
                 && (published.list_named_sensors(&sensor.name).iter()).all(|other| *other == id)
                 && !kept_names.contains(&sensor.name)
                 && sensor.predecessor.is_none_or(|predecessor| {

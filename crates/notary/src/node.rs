@@ -231,7 +231,13 @@ impl Node {
         let cell = match request {
             Request::GetRecords { ids } => return Ok(Response::Records(store.get_records(&ids))),
             Request::ListRecords { scope } => {
-                return Ok(Response::RecordIds(store.registry().list_record_ids(scope)));
+                let ids = store.registry().list_record_ids(scope);
+                return Ok(
+                    match self.notaries.values().any(|notary| notary.is_stale()) {
+                        true => Response::IncompleteRecordIds(ids),
+                        false => Response::RecordIds(ids),
+                    },
+                );
             }
             Request::PutRecords { records } => {
                 let rejection = store.store_client_records(&records)?;

@@ -3,10 +3,10 @@
 mod common;
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Command, Output, Stdio};
 
-use common::{Cluster, Signal, parse_json_lines};
+use common::{BackgroundProcess, Cluster, Signal, TIMEOUT, parse_json_lines, wait_until};
 use pastnet_evidence::{RecordBody, Registry, Subject, list_station_cells};
 use pastnet_protocol::CellId;
 use serde_json::Value;
@@ -160,6 +160,11 @@ fn commands_decide_from_the_records_of_the_stations() {
             "query --sensor sensor-0 --sensor sensor-1 --variable renamed",
             true,
             "sensor-1,",
+        ),
+        (
+            "query --sensor sensor-0 --from 2100-01-01T00:00:00Z --to 2099-12-31T23:00",
+            false,
+            "--from is later than --to",
         ),
         ("status --json", true, "station-7"),
         (
@@ -347,4 +352,81 @@ fn log_completes_the_write_of_a_record_that_it_shows() {
     let log = cluster.run_ok(&["log", "--json", "--sensor", "sensor-0"]);
     assert_eq!(parse_json_lines(log.as_bytes())[0]["state"], "effective");
     assert!(second.run_ok("log").contains("compromised from"));
+}
+
+#[test]
+fn members_with_empty_disks_are_no_part_of_a_registry_quorum() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    cluster.assert_all_verified(&cluster.run_fleet("1s"));
+    let names = ["station-0", "station-1", "station-5", "station-6"];
+    names.iter().for_each(|name| cluster.kill_station(name));
+    let _processes = [names[0], names[1]].map(|name| {
+        let station = cluster.open_deployment().open_station(name).unwrap();
+        fs::remove_dir_all(station.get_data_directory()).unwrap();
+        let process = cluster.spawn_command(&["station", "--id", name]);
+        wait_until("the station answers", || {
+            cluster.get_service(name).fetch_report(TIMEOUT).is_ok()
+        });
+        process
+    });
+    let error = cluster.run_failing(&["log"]);
+    assert!(error.contains("catching up"), "{error}");
+}
+
+#[test]
+fn replacement_gets_an_id_that_is_free_after_its_wait() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let second = SecondMachine::create(&cluster);
+    // The cell has a quorum only with station-0, so its replacement waits.
+    cluster.kill_station("station-5");
+    cluster.kill_station("station-6");
+    let mut command = cluster.build_command(&split_words(
+        "replace-station --id station-0 --new-id successor --reason test --yes",
+    ));
+    let mut replacement = BackgroundProcess(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(replacement.0.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("waiting for cell")));
+    second.run_ok("add --stations 1 --relay-only");
+    run_line(&cluster, "up --timeout 120s --station station-5");
+    replacement.wait_for_success();
+    assert_eq!(fetch_registry(&cluster).list_stations().count(), 9);
+}
+
+#[test]
+fn retired_stations_do_not_acknowledge_a_write() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let second = SecondMachine::create(&cluster);
+    let names = list_member_names(&fetch_registry(&cluster), 0);
+    // Another deployment reserves three free addresses.
+    let reservation = Cluster::initialize(7, 1, &[]);
+    let unused = reservation.open_deployment().load_registry().unwrap();
+    for (name, station) in names[..3].iter().zip(unused.list_stations()) {
+        cluster.kill_station(name);
+        let mut copy = Command::new("cp");
+        copy.args(["-a", &format!("deployment/stations/{name}"), name]);
+        assert!(
+            copy.current_dir(cluster.get_path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+        let host = &station.backhaul_addresses[0];
+        run_line(
+            &cluster,
+            &format!("replace-station --id {name} --host {host} --no-wait --reason test --yes"),
+        );
+        cluster.start_stations();
+    }
+    // Two members and the three retired stations are a quorum of the old registry.
+    let mut majority = list_member_names(&fetch_registry(&cluster), 0);
+    majority.retain(|name| !names[3..5].contains(name));
+    majority.iter().for_each(|name| cluster.kill_station(name));
+    let _processes = Vec::from_iter(
+        (names[..3].iter()).map(|name| cluster.spawn_command(&["station", "--directory", name])),
+    );
+    let output = second.run_command("declare --sensor sensor-0 --at now --reason test --yes");
+    assert!(
+        format_output(&output).contains("not acknowledged"),
+        "{output:?}"
+    );
 }

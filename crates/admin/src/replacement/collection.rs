@@ -80,7 +80,9 @@ async fn fetch_cell_records(
     let request = Request::ListRecords {
         scope: Scope::Cell(cell),
     };
-    let Response::RecordIds(mut ids) = environment.send_request(member, &request).await? else {
+    let (Response::RecordIds(mut ids) | Response::IncompleteRecordIds(mut ids)) =
+        environment.send_request(member, &request).await?
+    else {
         bail!("it does not list its records");
     };
     let mut previous_count = usize::MAX;

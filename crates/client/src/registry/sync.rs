@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pastnet_evidence::read::{Request, Response};
+use pastnet_evidence::read::{Refusal, Request, Response};
 use pastnet_evidence::{Hash, Record, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
 
@@ -16,8 +16,11 @@ type ListKey = (StationId, Scope);
 
 enum ListState {
     Requested,
-    Fetching(RecordFetch, Vec<Hash>),
-    Failed { retry_at_ms: u64 },
+    /// With the listed ids, or `None` for a list that does not count.
+    Fetching(RecordFetch, Option<Vec<Hash>>),
+    Failed {
+        retry_at_ms: u64,
+    },
     Complete(Vec<Hash>),
 }
 
@@ -169,22 +172,27 @@ impl RegistrySync {
         let state = self.lists.remove(&key);
         let fetch = outcome.and_then(|response| match (state, response) {
             (Some(ListState::Requested), Response::RecordIds(ids)) => {
-                Ok((RecordFetch::new(&self.view.0, &ids), ids))
+                Ok((RecordFetch::new(&self.view.0, &ids), Some(ids)))
+            }
+            (Some(ListState::Requested), Response::IncompleteRecordIds(ids)) => {
+                Ok((RecordFetch::new(&self.view.0, &ids), None))
             }
             (Some(ListState::Fetching(mut fetch, ids)), Response::Records(records)) => fetch
                 .handle_records(&mut self.view, records)
                 .map(|()| (fetch, ids)),
             _ => Err(Failure::Unexpected),
         });
-        let state = match fetch {
-            Ok((mut fetch, ids)) => {
+        let state = fetch.and_then(|(mut fetch, ids)| {
+            if fetch.is_complete(&self.view.0) {
+                return (ids.map(ListState::Complete)).ok_or(Failure::Refused(Refusal::CatchingUp));
+            }
+            self.requests.send(key.0, &fetch.create_request(), key);
+            Ok(ListState::Fetching(fetch, ids))
+        });
+        let state = match state {
+            Ok(state) => {
                 self.failure_causes.remove(&key.0);
-                if fetch.is_complete(&self.view.0) {
-                    ListState::Complete(ids)
-                } else {
-                    self.requests.send(key.0, &fetch.create_request(), key);
-                    ListState::Fetching(fetch, ids)
-                }
+                state
             }
             Err(cause) => {
                 self.failure_causes.insert(key.0, cause.to_string());

@@ -301,6 +301,9 @@ pub enum Response {
     /// The latest ranges with such certificates, each one aligned seal interval long, and a score that
     /// grows when one is added or becomes better in a way that can change a verdict.
     Unsealable(Vec<(SensorRange, u32)>),
+    /// Replaces [`Self::RecordIds`] while a slot of the station is stale. The station may have lost
+    /// a record that it acknowledged, so its list counts for no quorum.
+    IncompleteRecordIds(Vec<Hash>),
 }
 
 /// Why a station does not serve a request.

@@ -137,6 +137,11 @@ impl Notary {
         self.sync.catch_up.is_complete
     }
 
+    /// Returns whether the disk may have lost something that this slot acknowledged.
+    pub fn is_stale(&self) -> bool {
+        self.store.is_stale()
+    }
+
     /// Ends the catch-up at the first quorum. For a notary that was caught up a moment ago in this
     /// process, unless it has data to restore.
     pub fn skip_straggler_wait(&mut self) {
