@@ -193,3 +193,43 @@ fn restore_sends_known_records_to_each_cell_that_has_a_quorum() {
     let registry = vault.open_deployment().load_registry().unwrap();
     assert!(registry.get_compromise_time_ms(id).is_some());
 }
+
+#[test]
+fn gateway_returns_the_lost_records_with_the_seals() {
+    let office = Cluster::start(7, 2, &PARAMETERS);
+    let vault = office.create_second_machine();
+    office.run_ok(&["up"]);
+    let (_, ids) = create_sealed_history(&office);
+    let (deployment, runtime) = (
+        office.open_deployment(),
+        tokio::runtime::Runtime::new().unwrap(),
+    );
+    let location = deployment.get_gateway_directory().join("archive");
+    wait_until("the archive to hold every seal", || {
+        let archive = Archive::open(
+            location.to_str().unwrap(),
+            deployment.get_root_fingerprint(),
+        );
+        let archived = archive.and_then(|it| runtime.block_on(it.list_segments(CELL, 0..u64::MAX)));
+        archived.is_ok_and(|archived| ids.iter().all(|id| archived.contains(id)))
+    });
+    office.run_ok(&["down"]);
+    // The archive and the vault lack this record, and the cell loses it.
+    office.start_stations();
+    office.run_ok(&["configure", "--time-zone", "America/Denver"]);
+    office.run_ok(&["down"]);
+    std::fs::remove_dir_all(office.get_path("deployment/stations")).unwrap();
+    let names = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
+    let mut recovery = vec!["recover-cell", "--archive", location.to_str().unwrap()];
+    recovery.extend(["--reason", "flood", "--yes", "--lost"]);
+    recovery.extend(names.iter().map(String::as_str));
+    vault.run_ok(&recovery);
+    let registry = vault.open_deployment().load_registry().unwrap();
+    (deployment.save_records(&Vec::from_iter(registry.list_records().cloned()))).unwrap();
+
+    let _gateway = office.spawn_command(&["gateway"]);
+    wait_until("the seals to return", || vault.query_rows(&["--all"]).1);
+    vault.run_ok(&["log"]);
+    let registry = vault.open_deployment().load_registry().unwrap();
+    assert_eq!(registry.get_time_zone(), Some("America/Denver"));
+}
