@@ -8,6 +8,6 @@
 
 **Fix.** `Client::restore_records` asks the members what they hold, and writes the rest to a quorum. `restore` and the gateway call it before they send a seal.
 
-**Tests.** `restore_sends_known_records_to_each_cell_that_has_a_quorum`.
+**Tests.** `restore_sends_known_records_to_each_cell_that_has_a_quorum` and `gateway_returns_the_lost_records_with_the_seals`.
 
 **Cost.** Two requests to each member. A gateway's pass that returns seals also reads the archive's registry.
