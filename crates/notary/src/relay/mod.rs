@@ -355,7 +355,7 @@ impl Relay {
                 true => self.spool.remove_frame(entry),
                 // The frame is not the cause of an outage.
                 false if is_cell_silent => self.spool.restore_frame(destination, entry),
-                false => self.spool.retry_frame(destination, entry, retry_s),
+                false => self.spool.requeue_frame(destination, entry, retry_s),
             }),
         }
     }

@@ -23,8 +23,6 @@ const MAX_GARBAGE_BYTES: u64 = 4 << 20;
 const MAX_GENERATION_BLOCKS: usize = 1 << 17;
 /// The most frames that one call of [`Spool::take_frames`] reads.
 const MAX_EXAMINED_FRAMES: usize = 1024;
-/// The failures after which a frame keeps its position. Congestion rarely causes more.
-const MAX_RESTORED_FAILURES: u8 = 2;
 
 /// A cell and the slot that a frame addresses.
 pub type Destination = (CellId, SlotId);
@@ -42,7 +40,6 @@ pub struct SpooledFrame {
     /// together, so that its windows have no holes and its readings share a leaf.
     sensor_rank: u32,
     location: Location,
-    failure_count: u8,
 }
 
 /// How sure the spool is that it holds a block as its sensor sent it.
@@ -146,7 +143,7 @@ impl Spool {
     }
 
     /// Takes the next frames of one cell's destinations, in their common order, until one of `quotas`
-    /// that [`Quota::is_awaited`] is used up. The caller must remove, restore or retry them. `find_state`
+    /// that [`Quota::is_awaited`] is used up. The caller must remove, restore or requeue them. `find_state`
     /// tells what this station's own notary holds. Also returns whether to call again soon.
     pub fn take_frames(
         &mut self,
@@ -208,17 +205,8 @@ impl Spool {
         self.queues.entry(destination).or_default().insert(entry);
     }
 
-    /// Puts back a frame that a working cell has not saved. After [`MAX_RESTORED_FAILURES`] it waits until `retry_s`.
-    pub fn retry_frame(&mut self, destination: Destination, mut entry: SpooledFrame, retry_s: u32) {
-        entry.failure_count = entry.failure_count.saturating_add(1);
-        match entry.failure_count <= MAX_RESTORED_FAILURES {
-            true => self.restore_frame(destination, entry),
-            false => self.requeue_frame(destination, entry, retry_s),
-        }
-    }
-
     /// Puts a frame back. It follows all untried frames, so that it cannot block them.
-    fn requeue_frame(&mut self, destination: Destination, entry: SpooledFrame, retry_s: u32) {
+    pub fn requeue_frame(&mut self, destination: Destination, entry: SpooledFrame, retry_s: u32) {
         self.restore_frame(destination, SpooledFrame { retry_s, ..entry });
     }
 
@@ -253,7 +241,6 @@ fn create_entry(station: StationId, frame: &Frame<'_>, location: Location) -> Sp
         retry_s: 0,
         sensor_rank: compute_hash((station, frame.sensor())) as u32,
         location,
-        failure_count: 0,
     }
 }
 
@@ -333,26 +320,6 @@ mod tests {
         assert_eq!((first.len(), &first), (5, &second));
         assert_ne!(take(1, [(5, true), (20, true)])[0], first);
         assert_eq!(take(0, [(0, false), (20, true)])[1].len(), 20);
-    }
-
-    #[test]
-    fn failing_frame_keeps_its_position_twice_and_then_blocks_no_other() {
-        let (mut spool, destination) = (fill_spool(0), (CellId(0), SlotId(0)));
-        let locations = [(); 4].map(|()| {
-            let quota = Quota {
-                byte_count: 1,
-                is_awaited: false,
-            };
-            let (lists, _) =
-                spool.take_frames(vec![(destination, quota)], 9, |_| Some(BlockState::Missing));
-            let entry = lists[&destination].0[0];
-            spool.retry_frame(destination, entry, 5);
-            entry.location
-        });
-        assert_eq!(
-            locations.map(|location| location == locations[0]),
-            [true, true, true, false]
-        );
     }
 
     #[test]

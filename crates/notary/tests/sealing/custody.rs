@@ -1,5 +1,6 @@
 //! A reading with a custody receipt reaches its cell, whatever becomes of the origin that its frame names.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use pastnet_notary::frame_list::Receiver;
@@ -215,4 +216,27 @@ fn fragments_of_two_frames_get_no_receipt_and_do_not_displace_the_intact_frame()
     cell.now_ms += 3000;
     count_receipts(&mut cell, &[&next[1]]);
     assert_eq!(count_spooled_frames(&cell), spooled_count);
+}
+
+#[test]
+fn probes_during_an_outage_do_not_reorder_the_spool() {
+    let mut cell = start_cell_in_outage();
+    let (mut now, mut probes) = (cell.get_now(), Vec::new());
+    let node = cell.stations[RELAY].node.as_mut().unwrap();
+    for _ in 0..3000 {
+        (now.monotonic_ms, now.wall_ms) = (now.monotonic_ms + 100, now.wall_ms + 100);
+        node.handle_input(now, Input::Timeout).unwrap();
+        while let Some(output) = node.poll_output() {
+            if let Output::Peer { message, .. } = output
+                && let Some(
+                    PeerMessage::Spooled { frames, .. } | PeerMessage::Orphaned { frames, .. },
+                ) = PeerMessage::decode(&message)
+            {
+                probes.push(frames.to_vec());
+            }
+        }
+    }
+    assert!(probes.len() > 10 * STATION_COUNT);
+    // The probe for the relay's own slot crosses no link.
+    assert_eq!(BTreeSet::from_iter(probes).len(), STATION_COUNT - 1);
 }
