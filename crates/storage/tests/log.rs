@@ -224,3 +224,24 @@ proptest! {
         prop_assert_eq!(open_log(&file_system).unwrap().2, expected);
     }
 }
+
+#[test]
+fn unreadable_sector_loses_only_its_page_and_the_file_is_kept_unchanged() {
+    for offset in [0, 10_000, 20_300] {
+        let file_system = MemoryFileSystem::new(3);
+        let (mut log, _, _) = open_log(&file_system).unwrap();
+        for value in 0..20 {
+            log.append(&[value; 1000]);
+            log.commit().unwrap();
+        }
+        let (name, _) = file_system.list_all_files().remove(0);
+        file_system.set_bad_sector(&name, Some(offset));
+        let (mut log, is_damaged, records) = open_log(&file_system).unwrap();
+        assert!(is_damaged && (15..20).contains(&records.len()), "{offset}");
+        let location = log.append(&[99; 1000]);
+        log.commit().unwrap();
+        assert_eq!(log.read(location).unwrap(), [99; 1000]);
+        file_system.clear_faults();
+        assert_eq!(open_log(&file_system).unwrap().2.len(), 21);
+    }
+}

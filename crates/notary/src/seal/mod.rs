@@ -267,7 +267,7 @@ impl Sealer {
         });
         if let Some(proposal) = complete
             && let Some(segment) = proposal.get_segment()
-            && seals::is_needed(io.store, &segment.id())?
+            && seals::is_needed(io.store, &segment.id())
         {
             state.limits.decode_after_ms = 0;
             let (id, sealed_count) = (segment.id(), seals::store_seal(io, segment)?);

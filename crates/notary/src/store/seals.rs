@@ -52,8 +52,8 @@ impl Store {
 }
 
 /// Returns true if there is no usable copy of the segment `id`.
-pub fn is_needed(store: &Store, id: &SegmentId) -> Result<bool> {
-    Ok(store.segments.list_damaged().contains(id) || !store.segments.contains(id)?)
+pub fn is_needed(store: &Store, id: &SegmentId) -> bool {
+    store.segments.is_damaged(id) || !store.segments.contains(id).unwrap_or(false)
 }
 
 /// Returns the valid `signatures` of distinct slots that count for every reading of the seal `id`.
@@ -102,7 +102,7 @@ fn verify_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Option<Segme
 /// Verifies and stores the file of the seal `id` from a peer or an archive, unless it is held
 /// already. Returns false if it is needed and invalid.
 pub fn restore_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Result<bool> {
-    if is_needed(io.store, &id)? {
+    if is_needed(io.store, &id) {
         let Some(segment) = verify_seal(io, id, bytes) else {
             return Ok(false);
         };
@@ -141,7 +141,7 @@ pub(super) fn apply_stored_seal(io: &mut SlotIo<'_>, id: &SegmentId) -> Result<u
     let read = |reader: SegmentReader<'_>| Ok((reader.read_all_leaves()?, reader.reading_count()));
     let (leaves, reading_count) = match segments.read_segment(id, read) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
-        Err(_) if segments.list_damaged().contains(id) => return Ok(0),
+        Err(_) if segments.is_damaged(id) => return Ok(0),
         result => result?,
     };
     // The process that wrote the file may have been killed before it synced the directory.

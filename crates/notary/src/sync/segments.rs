@@ -165,7 +165,7 @@ impl ItemSet for SegmentSet {
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, id: SegmentId) -> Result<bool> {
-        seals::is_needed(io.store, &id)
+        Ok(seals::is_needed(io.store, &id))
     }
 
     fn create_hint(&self, _: &SlotIo<'_>, fetch: &Fetch<Self>, _: u32) -> Vec<u8> {

@@ -1,13 +1,14 @@
 //! A disk that lacks a confirmed write is stale at its next start, and a power loss alone makes none stale.
 
-use pastnet_evidence::read::Response;
+use pastnet_evidence::read::{Response, SegmentId};
 use pastnet_evidence::{Parameters, Subject};
 use pastnet_storage::{FileSystem, PowerLoss};
 
 use crate::captured::SENSOR;
 use crate::cell::{STATION_COUNT, TestCell};
-use crate::start_cell;
+use crate::conflicts::find_file;
 use crate::verdicts::create_declaration;
+use crate::{INTERVAL_MS, assert_all_sealed, start_cell};
 
 /// Returns a cell whose next testimony and heartbeat are several seconds away.
 fn start_acking_cell() -> TestCell {
@@ -111,4 +112,67 @@ fn power_loss_of_every_station_leaves_every_disk_intact() {
         cell.run_for(5000);
         assert!((0..STATION_COUNT).all(|index| cell.get_status(index).is_caught_up));
     }
+}
+
+#[test]
+fn unreadable_sector_in_any_log_does_not_stop_the_station() {
+    for directory in ["cell-0/log/", "registry/", "spool/"] {
+        let mut cell = start_cell();
+        store_declaration(&mut cell);
+        cell.run_for(5000);
+        let data = &cell.stations[0].data;
+        let mut names = data.list_all_files().into_iter().map(|(name, _)| name);
+        data.set_bad_sector(
+            &names.find(|name| name.starts_with(directory)).unwrap(),
+            Some(0),
+        );
+        assert_eq!(is_stale_at_start(&mut cell, 0), directory != "spool/");
+        cell.run_for(5000);
+        assert!(!is_stale_at_start(&mut cell, 0));
+        assert_all_sealed(&mut cell, 0..STATION_COUNT);
+    }
+}
+
+#[test]
+fn segment_that_cannot_be_opened_is_replaced() {
+    for is_restarting in [false, true] {
+        let mut cell = start_cell();
+        cell.run_for(4 * INTERVAL_MS);
+        let name = find_file(&cell, 0, ".seal").unwrap();
+        cell.stations[0].data.set_bad_sector(&name, None);
+        if is_restarting {
+            cell.stations[0].node = None;
+            cell.run_for(3 * INTERVAL_MS);
+            cell.restart(0);
+        }
+        cell.run_for(6 * INTERVAL_MS);
+        assert!(cell.stations[0].data.read_file(&name).is_ok());
+        assert_all_sealed(&mut cell, 0..STATION_COUNT);
+    }
+}
+
+#[test]
+fn stale_disk_with_thousands_of_corrupt_segments_reports_all_and_keeps_running() {
+    const CORRUPT_COUNT: u64 = 2000;
+    let mut cell = start_cell();
+    cell.run_for(3 * INTERVAL_MS);
+    let (id, name) = (
+        cell.list_segments(0)[0],
+        find_file(&cell, 0, ".seal").unwrap(),
+    );
+    let (prefix, _) = name.rsplit_once('-').unwrap();
+    let data = &cell.stations[0].data;
+    for number in 0..CORRUPT_COUNT {
+        let mut root = [0; 32];
+        root[24..].copy_from_slice(&number.to_be_bytes());
+        (cell
+            .open_store(0)
+            .add_to_catalog(&[SegmentId { root, ..id }]))
+        .unwrap();
+        (data.replace_file(&format!("{prefix}-{number:064x}.seal"), &[0; 100])).unwrap();
+    }
+    assert!(data.corrupt_byte(&find_file(&cell, 0, ".log1").unwrap(), 0));
+    assert!(is_stale_at_start(&mut cell, 0));
+    cell.run_for(60_000);
+    assert_eq!(cell.get_status(0).damaged_segments, CORRUPT_COUNT);
 }

@@ -96,6 +96,8 @@ struct Faults {
     fails_next_sync: bool,
     ignores_sync: bool,
     capacity_bytes: Option<u64>,
+    /// An inode, and the offset of its unreadable byte, or `None` if it cannot be opened.
+    bad_sector: Option<(u64, Option<u64>)>,
 }
 
 struct State {
@@ -245,6 +247,12 @@ impl MemoryFileSystem {
         self.lock().faults.capacity_bytes = capacity_bytes;
     }
 
+    /// Fails each read of the present file `name` that includes `offset`, or with `None` each open.
+    pub fn set_bad_sector(&self, name: &str, offset: Option<u64>) {
+        let state = &mut *self.lock();
+        state.faults.bad_sector = Some((state.disk.entries[name], offset));
+    }
+
     /// Removes all injected failures and the capacity limit.
     pub fn clear_faults(&self) {
         self.lock().faults = Faults::default();
@@ -328,6 +336,9 @@ impl FileSystem for MemoryFileSystem {
         let mut state = self.lock();
         state.begin_call()?;
         let inode = state.disk.entries.get(name).copied();
+        if inode.is_some_and(|inode| state.faults.bad_sector == Some((inode, None))) {
+            return Err(io::Error::other("injected bad sector"));
+        }
         Ok(inode.map(|inode| self.open_handle(&mut state, inode)))
     }
 
@@ -407,6 +418,12 @@ impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.file_system.lock();
         state.begin_call()?;
+        if let Some((inode, Some(bad_offset))) = state.faults.bad_sector
+            && inode == self.inode
+            && (offset..offset + buffer.len() as u64).contains(&bad_offset)
+        {
+            return Err(io::Error::other("injected bad sector"));
+        }
         let contents = &self.get_inode(&mut state)?.current;
         let bytes = contents
             .get(offset as usize..)

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use super::PAGE_BYTES;
 use crate::file_system::{File, create_data_error};
 
 const FORMAT_VERSION: u32 = 1;
@@ -152,6 +153,8 @@ pub(super) struct EntryReader<'a> {
     file_length: usize,
     buffer_offset: usize,
     buffer: Vec<u8>,
+    /// True once a page could not be read. It counts as zeros, which are no entry.
+    pub has_unreadable_page: bool,
 }
 
 impl<'a> EntryReader<'a> {
@@ -163,53 +166,69 @@ impl<'a> EntryReader<'a> {
             file_length,
             buffer_offset: 0,
             buffer: Vec::new(),
+            has_unreadable_page: false,
         })
     }
 
     /// Returns at least `length` bytes from `offset`, or none if the file is shorter.
-    fn fill_buffer(&mut self, offset: usize, length: usize) -> io::Result<&[u8]> {
+    fn fill_buffer(&mut self, offset: usize, length: usize) -> &[u8] {
         if offset + length > self.file_length {
-            return Ok(&[]);
+            return &[];
         }
         if offset < self.buffer_offset || offset + length > self.buffer_offset + self.buffer.len() {
             let read_length = length.max(READ_AHEAD_BYTES).min(self.file_length - offset);
             self.buffer.resize(read_length, 0);
             self.buffer_offset = offset;
-            self.file.read_at(offset as u64, &mut self.buffer)?;
+            if self.file.read_at(offset as u64, &mut self.buffer).is_err() {
+                self.read_pages();
+            }
         }
-        Ok(&self.buffer[offset - self.buffer_offset..])
+        &self.buffer[offset - self.buffer_offset..]
+    }
+
+    /// Fills the buffer one page of the file at a time.
+    fn read_pages(&mut self) {
+        let mut offset = self.buffer_offset;
+        let first_length = (PAGE_BYTES - offset % PAGE_BYTES).min(self.buffer.len());
+        let (first_page, other_pages) = self.buffer.split_at_mut(first_length);
+        for page in [first_page]
+            .into_iter()
+            .chain(other_pages.chunks_mut(PAGE_BYTES))
+        {
+            if let Err(error) = self.file.read_at(offset as u64, page) {
+                if !std::mem::replace(&mut self.has_unreadable_page, true) {
+                    tracing::warn!(offset, %error, "skipping the unreadable pages of a log file");
+                }
+                page.fill(0);
+            }
+            offset += page.len();
+        }
     }
 
     /// Returns the entry at `offset`, if it is intact.
-    pub fn read_entry(&mut self, offset: usize) -> io::Result<Option<LogEntry<'_>>> {
+    pub fn read_entry(&mut self, offset: usize) -> Option<LogEntry<'_>> {
         let salt = self.salt;
-        let header = self.fill_buffer(offset, HEADER_BYTES)?;
-        let Some(size) = LogEntry::peek_size(salt, offset as u32, header) else {
-            return Ok(None);
-        };
-        Ok(LogEntry::decode(
-            salt,
-            offset as u32,
-            self.fill_buffer(offset, size)?,
-        ))
+        let size =
+            LogEntry::peek_size(salt, offset as u32, self.fill_buffer(offset, HEADER_BYTES))?;
+        LogEntry::decode(salt, offset as u32, self.fill_buffer(offset, size))
     }
 
     /// Returns the offset of the first intact entry, or marker if `requires_marker`, from `start`.
-    pub fn find_entry(&mut self, start: usize, requires_marker: bool) -> io::Result<Option<usize>> {
+    pub fn find_entry(&mut self, start: usize, requires_marker: bool) -> Option<usize> {
         let (salt, mut offset) = (self.salt, start);
         loop {
-            let bytes = self.fill_buffer(offset, HEADER_BYTES)?;
+            let bytes = self.fill_buffer(offset, HEADER_BYTES);
             if bytes.is_empty() {
-                return Ok(None);
+                return None;
             }
             let mut headers = bytes.windows(HEADER_BYTES).zip(offset as u32..);
             match headers.find(|(header, at)| header[..4] == (salt ^ at).to_le_bytes()) {
                 None => offset += bytes.len() + 1 - HEADER_BYTES,
                 Some((_, candidate)) => {
                     offset = candidate as usize;
-                    match self.read_entry(offset)? {
+                    match self.read_entry(offset) {
                         Some(LogEntry::Record(_)) if requires_marker => offset += 1,
-                        Some(_) => return Ok(Some(offset)),
+                        Some(_) => return Some(offset),
                         None => offset += 1,
                     }
                 }

@@ -14,6 +14,7 @@ struct FileScan {
     /// The offset of the last commit marker, or 0. Later bytes are not known to be durable.
     marker_offset: u32,
     is_damaged: bool,
+    has_unreadable_page: bool,
 }
 
 /// Replays the readable records of `file` and sets its length.
@@ -28,14 +29,15 @@ fn replay_file(
         end_sequence,
         marker_offset: 0,
         is_damaged: false,
+        has_unreadable_page: false,
     };
     let mut offset = 0;
     loop {
-        let Some(entry) = reader.read_entry(offset)? else {
+        let Some(entry) = reader.read_entry(offset) else {
             // Sectors of an interrupted commit persist in any order, so only a later marker or
             // a later file proves that the bytes at `offset` were once durable.
-            let is_torn_tail = is_last && reader.find_entry(offset, true)?.is_none();
-            match reader.find_entry(offset, false)? {
+            let is_torn_tail = is_last && reader.find_entry(offset, true).is_none();
+            match reader.find_entry(offset, false) {
                 Some(next_offset) if !is_torn_tail => offset = next_offset,
                 _ => break,
             }
@@ -62,6 +64,7 @@ fn replay_file(
         }
         offset += entry.get_size();
     }
+    scan.has_unreadable_page = reader.has_unreadable_page;
     file.length = offset as u32;
     Ok(scan)
 }
@@ -104,7 +107,7 @@ impl Log {
                     length: 0,
                 };
                 let scan = replay_file(&mut file, index + 1 == names.len(), &mut replay)?;
-                is_damaged |= scan.is_damaged;
+                is_damaged |= scan.is_damaged || scan.has_unreadable_page;
                 last_scan = Some(scan);
                 next_number = name.number + 1;
                 files.insert(name.number, file);
@@ -114,7 +117,12 @@ impl Log {
         is_damaged |= is_last_file_missing;
 
         let sequence = last_scan.as_ref().map_or(0, |scan| scan.end_sequence);
-        if let (Some(file), Some(scan)) = (files.values().next_back(), &last_scan) {
+        // Such a file is neither continued nor truncated, because the read error may be temporary.
+        let is_last_file_unreadable =
+            (last_scan.as_ref()).is_some_and(|scan| scan.has_unreadable_page);
+        if let (Some(file), Some(scan)) = (files.values().next_back(), &last_scan)
+            && !is_last_file_unreadable
+        {
             // After a failed fsync the page cache can hold bytes that the disk lacks: rewrite them.
             let offset = u64::from(scan.marker_offset);
             let tail = file
@@ -124,14 +132,19 @@ impl Log {
             file.file.set_length(file.length.into())?;
             file.file.sync()?;
         }
-        let last_file = if is_last_file_missing {
+        let last_file = if is_last_file_missing || is_last_file_unreadable {
             None
         } else {
             files.pop_last()
         };
         let active = match last_file {
             Some((_, file)) => file,
-            None => create_log_file(&*file_system, directory, last_number + 1, sequence)?,
+            None => create_log_file(
+                &*file_system,
+                directory,
+                next_number.max(last_number + 1),
+                sequence,
+            )?,
         };
         let mut log = Self {
             file_system,

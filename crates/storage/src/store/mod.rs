@@ -21,9 +21,6 @@ pub use name::Partition;
 use scan::ScanCache;
 pub use scan::{ExcerptPage, LeafPage, SegmentScan};
 
-/// The scrub finds further damaged segments again once these are repaired.
-const MAX_DAMAGED_COUNT: usize = 1024;
-
 /// Returns the directory of a cell's segments within a station's data directory.
 pub fn get_segment_directory(cell: CellId) -> String {
     format!("cell-{}/segments", cell.0)
@@ -31,7 +28,7 @@ pub fn get_segment_directory(cell: CellId) -> String {
 
 /// A set of segments, which may overlap in time and in contents.
 ///
-/// File names are the index, so opening reads nothing and memory is constant. The catalog repeats
+/// File names are the index, so opening reads nothing and only damaged segments take memory. The catalog repeats
 /// them, so that a deleted segment is listed and fails to read, as a corrupt one does.
 pub struct SegmentStore {
     file_system: Arc<dyn FileSystem>,
@@ -111,7 +108,7 @@ impl SegmentStore {
     ) -> io::Result<Vec<SegmentId>> {
         self.list_page(from_ms..to_ms, after, limit, |partition| {
             let mut ids = self.list_ids(&[&self.directory], partition)?;
-            ids.retain(|id| !self.damaged.borrow().contains(id));
+            ids.retain(|id| !self.is_damaged(id));
             Ok(ids)
         })
     }
@@ -184,14 +181,14 @@ impl SegmentStore {
     }
 
     /// Calls `read` with a reader of the segment. Fails with `NotFound` if there is no such file.
-    /// Records the segment as damaged if it is corrupt, or missing although the catalog lists it.
+    /// Records the segment as damaged if it is corrupt or unreadable, or missing although the catalog lists it.
     pub fn read_segment<T>(
         &self,
         id: &SegmentId,
         read: impl FnOnce(SegmentReader<'static>) -> io::Result<T>,
     ) -> io::Result<T> {
         let file = match self.open_file(id) {
-            Err(error) if error.kind() == ErrorKind::NotFound && self.is_in_catalog(id)? => {
+            Err(error) if error.kind() != ErrorKind::NotFound || self.is_in_catalog(id)? => {
                 return self.record_damage(id, Err(error));
             }
             file => file?,
@@ -267,6 +264,11 @@ impl SegmentStore {
         Ok(next)
     }
 
+    /// Returns true if [`Self::list_damaged`] has `id`.
+    pub fn is_damaged(&self, id: &SegmentId) -> bool {
+        self.damaged.borrow().contains(id)
+    }
+
     /// Returns the segments that were found corrupt or missing, and were not inserted since.
     pub fn list_damaged(&self) -> Vec<SegmentId> {
         self.damaged.borrow().iter().copied().collect()
@@ -329,7 +331,7 @@ impl SegmentStore {
     fn record_damage<T>(&self, id: &SegmentId, result: io::Result<T>) -> io::Result<T> {
         result.map_err(|error| {
             let (mut damaged, path) = (self.damaged.borrow_mut(), self.get_path(id));
-            if damaged.len() < MAX_DAMAGED_COUNT && damaged.insert(*id) {
+            if damaged.insert(*id) {
                 tracing::warn!(path, %error, "segment is damaged");
             }
             io::Error::new(error.kind(), format!("cannot read {path}: {error}"))
