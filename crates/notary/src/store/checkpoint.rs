@@ -81,6 +81,7 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
         // These leaves only name readings, so `received_s` is 0.
         let [sealed, uncertified] = [flag::SEALED, flag::IN_UNCERTIFIED_SEAL]
             .map(|flag| series.encode_leaf(|row| row.has(flag).then_some(0)));
+        let runs = series.list_sealed_runs();
         let records = [
             series.has_forked().then_some(LogRecord::Forked(sensor)),
             (!blocks.is_empty()).then_some(LogRecord::Blocks(&blocks)),
@@ -90,6 +91,7 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
                 ranges,
                 sealed_readings: sealed.as_deref().unwrap_or_default(),
             }),
+            (!runs.is_empty()).then_some(LogRecord::SealedRuns(sensor, runs)),
         ];
         for record in records.iter().flatten() {
             store.append_record(record);

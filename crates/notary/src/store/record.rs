@@ -48,6 +48,8 @@ pub enum LogRecord<'a> {
     LegacyEvidenceStart(EvidenceId, u64),
     /// A successor's checkpoint of the Unix second in which it first held each sensor's valid witness.
     KeyProofs(Vec<(SensorId, u32)>),
+    /// A checkpoint of one sensor's sealed readings that share a timestamp with an end of a closed range.
+    SealedRuns(SensorId, Vec<ClosedRange>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -101,6 +101,7 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
         } => ledger.restore_closed(sensor, &ranges, sealed_readings),
         LogRecord::Forked(sensor) => ledger.mark_forked(sensor),
         LogRecord::KeyProofs(proofs) => ledger.restore_key_proofs(&proofs),
+        LogRecord::SealedRuns(sensor, runs) => ledger.restore_sealed_runs(sensor, &runs),
         LogRecord::Seal(bytes) => match decode_value(bytes) {
             Some(SealRecord::Storing(id)) => {
                 io.store.logged_seal_count += 1;

@@ -14,6 +14,7 @@ pub mod resolved;
 pub mod testimony;
 #[cfg(test)]
 mod tests;
+mod timestamp_runs;
 pub mod uncertified;
 mod view;
 pub mod vouch;
@@ -76,6 +77,7 @@ pub struct Series {
     packing_due_ms: u64,
     /// Packed rows, in ascending order.
     chunks: Vec<Chunk>,
+    sealed_runs: timestamp_runs::SealedRuns,
     cursors: Cursors,
     deadlines: Deadlines,
     /// True once this slot's witness was valid for a reading that contradicts a binding one.

@@ -90,6 +90,11 @@ impl Series {
         {
             let range = ClosedRange::new(run[0].0, run[run.len() - 1].0);
             self.closed.insert(range);
+            let mut equals =
+                run.chunk_by(|left, right| left.0.timestamp_ms == right.0.timestamp_ms);
+            for equal in [equals.next(), equals.next_back()].into_iter().flatten() {
+                (self.sealed_runs).insert(ClosedRange::new(equal[0].0, equal[equal.len() - 1].0));
+            }
             let mut next_row_offset = usize::MAX;
             for &(reading, sealed_s) in run {
                 let row_offset = match self.find_reading_near(reading, next_row_offset) {
@@ -121,6 +126,7 @@ impl Series {
                 self.raise_binding_bounds(reading.index, reading.timestamp_ms);
             }
         }
+        self.sealed_runs.retain_edges(self.closed.as_slice());
         if had_packed_rows {
             // Otherwise the unpacked rows of all sensors would be in memory at once.
             self.remove_rows(state, Self::is_prunable);

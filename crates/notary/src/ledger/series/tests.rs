@@ -475,6 +475,8 @@ fn vouches_that_never_certify_stop_below_the_signer_quota_and_spare_other_sensor
     for index in 1..300_000 {
         let reading = ReadingRef {
             index,
+            // Each timestamp stays below the limit of its indices.
+            timestamp_ms: START_MS + u64::from(index) / 1000,
             ..template.reading()
         };
         sum ^= cursor.compute_tag(0, SENSOR, &reading).unwrap();
@@ -493,7 +495,7 @@ fn vouches_that_never_certify_stop_below_the_signer_quota_and_spare_other_sensor
             break;
         }
         if index % 600 == 0 {
-            ledger.vouch_changed_windows(START_MS);
+            ledger.vouch_changed_windows(reading.timestamp_ms);
         }
     }
     assert!((196_608..196_612).contains(&ledger.state.counters.vouched_readings));

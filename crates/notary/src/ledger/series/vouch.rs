@@ -193,6 +193,9 @@ impl Series {
             self.add_suspect_window(state, valid);
             return VouchOutcome::AwaitingBlocks;
         }
+        if rows.clone().any(|row| self.exceeds_run_limit(row, rules)) {
+            return VouchOutcome::AwaitingBlocks;
+        }
         let last_ms = self.rows[valid.readings[valid.readings.len() - 1]].timestamp_ms;
         if last_ms > wall_ms {
             return VouchOutcome::Deferred;
