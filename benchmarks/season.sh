@@ -38,7 +38,9 @@ select_group() {
 # Arguments: the group, then the options that select the source.
 measure_total() {
     select_group "$1"
-    measure_command total --variable $variable "${options[@]}" --interval month "${@:2}"
+    local as_of=()
+    [ $# = 1 ] || as_of=(--as-of "${range[-1]}")
+    measure_command total --variable $variable "${options[@]}" --interval month "${@:2}" "${as_of[@]}"
     cmp "$directory/output" "$directory/$1-month.csv"
 }
 

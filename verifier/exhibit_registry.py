@@ -505,7 +505,7 @@ class Registry:
             and withdrawn.isdisjoint([(item.record_id, True), (item.record_id, is_root)])
         ]
 
-    def compute_spans(self, sensor: int, is_annotated: bool = True) -> list[Span]:
+    def compute_spans(self, sensor: int, is_annotated: bool, is_version_4: bool) -> list[Span]:
         """Returns spans that tile all times. Unless is_annotated, only ratings and shifts apply."""
         entries = self.list_series(sensor)
         entries = [item for item in entries if is_annotated or item.kind in ("rating", "shift")]
@@ -514,12 +514,14 @@ class Registry:
         spans = []
         for from_ms, to_ms in pairwise(sorted(times)):
             description = self.find_sensor(sensor, from_ms)
-            channels = list_channels(description.site, description.variables, entries, from_ms)
+            channels = list_channels(
+                description.site, description.variables, entries, from_ms, is_version_4
+            )
             spans.append(Span(from_ms, to_ms, description, channels))
         return spans
 
-    def find_span(self, sensor: int, timestamp_ms: int) -> Span:
-        spans = self.list_spans(sensor)
+    def find_span(self, sensor: int, timestamp_ms: int, is_version_4: bool) -> Span:
+        spans = self.list_spans(sensor, True, is_version_4)
         return spans[bisect_right(spans, timestamp_ms, key=lambda span: span.from_ms) - 1]
 
     def list_devices(self, site: str) -> list[int]:

@@ -219,9 +219,10 @@ class SeriesEntry:
         raise ValueError(f"the effect {self.kind!r} is unknown")
 
 
-def select_latest(entries: Iterable[SeriesEntry]) -> SeriesEntry | None:
-    """entries are in stored order."""
-    return max(reversed(list(entries)), key=lambda entry: entry.from_ms, default=None)
+def select_latest(entries: Iterable[SeriesEntry], time_ms: int) -> SeriesEntry | None:
+    """Returns the latest of entries, which are in stored order, unless it ends by time_ms."""
+    latest = max(reversed(list(entries)), key=lambda entry: entry.from_ms, default=None)
+    return latest if latest and time_ms < latest.to_ms else None
 
 
 class RowValues(NamedTuple):
@@ -275,11 +276,16 @@ class Channel:
 
 
 def list_channels(
-    site: str, variables: list[list[str]], entries: list[SeriesEntry], time_ms: int
+    site: str,
+    variables: list[list[str]],
+    entries: list[SeriesEntry],
+    time_ms: int,
+    is_version_4: bool,
 ) -> list[Channel]:
     """Returns the measured and then the derived channels at time_ms, under entries in force."""
-    entries = [item for item in entries if item.site == site]
-    entries = [item for item in entries if item.from_ms <= time_ms < item.to_ms]
+    started = [item for item in entries if item.site == site and item.from_ms <= time_ms]
+    entries = [item for item in started if time_ms < item.to_ms]
+    candidates = entries if is_version_4 else started
 
     def list_annotations(*names: str) -> list[SeriesEntry]:
         return [item for item in entries if item.kind in ANNOTATIONS and item.variable in names]
@@ -289,16 +295,19 @@ def list_channels(
         Channel(name, unit, index, list_annotations(name))
         for index, (name, unit) in enumerate(variables)
     ]
-    ratings = [item for item in entries if item.kind == "rating" and item.variable in names]
+    ratings = [item for item in candidates if item.kind == "rating" and item.variable in names]
     for name in sorted({item.effect.variable for item in ratings}.difference(names)):
-        if rating := select_latest(item for item in ratings if item.effect.variable == name):
+        if rating := select_latest(
+            (item for item in ratings if item.effect.variable == name), time_ms
+        ):
             stage = channels[names.index(rating.variable)]
-            shift = select_latest(
+            shifts = (
                 item
-                for item in entries
+                for item in candidates
                 if (item.kind, item.variable) == ("shift", stage.name)
                 and item.from_ms >= rating.from_ms
             )
+            shift = select_latest(shifts, time_ms)
             annotations = list_annotations(name, stage.name)
             derivation = rating, stage.unit, shift.effect if shift else None
             channels.append(

@@ -10,6 +10,7 @@ from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
 
+from exhibit_counter import REGISTER_SCALE, Counter, CounterReading, MeterChange
 from exhibit_encoding import (
     HOUR_MS,
     MAX_TIME_MS,
@@ -26,7 +27,7 @@ from exhibit_encoding import (
     select_least,
 )
 from exhibit_registry import Registry, Sensor
-from exhibit_series import Channel, parse_number
+from exhibit_series import Channel
 
 TOTAL_COLUMNS = "site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps"
 CUBIC_FOOT = Fraction("0.3048") ** 3
@@ -129,20 +130,11 @@ def list_attributes(description: Sensor, name: str) -> list[str]:
     ]
 
 
-def find_modulus(description: Sensor) -> Fraction | None:
+def find_modulus(description: Sensor) -> int | None:
     text = next(iter(list_attributes(description, "counter rollover")), "")
     is_valid = re.fullmatch(r"[0-9]+(\.[0-9]+)?", text) and len(text.replace(".", "")) <= 18
-    return parse_number(text).to_fraction() if is_valid else None
-
-
-def convert_register(value: Number) -> Fraction:
-    return Fraction(value.rescale(18), 10**18)
-
-
-def compute_increase(start: Fraction, end: Fraction, modulus: Fraction | None) -> Fraction | None:
-    if end >= start:
-        return end - start
-    return end - start + modulus if modulus and 0 <= 2 * (end - start + modulus) < modulus else None
+    whole, _, places = text.partition(".")
+    return Number(int(whole + places), len(places)).rescale(REGISTER_SCALE) if is_valid else None
 
 
 class ChannelSpan(NamedTuple):
@@ -152,18 +144,12 @@ class ChannelSpan(NamedTuple):
     to_ms: int
     channel: Channel
     factor: Fraction  # The size of its unit in cubic metres, or in cubic metres per millisecond.
-    modulus: Fraction | None
+    modulus: int | None
     run: int  # A counter's readings in different runs are separated.
 
     def identify_register(self) -> tuple[str, int, str | None]:
         channel = self.channel
         return channel.unit, channel.index, channel.rating.variable if channel.rating else None
-
-
-class CounterReading(NamedTuple):
-    timestamp_ms: int
-    value: Fraction
-    span: ChannelSpan
 
 
 @dataclass
@@ -193,7 +179,8 @@ class Device:
         self.outside_rating: Intervals = []
         self.spans: list[ChannelSpan] = []
         self.parallel: Intervals = []
-        for start, end, description, channels in registry.list_spans(sensor, totals.is_annotated):
+        spans = registry.list_spans(sensor, totals.is_annotated, totals.version == 4)
+        for start, end, description, channels in spans:
             values = list_attributes(description, "parallel meter")
             if any(convert_to_lower(value) in ("yes", "true") for value in values):
                 self.parallel.append((start, end))
@@ -209,18 +196,23 @@ class Device:
                     ChannelSpan(start, end, channel, factor, find_modulus(description), 0)
                 )
         self.excluded = unite_intervals(item[:2] for item in self.spans if item.channel.is_excluded)
-        self.meter_changes = [
-            item
-            for item in registry.list_series(sensor)
-            if (item.kind, item.site, item.variable)
-            == ("meter_change", totals.site, totals.variable)
-            and totals.is_annotated
-        ]
+        self.window_ms = self.margin_ms if totals.version > 4 else None
+        self.meter_changes: list[MeterChange] = []
+        for item in registry.list_series(sensor) if totals.is_annotated else []:
+            if (item.site, item.variable) != (totals.site, totals.variable):
+                continue
+            if item.kind == "meter_change":
+                self.meter_changes.append(MeterChange.from_effect(item.from_ms, *item.effect))
+            elif item.kind == "offset" and self.window_ms:
+                self.meter_changes += [MeterChange(end, None) for end in (item.from_ms, item.to_ms)]
         self.meter: int | None = None
         self.limits: list[int] = []
         self.service: Intervals = []
         if totals.version > 2:
             self.apply_service_records(registry, site_devices)
+
+    def create_counter(self) -> Counter:
+        return Counter(self.meter_changes, self.hold_ms, self.window_ms)
 
     def is_needed(self, from_ms: int, to_ms: int) -> bool:
         return from_ms < self.needed.stop and self.needed.start < to_ms
@@ -258,75 +250,6 @@ class Device:
         self.service = intersect_intervals(present, installed)
 
 
-class Counter:
-    """The rates that the readings of one device's cumulative register give."""
-
-    def __init__(self, device: Device) -> None:
-        self.device = device
-        self.parts: list[list[CounterReading]] = []
-        self.decrease_times: list[int] = []
-
-    def list_changes(self, start: CounterReading, end: CounterReading) -> list[list[Number | None]]:
-        """Returns `last` and `first` of each meter change between the readings."""
-        changes = self.device.meter_changes
-        return [c.effect for c in changes if start.timestamp_ms < c.from_ms <= end.timestamp_ms]
-
-    def add_reading(self, reading: CounterReading) -> None:
-        last = self.parts[-1][-1] if self.parts else None
-        if last and reading.timestamp_ms <= last.timestamp_ms:
-            return
-        if not last or last.span.run != reading.span.run or self.list_changes(last, reading):
-            self.parts.append([])
-        self.parts[-1].append(reading)
-
-    def remove_spikes(self, part: list[CounterReading]) -> list[CounterReading]:
-        spike_times = {
-            reading.timestamp_ms
-            for before, reading, after in zip(part, part[1:], part[2:], strict=False)
-            if before.value <= after.value and 2 * after.value < before.value + reading.value
-        }
-        self.decrease_times += spike_times
-        return [reading for reading in part if reading.timestamp_ms not in spike_times]
-
-    def remove_dropouts(self, part: list[CounterReading]) -> list[CounterReading]:
-        kept: list[CounterReading] = []
-        descent: list[CounterReading] = []
-        for reading in part:
-            if descent and reading.value > descent[-1].value:
-                if 2 * reading.value > kept[-1].value + descent[-1].value:
-                    self.decrease_times.append(descent[0].timestamp_ms)
-                else:
-                    kept += descent
-                descent = []
-            is_lower = descent or (kept and reading.value < kept[-1].value)
-            (descent if is_lower else kept).append(reading)
-        return kept + descent
-
-    def compute_volume(self, start: CounterReading, end: CounterReading) -> Fraction | None:
-        """Returns the volume between two consecutive kept readings, in the channel's unit."""
-        changes = self.list_changes(start, end)
-        stated = [convert_register(value) for change in changes for value in change if value]
-        if start.span.run != end.span.run or len(changes) > 1 or len(stated) < 2 * len(changes):
-            return None
-        values, volume = [start.value, *stated, end.value], Fraction(0)
-        for low, high in zip(values[::2], values[1::2], strict=True):
-            if (increase := compute_increase(low, high, end.span.modulus)) is None:
-                self.decrease_times.append(end.timestamp_ms)
-                return None
-            volume += increase
-        is_excluded = measure_intervals(self.device.excluded, start.timestamp_ms, end.timestamp_ms)
-        return None if is_excluded else volume
-
-    def list_rates(self) -> Iterator[tuple[int, int, Fraction]]:
-        """Yields each start, end and rate, and completes decrease_times."""
-        parts = map(self.remove_spikes, self.parts)
-        kept = (reading for part in parts for reading in self.remove_dropouts(part))
-        for start, end in pairwise(kept):
-            if (volume := self.compute_volume(start, end)) is not None:
-                rate = volume * end.span.factor / (end.timestamp_ms - start.timestamp_ms)
-                yield start.timestamp_ms, end.timestamp_ms, rate
-
-
 class SiteTotals:
     """Integrates the verified readings of one site's devices, which arrive newest device first."""
 
@@ -352,7 +275,7 @@ class SiteTotals:
         self.rank = 0
         # The start, the end and the rate, which is None outside the rating.
         self.held: tuple[int, int, Fraction | None] | None = None
-        self.counter = Counter(self.devices[0])
+        self.counter = self.devices[0].create_counter()
         # The disjoint (start, end, rank) in which the current meter's newer devices count.
         self.newer: list[tuple[int, int, int]] = []
         self.unannotated = self
@@ -375,7 +298,7 @@ class SiteTotals:
         device = self.devices[rank]
         if rank > self.rank:
             self.end_device()
-            self.rank, self.counter = rank, Counter(device)
+            self.rank, self.counter = rank, device.create_counter()
             self.newer = sorted(
                 (start, end, other_rank)
                 for other_rank, other in enumerate(self.devices)
@@ -396,9 +319,8 @@ class SiteTotals:
         if self.is_counter:
             is_used = device.needed.start <= time_ms < device.needed.stop + device.margin_ms
             if row.corrected and is_used:
-                self.counter.add_reading(
-                    CounterReading(time_ms, convert_register(row.corrected), span)
-                )
+                value = row.corrected.rescale(REGISTER_SCALE)
+                self.counter.add_reading(CounterReading(time_ms, value, span.modulus, span.run))
         elif row.corrected or row.is_corrected_stage_outside:
             limit_ms = select_least(item for item in device.limits if item > time_ms)
             rate = row.corrected.to_fraction() * span.factor if row.corrected else None
@@ -411,12 +333,17 @@ class SiteTotals:
 
     def end_device(self) -> None:
         self.end_hold(NEVER)
-        for start_ms, end_ms, rate in self.counter.list_rates():
-            self.add_rate(start_ms, end_ms, rate)
+        device = self.devices[self.rank]
+        factors = {span.run: span.factor for span in device.spans}
+        for start, end, volume in self.counter.list_volumes():
+            from_ms, to_ms = start.timestamp_ms, end.timestamp_ms
+            if not measure_intervals(device.excluded, from_ms, to_ms):
+                rate = Fraction(volume, 10**REGISTER_SCALE * (to_ms - from_ms))
+                self.add_rate(from_ms, to_ms, rate * factors[end.run])
         for time_ms in self.counter.decrease_times:
             if self.boundaries[0] <= time_ms < self.boundaries[-1]:
                 self.periods[bisect_right(self.boundaries, time_ms) - 1].decrease_count += 1
-        self.counter = Counter(self.devices[self.rank])
+        self.counter = device.create_counter()
 
     def add_rate(self, start_ms: int, end_ms: int, rate: Fraction | None) -> None:
         device = self.devices[self.rank]
@@ -488,13 +415,13 @@ class SiteTotals:
             return [self.format_total(period) for period in self.periods]
         return [""] * len(self.periods)
 
-    def list_figures(self) -> list[tuple[int, str, int]]:
-        """Returns the start, the total and the covered time of each period that has coverage."""
+    def list_figures(self) -> list[tuple[int, str, str, int]]:
+        """Returns the start, both totals and the covered time of each period that has coverage."""
         self.measure_coverage()
-        periods = zip(self.boundaries, self.periods, strict=False)
+        periods = zip(self.boundaries, self.periods, self.unannotated.format_totals(), strict=False)
         return [
-            (start, self.format_total(item), item.covered_ms)
-            for start, item in periods
+            (start, self.format_total(item), unannotated, item.covered_ms)
+            for start, item, unannotated in periods
             if item.covered_ms
         ]
 
@@ -533,7 +460,7 @@ class Recalculation:
         self.totals: dict[str, SiteTotals] = {}  # Without the causes that refuse a total.
         for cause, registry in registries.items():
             with suppress(ValueError):
-                self.totals[cause] = SiteTotals(registry, stated.site, stated.request, 4)
+                self.totals[cause] = SiteTotals(registry, stated.site, stated.request, 5)
 
     def add_page(
         self, sensor: int, times_ms: range, as_of_ms: int, verified: dict[str, list[Reading]]
@@ -544,13 +471,13 @@ class Recalculation:
             except ValueError:
                 del self.totals[cause]
 
-    def list_changes(self) -> Iterator[tuple[str, str]]:
-        """Yields each cause whose figures differ from those before it, with a description."""
+    def list_changes(self) -> Iterator[str]:
+        """Describes each cause whose figures differ from those before it."""
         previous: object = self.stated.list_figures()
         for cause in self.causes:
             current = None
             with suppress(KeyError, ValueError):
                 current = self.totals[cause].list_figures()
             if current != previous:
-                yield cause, f"under {cause}, the total of site {self.stated.site!r} changes"
+                yield f"under {cause}, the total of site {self.stated.site!r} changes"
             previous = current

@@ -21,13 +21,15 @@ import zipfile
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from hashlib import sha256
-from io import BufferedReader, BytesIO, FileIO
+from io import BufferedReader, BytesIO, FileIO, TextIOWrapper
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, cast
 
 from exhibit_encoding import (
+    HOUR_MS,
     NEVER,
     Json,
     Reading,
@@ -43,6 +45,7 @@ from exhibit_encoding import (
 )
 from exhibit_frozen_verdicts import FrozenEvaluation
 from exhibit_registry import (
+    Record,
     Registry,
     Span,
     parse_records,
@@ -56,13 +59,15 @@ from exhibit_totals import (
 from exhibit_verdicts import Evaluation, Page, Quorum, Verdict
 
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
+CERTIFICATION_DELAY_MS = 60_000
 FILES = ["evidence.jsonl", "exhibit.json", "readings.csv", "registry.txt", "report.html"]
 VERSION_2_FILES = ["report.template", "verify_exhibit.py", "exhibit-format.md"]
 VERSION_2_FILES += ["evidence-format.md", "verdicts.md"]
 VERSION_3_MODULES = "encoding", "registry", "verdicts", "frozen_verdicts", "totals"
 VERSION_3_FILES = [f"exhibit_{name}.py" for name in VERSION_3_MODULES]
 VERSION_4_FILES = ["exhibit_series.py", "series-format.md"]
-ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES
+VERSION_5_FILES = ["exhibit_counter.py"]
+ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES + VERSION_5_FILES
 ALL_FILES += ["totals.csv", "SHA256SUMS"]
 SHORT_NAME = r"[^~]{0,6}~[0-9].{0,4}"  # Windows gives each file such a second name.
 COLUMNS = "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at"
@@ -156,7 +161,10 @@ class ExhibitFiles:
     def open_file(self, name: str) -> BufferedReader:
         path = self.prefix + name
         if self.archive and path in self.archive.namelist():
-            file = BufferedReader(cast(Any, self.archive.open(path)), 1 << 18)
+            try:
+                file = BufferedReader(cast(Any, self.archive.open(path)), 1 << 18)
+            except RuntimeError as error:  # The entry is encrypted, or has another compression.
+                raise UnreadableError(f"{name}: {error}") from None
         elif not self.archive and Path(path).is_file():
             file = BufferedReader(FileIO(path), 1 << 18)
         else:
@@ -187,7 +195,7 @@ class Exhibit:
         self.files = ExhibitFiles(path)
         claim = parse_json(self.files.read_file("exhibit.json"))
         self.version = get_integer(claim["version"])
-        if self.version not in (1, 2, 3, 4):
+        if self.version not in (1, 2, 3, 4, 5):
             raise UnreadableError(f"exhibit version {self.version} is not supported")
         self.ranges = {get_integer(item["sensor"]): get_range(item) for item in claim["ranges"]}
         require(0 < len(self.ranges) == len(claim["ranges"]), "ranges is empty or repeats a sensor")
@@ -205,6 +213,13 @@ class Exhibit:
         require(self.version > 3 or not has_series, "the exhibit version predates a series record")
         self.claim: Json = claim if self.version > 1 else {}
         sites, request = self.claim.get("sites", []), self.claim.get("totals")
+        self.sites: list[str] = sites
+        record_pages = claim.get("record_pages", []) if self.version > 4 else []
+        self.record_pages = [Quorum(page, self.registry) for page in record_pages]
+        self.warnings: set[str] = set()
+        self.complete_times = {sensor: times_ms.stop for sensor, times_ms in self.ranges.items()}
+        # By sensor: the last certified index, and the earliest as-of time from its page on.
+        self.last_certified: dict[int, tuple[int, int]] = {}
         if request is not None:
             kind = request.get("kind", "rate")
             require(kind in ("rate", "counter"), f"the kind of total {kind!r} is unknown")
@@ -223,6 +238,22 @@ class Exhibit:
                 from_ms = max(needed.start, self.registry.find_sensor(sensor).installed_at_ms)
                 is_covered = covered.start <= from_ms and needed.stop <= covered.stop
                 require(is_covered or from_ms >= needed.stop, "the totals lack their evidence")
+                is_cut = covered.stop < needed.stop + device.margin_ms
+                if totals.is_counter and from_ms < needed.stop and is_cut:
+                    self.warnings.add(f"the evidence of counter {device.name!r} lacks its margin")
+        if 1 < self.version < 5:
+            self.check_range_starts()
+
+    def check_range_starts(self) -> None:
+        """Warns of each range that starts later than the report claims."""
+        sensors = [
+            (self.registry.find_sensor(key), item.start) for key, item in self.ranges.items()
+        ]
+        start_ms = min(max(from_ms, sensor.installed_at_ms) for sensor, from_ms in sensors)
+        start_ms = self.totals[0].boundaries[0] if self.totals else start_ms
+        for sensor, from_ms in sensors:
+            if from_ms > max(start_ms, sensor.installed_at_ms):
+                self.warnings.add(f"the evidence of sensor {sensor.name!r} starts after the period")
 
     def check_site(self, registry: Registry, site: str, until_ms: int) -> None:
         for sensor in registry.list_devices(site):
@@ -250,6 +281,40 @@ class Exhibit:
                     from_ms = page.range.stop
             require(not lines.read(1), "evidence.jsonl has a page outside the ranges")
 
+    def update_completeness(self, page: Page, verdicts: dict[Reading, Verdict]) -> None:
+        """Warns if an earlier page may lack a reading only because it was signed too early."""
+        sensor = page.sensor
+        if page.as_of_ms < page.range.stop:
+            until_ms = max(page.as_of_ms, page.range.start)
+            self.complete_times[sensor] = min(self.complete_times[sensor], until_ms)
+        certified = [
+            reading
+            for reading, verdict in verdicts.items()
+            if verdict.received_s < NEVER
+            and verdict.reason not in ("conflict", "notaries_compromised")
+        ]
+        index, as_of_ms = self.last_certified.get(sensor, (NEVER, NEVER))
+        if not certified:
+            self.last_certified[sensor] = index, min(as_of_ms, page.as_of_ms)
+            return
+        first, self.last_certified[sensor] = certified[0], (certified[-1].number, page.as_of_ms)
+        is_early = as_of_ms < verdicts[first].received_s * 1000 + CERTIFICATION_DELAY_MS
+        is_claimed = first.timestamp_ms < self.complete_times[sensor]
+        if first.number > index + 1 and is_early and is_claimed:
+            name = self.registry.find_sensor(sensor).name
+            self.warnings.add(f"sensor {name!r} may lack the reading before index {first.number}")
+
+    def list_rows(self, sensor: int, reading: Reading, verdict: Verdict) -> list[str]:
+        """Returns the rows of reading, and warns if the present rules give others."""
+        span = self.registry.find_span(sensor, reading.timestamp_ms, self.version == 4)
+        rows = list(format_rows(span, reading, verdict, self.version))
+        if self.version == 4:
+            span = self.registry.find_span(sensor, reading.timestamp_ms, False)
+            if rows != list(format_rows(span, reading, verdict, self.version)):
+                name = span.description.name
+                self.warnings.add(f"under a corrected rule, the rows of sensor {name!r} change")
+        return rows
+
     def verify_rows(self) -> Iterator[tuple[Page, list[Reading]]]:
         """Compares readings.csv with the evidence. Yields each page with its verified readings."""
         header = COLUMNS + ",claimed_value" * (self.version > 1)
@@ -266,15 +331,16 @@ class Exhibit:
                 )
                 evaluation.check_delivery()
                 verified = []
-                for reading, verdict in evaluation.compute_verdicts().items():
+                verdicts = evaluation.compute_verdicts()
+                self.update_completeness(page, verdicts)
+                for reading, verdict in verdicts.items():
                     if verdict.verdict == "verified":
                         require(last_indices[page.sensor] < reading.number, "two pages conflict")
                         last_indices[page.sensor] = reading.number
                         verified.append(reading)
                     if evaluation.is_omitted(reading, verdict):
                         continue
-                    span = self.registry.find_span(page.sensor, reading.timestamp_ms)
-                    for row in map(str.encode, format_rows(span, reading, verdict, self.version)):
+                    for row in map(str.encode, self.list_rows(page.sensor, reading, verdict)):
                         require(rows.read(len(row)) == row, f"readings.csv lacks the row {row!r}")
                         row_counts[verdict.verdict] += 1
                 yield page, verified
@@ -294,6 +360,7 @@ class Exhibit:
     def verify_manifest(self) -> None:
         names = FILES + VERSION_2_FILES * (self.version > 1) + ["totals.csv"] * bool(self.totals)
         names += VERSION_3_FILES * (self.version > 2) + VERSION_4_FILES * (self.version > 3)
+        names += VERSION_5_FILES * (self.version > 4)
         hashes = {name: self.files.compute_hash(name) for name in names}
         expected = [f"{digest.hex()}  {name}\n".encode() for name, digest in hashes.items()]
         lines = BytesIO(self.files.read_file("SHA256SUMS")).readlines()
@@ -311,10 +378,12 @@ def read_records_file(path: Path) -> tuple[bytes, list[Json]]:
             document = parse_json(text)
             require(document["version"] == 1, "its version is not supported")
             text, pages = document["records"].encode(), document["pages"]
+        check_text_form(str(path), text)
         require(text, "it holds no record")
-    except (ValueError, LookupError) as error:
+        is_complete = re.fullmatch(b"(?:[0-9a-fA-F]{64} [0-9a-fA-F]{128} [^\n]*+\n)*+", text)
+        require(is_complete, "it is not a record file")
+    except (ValueError, LookupError, AttributeError) as error:
         raise UnreadableError(f"{path}: {error}") from None
-    check_text_form(str(path), text)
     return text, pages
 
 
@@ -399,6 +468,65 @@ def list_unconfirmed_ids(
             yield record_id
 
 
+def find_effect_start(registry: Registry, record: Record, sensor: int) -> int:
+    """Returns when a record that is no series record starts to affect sensor, or else NEVER."""
+    value, cell = record.value, sensor >> 20
+    match record.kind:
+        case "sensor_range" if 0 <= sensor - value["first_sensor"] < len(record.entries):
+            return 0
+        case "withdrawal":
+            return find_effect_start(registry, registry.records[value["declaration"]], sensor)
+        case "declaration" if station := value["subject"].get("station"):
+            periods = value["at_ms"] // HOUR_MS, station["last_proven_period"]
+            start_ms: int = min(item for item in periods if item is not None) * HOUR_MS
+            return start_ms if station["station"] in registry.compute_tenures(cell) else NEVER
+        case "declaration" if sensor in value["subject"]["sensors"]:
+            return get_integer(value["at_ms"])
+        case "end_of_service" if value["device"] == {"sensor": sensor}:
+            return get_integer(value["at_ms"])
+        case "amendment" | "delivery_limit" if sensor in value.get("sensors", [sensor]):
+            if record not in registry.effective:
+                return record.issued_at_ms
+            for stored_ms, other in registry.list_stored(record.kind, cell):
+                if other.id == record.id:
+                    from_ms = value.get("corrected_from_ms")
+                    return stored_ms if from_ms is None else get_integer(from_ms)
+    return NEVER
+
+
+def list_unlisted_records(
+    registry: Registry, sensor: int, as_of_ms: int | None, listed_ids: set[str]
+) -> Iterator[Record]:
+    """Yields the unlisted records that affect sensor by as_of_ms; without it, its definitions."""
+    effective_ids = {record.id for record in registry.effective}
+    superseded_ids = {record.supersedes for record in registry.effective}
+    revocations = {item.value["key"]: item for item in registry.list_records("revocation")}
+    for record in registry.records.values():
+        if record.id in superseded_ids or (as_of_ms is None and record.kind != "sensor_range"):
+            continue
+        if find_effect_start(registry, record, sensor) <= (as_of_ms or 0):
+            decisive = record if record.id in effective_ids else revocations.get(record.signer)
+            if decisive and listed_ids.isdisjoint([decisive.id, decisive.supersedes]):
+                yield decisive
+
+
+def list_omitted_devices(
+    exhibit: Exhibit, newer: Registry, site: str, until_ms: int
+) -> Iterator[str]:
+    """Describes the omitted devices that newer has at site in the ranges before until_ms."""
+    try:
+        devices = newer.list_devices(site)
+    except ValueError as error:
+        yield f"under the newer records, {error}"
+        return
+    from_ms = min(times_ms.start for times_ms in exhibit.ranges.values())
+    for sensor in set(devices).difference(exhibit.ranges):
+        for start_ms, end_ms, item, _ in newer.list_spans(sensor, False, False):
+            start_ms = max(start_ms, from_ms, item.installed_at_ms)
+            if item.site == site and start_ms < min(end_ms, until_ms):
+                yield f"under the newer records, device {item.name!r} of site {site!r} is left out"
+
+
 def describe_inactive_records(registry: Registry, sensor: int, times_ms: range) -> Iterator[str]:
     """Yields a line for each series record of sensor that has no effect."""
     effective_ids = {record.id for record in registry.list_records("series")}
@@ -426,11 +554,14 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     exhibit = Exhibit(arguments.path, arguments.root)
     records = [record for text, _ in files for record in parse_records(text, arguments.root)]
     newer = Registry(exhibit.records + records, arguments.root)
-    newer.check_disclosure(set(exhibit.ranges))
-    warnings: set[str] = set()
+    try:
+        newer.check_disclosure(set(exhibit.ranges))
+    except ValueError as error:
+        raise UnreadableError(f"the newer records are of other sensors: {error}") from None
+    warnings = exhibit.warnings
     as_of_times: dict[int, list[int]] = defaultdict(list)
-    complete_times = {sensor: times_ms.stop for sensor, times_ms in exhibit.ranges.items()}
-    causes = {"a corrected rule": exhibit.registry} if exhibit.version < 3 else {}
+    complete_times = exhibit.complete_times
+    causes = {"a corrected rule": exhibit.registry} if exhibit.version in (2, 4) else {}
     if newer.records.keys() != exhibit.registry.records.keys():
         causes["the newer records"] = newer
     recalculations = [Recalculation(totals, causes) for totals in exhibit.totals]
@@ -439,9 +570,6 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
         listed_ids[page.sensor] |= page.list_common_record_ids(exhibit.registry.k + 1)
         warnings.update(list_warnings(exhibit, page, verified, newer))
         as_of_times[page.sensor].append(page.as_of_ms)
-        if page.as_of_ms < page.range.stop:
-            until_ms = max(page.as_of_ms, page.range.start)
-            complete_times[page.sensor] = min(complete_times[page.sensor], until_ms)
         for totals in exhibit.totals:
             totals.add_page(page.sensor, page.range, page.as_of_ms, verified)
         if recalculations:
@@ -453,8 +581,23 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
                 recalculation.add_page(page.sensor, page.range, page.as_of_ms, readings)
     exhibit.verify_totals()
     quorums = [Quorum(page, newer) for _, pages in files for page in pages]
-    for quorum in quorums:
+    for quorum in quorums + exhibit.record_pages:
         listed_ids[quorum.sensor] |= quorum.list_common_record_ids(newer.k + 1)
+    if not all(quorum.is_trusted(newer) for quorum in exhibit.record_pages):
+        warnings.add("completeness is unproven: a record page is not trusted")
+    for site in exhibit.sites:
+        warnings.update(list_omitted_devices(exhibit, newer, site, max(complete_times.values())))
+    sensors = set(exhibit.ranges)
+    for site in exhibit.sites + arguments.site:
+        with suppress(ValueError):  # An undefined device is reported on its own.
+            sensors.update(newer.list_devices(site))
+    for sensor in sensors:
+        latest_ms = max(as_of_times[sensor]) if sensor in exhibit.ranges else None
+        for record in list_unlisted_records(newer, sensor, latest_ms, listed_ids[sensor]):
+            warnings.add(
+                f"the stations' summaries do not confirm the {record.kind} {record.id[:12]}, "
+                "so it may be unpublished; check with --records"
+            )
     inactive_lines: set[str] = set()
     for sensor, until_ms in complete_times.items():
         times_ms = exhibit.ranges[sensor]
@@ -471,11 +614,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     for line in sorted(inactive_lines):
         print(f"Without effect: {line}")
     for recalculation in recalculations:
-        for cause, change in recalculation.list_changes():
-            if causes[cause] is exhibit.registry:
-                print(f"Notice: {change}")
-            else:
-                warnings.add(change)
+        warnings.update(recalculation.list_changes())
     if newer.has_unattested_activation():
         print("Notice: the time of an activation rests on an operator key alone")
     exhibit.verify_manifest()
@@ -503,6 +642,7 @@ def main() -> int:
     parser.add_argument("--records", action="append", default=[], type=Path, help="newer records")
     parser.add_argument("--site", action="append", default=[], help="require all of its devices")
     arguments = parser.parse_args()
+    cast(TextIOWrapper, sys.stdout).reconfigure(errors="backslashreplace")
     try:
         warnings = verify_exhibit(arguments)
     except (UnreadableError, OSError, zipfile.BadZipFile, zlib.error, EOFError) as error:

@@ -94,6 +94,9 @@ done
 check_exit_codes 0 cluster --root "$root" --site site-2 --records earlier.json
 check_exit_codes 3 cluster --root "$root" --records later.json
 check_exit_codes 1 cluster --root "$root" --site site-1
+check_exit_codes 4 cluster --root "$root" --records sensors.csv
+read -r -a arguments < <(grep channels-and-formulas cases.txt)
+PYTHONIOENCODING=ascii check_exit_codes "${arguments[@]}"
 sed -i 3d cluster/readings.csv
 (cd cluster && sha256sum ./[a-z]*.* | sed 's|\./||' > SHA256SUMS)
 check_exit_codes 1 cluster --root "$root"

@@ -427,9 +427,8 @@ def compare_totals(
     directory = cluster.directory / "exhibit"
     shutil.rmtree(directory, ignore_errors=True)
     exhibit = cluster.try_command("exhibit", "--total", variable, "--output", "exhibit", *options)
-    archived = cluster.try_command(
-        "total", "--variable", variable, *options, "--archive", "deployment/gateway/archive"
-    )
+    archive_options = "--archive", "deployment/gateway/archive", "--as-of", to
+    archived = cluster.try_command("total", "--variable", variable, *options, *archive_options)
     if total.returncode:
         is_unmeasured = not select_rows((row for row in rows if row["timestamp"] < to), selection)
         assert is_unmeasured or "neither replaced the other" in total.stderr, total.stderr

@@ -18,6 +18,8 @@ pub struct ArchiveExtent {
     /// A record that the last checkpoint lists and the registry lacks, such as a declaration that
     /// the earlier checkpoints predate.
     pub missing_record: Option<Hash>,
+    /// The valid pages of the last checkpoint, without their excerpts.
+    pub record_pages: Vec<EvidencePage>,
 }
 
 /// Reads the last checkpoint of each of `sensors` and of the devices of `sites`. An invalid one is
@@ -40,6 +42,7 @@ pub async fn find_archive_extent(
         end_ms: u64::MAX,
         as_of_ms: u64::MAX,
         missing_record: None,
+        record_pages: Vec::new(),
     };
     for sensors in sensors.chunk_by(|first, second| first.cell() == second.cell()) {
         let cell = sensors[0].cell();
@@ -50,6 +53,10 @@ pub async fn find_archive_extent(
         };
         let range_ms = last.last_ms..last.last_ms.saturating_add(1);
         extent.end_ms = extent.end_ms.min(range_ms.end).min(last.as_of_ms);
+        let is_installed = |id: &SensorId| {
+            (registry.get_sensor(*id)).is_some_and(|sensor| sensor.installed_at_ms < range_ms.end)
+        };
+        let sensors = Vec::from_iter(sensors.iter().copied().filter(is_installed));
         for sensors in sensors.chunks(SensorReader::MAX_SENSOR_COUNT) {
             let mut reader = SensorReader::open(archive, cell, sensors, range_ms.clone()).await?;
             for _ in sensors {
@@ -63,7 +70,15 @@ pub async fn find_archive_extent(
                     .flat_map(|summary| &summary.record_ids);
                 let missing_record = record_ids.find(|id| !registry.holds_or_supersedes(id));
                 extent.missing_record = extent.missing_record.or(missing_record.copied());
+                let page = EvidencePage {
+                    range: evidence.range,
+                    summaries: evidence.summaries.clone(),
+                    excerpts: Vec::new(),
+                };
                 let evaluation = evaluate_page(registry, &mut verifier, convert_evidence(evidence));
+                extent
+                    .record_pages
+                    .extend(evaluation.is_ok().then_some(page));
                 extent.as_of_ms =
                     (evaluation.map_or(0, |(_, as_of_ms)| as_of_ms)).min(extent.as_of_ms);
             }

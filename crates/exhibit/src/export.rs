@@ -15,6 +15,7 @@ use pastnet_protocol::{CellId, SensorId};
 use pastnet_verify::format::{AnchoredExcerpt, EvidencePage};
 use pastnet_verify::{Findings, Header};
 
+use crate::records::read_record_pages;
 use crate::request::Plan;
 use crate::{ExhibitRequest, ExhibitWriter, find_archive_extent, refresh_sites};
 
@@ -61,7 +62,10 @@ pub async fn export_exhibit(
             }
         }
     }
-    exporter.finish(client.get_registry(), plan.header).await
+    let mut header = plan.header;
+    let sensors = (exporter.writer).list_unconfirmed_sensors(&client.get_registry(), &header.sites);
+    header.record_pages = read_record_pages(client, sensors).await?;
+    exporter.finish(client.get_registry(), header).await
 }
 
 /// Like [`export_exhibit`], from `archive` alone. `registry` must include the archive's records.
@@ -107,7 +111,11 @@ pub async fn export_archived_exhibit(
             );
         }
     }
-    exporter.finish(registry, plan.header).await
+    let mut header = plan.header;
+    let sensors = (exporter.writer).list_unconfirmed_sensors(&registry, &header.sites);
+    header.record_pages =
+        (find_archive_extent(archive, &registry, &[], &sensors).await?).record_pages;
+    exporter.finish(registry, header).await
 }
 
 /// Returns the summaries and excerpts of each series of `page`.

@@ -10,6 +10,7 @@ use pastnet_verify::RecordsFile;
 use pastnet_verify::format::EvidencePage;
 
 use crate::export::{read_quorum_page, split_page};
+use crate::refresh_sites;
 
 /// An export would disclose more than its proof needs.
 #[derive(Debug, thiserror::Error)]
@@ -37,16 +38,18 @@ pub(crate) fn select_records(
     Ok(records)
 }
 
-/// Returns the current records about `sensors`, with a quorum's summaries that name them.
-pub async fn export_records(
+/// Returns for each of `sensors` a quorum's summaries, which name its current records.
+pub(crate) async fn read_record_pages(
     client: &Client,
-    sensors: &[SensorId],
-    may_disclose: bool,
-) -> Result<RecordsFile> {
+    sensors: Vec<SensorId>,
+) -> Result<Vec<EvidencePage>> {
+    if sensors.is_empty() {
+        return Ok(Vec::new());
+    }
     // No reading has this timestamp, so the summaries disclose nothing but record ids.
     let query = Query {
         keep_evidence: true,
-        ..Query::new(sensors.to_vec(), u64::MAX - 1, u64::MAX)
+        ..Query::new(sensors, u64::MAX - 1, u64::MAX)
     };
     let (mut stream, mut pages) = (client.read(query), Vec::new());
     while let Some(page) = read_quorum_page(client, &mut stream).await? {
@@ -60,21 +63,41 @@ pub async fn export_records(
                 }),
         );
     }
+    Ok(pages)
+}
+
+/// Returns the current records about `sensors` and the other devices of their sites, with a quorum's
+/// summaries that name them.
+pub async fn export_records(
+    client: &Client,
+    sensors: &[SensorId],
+    may_disclose: bool,
+) -> Result<RecordsFile> {
+    let mut pages = read_record_pages(client, sensors.to_vec()).await?;
+    // The recipient can then tell whether a device that its exhibit lacks was installed later.
+    let registry = client.get_registry();
+    let versions = sensors
+        .iter()
+        .flat_map(|sensor| registry.list_sensor_versions(*sensor));
+    let sites = Vec::from_iter(BTreeSet::from_iter(
+        versions.map(|(_, sensor)| sensor.site.clone()),
+    ));
+    let registry = refresh_sites(client, &sites).await?;
+    let devices = BTreeSet::from_iter(
+        sites
+            .iter()
+            .flat_map(|site| registry.list_site_devices(site)),
+    );
+    let other_devices = (devices.iter().copied())
+        .filter(|id| !sensors.contains(id) && registry.get_sensor(*id).is_some());
+    pages.extend(read_record_pages(client, other_devices.collect()).await?);
     let summaries = pages.iter().flat_map(|page| &page.summaries);
     let listed_ids = summaries
         .flat_map(|summary| summary.record_ids.clone())
         .collect();
-    let registry = client.get_registry();
-    // The recipient can then tell whether a device that its exhibit lacks was installed later.
-    let versions = sensors
-        .iter()
-        .flat_map(|sensor| registry.list_sensor_versions(*sensor));
-    let devices: BTreeSet<SensorId> = versions
-        .flat_map(|(_, sensor)| registry.list_site_devices(&sensor.site))
-        .collect();
     Ok(RecordsFile {
         records: select_records(
-            &registry,
+            &client.get_registry(),
             listed_ids,
             &Vec::from_iter(devices),
             may_disclose,

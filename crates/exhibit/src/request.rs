@@ -1,5 +1,6 @@
 //! What a user asks for, and which evidence that needs.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -142,14 +143,30 @@ impl ExhibitRequest {
         if let Some(options) = &self.totals {
             let totals = options.resolve(registry, &header.sites, range_ms, &self.time_zone)?;
             range_ms = totals.get_range_ms();
+            let mut successions = Vec::new();
             for site in &header.sites {
-                // A verifier integrates while it streams, so it needs a site's newest device first.
                 let needed_ranges = SiteIntegrator::new(registry, site, &totals)?.list_ranges();
-                for (group_index, needed) in needed_ranges.into_iter().enumerate() {
-                    group_indices.insert(needed.sensor, group_index);
+                successions.extend(
+                    (needed_ranges.windows(2)).map(|pair| (pair[0].sensor, pair[1].sensor)),
+                );
+                for needed in needed_ranges {
                     range_ms.start = range_ms.start.min(needed.from_ms);
                     range_ms.end = range_ms.end.max(needed.to_ms);
                 }
+            }
+            // A verifier integrates while it streams, so it needs each site's newest device first.
+            // A moved device is in several sites, which all order their devices alike.
+            successions.sort_by_key(|(newer, _)| {
+                Reverse((
+                    registry
+                        .get_sensor(*newer)
+                        .map(|sensor| sensor.installed_at_ms),
+                    *newer,
+                ))
+            });
+            for (newer, older) in successions {
+                let group_index = group_indices[&older].max(group_indices[&newer] + 1);
+                group_indices.insert(older, group_index);
             }
             header.totals = Some(totals);
         }
@@ -189,5 +206,66 @@ impl ExhibitRequest {
             may_disclose: self.may_disclose,
             sensor_groups: groups.into_values().collect(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::*;
+    use pastnet_evidence::{
+        Amendment, FieldValue, RecordBody, Sensor, SensorAmendment, SensorBatch, Variable,
+    };
+
+    use super::*;
+
+    #[test]
+    fn moved_device_follows_the_newer_devices_of_all_its_sites() {
+        let mut cell = TestCell::new(1);
+        let ids = [100, 101, 102].map(|number| SensorId::new(CELL, number));
+        let variable = Variable {
+            name: "flow".to_owned(),
+            unit: "m3/s".to_owned(),
+        };
+        let devices = (0..)
+            .zip(["lower", "upper", "upper"])
+            .map(|(index, site)| Sensor {
+                site: site.to_owned(),
+                variables: [variable.clone()].into(),
+                installed_at_ms: START_MS + index,
+                ..create_sensor(&format!("device-{index}"))
+            });
+        cell.add_root_record(RecordBody::Sensors(SensorBatch::new(
+            ids[0],
+            Vec::from_iter(devices),
+        )));
+        let amendment = cell.add_root_record(RecordBody::Amendment(Amendment {
+            sensors: vec![SensorAmendment {
+                sensor: ids[1],
+                changes: vec![FieldValue::Site("lower".to_owned())],
+            }],
+            corrected_from_ms: Some(START_MS + 1000),
+            reason: "moved".to_owned(),
+        }));
+        cell.activate_record(&amendment, START_MS + 1000);
+        for sites in [["upper", "lower"], ["lower", "upper"]] {
+            let request = ExhibitRequest {
+                sensors: Vec::new(),
+                range_ms: START_MS..START_MS + 2000,
+                time_zone: TimeZone::UTC,
+                totals: Some(TotalsOptions {
+                    variable: variable.name.clone(),
+                    kind: TotalKind::Rate,
+                    unit: VolumeUnit::default(),
+                    interval: None,
+                }),
+                header: Header {
+                    sites: sites.map(str::to_owned).into(),
+                    ..Header::default()
+                },
+                may_disclose: false,
+            };
+            let groups = request.plan(&cell.registry).unwrap().sensor_groups;
+            assert_eq!(groups, [[ids[2]], [ids[1]], [ids[0]]]);
+        }
     }
 }

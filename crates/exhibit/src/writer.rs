@@ -29,6 +29,7 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../verifier/exhibit_totals.py"),
     include_str!("../../../docs/series-format.md"),
     include_str!("../../../verifier/exhibit_series.py"),
+    include_str!("../../../verifier/exhibit_counter.py"),
 ];
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only
@@ -41,6 +42,8 @@ pub struct ExhibitWriter {
     open_sensors: BTreeMap<SensorId, (SensorRange, BufWriter<File>)>,
     ranges: Vec<SensorRange>,
     listed_record_ids: BTreeSet<Hash>,
+    /// For each sensor, the record ids that all summaries of its last page name.
+    common_record_ids: BTreeMap<SensorId, Vec<Hash>>,
     may_disclose: bool,
 }
 
@@ -76,6 +79,7 @@ impl ExhibitWriter {
             open_sensors: BTreeMap::new(),
             ranges: Vec::new(),
             listed_record_ids: BTreeSet::new(),
+            common_record_ids: BTreeMap::new(),
             may_disclose,
         })
     }
@@ -110,7 +114,32 @@ impl ExhibitWriter {
         range.to_ms = page.range.to_ms;
         (self.listed_record_ids)
             .extend((page.summaries.iter()).flat_map(|summary| &summary.record_ids));
+        let mut lists = page.summaries.iter().map(|summary| &summary.record_ids);
+        let mut common_ids = lists.next().cloned().unwrap_or_default();
+        for list in lists {
+            if *list != common_ids {
+                let ids = BTreeSet::from_iter(list);
+                common_ids.retain(|id| ids.contains(id));
+            }
+        }
+        self.common_record_ids.insert(page.range.sensor, common_ids);
         (file.write_all(&page.into_line())).with_context(|| format!("cannot write {EVIDENCE_FILE}"))
+    }
+
+    /// Returns, ascending, the sensors of the pages and the devices of `sites` that have a record in
+    /// `registry` which a summary of their last page lacks. They need [`Header::record_pages`].
+    pub fn list_unconfirmed_sensors(&self, registry: &Registry, sites: &[String]) -> Vec<SensorId> {
+        let devices = sites
+            .iter()
+            .flat_map(|site| registry.list_site_devices(site));
+        let sensors = BTreeSet::from_iter(devices.chain(self.common_record_ids.keys().copied()));
+        let is_unconfirmed = |sensor: &SensorId| {
+            let common_ids =
+                BTreeSet::from_iter(self.common_record_ids.get(sensor).into_iter().flatten());
+            let relevant_ids = registry.list_relevant_record_ids(sensor.cell(), &[*sensor]);
+            relevant_ids.iter().any(|id| !common_ids.contains(id))
+        };
+        sensors.into_iter().filter(is_unconfirmed).collect()
     }
 
     /// Appends the pages that were written since the last call to the evidence, by sensor.
@@ -150,6 +179,8 @@ impl ExhibitWriter {
                 .iter()
                 .flat_map(|site| registry.list_site_devices(site)),
         );
+        let record_summaries = header.record_pages.iter().flat_map(|page| &page.summaries);
+        (self.listed_record_ids).extend(record_summaries.flat_map(|summary| &summary.record_ids));
         let records = select_records(
             registry,
             self.listed_record_ids,

@@ -101,6 +101,8 @@ pub struct ChannelEvaluator<'a> {
     /// Those of the variable and of its stage, in stored order.
     entries: Vec<EffectiveEntry<'a>>,
     stage: Option<&'a Variable>,
+    /// See [`crate::SensorSeries::with_version_4_rules`].
+    resumes_superseded: bool,
     adjustments: Adjustments<'a>,
     stage_offset: Option<ExactSum>,
     offset: Option<ExactSum>,
@@ -117,6 +119,7 @@ impl<'a> ChannelEvaluator<'a> {
         site: &str,
         variable: &str,
         stage: Option<&'a Variable>,
+        resumes_superseded: bool,
     ) -> Self {
         let is_relevant = |EffectiveEntry { entry, .. }: &&EffectiveEntry<'a>| {
             let is_of_stage = stage.is_some_and(|stage| stage.name == entry.variable);
@@ -133,6 +136,7 @@ impl<'a> ChannelEvaluator<'a> {
         Self {
             entries: entries.iter().filter(is_relevant).copied().collect(),
             stage,
+            resumes_superseded,
             adjustments: Adjustments::default(),
             stage_offset: None,
             offset: None,
@@ -230,17 +234,20 @@ impl<'a> ChannelEvaluator<'a> {
                     false => end_ms = end_ms.min(boundary_ms),
                 }
             }
-            if !range_ms.contains(&timestamp_ms) {
+            let has_ended = range_ms.end <= timestamp_ms;
+            if timestamp_ms < range_ms.start || (has_ended && self.resumes_superseded) {
                 continue;
             }
             let from_ms = Some(entry.from_ms);
             match &entry.effect {
                 SeriesEffect::Rating(rating) if from_ms >= rating_from_ms => {
-                    (rating_from_ms, adjustments.rating) = (from_ms, Some((item.id, rating)));
+                    rating_from_ms = from_ms;
+                    adjustments.rating = (!has_ended).then_some((item.id, rating));
                 }
                 SeriesEffect::Shift(shift) if from_ms >= shift_from_ms => {
-                    (shift_from_ms, adjustments.shift) = (from_ms, Some(*shift));
+                    (shift_from_ms, adjustments.shift) = (from_ms, (!has_ended).then_some(*shift));
                 }
+                _ if has_ended => {}
                 SeriesEffect::Flag(text) if seen_flags.insert(text) => adjustments.flags.push(text),
                 SeriesEffect::Exclude => adjustments.is_excluded = true,
                 SeriesEffect::Offset(offset) => {

@@ -187,6 +187,7 @@ struct RowFilter {
     verdicts: Option<Vec<String>>,
     includes_omitted_rows: bool,
     ignores_series_records: bool,
+    has_version_4_rules: bool,
     /// The buffer of the current row's qualifier.
     qualifier: String,
     row_count: u64,
@@ -291,6 +292,12 @@ impl<W: Write + Send> RowWriter<W> {
         }
     }
 
+    /// Selects ratings and shifts as [`SensorSeries::with_version_4_rules`] does.
+    pub fn with_version_4_rules(mut self) -> Self {
+        self.filter.has_version_4_rules = true;
+        self
+    }
+
     /// Passes the buffered rows of a text format to the output.
     pub fn flush(&mut self) -> io::Result<()> {
         match &mut self.encoder {
@@ -324,6 +331,9 @@ impl RowFilter {
     ) -> io::Result<()> {
         let series = match self.ignores_series_records {
             true => SensorSeries::with_entries(registry, sensor, Vec::new()),
+            false if self.has_version_4_rules => {
+                SensorSeries::new(registry, sensor).with_version_4_rules()
+            }
             false => SensorSeries::new(registry, sensor),
         };
         let mut derived_spans = series.list_derived_spans();
@@ -392,6 +402,7 @@ impl RowFilter {
                                 labels.site,
                                 &labels.variable,
                                 None,
+                                self.has_version_4_rules,
                             )
                         };
                         Channel {

@@ -32,12 +32,13 @@ pub struct SensorSeries<'a> {
     registry: &'a Registry,
     sensor: SensorId,
     entries: Vec<EffectiveEntry<'a>>,
+    resumes_superseded: bool,
 }
 
 /// A rating of a measured variable of one description.
 struct Candidate<'a> {
     from_ms: u64,
-    /// The part of the record's range that the description covers.
+    /// The part of the record's range that the description covers, which can be empty.
     range_ms: Range<u64>,
     rating: &'a Rating,
     channel: usize,
@@ -65,7 +66,28 @@ impl<'a> SensorSeries<'a> {
             registry,
             sensor,
             entries,
+            resumes_superseded: false,
         }
+    }
+
+    /// Applies the rule of version 4 exhibits: when a rating or shift ends, the one that it
+    /// superseded applies again.
+    pub fn with_version_4_rules(self) -> Self {
+        Self {
+            resumes_superseded: true,
+            ..self
+        }
+    }
+
+    /// Returns whether a rating or a shift has an end. If none has, [`Self::with_version_4_rules`]
+    /// changes nothing.
+    pub fn has_bounded_rating_or_shift(&self) -> bool {
+        self.entries.iter().any(|EffectiveEntry { entry, .. }| {
+            matches!(
+                entry.effect,
+                SeriesEffect::Rating(_) | SeriesEffect::Shift(_)
+            ) && entry.to_ms.is_some()
+        })
     }
 
     /// The entries in stored order, of every site and variable.
@@ -91,7 +113,9 @@ impl<'a> SensorSeries<'a> {
             let candidates = self.list_candidates(description, &range_ms);
             let groups = candidates
                 .chunk_by(|first, second| first.rating.variable == second.rating.variable);
-            for (range_ms, candidate) in groups.flat_map(select_latest_ratings) {
+            for (range_ms, candidate) in
+                groups.flat_map(|group| select_latest_ratings(group, self.resumes_superseded))
+            {
                 spans.push(ChannelSpan {
                     sensor: self.sensor,
                     channel: candidate.channel,
@@ -112,10 +136,16 @@ impl<'a> SensorSeries<'a> {
 
     /// Returns the evaluator of the rows of `span`, which is one of [`Self::list_spans`].
     pub fn create_evaluator(&self, span: &ChannelSpan<'a>) -> ChannelEvaluator<'a> {
-        ChannelEvaluator::new(&self.entries, span.site, &span.variable.name, span.stage)
+        ChannelEvaluator::new(
+            &self.entries,
+            span.site,
+            &span.variable.name,
+            span.stage,
+            self.resumes_superseded,
+        )
     }
 
-    /// Returns the ratings that apply in `range_ms`, ascending by derived variable, `from_ms` and
+    /// Returns the ratings that start before the end of `range_ms`, ascending by derived variable, `from_ms` and
     /// stored order.
     fn list_candidates(&self, description: &Sensor, range_ms: &Range<u64>) -> Vec<Candidate<'a>> {
         let find_channel =
@@ -124,13 +154,12 @@ impl<'a> SensorSeries<'a> {
             let SeriesEffect::Rating(rating) = &item.entry.effect else {
                 return None;
             };
-            let range_ms = intersect_ranges(&item.get_range_ms(), range_ms);
-            let is_applicable = !range_ms.is_empty()
+            let is_applicable = item.entry.from_ms < range_ms.end
                 && item.entry.site == description.site
                 && find_channel(&rating.variable).is_none();
             Some(Candidate {
                 from_ms: item.entry.from_ms,
-                range_ms,
+                range_ms: intersect_ranges(&item.get_range_ms(), range_ms),
                 rating,
                 channel: find_channel(&item.entry.variable).filter(|_| is_applicable)?,
             })
@@ -140,13 +169,17 @@ impl<'a> SensorSeries<'a> {
     }
 }
 
-/// Returns ascending, disjoint ranges, each with the last of `candidates` that covers it. The
-/// starts of `candidates` ascend.
+/// Returns ascending, disjoint ranges, each with the last of `candidates` that has started, until
+/// that ends. The starts of `candidates` ascend.
 fn select_latest_ratings<'a, 'b>(
     candidates: &'b [Candidate<'a>],
+    resumes_superseded: bool,
 ) -> Vec<(Range<u64>, &'b Candidate<'a>)> {
     let (mut selected, mut started) = (Vec::new(), Vec::new());
     for (index, candidate) in candidates.iter().enumerate() {
+        if !resumes_superseded {
+            started.clear();
+        }
         started.push(candidate);
         let next_start_ms =
             (candidates.get(index + 1)).map_or(u64::MAX, |next| next.range_ms.start);

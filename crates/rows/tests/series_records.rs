@@ -133,21 +133,22 @@ impl Gauge {
 #[test]
 fn latest_rating_applies_with_a_shift_that_is_not_older() {
     let mut gauge = Gauge::new();
-    gauge.store_entry("stage", 3..5, create_rating("discharge", 30));
-    gauge.store_entry("stage", 1..9, create_rating("discharge", 99));
+    gauge.store_entry("stage", 3..9, create_rating("discharge", 30));
+    gauge.store_entry("stage", 1..12, create_rating("discharge", 99));
     gauge.store_entry("stage", 1..7, create_rating("discharge", 10));
     gauge.store_entry("stage", 2..8, SeriesEffect::Shift(parse_decimal("0.5")));
-    gauge.store_entry("stage", 4..6, SeriesEffect::Shift(parse_decimal("-0.1")));
+    gauge.store_entry("stage", 4..12, SeriesEffect::Shift(parse_decimal("-0.1")));
+    gauge.store_entry("stage", 5..8, SeriesEffect::Shift(parse_decimal("0.5")));
     let mut readings = create_readings(&["1", "1", "1", "1", "1", "1", "9.6", "", "1", "1"]);
     let mut expected = [
         "1,discharge,10,,,10",
         "2,discharge,15,,shifted,15",
         "3,discharge,30,,,30",
         "4,discharge,27,,shifted,27",
-        "5,discharge,9,,shifted,9",
+        "5,discharge,45,,shifted,45",
         "6,discharge,,,shifted;outside_rating,",
         "7,discharge,,,shifted,",
-        "8,discharge,99,,,99",
+        "8,discharge,30,,,30",
     ];
     assert_eq!(gauge.list_rows(&["discharge"], &readings), expected);
     readings.reverse();
@@ -355,6 +356,7 @@ proptest! {
     #[test]
     fn spans_and_evaluators_select_the_latest_rating(
         ratings in prop::collection::vec((0..12u64, 1..12u64, 0..2usize), 0..8),
+        is_version_4: bool,
     ) {
         static REGISTRY: LazyLock<Registry> = LazyLock::new(|| Gauge::new().cell.registry);
         let entries = Vec::from_iter(ratings.iter().map(|&(from, length, channel)| {
@@ -362,10 +364,12 @@ proptest! {
         }));
         let effective = (0..).zip(&entries).map(|(index, entry)| EffectiveEntry { id: [index; 32], entry });
         let series = SensorSeries::with_entries(&REGISTRY, SENSOR, effective.collect());
+        let series = if is_version_4 { series.with_version_4_rules() } else { series };
         let spans = series.list_derived_spans();
         for time in 0..24 {
-            let applicable = (0..).zip(&ratings).filter(|(_, (from, length, _))| (*from..from + length).contains(&time));
-            let expected = applicable.max_by_key(|(index, rating)| (rating.0, *index)).map(|(index, rating)| (index, rating.2));
+            let started = (0..).zip(&ratings).filter(|(_, (from, length, _))| *from <= time && (time < from + length || !is_version_4));
+            let latest = started.max_by_key(|(index, rating)| (rating.0, *index));
+            let expected = latest.filter(|(_, (from, length, _))| time < from + length).map(|(index, rating)| (index, rating.2));
             let selected = (spans.iter().filter(|span| span.range_ms.contains(&(START_MS + time)))).map(|span| {
                 let (id, _) = series.create_evaluator(span).get_adjustments(START_MS + time).rating.unwrap();
                 (id[0], span.channel)

@@ -29,10 +29,11 @@ Examples:
   {name} january --root FINGERPRINT --timestamp-roots authority.pem --json
 
 Exit codes:
-  0  The evidence supports every row, verdict and total and the report, and no row is omitted
+  0  The evidence supports every row, verdict and total and the report, and no row that was
+     saved by the printed as-of time is omitted
   1  Rejected: the exhibit is altered or false, or does not cover what the options require
-  3  The rows match the evidence, but a verified row or a total has changed since, completeness is
-     unproven, or a check could not be completed
+  3  The rows match the evidence, but a verified row or a total has changed since or under a
+     corrected rule, completeness or a record is unproven, or a check could not be completed
   4  A file cannot be read, for example after its line endings were converted"
     )
 }
@@ -132,18 +133,15 @@ fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
     let text = if is_json {
         serde_json::to_string_pretty(findings)?
     } else if objections.is_empty() {
-        let dating = (!findings.unattested_activations.is_empty()).then(|| {
-            "the date of an amendment, retirement or delivery limit rests on an operator key alone; check it with --records of a migrated deployment".to_owned()
-        });
-        let notices = (findings
-            .total_changes
-            .iter()
-            .map(ToString::to_string)
-            .chain(dating))
-        .map(|notice| format!(" Notice: {notice}."));
+        let notice = match findings.unattested_activations.is_empty() {
+            true => "",
+            false => {
+                " Notice: the date of an amendment, retirement or delivery limit rests on an operator key alone; check it with --records of a migrated deployment."
+            }
+        };
         format!(
-            "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above. The exhibit proves nothing about other sensors or times.{}",
-            String::from_iter(notices)
+            "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times.{notice}",
+            pastnet_rows::format_timestamp(findings.as_of_ms)
         )
     } else {
         let causes = shorten_list(objections.iter().cloned(), objections.len() as u64);

@@ -9,12 +9,12 @@ use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Registry, SignatureVerifier, Verdict};
 use pastnet_protocol::SensorId;
-use pastnet_rows::{Format, RowWriter};
+use pastnet_rows::{Format, RowWriter, SensorSeries};
 use rayon::prelude::*;
 
 use crate::Header;
 use crate::files::{ExhibitFiles, Unreadable};
-use crate::format::{EVIDENCE_FILE, EvidencePage};
+use crate::format::{EVIDENCE_FILE, EvidencePage, VERSION};
 use crate::page_check::{CheckedPage, PageChecker};
 
 const MAX_LINE_BYTES: u64 = 256 << 20;
@@ -50,6 +50,7 @@ fn encode_rows(
     let mut rows = match exhibit_version {
         1 => RowWriter::new_version_1_csv(buffer),
         2 | 3 => RowWriter::new_version_2_csv(buffer),
+        4 => RowWriter::new(Format::Csv, buffer)?.with_version_4_rules(),
         _ => RowWriter::new(Format::Csv, buffer)?,
     };
     if let Some(page) = page {
@@ -131,12 +132,14 @@ fn check_batches(
             let page = EvidencePage::from_line(&line);
             drop(line);
             page.and_then(|page| checker.check_page(verifier, page))
-                .and_then(|page| {
-                    let buffer = spare_buffers.take_buffer();
-                    Ok((
-                        encode_rows(checker.registry, exhibit_version, Some(&page), buffer)?,
-                        page,
-                    ))
+                .and_then(|mut page| {
+                    let (registry, buffer) = (checker.registry, spare_buffers.take_buffer());
+                    let rows = encode_rows(registry, exhibit_version, Some(&page), buffer)?;
+                    page.has_corrected_rows = exhibit_version == 4
+                        && SensorSeries::new(registry, page.range.sensor)
+                            .has_bounded_rating_or_shift()
+                        && rows != encode_rows(registry, VERSION, Some(&page), Vec::new())?;
+                    Ok((rows, page))
                 })
                 .with_context(|| format!("{EVIDENCE_FILE} line {}", line_count + offset + 1))
         };

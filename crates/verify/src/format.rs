@@ -9,7 +9,7 @@ use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 /// The version that is written. Every earlier one is still read.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 pub const HEADER_FILE: &str = "exhibit.json";
 pub const EVIDENCE_FILE: &str = "evidence.jsonl";
@@ -21,7 +21,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 11] = [
+pub const ENCLOSED_FILES: [&str; 12] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -33,6 +33,7 @@ pub const ENCLOSED_FILES: [&str; 11] = [
     "exhibit_totals.py",
     "series-format.md",
     "exhibit_series.py",
+    "exhibit_counter.py",
 ];
 
 /// Returns those of [`ENCLOSED_FILES`] that an exhibit of `version` has.
@@ -41,6 +42,7 @@ pub(crate) fn list_enclosed_files(version: u32) -> &'static [&'static str] {
         ..2 => &[],
         2 => &ENCLOSED_FILES[..4],
         3 => &ENCLOSED_FILES[..9],
+        4 => &ENCLOSED_FILES[..11],
         _ => &ENCLOSED_FILES,
     }
 }

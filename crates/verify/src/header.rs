@@ -11,7 +11,7 @@ use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
 use crate::files::Unreadable;
-use crate::format::VERSION;
+use crate::format::{EvidencePage, VERSION};
 use crate::totals::{TotalKind, TotalsRequest};
 
 /// The longest free text, in characters.
@@ -36,6 +36,9 @@ pub struct Header {
     /// In the order of the pages and rows.
     pub ranges: Vec<SensorRange>,
     pub totals: Option<TotalsRequest>,
+    /// Pages without excerpts, which name the records that the evidence's pages do not.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub record_pages: Vec<EvidencePage>,
 }
 
 impl Header {
@@ -54,6 +57,9 @@ impl Header {
         let mut header: Self = serde_json::from_slice(bytes)?;
         if let Some(totals) = header.totals.as_mut().filter(|_| version < 4) {
             totals.kind = TotalKind::Rate;
+        }
+        if version < 5 {
+            header.record_pages.clear();
         }
         let sensors: BTreeSet<_> = header.ranges.iter().map(|range| range.sensor).collect();
         ensure!(!sensors.is_empty(), "the exhibit covers no sensor");

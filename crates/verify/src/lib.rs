@@ -18,6 +18,7 @@ mod header;
 mod manifest;
 mod other_rating;
 mod page_check;
+mod publication;
 mod record_status;
 mod records_file;
 mod report;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use pastnet_evidence::{Curve, Rating, Registry, SeriesEffect, SeriesEntry};
 use pastnet_protocol::Decimal;
-use pastnet_rows::{EffectiveEntry, SensorSeries};
+use pastnet_rows::{EffectiveEntry, SensorSeries, intersect_ranges};
 use pastnet_table::logger::DecimalSeparator;
 use pastnet_table::{Interpolation, RatingOptions, read_rating};
 use serde::Serialize;
@@ -86,16 +86,18 @@ impl fmt::Display for OtherRatingTotals {
 }
 
 /// Returns an entry that applies `rating` at all times to the stage of the latest rating that derives
-/// `variable` at `site`, if there is one. That also supplies the units that `rating` leaves empty.
+/// the variable of `request` at `site` in its range, if there is one. That also supplies the units that `rating` leaves empty.
 pub(crate) fn create_entry(
     registry: &Registry,
     site: &str,
-    variable: &str,
+    request: &TotalsRequest,
     rating: &Rating,
 ) -> Option<SeriesEntry> {
+    let (variable, range_ms) = (request.variable.as_str(), request.get_range_ms());
     let devices = registry.list_site_devices(site).into_iter();
     let items = devices.flat_map(|sensor| SensorSeries::new(registry, sensor).entries().to_vec());
     let (entry, own) = items
+        .filter(|item| !intersect_ranges(&item.get_range_ms(), &range_ms).is_empty())
         .filter_map(|EffectiveEntry { entry, .. }| match &entry.effect {
             SeriesEffect::Rating(own) if entry.site == site && own.variable == variable => {
                 Some((entry, own))

@@ -44,6 +44,8 @@ pub(crate) struct CheckedPage {
     pub listed_record_ids: Vec<Hash>,
     pub key_periods: Option<RangeInclusive<u32>>,
     pub anchors: Anchors,
+    /// Whether the present selection of ratings and shifts gives other rows than the exhibit's.
+    pub has_corrected_rows: bool,
 }
 
 /// Checks `page` as a verifier does, and returns its readings and its as-of time.
@@ -153,22 +155,25 @@ impl PageChecker<'_> {
                 &evaluation.readings,
             ),
             readings: evaluation.readings,
+            has_corrected_rows: false,
         })
     }
 }
 
-/// Returns the record ids that `k + 1` of `summaries` name, if the sensor has series records.
+/// Returns the record ids that `k + 1` of `summaries` name, among those that can affect the sensor.
 pub(crate) fn list_confirmed_ids(
     registry: &Registry,
     range: SensorRange,
     summaries: &[SummaryExcerpt],
 ) -> Vec<Hash> {
-    if registry.list_all_series_records(range.sensor).is_empty() {
-        return Vec::new();
-    }
-    let mut ids = Vec::from_iter(
-        (summaries.iter()).flat_map(|summary| BTreeSet::from_iter(&summary.record_ids)),
-    );
+    let relevant_ids = registry.list_relevant_record_ids(range.sensor.cell(), &[range.sensor]);
+    let is_relevant = |id: &&Hash| {
+        relevant_ids.binary_search(id).is_ok() || registry.get_superseding_record(id).is_some()
+    };
+    let mut ids =
+        Vec::from_iter((summaries.iter()).flat_map(|summary| {
+            BTreeSet::from_iter(summary.record_ids.iter().filter(is_relevant))
+        }));
     ids.sort_unstable();
     let groups = ids.chunk_by(|first, second| first == second);
     groups

@@ -4,8 +4,9 @@ use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Registry, Sensor};
 use pastnet_protocol::SensorId;
-use pastnet_rows::format_timestamp;
+use pastnet_rows::{format_timestamp, intersect_ranges, list_descriptions};
 
+use crate::totals::SiteIntegrator;
 use crate::version1::describe_range;
 use crate::{Findings, SensorFindings};
 
@@ -45,6 +46,66 @@ pub(crate) fn check_site(
         );
     }
     Ok(())
+}
+
+/// Describes the devices that are not among `sensors`, although `registry` has them at `site` at
+/// a time for which those are complete.
+pub(crate) fn list_omitted_devices(
+    registry: &Registry,
+    sensors: &[SensorFindings],
+    site: &str,
+) -> Vec<String> {
+    let from_ms = sensors.iter().map(|sensor| sensor.from_ms).min();
+    let to_ms = sensors.iter().map(|sensor| sensor.complete_until_ms).max();
+    let describe_device = |id: SensorId| {
+        let Some(sensor) = registry.get_sensor(id) else {
+            return Some(format!(
+                "the records do not define device {} of site {site:?}",
+                id.0
+            ));
+        };
+        let covered_ms = from_ms?.max(sensor.installed_at_ms)..to_ms?;
+        let is_at_site = list_descriptions(registry, id).any(|(range_ms, description)| {
+            description.site == site && !intersect_ranges(&range_ms, &covered_ms).is_empty()
+        });
+        is_at_site.then(|| {
+            format!(
+                "under the newer records, it leaves out device {:?} of site {site:?}",
+                sensor.name
+            )
+        })
+    };
+    (registry.list_site_devices(site).into_iter())
+        .filter(|id| sensors.iter().all(|sensor| sensor.id != *id))
+        .filter_map(describe_device)
+        .collect()
+}
+
+/// Describes each counter of `integrator` whose evidence in `ranges` ends before its later margin does.
+pub(crate) fn list_missing_margins(
+    registry: &Registry,
+    ranges: &[SensorRange],
+    integrator: &SiteIntegrator<'_>,
+) -> Vec<String> {
+    let describe_margin = |(needed, used): (SensorRange, SensorRange)| {
+        let sensor = registry.get_sensor(used.sensor)?;
+        let range = ranges.iter().find(|range| range.sensor == used.sensor)?;
+        (sensor.installed_at_ms < needed.to_ms && range.to_ms < used.to_ms).then(|| {
+            format!(
+                "the total depends on the readings of counter {:?} until {}, and the evidence ends at {}; \
+                 use an exhibit from the stations, or from an archive that reaches that time",
+                sensor.name,
+                format_timestamp(used.to_ms),
+                format_timestamp(range.to_ms)
+            )
+        })
+    };
+    (integrator
+        .list_needed_ranges()
+        .into_iter()
+        .zip(integrator.list_ranges()))
+    .filter_map(describe_margin)
+    .collect()
 }
 
 /// Checks that `ranges` has all of `needed` from the installation of its sensor on.

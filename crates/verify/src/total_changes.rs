@@ -31,8 +31,12 @@ impl fmt::Display for TotalChange {
         } = self;
         write!(
             formatter,
-            "under {cause}, the total of site {site:?} changes from {previous} to {current}"
-        )
+            "under {cause}, the total of site {site:?} changes "
+        )?;
+        match previous == current {
+            true => write!(formatter, "in some periods, and stays {current} in all"),
+            false => write!(formatter, "from {previous} to {current}"),
+        }
     }
 }
 
@@ -72,9 +76,17 @@ impl<'a> TotalsRecalculation<'a> {
                 |Total {
                      from_ms,
                      total,
+                     total_without_annotations,
                      covered_ms,
                      ..
-                 }| (*from_ms, total.clone(), *covered_ms),
+                 }| {
+                    (
+                        *from_ms,
+                        total.clone(),
+                        total_without_annotations.clone(),
+                        *covered_ms,
+                    )
+                },
             ))
         };
         let (mut changes, mut previous) =

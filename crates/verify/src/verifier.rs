@@ -14,16 +14,18 @@ use sha2::{Digest, Sha256};
 
 use crate::comparer::Comparer;
 use crate::evidence_file::check_pages;
-use crate::files::ExhibitFiles;
-use crate::findings::{ChangeCause, Findings, FindingsBuilder, SensorFindings};
+use crate::files::{ExhibitFiles, Unreadable};
+use crate::findings::{ChangeCause, Findings, FindingsBuilder, Incompleteness, SensorFindings};
 use crate::format::*;
 use crate::frozen_rules::Rules;
 use crate::manifest::check_manifest;
 use crate::other_rating::{self, OtherRatingIntegrator};
-use crate::page_check::PageChecker;
+use crate::page_check::{PageChecker, has_trusted_summaries};
 use crate::records_file::{RecordsFile, collect_listed_ids, find_as_of_ms};
 use crate::report::{self, Plots};
-use crate::requirements::{Requirements, check_site, check_total_range};
+use crate::requirements::{
+    Requirements, check_site, check_total_range, list_missing_margins, list_omitted_devices,
+};
 use crate::series_records::list_series_changes;
 use crate::total_changes::{TotalsRecalculation, list_label_changes};
 use crate::totals::{SiteIntegrator, TotalsRules, format_csv};
@@ -111,6 +113,8 @@ impl Exhibit {
         for site in &header.sites {
             check_site(&registry, &header.ranges, site, end_ms)?;
         }
+        find_as_of_ms(&registry, &header.record_pages, &header.ranges)
+            .with_context(|| format!("the record pages of {HEADER_FILE} are invalid"))?;
         Ok(Self {
             files,
             header,
@@ -131,6 +135,10 @@ impl Exhibit {
                 vec![(ChangeCause::CorrectedRule, registry)],
             ),
             3 => (TotalsRules::Version3, Vec::new()),
+            4 => (
+                TotalsRules::Version4,
+                vec![(ChangeCause::CorrectedRule, registry)],
+            ),
             _ => (TotalsRules::Current, Vec::new()),
         };
         registries.extend(newer_registry.map(|newer| (ChangeCause::NewerRecords, newer)));
@@ -156,12 +164,7 @@ impl Exhibit {
         let sites = (self.header.sites.iter())
             .filter(|site| selected_sites.is_empty() || selected_sites.contains(site));
         let create_entry = |site: &String| {
-            other_rating::create_entry(
-                &self.registry,
-                site,
-                &self.header.totals.as_ref()?.variable,
-                rating,
-            )
+            other_rating::create_entry(&self.registry, site, self.header.totals.as_ref()?, rating)
         };
         sites.filter_map(create_entry).collect()
     }
@@ -222,6 +225,11 @@ impl Exhibit {
         let mut findings = findings.finish(self.compute_id()?);
         findings.derived_row_count = row_count.saturating_sub(findings.count_rows());
         for (integrator, recalculation) in integrators {
+            (findings.missing_evidence).extend(list_missing_margins(
+                registry,
+                &header.ranges,
+                &integrator,
+            ));
             let totals = integrator.finish()?;
             (findings.total_changes).extend(recalculation.list_changes(&totals));
             findings.totals.push(totals);
@@ -231,6 +239,30 @@ impl Exhibit {
             .map(OtherRatingIntegrator::finish))
         .collect();
         let newer_registry = newer_registry.unwrap_or(registry);
+        for site in &header.sites {
+            (findings.missing_evidence).extend(list_omitted_devices(
+                newer_registry,
+                &findings.sensors,
+                site,
+            ));
+        }
+        for page in &header.record_pages {
+            if !has_trusted_summaries(newer_registry, page.range, &page.summaries) {
+                let cell = page.range.sensor.cell();
+                (findings.completeness_warnings)
+                    .insert(Incompleteness::UntrustedSummaries { cell }.to_string());
+            }
+        }
+        if let Some(sensor) = findings
+            .find_late_sensor()
+            .filter(|_| (2..5).contains(&header.version))
+        {
+            findings.corrections.insert(format!(
+                "the report claims the whole period, but the evidence of sensor {:?} starts only at {}",
+                sensor.sensor,
+                format_timestamp(sensor.from_ms)
+            ));
+        }
         findings.unattested_activations = (newer_registry.list_unattested_activations())
             .map(|record| hex::encode(record.id()))
             .collect();
@@ -353,7 +385,11 @@ pub fn verify_exhibit(
             .cloned()
             .chain(records.concat());
         let registry = Registry::from_disclosed_records(fingerprint, records.collect())?;
-        registry.check_disclosure(&exhibit.header.list_sensors())?;
+        (registry.check_disclosure(&exhibit.header.list_sensors())).map_err(|error| {
+            Unreadable(format!(
+                "{error}; use the output of `pastnet records` for the whole exhibit"
+            ))
+        })?;
         let as_of_ms = find_as_of_ms(&registry, &pages, ranges)?;
         anyhow::Ok((registry, as_of_ms))
     };
@@ -378,7 +414,15 @@ pub fn verify_exhibit(
 
     let mut findings = derived.findings;
     findings.records_as_of_ms = records_as_of_ms;
-    findings.confirm_records(&newer_registry, collect_listed_ids(&newer_registry, &pages));
+    findings.confirm_records(
+        &newer_registry,
+        exhibit
+            .header
+            .sites
+            .iter()
+            .chain(&options.requirements.sites),
+        collect_listed_ids(&newer_registry, &pages),
+    );
     options
         .requirements
         .check(&newer_registry, ranges, &findings)?;

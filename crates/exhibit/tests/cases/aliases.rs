@@ -5,7 +5,6 @@ use std::io::Write;
 
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{Device, EndOfService, RecordBody};
-use pastnet_verify::{read_header, write_derived_files, write_manifest};
 use zip::ZipWriter;
 use zip::write::{FullFileOptions, SimpleFileOptions};
 
@@ -56,9 +55,10 @@ fn add_id_cases(cases: &mut CaseWriter<'_>) {
             let id = hex::encode(end.id());
             replace_text(directory, "registry.txt", &id, &respell(&id));
             // The report prints the exhibit id, which depends on the spelling.
-            if write_derived_files(directory, history.cell.registry.fingerprint()).is_ok() {
-                write_manifest(directory, &read_header(directory).unwrap()).unwrap();
-            }
+            drop(rederive_exhibit(
+                directory,
+                history.cell.registry.fingerprint(),
+            ));
             if !has_true_rows {
                 replace_text(
                     directory,

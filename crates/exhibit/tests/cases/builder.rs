@@ -9,7 +9,8 @@ use pastnet_evidence::read::{Listing, Selection, SensorRange, Summary, SummaryBo
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
     Amendment, Declaration, Device, EndOfService, Excerpt, FieldValue, KEY_PERIOD_MS, MerkleTree,
-    RecordBody, SensorAmendment, Statement, StatementKind, Subject, get_period_start_ms, hash_leaf,
+    RecordBody, RootFingerprint, SensorAmendment, Statement, StatementKind, Subject,
+    get_period_start_ms, hash_leaf,
 };
 use pastnet_exhibit::ExhibitWriter;
 use pastnet_protocol::SensorId;
@@ -282,6 +283,24 @@ pub fn replace_with_zip(path: &Path) {
     }
     fs::remove_dir_all(path).unwrap();
     fs::write(path, zip.finish().unwrap().into_inner()).unwrap();
+}
+
+/// Derives the rows, the totals, the report and the manifest again.
+pub fn rederive_exhibit(directory: &Path, root: RootFingerprint) -> anyhow::Result<Findings> {
+    let findings = pastnet_verify::write_derived_files(directory, root)?;
+    write_manifest(directory, &pastnet_verify::read_header(directory)?)?;
+    Ok(findings)
+}
+
+/// Makes the exhibit one of version 4, as its maker can.
+pub fn convert_to_version_4(directory: &Path, root: RootFingerprint) {
+    replace_text(
+        directory,
+        "exhibit.json",
+        r#""version": 5"#,
+        r#""version": 4"#,
+    );
+    rederive_exhibit(directory, root).unwrap();
 }
 
 /// Changes the lines of the file `name` and redoes the manifest.

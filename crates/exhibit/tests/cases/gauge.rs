@@ -6,7 +6,8 @@ use std::path::Path;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    Curve, Rating, Record, RecordBody, Sensor, SeriesEffect, SeriesEntry, SeriesRecord, Variable,
+    Curve, FieldValue, Rating, Record, RecordBody, Sensor, SeriesEffect, SeriesEntry, SeriesRecord,
+    Variable,
 };
 use pastnet_protocol::Decimal;
 use pastnet_verify::totals::{TotalKind, TotalsRequest};
@@ -46,16 +47,18 @@ fn get_time_ms(hour: f64) -> u64 {
 #[derive(Clone)]
 pub struct Gauge {
     pub cell: TestCell,
-    variable: &'static str,
+    pub variable: &'static str,
     /// The time between two of `values`.
     pub interval_ms: u64,
     /// The value of each interval, if it has a reading.
     pub values: Vec<Option<Decimal>>,
     pub totals: TotalsRequest,
+    /// The end of the exhibit's range.
+    pub to_ms: u64,
 }
 
 impl Gauge {
-    fn new(
+    pub fn new(
         mut cell: TestCell,
         variable: &'static str,
         unit: &str,
@@ -86,6 +89,7 @@ impl Gauge {
             interval_ms: HOUR_MS,
             values,
             totals,
+            to_ms: END_MS + 2 * DAY_MS,
         }
     }
 
@@ -140,6 +144,22 @@ impl Gauge {
         gauge
     }
 
+    /// A register in m3 with `values` and with `modulus` as its attribute, and no records.
+    pub fn with_register(history: History, modulus: &str, values: &[i64]) -> Self {
+        let values = values.iter().map(|value| Some(Decimal::new(*value, 0)));
+        let mut gauge = Self::new(history.cell, "register", "m3", values.collect());
+        (gauge.totals.variable, gauge.totals.kind) = ("register".to_owned(), TotalKind::Counter);
+        let value = FieldValue::Attribute("counter rollover".to_owned(), modulus.to_owned());
+        amend_sensor(&mut gauge.cell, SENSOR, Some(0), value);
+        gauge
+    }
+
+    /// States that the register was exchanged at `hour`.
+    pub fn add_meter_change(&mut self, hour: f64, last: i64, first: i64) {
+        let [last, first] = [last, first].map(|value| Some(Decimal::new(value, 0)));
+        self.add_record(hour..f64::MAX, SeriesEffect::MeterChange { last, first });
+    }
+
     pub fn sign_record(&mut self, hours: Range<f64>, effect: SeriesEffect) -> Record {
         let range_ms = get_time_ms(hours.start)..get_time_ms(hours.end);
         self.cell
@@ -174,7 +194,7 @@ impl Gauge {
         let range = SensorRange {
             sensor: SENSOR,
             from_ms: START_MS,
-            to_ms: END_MS,
+            to_ms: self.to_ms,
         };
         let page = create_sensor_page(&self.cell, range, END_MS, &Vec::from_iter(readings), &[]);
         let header = Header {

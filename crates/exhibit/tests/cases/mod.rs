@@ -4,16 +4,19 @@
 mod aliases;
 pub mod builder;
 mod cell_records;
+mod corrected_rules;
 mod dispute;
 mod forged_series;
 pub mod gauge;
 mod genuine;
 mod malformed_series;
+mod mutated;
 mod random;
 pub mod random_series;
 mod random_totals;
 pub mod sites;
 mod tampered;
+mod unpublished;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -79,11 +82,11 @@ impl CaseWriter<'_> {
                 0,
                 "4 verified, 2 tainted, 3 unverifiable, 4 pending",
             ),
-            ("v2.zip", "root.txt", 0, "190.153306 acre-ft"),
+            ("v2.zip", "root.txt", 3, "190.153306 acre-ft"),
             (
                 "v2.zip",
                 "root.txt",
-                0,
+                3,
                 "under a corrected rule, the total of site",
             ),
             (
@@ -129,6 +132,8 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     gauge::add_cases(&mut writer);
     tampered::add_cases(&mut writer);
     aliases::add_cases(&mut writer);
+    corrected_rules::add_cases(&mut writer);
+    unpublished::add_cases(&mut writer);
     cell_records::add_cases(&mut writer);
     sites::add_cases(&mut writer);
     writer.add_case(
@@ -139,6 +144,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
             Some(builder::create_records_file(&cell, &dispute::SENSORS).encode())
         },
     );
+    mutated::add_cases(&mut writer);
     random::add_cases(&mut writer);
     random_totals::add_cases(&mut writer);
     forged_series::add_cases(&mut writer);

@@ -144,6 +144,8 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
                 Some(START_MS + 50 * HOUR_MS),
                 site,
             );
+            season.header.record_pages =
+                create_records_file(&season.cell, &[OLD_SENSOR, NEW_SENSOR]).pages;
             season.header.totals.as_mut().unwrap().unit = "af".parse().unwrap();
         },
         &|_| {},

@@ -532,12 +532,12 @@ fn add_unreadable_cases(cases: &mut CaseWriter<'_>) {
             .and_then(|()| fs::create_dir(directory))
             .unwrap()
     });
-    add_case("future-version", "version 5", &|directory| {
+    add_case("future-version", "version 6", &|directory| {
         replace_text(
             directory,
             "exhibit.json",
-            "\"version\": 4",
             "\"version\": 5",
+            "\"version\": 6",
         )
     });
     add_case("truncated.zip", "ZIP", &|path| {

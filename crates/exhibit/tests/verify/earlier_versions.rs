@@ -17,15 +17,9 @@ fn earlier_exhibit_names_the_activations_that_rest_on_the_operator_key() {
 /// Writes the exhibit of `history` in version 2, as a maker can who has summaries from before the migration.
 fn write_version_2_exhibit(directory: &Path, history: &History) -> anyhow::Result<Findings> {
     let root = history.write(directory).root_fingerprint;
-    let (old, new) = (r#""version": 4"#, r#""version": 2"#);
+    let (old, new) = (r#""version": 5"#, r#""version": 2"#);
     replace_text(directory, "exhibit.json", old, new);
     rederive_exhibit(directory, root)
-}
-
-fn rederive_exhibit(directory: &Path, root: RootFingerprint) -> anyhow::Result<Findings> {
-    let findings = pastnet_verify::write_derived_files(directory, root)?;
-    pastnet_verify::write_manifest(directory, &pastnet_verify::read_header(directory)?)?;
-    Ok(findings)
 }
 
 fn verify_with_records(directory: &Path, cell: &TestCell) -> Findings {

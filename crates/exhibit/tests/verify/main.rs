@@ -2,6 +2,7 @@
 
 #[path = "../cases/mod.rs"]
 mod cases;
+mod counters;
 mod earlier_versions;
 mod report;
 mod totals;
@@ -78,6 +79,11 @@ fn every_case_gets_its_expected_result() {
 
     let report = read_text(&directory.join("declared-by-cell"), "report.html");
     assert!(report.contains("is in doubt before its declared compromise"));
+
+    let report = read_text(&directory.join("late-range"), "report.html");
+    assert!(report.contains("complete for every device only from"));
+    let report = read_text(&directory.join("private-definition"), "report.html");
+    assert!(report.contains("do not rely on this exhibit yet"));
 
     let formulas = directory.join("channels-and-formulas");
     let first_row = "\"'@river\nbank\",'-007,0,2027-01-15T08:00:00.000Z,'=1+1,-0.05,°C,verified,";

@@ -67,7 +67,7 @@ fn counter_ledger_has_the_register_at_each_end_and_event() {
         "612.500000",
     ];
     assert_eq!(rows, expected);
-    assert_eq!(ledgers[1].last().unwrap(), &["Sum", "1,037.500000"]);
+    assert_eq!(ledgers[1].last().unwrap(), &["Sum", "632.500000"]);
 }
 
 #[test]

@@ -56,13 +56,13 @@ fn totals_apply_ratings_shifts_and_annotations() {
     );
 }
 
-/// The same for [`Gauge::with_counter`]. Without the meter change, its step is an increase of 405.
+/// The same for [`Gauge::with_counter`]. Without the meter change, its step is an implausible rise of 405.
 #[test]
 fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
     let mut gauge = Gauge::with_counter(History::new(1));
     let expected = [
         "240.000000,m3,1.000000,86400000,0,0,,0,240.000000,0,0,0",
-        "240.000000,m3,1.000000,86400000,0,0,,0,635.000000,0,0,1",
+        "240.000000,m3,1.000000,86400000,0,0,,0,230.000000,0,0,1",
         "190.000000,m3,0.791667,68400000,18000000,0,,0,220.000000,7200000,0,1",
     ];
     assert_eq!(write_gauge_totals(&gauge), expected);
@@ -95,7 +95,7 @@ fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
 #[test]
 fn counter_has_both_totals_for_a_page_that_is_integrated_in_parallel() {
     let mut gauge = Gauge::with_counter(History::new(1));
-    // Each of 4,319 steps is 1 m3. The exclusion removes 121, and ignoring the meter change adds 395.
+    // Each of 4,319 steps is 1 m3. The exclusion removes 121, and ignoring the meter change leaves its step a gap.
     let get_value = |minute: i64| (minute + if minute < 2430 { 876 } else { 271 }) % 1000;
     gauge.interval_ms = 60_000;
     gauge.values = Vec::from_iter(
@@ -106,7 +106,7 @@ fn counter_has_both_totals_for_a_page_that_is_integrated_in_parallel() {
     assert_eq!(whole.total.as_deref(), Some("4198.000000"));
     assert_eq!(
         whole.total_without_annotations.as_deref(),
-        Some("4714.000000")
+        Some("4318.000000")
     );
 }
 
@@ -383,4 +383,79 @@ fn report_names_readings_that_are_off_schedule_or_waiting() {
     assert!(report.contains("<b>Off schedule:</b> 29 verified readings"));
     let (_, waiting) = report.split_once("<b>Waiting:</b>\n1 reading").unwrap();
     assert!(!waiting.split_once("</li>").unwrap().0.contains("forged"));
+}
+
+#[test]
+fn gap_that_begins_before_the_service_of_a_device_is_listed() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), History::new(1));
+    let retired = pastnet_protocol::SensorId(SENSOR.0 + 100);
+    let sensor = pastnet_evidence::Sensor {
+        installed_at_ms: START_MS + DAY_MS,
+        ..history.cell.registry.get_sensor(SENSOR).unwrap().clone()
+    };
+    let earlier = pastnet_evidence::Sensor {
+        name: "retired".to_owned(),
+        installed_at_ms: START_MS - DAY_MS,
+        ..sensor.clone()
+    };
+    redefine_sensor(&mut history.cell, sensor);
+    let cell = &mut history.cell;
+    cell.add_root_record(RecordBody::Sensors(pastnet_evidence::SensorBatch::new(
+        retired,
+        vec![earlier],
+    )));
+    let end = cell.add_operator_record(RecordBody::EndOfService(EndOfService {
+        device: Device::Sensor(retired),
+        at_ms: START_MS - HOUR_MS,
+        reason: "removed".to_owned(),
+    }));
+    cell.activate_record(&end, START_MS - HOUR_MS);
+    history.seals[..2].fill(Vec::new());
+    let mut pages = history.list_pages();
+    let range = pastnet_evidence::read::SensorRange {
+        sensor: retired,
+        from_ms: START_MS,
+        to_ms: END_MS,
+    };
+    pages.push(create_sensor_page(&history.cell, range, END_MS, &[], &[]));
+    let findings = write_exhibit(directory.path(), &history.cell, pages);
+    let gaps_ms = Vec::from_iter(
+        findings.sensors[0]
+            .gaps
+            .iter()
+            .map(|gap| (gap.from_ms, gap.to_ms)),
+    );
+    assert_eq!(gaps_ms, [(START_MS + DAY_MS, START_MS + 2 * DAY_MS)]);
+
+    let root = findings.root_fingerprint;
+    convert_to_version_4(directory.path(), root);
+    let findings = verify_exhibit(directory.path(), root, VerifyOptions::default()).unwrap();
+    assert!(findings.list_objections()[0].contains("has a gap that the report omits"));
+}
+
+#[test]
+fn other_rating_takes_no_units_from_a_rating_after_the_period() {
+    let (directory, mut gauge) = (
+        tempfile::tempdir().unwrap(),
+        Gauge::with_ratings(History::new(1)),
+    );
+    let points = create_points(&[("0", "0"), ("10", "10")]);
+    let rating = create_rating(Curve::Linear { points });
+    let later = Rating {
+        unit: "l/s".to_owned(),
+        ..rating.clone()
+    };
+    gauge.add_record(100.0..f64::MAX, SeriesEffect::Rating(later));
+    let root = gauge.write(directory.path()).root_fingerprint;
+    let options = VerifyOptions {
+        other_rating: Some(Rating {
+            unit: String::new(),
+            ..rating
+        }),
+        ..VerifyOptions::default()
+    };
+    let text = verify_exhibit(directory.path(), root, options)
+        .unwrap()
+        .to_string();
+    assert!(text.contains("393300.000000 m3"), "{text}");
 }

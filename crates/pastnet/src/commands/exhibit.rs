@@ -197,8 +197,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         findings.count_rows(),
         output.display()
     )?;
-    if let Some(objection) = findings.describe_unconfirmed_records() {
-        bail!("a verifier will not accept this exhibit alone: {objection}");
+    let objections = findings.list_missing_proofs();
+    if !objections.is_empty() {
+        bail!(
+            "a verifier will not accept this exhibit alone: {}",
+            objections.join("; ")
+        );
     }
     Ok(ExitCode::SUCCESS)
 }

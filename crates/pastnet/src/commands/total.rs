@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::{ArgGroup, ValueEnum};
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_exhibit::{
     TotalsOptions, compute_archived_totals, compute_totals, find_archive_extent, refresh_sites,
@@ -16,7 +17,7 @@ use pastnet_verify::totals::{
     format_csv, format_json_lines,
 };
 
-use crate::arguments::{DeploymentArgument, TimeRangeArguments};
+use crate::arguments::{DeploymentArgument, TimeRangeArguments, TypedTime};
 use crate::connection::Connection;
 use crate::site_arguments::{ArchiveArguments, SiteArguments};
 
@@ -31,6 +32,8 @@ a gap, which adds nothing and lowers `coverage`. A replacement counts instead of
 replaced. Other devices of one site add up if each has the attribute `parallel meter` with the value `yes`.
 A counter's volume is the difference between readings, also across gaps; the attribute `counter rollover` is its modulus.";
 
+/// A declaration must reach every result within this time.
+const MAX_RECORDS_AGE_MS: u64 = 60_000;
 /// For each site.
 const MAX_SHOWN_DECREASES: usize = 10;
 
@@ -69,6 +72,10 @@ pub struct Arguments {
     format: TotalFormat,
     #[command(flatten)]
     source: ArchiveArguments,
+    /// Accept an archive that proves the declarations and amendments only until this time
+    /// [default: 60 s ago]
+    #[arg(long, value_name = "TIME", requires = "archive")]
+    as_of: Option<TypedTime>,
 }
 
 impl Arguments {
@@ -108,10 +115,30 @@ impl Arguments {
             );
         }
         let (request, offsets) = self.resolve(&registry, &sites, extent.end_ms)?;
+        let zone_name = self.time_zone.as_deref().or(registry.get_time_zone());
+        let required_ms = (self
+            .as_of
+            .map(|time| time.resolve_ms(zone_name))
+            .transpose())
+        .map_err(anyhow::Error::msg)?;
+        let oldest_current_ms = get_wall_time_ms().saturating_sub(MAX_RECORDS_AGE_MS);
         let totals = compute_archived_totals(&archive, registry, &sites, &request).await?;
+        // The pages of the totals are complete until the end of the range, and name the records until then.
+        let proven_ms = extent.as_of_ms.max(request.get_range_ms().end);
+        let proven = offsets.format_time(proven_ms);
+        match required_ms {
+            None if extent.as_of_ms == 0 => bail!(
+                "the archive's last checkpoint is missing or invalid, so a declaration or amendment after {proven} may be lost; \
+                 repair the archive, or accept that with --as-of {proven}"
+            ),
+            _ if proven_ms < required_ms.unwrap_or(oldest_current_ms) => bail!(
+                "the archive proves the declarations and amendments only as of {proven}, and a later one would change these totals; \
+                 read the stations instead, or accept that with --as-of {proven}"
+            ),
+            _ => {}
+        }
         eprintln!(
-            "The archive proves the declarations and amendments as of {}. A later one may be missing, and would change these totals.",
-            offsets.format_time(extent.as_of_ms.max(request.get_range_ms().end))
+            "The archive proves the declarations and amendments as of {proven}. A later one may be missing, and would change these totals."
         );
         Ok((totals, offsets))
     }
@@ -143,6 +170,7 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
     for SiteTotals {
         site,
         silent_sensors,
+        invalid_moduli,
         whole,
         explanation,
         ..
@@ -153,6 +181,23 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
                 "At site {site:?}, {} ms are not covered because one meter has a value while one of {silent_sensors:?} is in \
                  service and has none. If that device is gone, run `pastnet retire`.",
                 whole.partial_ms
+            );
+        }
+        for (sensor, text) in invalid_moduli {
+            eprintln!(
+                "At site {site:?}, the attribute `{ROLLOVER_ATTRIBUTE}` of {sensor:?} is {text:?}; expected digits, such as 1000000. \
+                 Its rollovers are not covered until `pastnet add --update --correct-past` corrects it."
+            );
+        }
+        let zero_runs =
+            (explanation.counter_steps.iter()).filter(|step| step.kind == StepKind::Zero);
+        for step in zero_runs.take(MAX_SHOWN_DECREASES) {
+            eprintln!(
+                "At site {site:?}, the counter of {:?} reads 0 from {} to {}, as a disconnected one does, so that time is not covered. \
+                 `pastnet annotate --meter-change --last 0 --first 0` states that a register starts at 0.",
+                step.sensor,
+                offsets.format_time(step.from.timestamp_ms),
+                offsets.format_time(step.to.timestamp_ms)
             );
         }
         if explanation.exclusion_loss_ms > whole.excluded_ms {
@@ -167,6 +212,9 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
             let consequence = match step.kind {
                 StepKind::Dropout | StepKind::Spike => {
                     "and returns. The readings in between are left out".to_owned()
+                }
+                StepKind::Implausible => {
+                    "which may be a glitch or another register, so that interval is not covered. `pastnet annotate --meter-change` explains a new register, if it has the right time and device".to_owned()
                 }
                 _ => format!(
                     "which is unexplained, so that interval is not covered. The attribute `{ROLLOVER_ATTRIBUTE}` explains a rollover, and `pastnet annotate --meter-change` a new register"

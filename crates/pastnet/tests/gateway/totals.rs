@@ -203,6 +203,8 @@ fn archived_totals_state_their_as_of_time_and_need_every_listed_record() {
     assert_eq!([row], parse_json_lines(expected.as_bytes())[..]);
 
     stop_gateway(&cluster, common::Signal::TERM);
+    let error = cluster.run_failing(&[&archived[..], &["--as-of", "now"]].concat());
+    assert!(error.contains("only as of"), "{error}");
     let id = declared.split_whitespace().last().unwrap();
     let path = format!("deployment/gateway/archive/v1/{root}/registry/{id}.record");
     fs::remove_file(cluster.get_path(&path)).unwrap();
@@ -218,6 +220,55 @@ fn archived_totals_state_their_as_of_time_and_need_every_listed_record() {
         error.contains(&format!("the archive lacks record {id}")),
         "{error}"
     );
+}
+
+#[test]
+fn archive_with_a_truncated_last_checkpoint_gives_totals_only_on_request() {
+    let cluster = start_cluster_with(FLOW_SENSORS);
+    let run_command = |command: &str| cluster.run_command(&Vec::from_iter(command.split(' ')));
+    let total =
+        "total --site 007 --variable flow --format jsonl --archive deployment/gateway/archive";
+    let wait_for_end = |previous: &str| {
+        common::wait_for("a later checkpoint", || {
+            let row = parse_json_lines(&run_command(total).stdout).pop();
+            let end = row.map(|row| row["to"].as_str().unwrap().to_owned());
+            end.filter(|end| end.as_str() > previous)
+                .ok_or("no later total".to_owned())
+        })
+    };
+    let end = wait_for_end("");
+    wait_for_end(&wait_for_end(&end));
+    stop_gateway(&cluster, common::Signal::TERM);
+    let root = cluster.open_deployment().get_root_fingerprint();
+    let list_entries = |path: std::path::PathBuf| {
+        fs::read_dir(path)
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+    };
+    let days = list_entries(cluster.get_path(&format!(
+        "deployment/gateway/archive/v1/{root}/cell-0/checkpoints"
+    )));
+    let paths = Vec::from_iter(days.flat_map(list_entries));
+    // A name starts with the checkpoint's range, and a renewed checkpoint repeats it.
+    let parse_last_ms = |path: &std::path::PathBuf| {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        name.split('-')
+            .nth(1)
+            .and_then(|last_ms| last_ms.parse::<u64>().ok())
+    };
+    let last = paths.iter().map(parse_last_ms).max().unwrap();
+    for path in paths.iter().filter(|path| parse_last_ms(path) == last) {
+        let bytes = fs::read(path).unwrap();
+        fs::remove_file(path).unwrap();
+        fs::write(path, &bytes[..bytes.len() / 2]).unwrap();
+    }
+    let error = String::from_utf8(run_command(&format!("{total} --to {end}")).stderr).unwrap();
+    assert!(
+        error.contains("last checkpoint is missing or invalid"),
+        "{error}"
+    );
+    let output = run_command(&format!("{total} --to {end} --as-of {end}"));
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]

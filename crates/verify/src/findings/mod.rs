@@ -2,6 +2,7 @@
 
 mod reading_times;
 mod sensor;
+mod skipped_indices;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -17,7 +18,9 @@ use self::sensor::SensorAccumulator;
 pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
 use crate::anchors::Anchors;
 use crate::page_check::CheckedPage;
+use crate::publication::list_unlisted_records;
 use crate::record_status::{ListedIds, RecordStatus, list_record_statuses};
+use crate::records_file::collect_listed_ids;
 use crate::totals::SiteTotals;
 use crate::{Header, LabelChange, OtherRatingTotals, TotalChange};
 
@@ -76,6 +79,12 @@ pub struct Findings {
     pub record_statuses: BTreeSet<RecordStatus>,
     /// The series records, also among the newer records, whose effect no signed list confirms.
     pub unconfirmed_records: BTreeSet<RecordStatus>,
+    /// The other records that affect a result and that no signed list names.
+    pub unlisted_records: BTreeSet<String>,
+    /// How a corrected rule changes the rows, the gaps or the claimed coverage.
+    pub corrections: BTreeSet<String>,
+    /// The evidence that a range, a total or a site depends on and that the exhibit lacks.
+    pub missing_evidence: Vec<String>,
     /// The rows that ratings derive. The other row counts do not include them.
     pub derived_row_count: u64,
     pub sensors: Vec<SensorFindings>,
@@ -99,7 +108,6 @@ impl Findings {
     }
 
     /// Returns each reason for which the exhibit is not accepted although its rows match its evidence.
-    /// A total that only a corrected rule changes is no such reason.
     pub fn list_objections(&self) -> Vec<String> {
         let mut objections = Vec::new();
         for sensor in &self.sensors {
@@ -111,9 +119,8 @@ impl Findings {
                 )
             }));
         }
-        let changed_totals =
-            (self.total_changes.iter()).filter(|change| change.cause == ChangeCause::NewerRecords);
-        objections.extend(changed_totals.map(ToString::to_string));
+        objections.extend(self.total_changes.iter().map(ToString::to_string));
+        objections.extend(self.corrections.iter().cloned());
         objections.extend((self.relabelled_sensors.iter()).map(|name| {
             format!("the site, name, variable or unit of sensor {name:?} has been amended")
         }));
@@ -126,13 +133,27 @@ impl Findings {
             (self.completeness_warnings.iter())
                 .map(|text| format!("completeness is unproven: {text}")),
         );
-        objections.extend(self.describe_unconfirmed_records());
+        objections.extend(self.list_missing_proofs());
         objections.extend(self.warnings.iter().cloned());
         objections
     }
 
+    /// Returns the objections to the records and the evidence that the exhibit's maker chose.
+    pub fn list_missing_proofs(&self) -> Vec<String> {
+        let unlisted = self.unlisted_records.iter().map(|record| {
+            format!(
+                "the stations' summaries do not confirm the {record}, so it may be unpublished; pass the \
+                 current output of `pastnet records` to --records, or use a new exhibit"
+            )
+        });
+        (self.describe_unconfirmed_records().into_iter())
+            .chain(unlisted)
+            .chain(self.missing_evidence.iter().cloned())
+            .collect()
+    }
+
     /// Returns an objection if the exhibit's maker was free to choose some of its series records.
-    pub fn describe_unconfirmed_records(&self) -> Option<String> {
+    fn describe_unconfirmed_records(&self) -> Option<String> {
         let count =
             BTreeSet::from_iter(self.unconfirmed_records.iter().map(|status| &status.id)).len();
         (count > 0).then(|| format!(
@@ -142,14 +163,33 @@ impl Findings {
         ))
     }
 
-    /// Sets `unconfirmed_records` to those of `registry` that neither the exhibit's pages nor
-    /// `later_listed_ids` confirm.
-    pub(crate) fn confirm_records(&mut self, registry: &Registry, later_listed_ids: ListedIds) {
+    /// Sets `unconfirmed_records` and `unlisted_records` to those of `registry` that neither the
+    /// exhibit's pages nor `later_listed_ids` confirm. No device of `sites` may be left out.
+    pub(crate) fn confirm_records<'a>(
+        &mut self,
+        registry: &Registry,
+        sites: impl IntoIterator<Item = &'a String>,
+        later_listed_ids: ListedIds,
+    ) {
         self.listed_record_ids.extend(later_listed_ids);
+        self.unlisted_records =
+            list_unlisted_records(registry, &self.sensors, sites, &self.listed_record_ids);
         self.unconfirmed_records =
             list_record_statuses(registry, &self.sensors, &self.listed_record_ids);
         self.unconfirmed_records
             .retain(RecordStatus::is_unconfirmed);
+    }
+
+    /// Returns the sensor whose range starts last after both its installation and the start of the
+    /// period, which is that of the totals, or else the first time at which a sensor is covered.
+    pub(crate) fn find_late_sensor(&self) -> Option<&SensorFindings> {
+        let starts_ms =
+            (self.sensors.iter()).map(|sensor| sensor.from_ms.max(sensor.installed_at_ms));
+        let start_ms =
+            (self.totals.first().map(|totals| totals.whole.from_ms)).or(starts_ms.min())?;
+        (self.sensors.iter())
+            .filter(|sensor| sensor.from_ms > start_ms.max(sensor.installed_at_ms))
+            .max_by_key(|sensor| sensor.from_ms)
     }
 
     pub fn is_conclusive(&self) -> bool {
@@ -179,14 +219,14 @@ pub(crate) fn find_reading(
 /// Accumulates [`Findings`] from pages that tile the ranges.
 pub(crate) struct FindingsBuilder<'a> {
     registry: &'a Registry,
-    version: u32,
+    header: &'a Header,
     sensors: Vec<SensorAccumulator<'a>>,
     sensor_indices: BTreeMap<SensorId, usize>,
     findings: Findings,
 }
 
 impl<'a> FindingsBuilder<'a> {
-    pub fn new(registry: &'a Registry, header: &Header) -> Result<Self> {
+    pub fn new(registry: &'a Registry, header: &'a Header) -> Result<Self> {
         let ranges = &header.ranges;
         let findings = Findings {
             exhibit_id: String::new(),
@@ -204,7 +244,10 @@ impl<'a> FindingsBuilder<'a> {
             series_changes: BTreeSet::new(),
             record_statuses: BTreeSet::new(),
             unconfirmed_records: BTreeSet::new(),
-            listed_record_ids: BTreeSet::new(),
+            unlisted_records: BTreeSet::new(),
+            corrections: BTreeSet::new(),
+            missing_evidence: Vec::new(),
+            listed_record_ids: collect_listed_ids(registry, &header.record_pages),
             derived_row_count: 0,
             totals: Vec::new(),
             total_changes: Vec::new(),
@@ -217,7 +260,7 @@ impl<'a> FindingsBuilder<'a> {
             .map(|range| SensorAccumulator::new(registry, range));
         Ok(Self {
             registry,
-            version: header.version,
+            header,
             sensors: sensors.collect::<Result<_>>()?,
             sensor_indices: ranges.iter().map(|range| range.sensor).zip(0..).collect(),
             findings,
@@ -254,13 +297,38 @@ impl<'a> FindingsBuilder<'a> {
                 .iter()
                 .map(|id| (page.range.sensor, *id)),
         );
-        self.sensors[self.sensor_indices[&page.range.sensor]].add_page(page);
+        let sensor = &mut self.sensors[self.sensor_indices[&page.range.sensor]];
+        sensor.add_page(page);
+        if let Some(reading) = sensor.skipped_indices.add_page(page)
+            && reading.timestamp_ms < sensor.findings.complete_until_ms
+        {
+            findings.missing_evidence.push(format!(
+                "sensor {:?} lacks the reading before index {} of {}, and the summaries for that time were signed \
+                 while it could be on its way; use a new exhibit from the stations",
+                sensor.findings.sensor,
+                reading.index,
+                format_timestamp(reading.timestamp_ms)
+            ));
+        }
+        findings.corrections.extend(page.has_corrected_rows.then(|| {
+            format!(
+                "under a corrected rule, the derived rows of sensor {:?} change, because a superseded rating or shift does not apply again",
+                sensor.findings.sensor
+            )
+        }));
     }
 
-    pub fn finish(self, exhibit_id: String) -> Findings {
-        let as_of_times_ms = self.sensors.iter().map(|sensor| sensor.latest_as_of_ms);
+    pub fn finish(mut self, exhibit_id: String) -> Findings {
+        let as_of_times_ms = self
+            .sensors
+            .iter()
+            .map(|sensor| sensor.findings.latest_as_of_ms);
         let declarations_as_of_ms = as_of_times_ms.min().unwrap_or(0);
-        let sensors = sensor::finish_sensors(self.sensors, self.version);
+        let sensors = sensor::finish_sensors(
+            self.sensors,
+            self.header.version,
+            &mut self.findings.corrections,
+        );
         let record_statuses =
             list_record_statuses(self.registry, &sensors, &self.findings.listed_record_ids);
         let unconfirmed = (record_statuses.iter()).filter(|status| status.is_unconfirmed());
@@ -268,6 +336,12 @@ impl<'a> FindingsBuilder<'a> {
             exhibit_id,
             declarations_as_of_ms,
             unconfirmed_records: unconfirmed.cloned().collect(),
+            unlisted_records: list_unlisted_records(
+                self.registry,
+                &sensors,
+                &self.header.sites,
+                &self.findings.listed_record_ids,
+            ),
             record_statuses,
             sensors,
             ..self.findings

@@ -1,6 +1,6 @@
 //! The findings for each sensor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -13,6 +13,7 @@ use rangemap::RangeSet;
 use serde::Serialize;
 
 use super::reading_times::ReadingTimes;
+use super::skipped_indices::SkippedIndexFinder;
 use super::{count_values, find_reading};
 use crate::gaps::{Gap, GapFinder, intersect_gaps};
 use crate::page_check::CheckedPage;
@@ -90,6 +91,9 @@ pub struct SensorFindings {
     pub gap_count: u64,
     pub gap_duration_ms: u64,
     pub changes: Vec<VerdictChange>,
+    /// The latest as-of time of its pages.
+    #[serde(skip)]
+    pub(crate) latest_as_of_ms: u64,
     /// The times of all gaps.
     #[serde(skip)]
     pub(crate) missing_ms: RangeSet<u64>,
@@ -103,11 +107,11 @@ pub struct SensorFindings {
 /// Accumulates one sensor's findings.
 pub(super) struct SensorAccumulator<'a> {
     definition: &'a Sensor,
-    findings: SensorFindings,
+    pub findings: SensorFindings,
     descriptions: Vec<(Range<u64>, &'a Sensor)>,
-    pub latest_as_of_ms: u64,
     last_verified_ms: Option<u64>,
     gaps: GapFinder,
+    pub skipped_indices: SkippedIndexFinder,
     stretches: BTreeMap<Verdict, StretchFinder>,
     /// By the cause and the previous and the current verdict.
     changes: BTreeMap<(ChangeCause, Verdict, Option<Verdict>), VerdictChange>,
@@ -141,6 +145,7 @@ impl<'a> SensorAccumulator<'a> {
             gap_duration_ms: 0,
             changes: Vec::new(),
             off_schedule: None,
+            latest_as_of_ms: 0,
             missing_ms: RangeSet::new(),
             site_row_counts: BTreeMap::new(),
             reading_times: ReadingTimes::new(registry, id),
@@ -149,17 +154,17 @@ impl<'a> SensorAccumulator<'a> {
             definition,
             findings,
             descriptions: list_descriptions(registry, id).collect(),
-            latest_as_of_ms: 0,
             last_verified_ms: None,
             gaps: GapFinder::new(0, get_max_hold_ms(definition)),
+            skipped_indices: SkippedIndexFinder::default(),
             stretches: BTreeMap::new(),
             changes: BTreeMap::new(),
         })
     }
 
     pub fn add_page(&mut self, page: &CheckedPage) {
-        self.latest_as_of_ms = self.latest_as_of_ms.max(page.as_of_ms);
         let findings = &mut self.findings;
+        findings.latest_as_of_ms = findings.latest_as_of_ms.max(page.as_of_ms);
         if page.as_of_ms < page.range.to_ms {
             findings.complete_until_ms =
                 (page.as_of_ms.max(page.range.from_ms)).min(findings.complete_until_ms);
@@ -300,8 +305,14 @@ impl Device<'_> {
     }
 
     /// Returns the intervals in `searched_ms` in which neither this device nor one that continues
-    /// it has a reading, and at whose start this is the newest of them in service.
-    fn list_site_gaps(&self, devices: &[Self], searched_ms: Range<u64>) -> Vec<Gap> {
+    /// it has a reading, and at whose start this is the newest of them in service. If `is_clipped`,
+    /// an interval that starts while none is in service starts when the first one is.
+    fn list_site_gaps(
+        &self,
+        devices: &[Self],
+        searched_ms: Range<u64>,
+        is_clipped: bool,
+    ) -> Vec<Gap> {
         let max_interval_ms = get_max_hold_ms(self.definition);
         let (mut gaps, mut service_ms) = (self.gaps.clone(), self.service_ms.clone());
         for other in devices.iter().filter(|other| self.is_continued_by(other)) {
@@ -317,6 +328,19 @@ impl Device<'_> {
         let searched_ms =
             searched_ms.start.max(service_ms.start)..searched_ms.end.min(service_ms.end);
         gaps = intersect_gaps(&gaps, &[searched_ms], max_interval_ms);
+        if is_clipped {
+            let clip_gap = |gap: &Gap| {
+                let services_ms = (devices.iter())
+                    .filter(|other| other.id == self.id || self.is_continued_by(other))
+                    .map(|other| intersect_ranges(&other.service_ms, &(gap.from_ms..u64::MAX)));
+                let starts_ms = services_ms
+                    .filter(|part_ms| !part_ms.is_empty())
+                    .map(|part_ms| part_ms.start);
+                let clipped_ms = starts_ms.min()?..gap.to_ms;
+                intersect_gaps(&[*gap], &[clipped_ms], max_interval_ms).pop()
+            };
+            gaps = gaps.iter().filter_map(clip_gap).collect();
+        }
         gaps.retain(|gap| {
             let is_owner = |device: &Self| device.service_ms.contains(&gap.from_ms);
             is_owner(self)
@@ -328,10 +352,12 @@ impl Device<'_> {
     }
 }
 
-/// Completes the findings of all sensors, whose gaps depend on each other.
+/// Completes the findings of all sensors, whose gaps depend on each other. Adds to `corrections`
+/// the gaps that `exhibit_version` omits.
 pub(super) fn finish_sensors(
     accumulators: Vec<SensorAccumulator<'_>>,
     exhibit_version: u32,
+    corrections: &mut BTreeSet<String>,
 ) -> Vec<SensorFindings> {
     let (mut sensors, mut devices) = (Vec::new(), Vec::new());
     for accumulator in accumulators {
@@ -351,8 +377,18 @@ pub(super) fn finish_sensors(
         sensors.push(findings);
     }
     for (findings, device) in sensors.iter_mut().zip(&devices) {
-        findings.gaps =
-            device.list_site_gaps(&devices, findings.from_ms..findings.complete_until_ms);
+        let searched_ms = findings.from_ms..findings.complete_until_ms;
+        findings.gaps = device.list_site_gaps(&devices, searched_ms.clone(), true);
+        if exhibit_version < 5 {
+            let stated = device.list_site_gaps(&devices, searched_ms, false);
+            corrections.extend((findings.gaps.len() > stated.len()).then(|| {
+                format!(
+                    "under a corrected rule, sensor {:?} has a gap that the report omits, because it began before the sensor's service",
+                    findings.sensor
+                )
+            }));
+            findings.gaps = stated;
+        }
         findings.gap_count = findings.gaps.len() as u64;
         findings.gap_duration_ms = (findings.gaps.iter())
             .map(|gap| gap.to_ms.saturating_sub(gap.from_ms))

@@ -56,6 +56,10 @@ pub(super) struct Facts<'a> {
     series_records: Vec<SeriesRecordFacts<'a>>,
     record_statuses: &'a BTreeSet<RecordStatus>,
     stations: Vec<StationFacts<'a>>,
+    /// The records, other than series records, that no signed list names.
+    unlisted_other_records: &'a BTreeSet<String>,
+    /// The last start of a range that begins after both the period and its sensor's installation.
+    late_start_ms: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -391,5 +395,7 @@ pub(super) fn collect_facts<'a>(
         series_records: list_series_records(registry, &sensors),
         record_statuses: &findings.record_statuses,
         stations: stations.collect(),
+        unlisted_other_records: &findings.unlisted_records,
+        late_start_ms: findings.find_late_sensor().map(|sensor| sensor.from_ms),
     }
 }

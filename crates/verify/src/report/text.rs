@@ -147,6 +147,11 @@ fn describe_exhibit(findings: &Findings) -> Vec<(&'static str, String)> {
         (findings.unconfirmed_records.iter())
             .map(|status| ("Unconfirmed record", status.to_string())),
     );
+    lines.extend(
+        (findings.unlisted_records.iter()).map(|text| ("Unconfirmed record", text.clone())),
+    );
+    lines.extend((findings.corrections.iter()).map(|text| ("Corrected rule", text.clone())));
+    lines.extend((findings.missing_evidence.iter()).map(|text| ("Missing evidence", text.clone())));
     for status in &findings.record_statuses {
         lines.extend(
             (status.inactive_cause.iter())

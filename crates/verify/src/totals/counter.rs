@@ -1,7 +1,11 @@
 //! The volumes between the readings of a cumulative register.
 
+use std::collections::VecDeque;
+
 use pastnet_protocol::Decimal;
 use serde::Serialize;
+
+use super::plausibility::PlausibilityFilter;
 
 /// The decimal places of a register's value that count.
 pub(super) const FIXED_SCALE: u8 = 18;
@@ -16,7 +20,7 @@ pub struct Sample {
     pub(super) span_index: usize,
 }
 
-/// The operator's statement that a register was exchanged.
+/// The operator's statement that a register was exchanged, or the start or end of an offset.
 #[derive(Clone, Copy)]
 pub(super) struct MeterChange {
     pub at_ms: u64,
@@ -37,12 +41,19 @@ pub enum StepKind {
     Dropout,
     /// A rise of one reading from which the register returned. The same holds for the later step.
     Spike,
+    /// A rise that may be a glitch or another register. It has no volume.
+    Implausible,
+    /// Both readings are 0, as those of a disconnected register are. It has no volume.
+    Zero,
 }
 
 impl StepKind {
     /// Returns whether it counts as a reported decrease.
     pub fn is_fault(self) -> bool {
-        matches!(self, Self::Decrease | Self::Dropout | Self::Spike)
+        matches!(
+            self,
+            Self::Decrease | Self::Dropout | Self::Spike | Self::Implausible
+        )
     }
 }
 
@@ -82,6 +93,15 @@ pub(super) fn parse_modulus(text: &str) -> Option<Decimal> {
     (text.splitn(2, '.').all(is_digits) && digit_count <= 18).then(|| text.parse().ok())?
 }
 
+/// The time scales of one device's register.
+#[derive(Clone, Copy)]
+pub(super) struct Window {
+    /// How far from a step the readings that decide it can be.
+    pub length_ms: u64,
+    /// A rate is computed over at least this time.
+    pub hold_ms: u64,
+}
+
 /// What explains the decreases of one device's register.
 #[derive(Default)]
 pub(super) struct RegisterRules {
@@ -89,6 +109,8 @@ pub(super) struct RegisterRules {
     pub moduli: Vec<(u64, Option<Decimal>)>,
     /// Ascending.
     pub meter_changes: Vec<MeterChange>,
+    /// `None` selects the rules of version 4 exhibits, under which every rise counts.
+    pub window: Option<Window>,
 }
 
 impl RegisterRules {
@@ -106,6 +128,14 @@ impl RegisterRules {
         &self.meter_changes[count_changes(from)..count_changes(to)]
     }
 
+    /// Returns the stated last and first value of the only meter change between the samples.
+    pub fn get_stated_values(&self, from: &Sample, to: &Sample) -> Option<(Decimal, Decimal)> {
+        match self.list_meter_changes(from, to) {
+            [change] => change.values,
+            _ => None,
+        }
+    }
+
     #[inline]
     fn are_separated(&self, from: &Sample, to: &Sample) -> bool {
         from.span_index != to.span_index || !self.list_meter_changes(from, to).is_empty()
@@ -113,7 +143,7 @@ impl RegisterRules {
 
     /// Returns the increase from `from` to `to`, under the modulus at `time_ms`.
     #[inline]
-    fn compute_increase(
+    pub fn compute_increase(
         &self,
         from: Decimal,
         to: Decimal,
@@ -130,7 +160,7 @@ impl RegisterRules {
 
     /// Returns `None` if the readings are of different spans.
     #[inline]
-    fn create_step(&self, from: Sample, to: Sample) -> Option<Step> {
+    pub fn create_step(&self, from: Sample, to: Sample) -> Option<Step> {
         let compute_increase =
             |from, to_value| self.compute_increase(from, to_value, to.timestamp_ms);
         let result = match self.list_meter_changes(&from, &to) {
@@ -165,7 +195,8 @@ pub(super) struct Register {
     kept: Option<Sample>,
     /// The samples after `kept`: the first is below it, and none is above the one before. Only the
     /// next increase tells whether they are a dropout.
-    descent: Vec<Sample>,
+    descent: VecDeque<Sample>,
+    plausibility: PlausibilityFilter,
 }
 
 impl Register {
@@ -173,14 +204,16 @@ impl Register {
     pub fn add_sample(
         &mut self,
         rules: &RegisterRules,
-        sample: Sample,
+        mut sample: Sample,
         emit: &mut impl FnMut(Step),
     ) {
-        if self
-            .newest
-            .is_some_and(|newest| sample.timestamp_ms <= newest.timestamp_ms)
+        if let Some(newest) = self.newest
+            && sample.timestamp_ms <= newest.timestamp_ms
         {
-            return;
+            if rules.window.is_none() {
+                return;
+            }
+            sample.timestamp_ms = newest.timestamp_ms + 1;
         }
         let Some(middle) = self.newest.replace(sample) else {
             return;
@@ -202,6 +235,12 @@ impl Register {
             }),
             None => self.filter_dropouts(rules, middle, emit),
         }
+        if let Some((window, kept)) = rules.window.zip(self.kept) {
+            self.plausibility
+                .add_raw_step(rules, window, middle, sample);
+            (self.plausibility).emit_decided_steps(rules, window, sample.timestamp_ms, emit);
+            self.plausibility.discard_history(window, kept.timestamp_ms);
+        }
     }
 
     #[inline]
@@ -211,38 +250,71 @@ impl Register {
         sample: Sample,
         emit: &mut impl FnMut(Step),
     ) {
-        let Some(kept) = self.kept else {
+        // A dropout starts with a fall, at most one window before the register returns.
+        while let (Some(window), Some(kept), Some(&first)) =
+            (rules.window, self.kept, self.descent.front())
+            && (sample.timestamp_ms - kept.timestamp_ms > window.length_ms
+                || convert_to_fixed(first.value) == convert_to_fixed(kept.value))
+        {
+            self.descent.pop_front();
+            self.keep_sample(rules, first, emit);
+        }
+        let Some(previous) = self.descent.back().copied().or(self.kept) else {
             self.kept = Some(sample);
             return;
         };
-        let previous = self.descent.last().copied().unwrap_or(kept);
         if rules.are_separated(&previous, &sample) {
-            self.keep_descent(rules, emit);
+            match rules.get_stated_values(&previous, &sample) {
+                Some((last, _))
+                    if rules.window.is_some() && previous.span_index == sample.span_index =>
+                {
+                    self.end_descent(rules, last, emit);
+                }
+                _ => self.keep_descent(rules, emit),
+            }
             return self.keep_sample(rules, sample, emit);
         }
         let value = convert_to_fixed(sample.value);
-        let previous_value = convert_to_fixed(previous.value);
-        let mut is_descending = value < previous_value;
-        if let Some(&first) = self.descent.first() {
-            let kept_value = convert_to_fixed(kept.value);
-            if value <= previous_value {
-                is_descending = true;
-            } else if 2 * value > kept_value + previous_value {
-                emit(Step {
+        if !self.descent.is_empty() && value > convert_to_fixed(previous.value) {
+            self.end_descent(rules, sample.value, emit);
+        }
+        let is_below_kept = (self.kept).is_some_and(|kept| value < convert_to_fixed(kept.value));
+        match is_below_kept || !self.descent.is_empty() {
+            true => self.descent.push_back(sample),
+            false => self.keep_sample(rules, sample, emit),
+        }
+    }
+
+    /// Empties `descent`, after which the register has `next_value`. Its samples are kept, up to
+    /// the first fall from which that value returns.
+    fn end_descent(
+        &mut self,
+        rules: &RegisterRules,
+        next_value: Decimal,
+        emit: &mut impl FnMut(Step),
+    ) {
+        while let (Some(kept), Some(&first), Some(&last)) =
+            (self.kept, self.descent.front(), self.descent.back())
+        {
+            let [top, bottom, next] = [kept.value, last.value, next_value].map(convert_to_fixed);
+            let is_rollover = rules.window.is_some()
+                && (rules.compute_increase(kept.value, first.value, first.timestamp_ms)).is_some()
+                && (rules.get_modulus(first.timestamp_ms))
+                    .is_some_and(|modulus| 2 * (next - bottom) < convert_to_fixed(modulus));
+            if convert_to_fixed(first.value) < top && 2 * next > top + bottom && !is_rollover {
+                self.descent.clear();
+                return emit(Step {
                     kind: StepKind::Dropout,
                     from: kept,
                     to: first,
                     increase: None,
                 });
-                self.descent.clear();
-                is_descending = value < kept_value;
-            } else {
-                self.keep_descent(rules, emit);
             }
-        }
-        match is_descending {
-            true => self.descent.push(sample),
-            false => self.keep_sample(rules, sample, emit),
+            if rules.window.is_none() {
+                return self.keep_descent(rules, emit);
+            }
+            self.descent.pop_front();
+            self.keep_sample(rules, first, emit);
         }
     }
 
@@ -252,6 +324,9 @@ impl Register {
             self.filter_dropouts(rules, sample, emit);
         }
         self.keep_descent(rules, emit);
+        if let Some(window) = rules.window {
+            (self.plausibility).emit_decided_steps(rules, window, u64::MAX, emit);
+        }
     }
 
     fn keep_descent(&mut self, rules: &RegisterRules, emit: &mut impl FnMut(Step)) {
@@ -262,10 +337,11 @@ impl Register {
 
     #[inline]
     fn keep_sample(&mut self, rules: &RegisterRules, sample: Sample, emit: &mut impl FnMut(Step)) {
-        if let Some(step) =
-            (self.kept.replace(sample)).and_then(|from| rules.create_step(from, sample))
-        {
-            emit(step);
+        let step = (self.kept.replace(sample)).and_then(|from| rules.create_step(from, sample));
+        match (step, rules.window) {
+            (Some(step), Some(_)) => self.plausibility.add_step(step),
+            (Some(step), None) => emit(step),
+            (None, _) => {}
         }
     }
 }

@@ -10,7 +10,7 @@ use pastnet_rows::{
 };
 use rangemap::{RangeMap, RangeSet};
 
-use super::counter::{MeterChange, RegisterRules, parse_modulus};
+use super::counter::{MeterChange, RegisterRules, Window, parse_modulus};
 use super::units::parse_rate;
 use super::{TotalKind, TotalsRequest, TotalsRules, VolumeUnit, get_max_hold_ms};
 use crate::list_devices;
@@ -22,7 +22,7 @@ pub const PARALLEL_ATTRIBUTE: &str = "parallel meter";
 /// The attribute whose value is the modulus of a counter's register.
 pub const ROLLOVER_ATTRIBUTE: &str = "counter rollover";
 
-/// How far beyond a hold a counter's readings are used, to bridge a gap at an end of the range.
+/// How far beyond a hold a counter's readings are used, to bridge an end of the range and to judge its steps.
 const COUNTER_MARGIN_MS: u64 = 86_400_000;
 
 fn is_attribute(name: &str, attribute: &str) -> bool {
@@ -105,6 +105,8 @@ pub(super) struct Device {
     pub service_ms: RangeSet<u64>,
     /// When it has [`PARALLEL_ATTRIBUTE`].
     pub parallel_ms: RangeSet<u64>,
+    /// A value of [`ROLLOVER_ATTRIBUTE`] in `needed_ms` that is no modulus.
+    pub invalid_modulus: Option<String>,
 }
 
 /// Returns those of `spans` that overlap `needed_ms`, each with the size of its unit. Where two
@@ -210,7 +212,14 @@ impl Device {
                 record_times_ms: Vec::new(),
                 service_ms: RangeSet::new(),
                 parallel_ms: RangeSet::new(),
+                invalid_modulus: None,
             };
+            device.limits.register.window = (rules == TotalsRules::Current
+                && request.kind == TotalKind::Counter)
+                .then_some(Window {
+                    length_ms: after_ms,
+                    hold_ms: max_hold_ms,
+                });
             if rules != TotalsRules::Version2 {
                 device.apply_service_records(registry, sensor, &site_devices);
                 device.apply_series_records(site, &series, &evaluators);
@@ -239,7 +248,7 @@ impl Device {
         series: &SensorSeries<'_>,
         evaluators: &Evaluators<'_>,
     ) {
-        let mut meter_changes = Vec::new();
+        let (mut meter_changes, window) = (Vec::new(), self.limits.register.window);
         for item in series.entries() {
             let (entry, range_ms) = (item.entry, item.get_range_ms());
             let is_of_span = |span: &ValueSpan| {
@@ -258,6 +267,17 @@ impl Device {
                     self.has_annotations = true;
                 }
                 SeriesEffect::Exclude | SeriesEffect::Offset(_) => {
+                    // The start and the end of a register's offset are no flow.
+                    if window.is_some()
+                        && entry.effect != SeriesEffect::Exclude
+                        && entry.variable == self.spans[0].variable.name
+                    {
+                        let ends_ms = [range_ms.start, range_ms.end];
+                        meter_changes.extend(ends_ms.map(|at_ms| MeterChange {
+                            at_ms,
+                            values: None,
+                        }));
+                    }
                     self.record_times_ms.extend([range_ms.start, range_ms.end]);
                     self.has_annotations = true;
                 }
@@ -286,6 +306,7 @@ impl Device {
             register: RegisterRules {
                 moduli,
                 meter_changes,
+                window,
             },
         };
     }
@@ -334,10 +355,13 @@ impl Device {
         let moduli = list_descriptions(registry, self.id).map(|(range_ms, description)| {
             let attribute = (description.attributes.iter())
                 .find(|(name, text)| is_attribute(name, ROLLOVER_ATTRIBUTE) && !text.is_empty());
-            (
-                range_ms.start,
-                attribute.and_then(|(_, text)| parse_modulus(text)),
-            )
+            let modulus = attribute.and_then(|(_, text)| parse_modulus(text));
+            if let (Some((_, text)), None) = (attribute, modulus)
+                && !intersect_ranges(&range_ms, &self.needed_ms).is_empty()
+            {
+                self.invalid_modulus = Some(text.clone());
+            }
+            (range_ms.start, modulus)
         });
         self.limits.register.moduli = moduli.collect();
     }

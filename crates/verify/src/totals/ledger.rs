@@ -88,10 +88,12 @@ impl LedgerBuilder {
         let range_ms = step.from.timestamp_ms..step.to.timestamp_ms;
         let duration_ms = range_ms.end - range_ms.start;
         let is_gap = duration_ms > device.max_hold_ms && self.gap_row_count < MAX_GAP_ROW_COUNT;
-        let can_merge =
-            step.kind == StepKind::Increase && !is_gap && [0, duration_ms].contains(&counted_ms);
+        let can_merge = matches!(step.kind, StepKind::Increase | StepKind::Zero)
+            && !is_gap
+            && [0, duration_ms].contains(&counted_ms);
         if let Some(run) = self.runs.last_mut()
             && can_merge
+            && run.step.kind == step.kind
             && range_ms.end <= run.open_until_ms
             && (run.device_index, run.step.to.timestamp_ms) == (device_index, range_ms.start)
             && (run.is_excluded, run.counted_ms == 0) == (is_excluded, counted_ms == 0)
@@ -152,10 +154,7 @@ impl Run {
             increase,
         } = self.step;
         let span = &device.spans[to.span_index];
-        let meter_change = match rules.list_meter_changes(&from, &to) {
-            [change] => change.values,
-            _ => None,
-        };
+        let meter_change = rules.get_stated_values(&from, &to);
         let differences = match meter_change {
             Some((last, first)) => vec![(from.value, last), (first, to.value)],
             None => vec![(from.value, to.value)],

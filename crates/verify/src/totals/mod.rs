@@ -6,6 +6,7 @@ mod counter;
 mod device;
 mod explanation;
 mod ledger;
+mod plausibility;
 mod site;
 mod sums;
 mod track;
@@ -68,6 +69,8 @@ pub(crate) enum TotalsRules {
     Version2,
     /// The present one, without the columns that concern series records and counters.
     Version3,
+    /// Every rise of a counter counts, and a superseded rating or shift can apply again.
+    Version4,
     Current,
 }
 
@@ -77,7 +80,7 @@ impl TotalsRules {
         match self {
             Self::Version2 => 11,
             Self::Version3 => 12,
-            Self::Current => COLUMN_NAMES.len(),
+            Self::Version4 | Self::Current => COLUMN_NAMES.len(),
         }
     }
 }
@@ -191,7 +194,7 @@ pub struct Total {
     /// The parts of the uncovered time that are excluded, and otherwise have a stage outside the rating.
     pub excluded_ms: u64,
     pub outside_rating_ms: u64,
-    /// A counter's spikes, dropouts and unexplained decreases.
+    /// A counter's spikes, dropouts, implausible rises and unexplained decreases.
     pub decrease_count: u64,
     pub overlaps: Vec<Overlap>,
 }
@@ -216,6 +219,8 @@ pub struct SiteTotals {
     pub has_annotations: bool,
     /// The devices that lack a value in some of `whole.partial_ms`.
     pub silent_sensors: Vec<String>,
+    /// The name of each counter whose attribute [`ROLLOVER_ATTRIBUTE`] is no modulus, with its text.
+    pub invalid_moduli: Vec<(String, String)>,
     #[serde(skip)]
     pub explanation: Explanation,
     #[serde(skip)]

@@ -29,7 +29,7 @@ const MAX_REPORTED_PERIOD_COUNT: usize = 62;
 const MIN_PARALLEL_SAMPLE_COUNT: usize = 4096;
 
 /// Computes a site's totals from the readings of its devices, newest device first. Its memory
-/// grows with the periods, the gaps and the time for which a counter stands still after a decrease.
+/// grows with the periods, the gaps and a counter's readings in two windows.
 pub struct SiteIntegrator<'a> {
     site: String,
     request: TotalsRequest,
@@ -96,7 +96,10 @@ impl<'a> SiteIntegrator<'a> {
         request: &TotalsRequest,
         rules: TotalsRules,
     ) -> Result<Self> {
-        let get_series = |sensor| SensorSeries::new(registry, sensor);
+        let get_series = |sensor| match rules {
+            TotalsRules::Version4 => SensorSeries::new(registry, sensor).with_version_4_rules(),
+            _ => SensorSeries::new(registry, sensor),
+        };
         Self::with_series(registry, site, request, rules, &get_series)
     }
 
@@ -219,7 +222,13 @@ impl<'a> SiteIntegrator<'a> {
             TotalKind::Rate => {
                 verified.for_each(|(reading, payload)| self.add_rate(reading, &payload));
             }
-            TotalKind::Counter => self.add_counter_readings(verified),
+            TotalKind::Counter => {
+                self.add_counter_readings(verified);
+                // This frees the register's window before the pages of other sites are added.
+                if range.to_ms >= self.devices[device_index].used_ms.end {
+                    self.finish_device();
+                }
+            }
         }
         Ok(())
     }
@@ -440,6 +449,10 @@ impl<'a> SiteIntegrator<'a> {
             has_parallel_meters: (self.devices.iter()).any(|device| !device.parallel_ms.is_empty()),
             has_annotations: self.unannotated.is_some(),
             silent_sensors: coverage.annotated.silent_sensors.clone(),
+            invalid_moduli: (self.devices.iter())
+                .filter(|_| self.request.kind == TotalKind::Counter)
+                .filter_map(|device| Some((device.name.clone(), device.invalid_modulus.clone()?)))
+                .collect(),
             explanation,
             rules: self.rules,
             volume: self.annotated.sums.compute_sum(&range_ms).volume,

@@ -170,7 +170,13 @@ impl Track {
             }
             _ => from_ms < self.range_ms.end && self.range_ms.start < to_ms,
         };
-        if is_listed && self.steps.len() < MAX_LISTED_STEPS {
+        if let Some((index, last)) = self.steps.last_mut()
+            && is_listed
+            && (last.kind, step.kind) == (StepKind::Zero, StepKind::Zero)
+            && (*index, last.to) == (current.index, step.from)
+        {
+            last.to = step.to;
+        } else if is_listed && self.steps.len() < MAX_LISTED_STEPS {
             self.steps.push((current.index, step));
         }
     }

@@ -1,0 +1,178 @@
+//! Exhibits whose rows, totals or coverage differ between versions 4 and 5, in both versions.
+
+use pastnet_evidence::test_support::*;
+use pastnet_evidence::{Curve, SeriesEffect};
+
+use super::CaseWriter;
+use super::builder::*;
+use super::gauge::{Gauge, create_points, create_rating, parse_decimal};
+use super::sites::HOUR_MS;
+
+const CORRECTED_TOTAL: &str = "under a corrected rule, the total of site \"weir\" changes";
+const CORRECTED_ROWS: &str = "under a corrected rule, the derived rows of sensor \"gauge\" change";
+
+/// A name, the modulus, the hourly values, the hour and values of a meter change, and the total.
+type CounterCase = (
+    &'static str,
+    &'static str,
+    &'static [i64],
+    Option<(f64, i64, i64)>,
+    &'static str,
+);
+
+#[rustfmt::skip]
+const CORRECTED_COUNTERS: [CounterCase; 18] = [
+    ("first-zero", "", &[0, 81010, 81020, 81030], None, " 20.000000 m3"),
+    ("jump", "", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 3.000000 m3"),
+    ("small-jump", "", &[500_000, 500_001, 505_000, 505_001, 500_004, 500_005], None, " 3.000000 m3"),
+    ("wrapped-jump", "1000000", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 3.000000 m3"),
+    ("idle-wrapped-jump", "1000000", &[1000, 1000, 900_000, 900_000, 1000, 1000], None, " 0.000000 m3"),
+    ("two-jumps", "", &[500_000, 900_000, 900_000, 500_000, 500_000, 901_000, 901_000, 500_000], None, " 0.000000 m3"),
+    ("return-beside-spike", "", &[0, 500_000, 500_000, 500_000, 900_000], None, " 0.000000 m3"),
+    ("restart", "", &[700_000, 700_001, 0, 1, 700_004, 700_005], None, " 3.000000 m3"),
+    ("wrapped-restart", "1000000", &[700_000, 700_001, 0, 1, 700_004, 700_005], None, " 3.000000 m3"),
+    ("unstated-exchange", "", &[500_000, 500_010, 600_000, 600_010], None, " 20.000000 m3"),
+    ("disconnected", "", &[0, 0, 0], None, " none (coverage 0)"),
+    ("fast-rollovers", "65536", &[60_000, 21_464, 48_464, 9928, 36_928], None, " 108000.000000 m3"),
+    ("change-of-other-meter", "", &[5000, 5010, 5020, 5030], Some((2.0, 81250, 0)), " 20.000000 m3"),
+    ("early-change", "", &[81240, 81250, 10, 20], Some((1.0, 81250, 0)), " 10.000000 m3"),
+    ("late-change", "", &[81240, 81250, 10, 20], Some((3.0, 81250, 0)), " 30.000000 m3"),
+    ("early-upward-change", "", &[80_000, 80_010, 81_000, 81_010], Some((1.0, 80_010, 80_990)), " 10.000000 m3"),
+    ("mistyped-last", "", &[81240, 81250, 10, 20], Some((2.0, 812_500, 0)), " 20.000000 m3"),
+    ("dropout-before-change", "", &[81240, 81250, 0, 10, 20], Some((3.0, 81250, 0)), " 30.000000 m3"),
+];
+
+#[rustfmt::skip]
+const UNAFFECTED_COUNTERS: [CounterCase; 6] = [
+    ("new-register", "", &[0, 0, 10, 20, 30], Some((0.0, 0, 0)), " 30.000000 m3"),
+    ("batches", "", &[81_000, 81_000, 81_500, 81_500, 81_501], None, " 501.000000 m3"),
+    ("isolated-rollover", "1000000", &[999_990, 5], None, " 15.000000 m3"),
+    ("short-registers", "", &[100, 130, 5, 12], Some((2.0, 131, 2)), " 41.000000 m3"),
+    ("reset", "", &[100, 120, 5, 15, 25], None, " 40.000000 m3"),
+    ("exchange", "", &[81240, 81250, 10, 20], Some((2.0, 81250, 0)), " 30.000000 m3"),
+];
+
+impl CaseWriter<'_> {
+    /// Adds the exhibit of the gauge that `create` returns, in version 5 and in version 4.
+    fn add_both_versions(
+        &mut self,
+        name: &str,
+        [expected, expected_in_version_4]: [(u8, &'static str); 2],
+        create: impl Fn(History) -> Gauge,
+    ) {
+        self.add_case(name, expected, |directory, history| {
+            create(history).write(directory);
+            None
+        });
+        self.add_case(
+            &format!("{name}-version-4"),
+            expected_in_version_4,
+            |directory, history| {
+                convert_to_version_4(directory, create(history).write(directory).root_fingerprint);
+                None
+            },
+        );
+    }
+}
+
+pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
+    add_counter_cases(cases);
+    add_rating_cases(cases);
+}
+
+fn add_counter_cases(cases: &mut CaseWriter<'_>) {
+    let corrected = CORRECTED_COUNTERS.map(|case| (case, (3, CORRECTED_TOTAL)));
+    let unaffected = UNAFFECTED_COUNTERS.map(|case| (case, (0, case.4)));
+    for ((name, modulus, values, change, total), earlier) in corrected.into_iter().chain(unaffected)
+    {
+        cases.add_both_versions(
+            &format!("counter-{name}"),
+            [(0, total), earlier],
+            |history| {
+                let mut gauge = Gauge::with_register(history, modulus, values);
+                if let Some((hour, last, first)) = change {
+                    gauge.add_meter_change(hour, last, first);
+                }
+                gauge
+            },
+        );
+    }
+    let expect_total = |total| [(0, total), (3, CORRECTED_TOTAL)];
+    cases.add_both_versions(
+        "counter-equal-timestamps",
+        expect_total(" 10.000000 m3"),
+        |history| Gauge {
+            interval_ms: 0,
+            ..Gauge::with_register(history, "", &[100, 101, 103, 110])
+        },
+    );
+    cases.add_both_versions("counter-offset", expect_total(" 20.000000 m3"), |history| {
+        let mut gauge = Gauge::with_register(history, "", &[1000, 1010, 1020, 1030]);
+        gauge.add_record(2.0..f64::MAX, SeriesEffect::Offset(parse_decimal("5")));
+        gauge
+    });
+    // The range starts more than a margin after the fall.
+    cases.add_both_versions(
+        "counter-long-dropout",
+        expect_total(" 20.000000 m3"),
+        |history| {
+            let values = [&[81010][..], &[0; 60], &[81080, 81090, 81100]].concat();
+            let mut gauge = Gauge::with_register(history, "", &values);
+            gauge.totals.boundaries_ms = vec![START_MS + 48 * HOUR_MS, END_MS];
+            gauge
+        },
+    );
+    let expected = (3, "the total depends on the readings of counter \"gauge\"");
+    cases.add_both_versions("counter-without-margin", [expected; 2], |history| Gauge {
+        to_ms: END_MS,
+        ..Gauge::with_register(history, "", &[100, 110, 120])
+    });
+}
+
+/// The stage is 1 ft for 72 hours, which the rating turns into 1 m3/s.
+fn add_rating_cases(cases: &mut CaseWriter<'_>) {
+    let create_effect = |discharge| {
+        let points = create_points(&[("0", "0"), ("10", discharge)]);
+        SeriesEffect::Rating(create_rating(Curve::Linear { points }))
+    };
+    let create_gauge = |history: History| {
+        let mut gauge = Gauge::new(
+            history.cell,
+            "stage",
+            "ft",
+            vec![Some(parse_decimal("1")); 72],
+        );
+        gauge.add_record(0.0..f64::MAX, create_effect("10"));
+        gauge
+    };
+    // A day each at 2, 3 and 1 m3/s.
+    cases.add_both_versions(
+        "ended-shift",
+        [(0, " 518400.000000 m3"), (3, CORRECTED_ROWS)],
+        |history| {
+            let mut gauge = create_gauge(history);
+            gauge.add_record(0.0..f64::MAX, SeriesEffect::Shift(parse_decimal("1")));
+            gauge.add_record(24.0..48.0, SeriesEffect::Shift(parse_decimal("2")));
+            gauge
+        },
+    );
+    // A day each at 1 and 2 m3/s, and one without a rating.
+    let expected = [
+        (0, " 259200.000000 m3 (coverage 0.666667)"),
+        (3, CORRECTED_ROWS),
+    ];
+    cases.add_both_versions("ended-rating", expected, |history| {
+        let mut gauge = create_gauge(history);
+        gauge.add_record(24.0..48.0, create_effect("20"));
+        gauge
+    });
+    cases.add_both_versions(
+        "ended-only-shift",
+        [(0, " 345600.000000 m3"); 2],
+        |history| {
+            let mut gauge = create_gauge(history);
+            gauge.add_record(24.0..48.0, SeriesEffect::Shift(parse_decimal("1")));
+            gauge
+        },
+    );
+}

@@ -1,0 +1,270 @@
+//! Compares a counter's totals with the true flow of random histories, over random ranges.
+
+use std::ops::Range;
+
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Reading, SignatureVerifier};
+use pastnet_protocol::Decimal;
+use pastnet_verify::evaluate_page;
+use pastnet_verify::totals::{SiteIntegrator, SiteTotals, Total, TotalsRequest};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const SEED_COUNT: u64 = 300;
+const RANGE_COUNT: usize = 12;
+const HOUR_COUNT: usize = 240;
+const MODULUS: i64 = 1_000_000;
+/// A glitch of this size is far above the flow of ten hours.
+const MIN_JUMP: i64 = 2000;
+/// Totals have six decimal places.
+const ROUNDING_ERROR: f64 = 1e-5;
+
+/// One reading for each hour.
+struct CounterHistory {
+    gauge: Gauge,
+    readings: Vec<Reading>,
+    /// The volume that had flowed at each reading.
+    true_volumes: Vec<i64>,
+    /// Whether each reading shows the register, at its own hour.
+    is_exact: Vec<bool>,
+    /// Above 0 only if a glitch occurs while the register is within [`MIN_JUMP`] of 0.
+    tolerance: i64,
+}
+
+/// Returns the volume of each hour: of a steady flow, or of a pump that rests for up to two days.
+fn draw_flows(random: &mut ChaCha8Rng) -> Vec<i64> {
+    let (mut flows, is_intermittent) = (Vec::new(), random.random_bool(0.6));
+    while flows.len() < HOUR_COUNT {
+        if is_intermittent {
+            flows.extend(vec![0; random.random_range(1..48)]);
+        }
+        flows.extend((0..random.random_range(3..8)).map(|_| random.random_range(20..60)));
+    }
+    flows.truncate(HOUR_COUNT);
+    // A run that the history cuts short could not be told from a glitch.
+    flows[HOUR_COUNT - 3..].fill(40);
+    flows[..3].fill(40);
+    flows
+}
+
+/// Changes some of `values`, in stretches between exact readings. Returns by how much those glitches
+/// can change a total that are no larger than the flow of ten hours, and so look like flow.
+fn add_glitches(
+    random: &mut ChaCha8Rng,
+    values: &mut [i64],
+    is_exact: &mut [bool],
+    (modulus, change_hour): (Option<i64>, usize),
+) -> i64 {
+    let (mut start, mut tolerance) = (random.random_range(0..40), 0);
+    while start < HOUR_COUNT {
+        let (kind, jump) = (
+            random.random_range(0..4),
+            random.random_range(MIN_JUMP..MODULUS - MIN_JUMP),
+        );
+        let length = match kind {
+            0 => random.random_range(1..80),
+            1 => 1,
+            _ => random.random_range(2..20),
+        };
+        let (mut end, first) = ((start + length).min(HOUR_COUNT), values[start]);
+        if kind > 0 && start < change_hour {
+            end = end.min(change_hour);
+        }
+        let is_near_zero = |value: &i64| {
+            *value < MIN_JUMP || modulus.is_some_and(|modulus| modulus - value < MIN_JUMP)
+        };
+        if values[start.saturating_sub(1)..=end.min(HOUR_COUNT - 1)]
+            .iter()
+            .any(is_near_zero)
+        {
+            tolerance += MIN_JUMP;
+        }
+        // Without the readings around it, a register that is off by a constant is a true one.
+        let is_enclosed = start > 0 && end < HOUR_COUNT;
+        for index in start..end {
+            let value = match kind {
+                1 | 2 if is_enclosed => values[index] + jump,
+                3 if values[index] >= first => values[index] - first,
+                _ => 0,
+            };
+            values[index] = modulus.map_or(value, |modulus| value % modulus);
+            is_exact[index] = false;
+        }
+        start = end + random.random_range(2..80);
+    }
+    tolerance
+}
+
+impl CounterHistory {
+    fn draw(history: &History, random: &mut ChaCha8Rng, has_glitches: bool) -> Self {
+        let modulus = random.random_bool(0.6).then_some(MODULUS);
+        let text = modulus.map_or(String::new(), |modulus| modulus.to_string());
+        let mut gauge = Gauge::with_register(history.clone(), &text, &[]);
+        let draw_register = |random: &mut ChaCha8Rng| match random.random_bool(0.5) {
+            true => MODULUS - random.random_range(1..1500),
+            false => random.random_range(10_000..MODULUS),
+        };
+        let (mut register, mut values, mut true_volumes) =
+            (draw_register(random), Vec::new(), Vec::new());
+        let change_hour = random.random_range(3..2 * HOUR_COUNT);
+        for (hour, flow) in draw_flows(random).into_iter().enumerate() {
+            if hour == change_hour {
+                // A register that starts within a step's flow below the old one is ambiguous.
+                let first = match random.random_bool(0.5) || register < 100 {
+                    true => draw_register(random).max(register).min(MODULUS - 1),
+                    false => 0,
+                };
+                gauge.add_meter_change(hour as f64 - 0.5, register, first);
+                register = first;
+            }
+            register = modulus.map_or(register + flow, |modulus| (register + flow) % modulus);
+            true_volumes.push(true_volumes.last().unwrap_or(&0) + flow);
+            values.push(register);
+        }
+        let mut is_exact = vec![true; HOUR_COUNT];
+        let tolerance = match has_glitches {
+            true => add_glitches(random, &mut values, &mut is_exact, (modulus, change_hour)),
+            false => 0,
+        };
+        let mut readings = Vec::new();
+        for (hour, value) in values.into_iter().enumerate() {
+            // A delayed reading has the timestamp of the next one.
+            let is_delayed = hour % 7 == 3 && hour + 1 != change_hour && random.random_bool(0.3);
+            if is_delayed {
+                is_exact[hour..=hour + 1].fill(false);
+            }
+            let time_ms = get_time_ms(hour + usize::from(is_delayed));
+            readings.push(
+                TestReading::at_time(hour as u32, time_ms)
+                    .with_values(&[Some(Decimal::new(value, 0))]),
+            );
+        }
+        let range = SensorRange {
+            sensor: SENSOR,
+            from_ms: 0,
+            to_ms: u64::MAX,
+        };
+        let page = create_sensor_page(&gauge.cell, range, get_time_ms(HOUR_COUNT), &readings, &[]);
+        let (readings, _) = evaluate_page(
+            &gauge.cell.registry,
+            &mut SignatureVerifier::with_shared_cache(),
+            page,
+        )
+        .unwrap();
+        Self {
+            gauge,
+            readings,
+            true_volumes,
+            is_exact,
+            tolerance,
+        }
+    }
+
+    /// Returns the total of each of `hours`, from only the readings that the integrator asks for.
+    fn compute_totals(&self, hours: Range<usize>) -> SiteTotals {
+        let request = TotalsRequest {
+            boundaries_ms: (hours.start..=hours.end).map(get_time_ms).collect(),
+            ..self.gauge.totals.clone()
+        };
+        let mut integrator =
+            SiteIntegrator::new(&self.gauge.cell.registry, "weir", &request).unwrap();
+        let range = integrator.list_ranges()[0];
+        let mut readings = self.readings.clone();
+        readings.retain(|reading| (range.from_ms..range.to_ms).contains(&reading.timestamp_ms));
+        integrator.add_page(range, u64::MAX, &readings).unwrap();
+        integrator.finish().unwrap()
+    }
+
+    /// Returns the true volumes between the exact readings nearest to the ends of `hours`: those
+    /// inside them, and those around them.
+    fn compute_bounds(&self, hours: &Range<usize>) -> (f64, f64) {
+        let find_next = |hour| {
+            (hour..HOUR_COUNT)
+                .find(|hour| self.is_exact[*hour])
+                .unwrap_or(HOUR_COUNT - 1)
+        };
+        let find_previous = |hour| (0..=hour).rfind(|hour| self.is_exact[*hour]).unwrap_or(0);
+        let subtract =
+            |from: usize, to: usize| (self.true_volumes[to] - self.true_volumes[from]) as f64;
+        (
+            subtract(find_next(hours.start), find_previous(hours.end)),
+            subtract(find_previous(hours.start), find_next(hours.end)),
+        )
+    }
+}
+
+fn get_time_ms(hour: usize) -> u64 {
+    START_MS + hour as u64 * HOUR_MS
+}
+
+fn get_volume(total: &Total) -> f64 {
+    total
+        .total
+        .as_ref()
+        .map_or(0.0, |text| text.parse().unwrap())
+}
+
+fn check_random_histories(has_glitches: bool) {
+    let history = History::new(1);
+    let (mut counted_volume, mut true_volume) = (0.0, 0.0);
+    for seed in 0..SEED_COUNT {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let counter = CounterHistory::draw(&history, random, has_glitches);
+        let all_hours = 0..HOUR_COUNT - 1;
+        let all = counter.compute_totals(all_hours.clone());
+        counted_volume += get_volume(&all.whole);
+        true_volume += counter.compute_bounds(&all_hours).1;
+        for _ in 0..RANGE_COUNT {
+            let start = random.random_range(all_hours.clone());
+            let hours = start..random.random_range(start + 1..HOUR_COUNT);
+            let totals = counter.compute_totals(hours.clone());
+            let (volume, (least, most)) =
+                (get_volume(&totals.whole), counter.compute_bounds(&hours));
+            let context =
+                format!("seed {seed}, hours {hours:?}: {totals}; expected {least} to {most}");
+            let is_covered = totals.whole.covered_ms == hours.len() as u64 * HOUR_MS;
+            let tolerance = counter.tolerance as f64 + ROUNDING_ERROR;
+            assert!(volume <= most + tolerance, "{context}");
+            assert!(volume >= least - tolerance || !is_covered, "{context}");
+            assert!(is_covered || has_glitches, "{context}");
+            for (period, other) in totals.periods.iter().zip(&all.periods[hours]) {
+                assert_eq!(period, other, "{context}");
+            }
+        }
+    }
+    assert!(
+        counted_volume > 0.75 * true_volume,
+        "{counted_volume} of {true_volume}"
+    );
+}
+
+#[test]
+fn counter_without_glitches_has_its_true_volume_at_full_coverage() {
+    check_random_histories(false);
+}
+
+#[test]
+fn counter_with_glitches_has_its_true_volume_or_a_gap_in_every_range() {
+    check_random_histories(true);
+}
+
+#[test]
+fn invalid_modulus_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let gauge = Gauge::with_register(
+        History::new(1),
+        "1,000,000",
+        &[999_800, 999_900, 0, 100, 200],
+    );
+    let totals = &gauge.write(directory.path()).totals[0];
+    assert_eq!(
+        totals.invalid_moduli,
+        [("gauge".to_owned(), "1,000,000".to_owned())]
+    );
+    assert_eq!(
+        (totals.whole.covered_ms, totals.whole.decrease_count),
+        (3 * HOUR_MS, 1)
+    );
+}

@@ -1,0 +1,9 @@
+# A meter change was applied to every meter of its site
+
+- **Found by** an independent tester (a model instance).
+- **Symptom.** Two parallel counters and one documented `annotate --meter-change` gave 81,320 m3 instead of 70.
+- **Cause.** The record named every device of the site, and each added both stated legs.
+- **Fix.** A step across a meter change is a reported gap if its readings fit one register better. That covers stored records. Taking the smaller
+  volume was rejected, because it drops real water in silence when a new register passes the old one.
+- **Test.** The case `counter-change-of-other-meter` in `crates/exhibit/tests/cases`.
+- **Cost.** None.
