@@ -20,6 +20,9 @@ def main():
     cluster.run_command(
         "exhibit", "--site=weir", "--total=discharge", "--to", end, "--output=exhibit"
     )
+    genuine = run_python_verifier(cluster, "exhibit")
+    if genuine.returncode:
+        raise RuntimeError(f"the genuine exhibit is not accepted: {get_last_line(genuine)}")
     report = open(cluster.get_path("exhibit", "report.html")).read()
     marker = 'totals <b class="whole">'
     if marker not in report:
